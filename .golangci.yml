@@ -19,6 +19,7 @@ linters:
     - gocognit
     - gocritic
     - intrange
+    - lll
     - misspell
     - nilerr
     - nolintlint
@@ -33,6 +34,8 @@ linters:
           msg: a dependency upgrade would change the disk format; name the version
     gocognit:
       min-complexity: 35
+    lll:
+      tab-width: 4
     nolintlint:
       require-explanation: true
       require-specific: true

@@ -110,14 +110,17 @@ func checkBucketSettingSupport(view *clustermap.View) error {
 
 // DeleteBucket deletes a bucket, or fails with ErrBucketNotEmpty.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
-	return wrapError("delete bucket", name, "", c.changeBuckets(ctx, protocol.Method_DELETE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
-		bucket, err := findBucket(view, name)
-		return &protocol.DeleteBucketRequest{BucketId: bucket.GetId(), KnownEpoch: view.Epoch()}, err
-	}))
+	return wrapError("delete bucket", name, "",
+		c.changeBuckets(ctx, protocol.Method_DELETE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
+			bucket, err := findBucket(view, name)
+			return &protocol.DeleteBucketRequest{BucketId: bucket.GetId(), KnownEpoch: view.Epoch()}, err
+		}))
 }
 
 // changeBuckets sends a request, built from the current map, to the control group.
-func (c *Client) changeBuckets(ctx context.Context, method protocol.Method, buildRequest func(*clustermap.View) (rpc.Message, error)) error {
+func (c *Client) changeBuckets(
+	ctx context.Context, method protocol.Method, buildRequest func(*clustermap.View) (rpc.Message, error),
+) error {
 	view, err := c.refreshView(ctx)
 	if err != nil {
 		return err
@@ -134,7 +137,8 @@ func (c *Client) changeBuckets(ctx context.Context, method protocol.Method, buil
 	case *protocol.DeleteBucketRequest:
 		request.Caller = protocol.GetCaller(ctx)
 	}
-	if err := c.callGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: method, Message: request}, ErrOutcomeUnknown); err != nil {
+	err = c.callGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: method, Message: request}, ErrOutcomeUnknown)
+	if err != nil {
 		return err
 	}
 	// The change has succeeded; the refresh only spares the next call a retry.
@@ -146,7 +150,8 @@ func (c *Client) changeBuckets(ctx context.Context, method protocol.Method, buil
 func (c *Client) getRecentView(ctx context.Context) (view *clustermap.View, isCurrent bool, err error) {
 	refreshContext, cancel := context.WithTimeout(ctx, bucketRefreshTimeout)
 	defer cancel()
-	if view, err = c.refreshView(refreshContext); !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+	view, err = c.refreshView(refreshContext)
+	if !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
 		return view, true, err
 	}
 	view, err = c.waitForView(ctx)

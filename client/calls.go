@@ -56,7 +56,8 @@ func (c *Client) waitForView(ctx context.Context) (*clustermap.View, error) {
 	if c.isClosed.Load() {
 		return nil, ErrClosed
 	}
-	if view := c.router.View(); view != nil {
+	view := c.router.View()
+	if view != nil {
 		return view, nil
 	}
 	ctx, cancel := c.limitStep(ctx)
@@ -71,34 +72,37 @@ func (c *Client) resolveBucket(ctx context.Context, name string, stale incarnati
 	if err != nil {
 		return incarnation{}, err
 	}
-	if bucket := view.BucketByName(name); (bucket != nil) && (newIncarnation(bucket) != stale) {
+	bucket := view.BucketByName(name)
+	if (bucket != nil) && (newIncarnation(bucket) != stale) {
 		return newIncarnation(bucket), nil
 	}
 	view, err = c.refreshView(ctx)
 	if err != nil {
 		return incarnation{}, err
 	}
-	bucket, err := findBucket(view, name)
+	bucket, err = findBucket(view, name)
 	return newIncarnation(bucket), err
 }
 
 func findBucket(view *clustermap.View, name string) (*protocol.Bucket, error) {
-	if bucket := view.BucketByName(name); bucket != nil {
+	bucket := view.BucketByName(name)
+	if bucket != nil {
 		return bucket, nil
 	}
 	return nil, fmt.Errorf("%w: it does not exist, or the access key has no grant on it", ErrBucketNotFound)
 }
 
 func (c *Client) resolveTarget(ctx context.Context, bucket, key string) (target, error) {
-	if err := protocol.ValidateKey(key); err != nil {
+	err := protocol.ValidateKey(key)
+	if err != nil {
 		return target{}, convertInvalid(err)
 	}
 	current, err := c.resolveBucket(ctx, bucket, incarnation{})
 	return target{bucket, key, current}, err
 }
 
-// useBucket calls use with the name's incarnation, and again if the bucket was deleted and created again.
-func (c *Client) useBucket(ctx context.Context, name string, use func(incarnation) error) error {
+// runWithBucket calls use with the name's incarnation, and again if the bucket was deleted and created again.
+func (c *Client) runWithBucket(ctx context.Context, name string, use func(incarnation) error) error {
 	var stale incarnation
 	var useErr error
 	for {
@@ -117,11 +121,11 @@ func (c *Client) useBucket(ctx context.Context, name string, use func(incarnatio
 	}
 }
 
-// useKey is useBucket for one key. It returns an *Error.
-func (c *Client) useKey(ctx context.Context, operation, bucket, key string, use func(target) error) error {
+// runWithKey is runWithBucket for one key. It returns an *Error.
+func (c *Client) runWithKey(ctx context.Context, operation, bucket, key string, use func(target) error) error {
 	err := convertInvalid(protocol.ValidateKey(key))
 	if err == nil {
-		err = c.useBucket(ctx, bucket, func(current incarnation) error { return use(target{bucket, key, current}) })
+		err = c.runWithBucket(ctx, bucket, func(current incarnation) error { return use(target{bucket, key, current}) })
 	}
 	return wrapError(operation, bucket, key, err)
 }
@@ -140,7 +144,8 @@ func (c *Client) runStep(ctx context.Context, undecided error, call func(context
 	if c.isClosed.Load() {
 		return ErrClosed
 	}
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return convertError(ctx, err, ErrUnavailable)
 	}
 	ctx, cancel := c.limitStep(ctx)
@@ -153,14 +158,22 @@ func (c *Client) getShardID(t target) protocol.ShardID {
 }
 
 // queryShard sends a read-only request to the leader of the key's shard.
-func (c *Client) queryShard(ctx context.Context, t target, method protocol.Method, request, response rpc.Message) error {
-	return c.callGroup(ctx, c.getShardID(t), rpc.Request{Method: method, Message: request, Response: response}, ErrUnavailable)
+func (c *Client) queryShard(
+	ctx context.Context, t target, method protocol.Method, request, response rpc.Message,
+) error {
+	return c.callGroup(
+		ctx, c.getShardID(t), rpc.Request{Method: method, Message: request, Response: response}, ErrUnavailable,
+	)
 }
 
 // proposeCommand appends command to the log of the key's shard. See convertError for undecided.
-func (c *Client) proposeCommand(ctx context.Context, t target, command *protocol.Command, undecided error) (*protocol.CommandResult, error) {
-	command.BucketId, command.Key = t.bucketID, t.key
-	request, result := &protocol.ProposeRequest{ShardId: c.getShardID(t), Command: command}, &protocol.CommandResult{}
+func (c *Client) proposeCommand(
+	ctx context.Context, t target, command *protocol.Command, undecided error,
+) (*protocol.CommandResult, error) {
+	command.BucketId = t.bucketID
+	command.Key = t.key
+	request := &protocol.ProposeRequest{ShardId: c.getShardID(t), Command: command}
+	result := &protocol.CommandResult{}
 	request.ReaderId = readsession.GetAccess(ctx).ReaderID
 	request.Caller = protocol.GetCaller(ctx)
 	request.ClientKeyId = admission.GetKeyID(ctx)

@@ -127,7 +127,8 @@ func (c *Client) Close() error {
 
 // limitStep bounds one step by Config.Timeout, unless ctx has a deadline.
 func (c *Client) limitStep(ctx context.Context) (context.Context, context.CancelFunc) {
-	if _, hasDeadline := ctx.Deadline(); hasDeadline {
+	_, hasDeadline := ctx.Deadline()
+	if hasDeadline {
 		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, c.timeout)

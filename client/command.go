@@ -54,7 +54,8 @@ func startCommandSource(ctx context.Context, command *exec.Cmd) (*commandSource,
 	defer writeEnd.Close()
 	localfile.EnlargePipe(readEnd)
 	command.Stdout = writeEnd
-	if err := command.Start(); err != nil {
+	err = command.Start()
+	if err != nil {
 		return nil, errors.Join(err, readEnd.Close())
 	}
 	source := &commandSource{ctx: ctx, command: command, output: readEnd, exited: make(chan struct{})}

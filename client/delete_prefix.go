@@ -74,7 +74,8 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	}
 	// A deeper key of that name may be a file of an enclosing run.
 	for _, depth := range slices.Sorted(maps.Keys(manifestsByDepth)) {
-		if err := d.deleteConcurrently(ctx, iterateEntries(manifestsByDepth[depth])); err != nil {
+		err := d.deleteConcurrently(ctx, iterateEntries(manifestsByDepth[depth]))
+		if err != nil {
 			return err
 		}
 	}

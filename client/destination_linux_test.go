@@ -41,7 +41,9 @@ func readAccessRights(t *testing.T, path string) accessRights {
 	if err != nil {
 		length = 0
 	}
-	return accessRights{mode: status.Mode, ownerID: status.Uid, groupID: protocol.GroupID(status.Gid), acl: string(acl[:length])}
+	return accessRights{
+		mode: status.Mode, ownerID: status.Uid, groupID: protocol.GroupID(status.Gid), acl: string(acl[:length]),
+	}
 }
 
 // setOwnership gives path another group and owner, as far as the test's privileges allow.

@@ -42,7 +42,7 @@ type DownloadOptions struct {
 // The directory must be absent or empty. An absent one appears atomically. An existing one keeps
 // its inode and its access rights, and receives its entries once all of them are complete and durable.
 //
-// If ctx ends, the cluster is unavailable or the process dies, the staging directory
+// If ctx ends, the cluster is unavailable or the process exits, the staging directory
 // remains, and the next call for the same directory on the same host continues it.
 func (c *Client) Download(
 	ctx context.Context, bucket, prefix, directory string, options DownloadOptions,
@@ -61,11 +61,13 @@ func (c *Client) downloadRun(
 	if err != nil {
 		return RunInfo{}, err
 	}
-	if err := localfile.CheckEmpty(directory); err != nil {
+	err = localfile.CheckEmpty(directory)
+	if err != nil {
 		return RunInfo{}, err
 	}
 	if (options.Wait || (options.WaitTimeout > 0)) && (options.ManifestVersionID == 0) {
-		if err := c.waitForManifest(ctx, bucket, prefix, options.WaitTimeout); err != nil {
+		err := c.waitForManifest(ctx, bucket, prefix, options.WaitTimeout)
+		if err != nil {
 			return RunInfo{}, err
 		}
 	}
@@ -73,7 +75,8 @@ func (c *Client) downloadRun(
 	if err != nil {
 		return RunInfo{}, err
 	}
-	if err := checkLocalNames(run.Manifest); err != nil {
+	err = checkLocalNames(run.Manifest)
+	if err != nil {
 		return RunInfo{}, err
 	}
 	d := &download{client: c, bucket: bucket, prefix: prefix}
@@ -177,7 +180,8 @@ func (d *download) downloadFile(ctx context.Context, file *ManifestFile, addByte
 			if !errors.Is(err, ErrVersionChanged) {
 				return err
 			}
-			if err := discardContent(output, addBytes); err != nil {
+			err = discardContent(output, addBytes)
+			if err != nil {
 				return err
 			}
 		}
@@ -198,7 +202,8 @@ func (d *download) fetchFile(
 	if versionID == 0 {
 		return cmp.Or(err, currentErr)
 	}
-	if err := discardContent(output, addBytes); err != nil {
+	err = discardContent(output, addBytes)
+	if err != nil {
 		return err
 	}
 	verifier := newContentVerifier(file, DigestSelection{})
@@ -211,7 +216,8 @@ func (d *download) resumeFile(
 	ctx context.Context, key string, file ManifestFile, output *os.File, addBytes func(int64),
 ) error {
 	verifier := newContentVerifier(file, DigestSelection{})
-	if err := copyUntilDone(ctx, progressWriter{verifier, addBytes}, output); err != nil {
+	err := copyUntilDone(ctx, progressWriter{verifier, addBytes}, output)
+	if err != nil {
 		return err
 	}
 	if verifier.offset >= file.Size {
@@ -240,7 +246,8 @@ func discardContent(output *os.File, addBytes func(int64)) error {
 		return err
 	}
 	addBytes(-offset)
-	if _, err := output.Seek(0, io.SeekStart); err != nil {
+	_, err = output.Seek(0, io.SeekStart)
+	if err != nil {
 		return err
 	}
 	return output.Truncate(0)

@@ -16,7 +16,7 @@ var (
 	// ErrOverloaded is an ErrUnavailable for a call that sent nothing, because the program has kept starting
 	// operations faster than the cluster completes them. A fixed number of concurrent callers does not cause it.
 	ErrOverloaded = fmt.Errorf("%w: overloaded", ErrUnavailable)
-	// ErrOutcomeUnknown means that the write may be committed. Resolve settles Error.WriteID.
+	// ErrOutcomeUnknown means that the write may be committed. Resolve decides Error.WriteID.
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrWriteIDExpired means that the write ID is too old for its outcome to be known.
 	ErrWriteIDExpired = errors.New("write ID expired")
@@ -114,7 +114,8 @@ func (e *Error) Unwrap() error { return e.Err }
 
 // wrapError names the operation and the object in err, unless err is nil or does so already.
 func wrapError(operation, bucket, key string, err error) error {
-	if _, isWrapped := err.(*Error); isWrapped || err == nil { //nolint:errorlint // A source's error may wrap the Error of another object.
+	_, isWrapped := err.(*Error) //nolint:errorlint // A source's error may wrap the Error of another object.
+	if isWrapped || err == nil {
 		return err
 	}
 	return &Error{Operation: operation, Bucket: bucket, Key: key, Err: err}

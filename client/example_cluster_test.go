@@ -25,9 +25,12 @@ func (t *exampleTB) Cleanup(cleanup func())               { t.cleanups = append(
 func startExampleCluster() (store *client.Client, stop func()) {
 	t := &exampleTB{}
 	store = simcluster.Start(t, func(options *simcluster.Options) {
-		options.MetadataCount, options.Settings.ReplicaCount, options.Settings.ShardCount = 1, 1, 1
+		options.MetadataCount = 1
+		options.Settings.ReplicaCount = 1
+		options.Settings.ShardCount = 1
 	}).NewClient("example")
-	if err := store.CreateBucket(context.Background(), bucket, client.BucketOptions{}); err != nil {
+	err := store.CreateBucket(context.Background(), bucket, client.BucketOptions{})
+	if err != nil {
 		panic(err)
 	}
 	return store, func() {

@@ -31,7 +31,8 @@ func ExampleClient_Get() {
 	defer stop()
 	ctx := context.Background()
 
-	if _, err := store.Put(ctx, "runs", "42/reads.txt", strings.NewReader("ACGTTGCA"), client.PutOptions{}); err != nil {
+	_, err := store.Put(ctx, "runs", "42/reads.txt", strings.NewReader("ACGTTGCA"), client.PutOptions{})
+	if err != nil {
 		panic(err)
 	}
 	reader, err := store.Get(ctx, "runs", "42/reads.txt", client.GetOptions{Range: &client.Range{Offset: 2, Length: 4}})
@@ -39,7 +40,8 @@ func ExampleClient_Get() {
 		panic(err)
 	}
 	defer reader.Close()
-	if _, err := io.Copy(os.Stdout, reader); err != nil {
+	_, err = io.Copy(os.Stdout, reader)
+	if err != nil {
 		panic(err)
 	}
 	// Output: GTTG
@@ -56,7 +58,10 @@ func ExampleClient_Put_compareAndSwap() {
 		panic(err)
 	}
 	for _, run := range []string{"run 42", "run 43"} {
-		_, err := store.Put(ctx, "runs", "latest", strings.NewReader(run), client.PutOptions{Condition: client.Condition{IfVersion: current.Version}})
+		_, err := store.Put(
+			ctx, "runs", "latest", strings.NewReader(run),
+			client.PutOptions{Condition: client.Condition{IfVersion: current.Version}},
+		)
 		switch {
 		case err == nil:
 			fmt.Println(run, "won")
@@ -71,14 +76,16 @@ func ExampleClient_Put_compareAndSwap() {
 	// run 43 lost
 }
 
-// A write ID that was saved before the put settles the put's outcome from any process.
+// A write ID that was saved before the put determines the put's outcome from any process.
 func ExampleClient_Resolve() {
 	store, stop := startExampleCluster()
 	defer stop()
 	ctx := context.Background()
 
 	writeID := client.NewWriteID()
-	_, err := store.Put(ctx, "runs", "42/done", strings.NewReader(""), client.PutOptions{Identity: client.Identity{WriteID: writeID}})
+	_, err := store.Put(
+		ctx, "runs", "42/done", strings.NewReader(""), client.PutOptions{Identity: client.Identity{WriteID: writeID}},
+	)
 	if err != nil && !errors.Is(err, client.ErrOutcomeUnknown) {
 		panic(err)
 	}
@@ -99,11 +106,13 @@ func ExampleClient_Publish() {
 		panic(err)
 	}
 	defer os.RemoveAll(directory)
-	if err := os.WriteFile(filepath.Join(directory, "reads.fastq"), []byte("@1\nACGT\n+\nIIII\n"), 0o600); err != nil {
+	err = os.WriteFile(filepath.Join(directory, "reads.fastq"), []byte("@1\nACGT\n+\nIIII\n"), 0o600)
+	if err != nil {
 		panic(err)
 	}
 
-	if _, err := store.Publish(ctx, directory, "runs", "42", client.PublishOptions{}); err != nil {
+	_, err = store.Publish(ctx, directory, "runs", "42", client.PublishOptions{})
+	if err != nil {
 		panic(err)
 	}
 	for entry, err := range store.List(ctx, "runs", client.ListOptions{Prefix: "42/"}) {

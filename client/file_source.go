@@ -36,7 +36,8 @@ type fileSource struct {
 
 // newFileSource returns nil unless source is a regular file.
 func newFileSource(source io.Reader) (*fileSource, error) {
-	if existing, isFileSource := source.(*fileSource); isFileSource {
+	existing, isFileSource := source.(*fileSource)
+	if isFileSource {
 		existing.resetHashes()
 		return existing, nil
 	}

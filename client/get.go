@@ -92,11 +92,15 @@ func (c *Client) openReader(
 	ctx context.Context, t target, options GetOptions, fetch *provisionalFetch, traced *tracedOperation,
 ) (*Reader, error) {
 	// A whole read of a multipart object needs the parts for their checksums.
-	request := &protocol.LookupRequest{Length: MaxObjectBytes, IncludeParts: options.IncludeParts || options.Range == nil}
+	request := &protocol.LookupRequest{
+		Length: MaxObjectBytes, IncludeParts: options.IncludeParts || options.Range == nil,
+	}
 	request.VersionId = uint64(options.VersionID)
 	if options.Range != nil && options.Range.Suffix == 0 {
-		if offset, end, isValid := options.Range.resolve(MaxObjectBytes); isValid {
-			request.Offset, request.Length = uint64(offset), uint64(end-offset)
+		offset, end, isValid := options.Range.resolve(MaxObjectBytes)
+		if isValid {
+			request.Offset = uint64(offset)
+			request.Length = uint64(end - offset)
 		}
 	}
 	var onProvisional func(message []byte)
@@ -117,10 +121,15 @@ func (c *Client) openReader(
 		return nil, err
 	}
 	if options.IfVersion != 0 && options.IfVersion != info.Version {
-		err := fmt.Errorf("%w: the key has version %d, expected %d", ErrPreconditionFailed, info.Version, options.IfVersion)
+		err := fmt.Errorf(
+			"%w: the key has version %d, expected %d", ErrPreconditionFailed, info.Version, options.IfVersion,
+		)
 		return nil, &Error{Operation: "get", Bucket: t.bucket, Key: t.key, CurrentVersion: info.Version, Err: err}
 	}
-	r := &Reader{client: c, info: info, inlineData: response.InlineData, isInline: int64(len(response.InlineData)) == info.Size, includeParts: options.IncludeParts}
+	r := &Reader{
+		client: c, info: info, inlineData: response.InlineData, isInline: int64(len(response.InlineData)) == info.Size,
+		includeParts: options.IncludeParts,
+	}
 	r.locations = locations{client: c, target: t, version: info.Version, size: info.Size}
 	r.locations.versionID = options.VersionID
 	r.stream.reader = r
@@ -129,8 +138,11 @@ func (c *Client) openReader(
 	r.recordLookup(time.Since(startTime))
 	if options.Range == nil {
 		r.stream.restart(0, info.Size)
-	} else if err := r.SetRange(*options.Range); err != nil {
-		return nil, err
+	} else {
+		err := r.SetRange(*options.Range)
+		if err != nil {
+			return nil, err
+		}
 	}
 	if r.isInline {
 		err = verifyInlineData(info, r.inlineData)
@@ -209,7 +221,8 @@ func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, r.wrapError(fmt.Errorf("%w: offset is %d", ErrInvalidRange, offset))
 	}
-	if err := r.ctx.Err(); err != nil {
+	err := r.ctx.Err()
+	if err != nil {
 		return 0, r.wrapError(err)
 	}
 	if offset >= r.info.Size {
@@ -218,8 +231,11 @@ func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 	readCount := int(min(int64(len(destination)), r.info.Size-offset))
 	if r.isInline {
 		copy(destination, r.inlineData[offset:])
-	} else if err := r.readStripes(destination[:readCount], offset); err != nil {
-		return 0, r.wrapError(err)
+	} else {
+		err := r.readStripes(destination[:readCount], offset)
+		if err != nil {
+			return 0, r.wrapError(err)
+		}
 	}
 	if readCount < len(destination) {
 		return readCount, io.EOF
@@ -238,7 +254,8 @@ func (r *Reader) readStripes(destination []byte, start int64) (err error) {
 	group.SetLimit(maxReadAtConcurrency - 1)
 	for offset, end := start, start+int64(len(destination)); offset < end && err == nil; {
 		var read plannedRead
-		if read, err = r.locations.planRead(r.ctx, offset, end); err != nil {
+		read, err = r.locations.planRead(r.ctx, offset, end)
+		if err != nil {
 			break
 		}
 		offset += int64(read.extent.Length)
@@ -246,7 +263,8 @@ func (r *Reader) readStripes(destination []byte, start int64) (err error) {
 			err = copyRead(read)
 		}
 	}
-	if groupErr := group.Wait(); groupErr != nil {
+	groupErr := group.Wait()
+	if groupErr != nil {
 		return groupErr
 	}
 	return err

@@ -49,7 +49,7 @@ func (c *Client) startGet(ctx context.Context, bucket, key string, options GetOp
 // openCurrentVersion replaces reader. A failure ends the traced operation.
 func (g *restartableGet) openCurrentVersion() error {
 	c := g.client
-	err := c.useKey(g.ctx, "get", g.bucket, g.key, func(t target) error {
+	err := c.runWithKey(g.ctx, "get", g.bucket, g.key, func(t target) error {
 		c.transfer.PreconnectServers()
 		fetch := &provisionalFetch{client: c, ctx: g.ctx}
 		reader, err := c.openReader(g.ctx, t, g.options, fetch, g.traced)

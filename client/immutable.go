@@ -11,7 +11,7 @@ import (
 // It fails with ErrPreconditionFailed if the key has another version.
 // It has no effect while a metadata server runs v0.2.0.
 func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version uint64) error {
-	return c.useKey(ctx, "make immutable", bucket, key, func(t target) error {
+	return c.runWithKey(ctx, "make immutable", bucket, key, func(t target) error {
 		response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
 		if err != nil {
 			return err

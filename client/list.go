@@ -62,7 +62,7 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) i
 
 // ListPage returns one page of List. An unreachable shard is an error, never a shorter page.
 func (c *Client) ListPage(ctx context.Context, bucket string, options ListOptions) (page Page, err error) {
-	err = c.useBucket(ctx, bucket, func(current incarnation) error {
+	err = c.runWithBucket(ctx, bucket, func(current incarnation) error {
 		request, err := newListRequest(ctx, current, options)
 		if err != nil {
 			return err
@@ -87,7 +87,9 @@ func (c *Client) ListPage(ctx context.Context, bucket string, options ListOption
 }
 
 // newListRequest returns a request without shard IDs.
-func newListRequest(ctx context.Context, bucket incarnation, options ListOptions) (*protocol.ListObjectsRequest, error) {
+func newListRequest(
+	ctx context.Context, bucket incarnation, options ListOptions,
+) (*protocol.ListObjectsRequest, error) {
 	if max(len(options.Prefix), len(options.Delimiter), len(options.StartAfter)) > MaxKeyBytes {
 		return nil, fmt.Errorf("%w: prefix, delimiter and start key have %d, %d and %d bytes, the limit is %d each",
 			ErrInvalidArgument, len(options.Prefix), len(options.Delimiter), len(options.StartAfter), MaxKeyBytes)
@@ -132,8 +134,10 @@ func computeListStart(options ListOptions) []byte {
 	if options.StartAfter == "" {
 		return nil
 	}
-	if rest, hasPrefix := strings.CutPrefix(options.StartAfter, options.Prefix); hasPrefix && options.Delimiter != "" {
-		if component, _, isGrouped := strings.Cut(rest, options.Delimiter); isGrouped {
+	rest, hasPrefix := strings.CutPrefix(options.StartAfter, options.Prefix)
+	if hasPrefix && options.Delimiter != "" {
+		component, _, isGrouped := strings.Cut(rest, options.Delimiter)
+		if isGrouped {
 			// UTF-8 never contains 0xff, so this follows every key with the common prefix.
 			return []byte(options.Prefix + component + options.Delimiter + "\xff")
 		}
@@ -164,7 +168,8 @@ type shardPage[Entry any] struct {
 }
 
 // mergeShardPages fetches a page from the leaders of all shards, and returns the first limit distinct entries.
-func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protocol.BucketID, limit int, compare func(a, b Entry) int,
+func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protocol.BucketID, limit int,
+	compare func(a, b Entry) int,
 	fetchPage func(ctx context.Context, address string, shardIDs []protocol.ShardID) (shardPage[Entry], error),
 ) (entries []Entry, isTruncated bool, err error) {
 	ctx, cancel := c.limitStep(ctx)
@@ -177,22 +182,23 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protoco
 	var mutex sync.Mutex
 	// Entries above the last one of a truncated page may have unseen predecessors.
 	var bounds []Entry
-	err = c.router.CallShards(ctx, allShardIDs, func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-		if c.router.View().IsBucketDeleted(bucketID) {
-			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
-		}
-		page, err := fetchPage(ctx, address, shardIDs)
-		if err != nil {
-			return nil, err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		entries = append(entries, page.entries...)
-		if page.isTruncated && len(page.entries) > 0 {
-			bounds = append(bounds, page.entries[len(page.entries)-1])
-		}
-		return page.redirects, nil
-	})
+	err = c.router.CallShards(ctx, allShardIDs,
+		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+			if c.router.View().IsBucketDeleted(bucketID) {
+				return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
+			}
+			page, err := fetchPage(ctx, address, shardIDs)
+			if err != nil {
+				return nil, err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			entries = append(entries, page.entries...)
+			if page.isTruncated && len(page.entries) > 0 {
+				bounds = append(bounds, page.entries[len(page.entries)-1])
+			}
+			return page.redirects, nil
+		})
 	endStep(step, 0, err)
 	if err != nil {
 		return nil, false, convertError(ctx, err, ErrUnavailable)

@@ -29,8 +29,12 @@ func (c *Client) GetUpload(ctx context.Context, bucket, key, uploadID string) (U
 }
 
 // ListParts returns one page of an upload's parts.
-func (c *Client) ListParts(ctx context.Context, bucket, key, uploadID string, options ListPartsOptions) (PartPage, error) {
-	return c.fetchParts(ctx, bucket, key, uploadID, min(max(options.AfterNumber, 0), MaxPartCount), getPageSize(options.Limit))
+func (c *Client) ListParts(
+	ctx context.Context, bucket, key, uploadID string, options ListPartsOptions,
+) (PartPage, error) {
+	return c.fetchParts(
+		ctx, bucket, key, uploadID, min(max(options.AfterNumber, 0), MaxPartCount), getPageSize(options.Limit),
+	)
 }
 
 // ListAllParts returns an upload and all of its parts.
@@ -41,20 +45,27 @@ func (c *Client) ListAllParts(ctx context.Context, bucket, key, uploadID string)
 		if err != nil {
 			return UploadInfo{}, nil, err
 		}
-		if parts = append(parts, page.Parts...); !page.IsTruncated || len(page.Parts) == 0 {
+		parts = append(parts, page.Parts...)
+		if !page.IsTruncated || len(page.Parts) == 0 {
 			return page.Upload, parts, nil
 		}
 	}
 }
 
-func (c *Client) fetchParts(ctx context.Context, bucket, key, uploadID string, afterNumber, limit int) (page PartPage, err error) {
-	err = c.useUpload(ctx, "list parts of", bucket, key, uploadID, func(t target, uploadID []byte) error {
-		request := &protocol.ListPartsRequest{BucketId: t.bucketID, Key: key, UploadId: uploadID, AfterNumber: uint32(afterNumber), Limit: uint32(limit)}
-		response := &protocol.ListPartsResponse{}
-		if err := c.queryShard(ctx, t, protocol.Method_LIST_PARTS, request, response); err != nil {
-			return err
+func (c *Client) fetchParts(
+	ctx context.Context, bucket, key, uploadID string, afterNumber, limit int,
+) (page PartPage, err error) {
+	err = c.runWithUpload(ctx, "list parts of", bucket, key, uploadID, func(t target, uploadID []byte) error {
+		request := &protocol.ListPartsRequest{
+			BucketId: t.bucketID, Key: key, UploadId: uploadID, AfterNumber: uint32(afterNumber), Limit: uint32(limit),
 		}
-		if page.Upload, err = newUploadInfo(bucket, response.Upload); err != nil {
+		response := &protocol.ListPartsResponse{}
+		queryErr := c.queryShard(ctx, t, protocol.Method_LIST_PARTS, request, response)
+		if queryErr != nil {
+			return queryErr
+		}
+		page.Upload, err = newUploadInfo(bucket, response.Upload)
+		if err != nil {
 			return err
 		}
 		page.IsTruncated = response.IsTruncated
@@ -78,8 +89,10 @@ type UploadPage struct {
 }
 
 // ListUploads returns one page of a bucket's multipart uploads.
-func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUploadsOptions) (page UploadPage, err error) {
-	err = c.useBucket(ctx, bucket, func(current incarnation) error {
+func (c *Client) ListUploads(
+	ctx context.Context, bucket string, options ListUploadsOptions,
+) (page UploadPage, err error) {
+	err = c.runWithBucket(ctx, bucket, func(current incarnation) error {
 		bucketID := current.bucketID
 		var afterUploadID []byte
 		if options.AfterUploadID != "" {
@@ -93,21 +106,28 @@ func (c *Client) ListUploads(ctx context.Context, bucket string, options ListUpl
 		compareUploads := func(a, b *protocol.Upload) int {
 			return cmp.Or(cmp.Compare(a.Key, b.Key), bytes.Compare(a.UploadId, b.UploadId))
 		}
-		uploads, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareUploads, func(ctx context.Context, address string, shardIDs []protocol.ShardID) (shardPage[*protocol.Upload], error) {
-			request := &protocol.ListUploadsRequest{
-				ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, AfterKey: options.AfterKey, AfterUploadId: afterUploadID, Limit: uint32(limit),
-				Caller: protocol.GetCaller(ctx),
-			}
-			response := &protocol.ListUploadsResponse{}
-			_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_LIST_UPLOADS, Message: request, Response: response})
-			return shardPage[*protocol.Upload]{response.Uploads, response.IsTruncated, response.Redirects}, err
-		})
+		uploads, isTruncated, err := mergeShardPages(ctx, c, bucketID, limit, compareUploads,
+			func(
+				ctx context.Context, address string, shardIDs []protocol.ShardID,
+			) (shardPage[*protocol.Upload], error) {
+				request := &protocol.ListUploadsRequest{
+					ShardIds: shardIDs, BucketId: bucketID, Prefix: options.Prefix, AfterKey: options.AfterKey,
+					AfterUploadId: afterUploadID, Limit: uint32(limit),
+					Caller: protocol.GetCaller(ctx),
+				}
+				response := &protocol.ListUploadsResponse{}
+				_, err := c.router.Pool().Call(ctx, address, rpc.Request{
+					Method: protocol.Method_LIST_UPLOADS, Message: request, Response: response,
+				})
+				return shardPage[*protocol.Upload]{response.Uploads, response.IsTruncated, response.Redirects}, err
+			})
 		if err != nil {
 			return err
 		}
 		page = UploadPage{Uploads: make([]UploadInfo, len(uploads)), IsTruncated: isTruncated}
 		for index, upload := range uploads {
-			if page.Uploads[index], err = newUploadInfo(bucket, upload); err != nil {
+			page.Uploads[index], err = newUploadInfo(bucket, upload)
+			if err != nil {
 				return err
 			}
 		}

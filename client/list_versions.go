@@ -48,7 +48,7 @@ func (c *Client) ListVersions(
 func (c *Client) ListVersionsPage(
 	ctx context.Context, bucket string, options ListVersionsOptions,
 ) (page VersionPage, err error) {
-	err = c.useBucket(ctx, bucket, func(current incarnation) error {
+	err = c.runWithBucket(ctx, bucket, func(current incarnation) error {
 		request, err := newListRequest(ctx, current, options.ListOptions)
 		if err != nil {
 			return err
@@ -71,7 +71,7 @@ func (c *Client) ListVersionsPage(
 // ListKeyVersions is ListVersions for one key. It asks only that key's shard, for pageSize entries at a time.
 func (c *Client) ListKeyVersions(ctx context.Context, bucket, key string, pageSize int) iter.Seq2[VersionEntry, error] {
 	return iterateVersions(ListVersionsOptions{}, func(options ListVersionsOptions) (page VersionPage, err error) {
-		err = c.useKey(ctx, "list versions of", bucket, key, func(t target) error {
+		err = c.runWithKey(ctx, "list versions of", bucket, key, func(t target) error {
 			page, err = c.fetchKeyVersions(ctx, t, pageSize, options.StartAfterSequence)
 			return err
 		})

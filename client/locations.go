@@ -49,15 +49,16 @@ type window struct {
 }
 
 func (w window) findStripe(offset int64) *protocol.Stripe {
-	index, isFound := slices.BinarySearchFunc(w.stripes, uint64(offset), func(stripe *protocol.Stripe, offset uint64) int {
-		switch {
-		case offset < stripe.Offset:
-			return 1
-		case offset >= stripe.Offset+uint64(stripe.Size):
-			return -1
-		}
-		return 0
-	})
+	index, isFound := slices.BinarySearchFunc(w.stripes, uint64(offset),
+		func(stripe *protocol.Stripe, offset uint64) int {
+			switch {
+			case offset < stripe.Offset:
+				return 1
+			case offset >= stripe.Offset+uint64(stripe.Size):
+				return -1
+			}
+			return 0
+		})
 	if !isFound {
 		return nil
 	}
@@ -66,7 +67,8 @@ func (w window) findStripe(offset int64) *protocol.Stripe {
 
 func (l *locations) addWindow(added window) error {
 	for _, stripe := range added.stripes {
-		if err := stripe.Validate(); err != nil {
+		err := stripe.Validate()
+		if err != nil {
 			return fmt.Errorf("%w: invalid descriptor: %s", ErrUnreadable, err.Error())
 		}
 	}
@@ -85,7 +87,8 @@ func (l *locations) locateStripe(ctx context.Context, offset int64) (*protocol.S
 	l.mutex.Lock()
 	l.lastOffset = offset
 	for _, window := range l.windows {
-		if stripe := window.findStripe(offset); stripe != nil && time.Since(window.requestedAt) < lease {
+		stripe := window.findStripe(offset)
+		if stripe != nil && time.Since(window.requestedAt) < lease {
 			l.mutex.Unlock()
 			return stripe, nil
 		}
@@ -102,10 +105,12 @@ func (l *locations) fetchStripe(ctx context.Context, offset int64) (*protocol.St
 		return nil, err
 	}
 	fetched := window{response.GetStripes(), requestedAt}
-	if err := l.addWindow(fetched); err != nil {
+	err = l.addWindow(fetched)
+	if err != nil {
 		return nil, err
 	}
-	if stripe := fetched.findStripe(offset); stripe != nil {
+	stripe := fetched.findStripe(offset)
+	if stripe != nil {
 		return stripe, nil
 	}
 	return nil, fmt.Errorf("%w: version %d has no stripe at offset %d", ErrUnreadable, l.version, offset)
@@ -124,11 +129,14 @@ func (l *locations) lookUpVersion(ctx context.Context, offset, length uint64) (*
 			return response, err
 		}
 	}
-	operation := &protocol.Command_ExtendRead{ExtendRead: &protocol.ExtendRead{Version: l.version, Offset: offset, Length: length}}
+	operation := &protocol.Command_ExtendRead{
+		ExtendRead: &protocol.ExtendRead{Version: l.version, Offset: offset, Length: length},
+	}
 	result, err := l.client.proposeCommand(ctx, l.target, &protocol.Command{Operation: operation}, ErrUnavailable)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.isSuperseded, l.isExpired = true, errors.Is(err, ErrReadLeaseExpired)
+	l.isSuperseded = true
+	l.isExpired = errors.Is(err, ErrReadLeaseExpired)
 	return result.Lookup, err
 }
 
@@ -148,8 +156,12 @@ func (l *locations) renewLease(ctx context.Context) {
 	l.mutex.Lock()
 	offset := l.lastOffset
 	l.mutex.Unlock()
-	if _, err := l.fetchStripe(ctx, offset); err != nil && ctx.Err() == nil {
-		l.client.logger.Warn("read lease renewal failed", "bucket", l.target.bucket, "key", l.target.key, "version", l.version, "error", err)
+	_, err := l.fetchStripe(ctx, offset)
+	if err != nil && ctx.Err() == nil {
+		l.client.logger.Warn(
+			"read lease renewal failed", "bucket", l.target.bucket, "key", l.target.key, "version", l.version, "error",
+			err,
+		)
 	}
 	l.mutex.Lock()
 	l.isRenewing = false
@@ -191,14 +203,16 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 		if err == nil {
 			l.recordRead(read.extent.Length, time.Since(startedAt), !hasRead)
 		}
-		if err = convertError(ctx, err, ErrUnavailable); !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
+		err = convertError(ctx, err, ErrUnavailable)
+		if !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
 			return pieces, err
 		}
 		hasTimedOut := (retryIndex > 0) && (time.Since(startedAt) >= l.client.timeout)
 		if hasTimedOut || !sleepBeforeRetry(ctx, retryIndex) {
 			return nil, err
 		}
-		if read.stripe, err = l.fetchStripe(ctx, read.offset); err != nil {
+		read.stripe, err = l.fetchStripe(ctx, read.offset)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -211,7 +211,8 @@ func (c *Client) readManifestVersion(ctx context.Context, bucket, key string, ve
 		return RunInfo{}, err
 	}
 	defer reader.Close()
-	if size := reader.Info().Size; size > maxManifestBytes {
+	size := reader.Info().Size
+	if size > maxManifestBytes {
 		err := fmt.Errorf("%w: it has %d bytes, the limit is %d", ErrInvalidManifest, size, maxManifestBytes)
 		return RunInfo{}, wrapError("read", bucket, key, err)
 	}

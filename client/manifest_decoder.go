@@ -78,22 +78,26 @@ func (d *manifestDecoder) consumeDelimiter(expected json.Delim) error {
 
 func (d *manifestDecoder) decodeDocument() error {
 	d.startElement()
-	if err := d.consumeDelimiter('{'); err != nil {
+	err := d.consumeDelimiter('{')
+	if err != nil {
 		return err
 	}
 	for d.decoder.More() {
-		if err := d.decodeField(); err != nil {
+		err := d.decodeField()
+		if err != nil {
 			return err
 		}
 	}
-	if err := d.consumeDelimiter('}'); err != nil {
+	err = d.consumeDelimiter('}')
+	if err != nil {
 		return err
 	}
-	_, err := d.decoder.Token()
+	_, err = d.decoder.Token()
 	if !errors.Is(err, io.EOF) {
 		return cmp.Or(err, errors.New("another JSON value follows the manifest"))
 	}
-	if err := d.checkFormatVersion(); err != nil {
+	err = d.checkFormatVersion()
+	if err != nil {
 		return err
 	}
 	if d.manifest.Files == nil {
@@ -109,7 +113,8 @@ func (d *manifestDecoder) decodeField() error {
 	}
 	switch name {
 	case "format_version":
-		if err := d.decoder.Decode(&d.manifest.FormatVersion); err != nil {
+		err := d.decoder.Decode(&d.manifest.FormatVersion)
+		if err != nil {
 			return fmt.Errorf("format_version: %w", err)
 		}
 		// It is checked at once, because the entries of another version may not decode.
@@ -149,7 +154,8 @@ func decodeEntries[Entry manifestEntry](d *manifestDecoder, listType entryType, 
 		return fmt.Errorf("the %s list is repeated", listType)
 	}
 	*entries = []Entry{}
-	if err := d.consumeDelimiter('['); err != nil {
+	err := d.consumeDelimiter('[')
+	if err != nil {
 		return err
 	}
 	previousPath := ""
@@ -159,11 +165,13 @@ func decodeEntries[Entry manifestEntry](d *manifestDecoder, listType entryType, 
 			return fmt.Errorf("it exceeds the limit of %d entries", maxManifestEntryCount)
 		}
 		var entry Entry
-		if err := d.decoder.Decode(&entry); err != nil {
+		err := d.decoder.Decode(&entry)
+		if err != nil {
 			return err
 		}
 		encodedPath := entry.getEncodedPath()
-		if err := entry.validateEntry(); err != nil {
+		err = entry.validateEntry()
+		if err != nil {
 			return fmt.Errorf("path %.200q: %w", encodedPath, err)
 		}
 		if encodedPath <= previousPath || d.entryTypes[entry.GetLocalPath()] != "" {

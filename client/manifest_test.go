@@ -26,7 +26,9 @@ func TestParseManifest(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, manifest.Files, 2)
 
-	for _, paths := range [][]string{{""}, {"."}, {".."}, {"../a"}, {"a/../../b"}, {"/a"}, {"a//b"}, {"a/"}, {"a", "a"}, {"b", "a"}} {
+	for _, paths := range [][]string{
+		{""}, {"."}, {".."}, {"../a"}, {"a/../../b"}, {"/a"}, {"a//b"}, {"a/"}, {"a", "a"}, {"b", "a"},
+	} {
 		_, err := parseManifest(formatManifest(paths...))
 		require.ErrorIs(t, err, ErrInvalidManifest, paths)
 	}
@@ -58,7 +60,9 @@ func FuzzParseManifest(f *testing.F) {
 }
 
 func TestManifestStructure(t *testing.T) {
-	manifest, err := parseManifest([]byte(`{"files":[{"path":"a","version":1,"unknown":[1]}],"x":{},"format_version":1} `))
+	manifest, err := parseManifest(
+		[]byte(`{"files":[{"path":"a","version":1,"unknown":[1]}],"x":{},"format_version":1} `),
+	)
 	require.NoError(t, err)
 	require.Equal(t, []ManifestFile{{Path: "a", Version: 1}}, manifest.Files)
 

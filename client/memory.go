@@ -20,11 +20,12 @@ func (b *memoryBudget) setLimit(limitBytes int64) {
 
 // tryReserve grants at most half of what is available, so that the first
 // transfers, which may stall, leave some for those that follow. A third of
-// the limit is kept for the only stripe of a put (isBase), which otherwise shrinks.
-func (b *memoryBudget) tryReserve(byteCount int, isBase bool) bool {
+// the limit is kept for the only stripe of a put (isOnlyStripe), which otherwise shrinks.
+func (b *memoryBudget) tryReserve(byteCount int, isOnlyStripe bool) bool {
 	for {
 		available := b.availableBytes.Load()
-		if remaining := available - int64(byteCount); remaining < int64(byteCount) || !isBase && remaining < b.limitBytes/3 {
+		remaining := available - int64(byteCount)
+		if remaining < int64(byteCount) || (!isOnlyStripe && remaining < b.limitBytes/3) {
 			return false
 		}
 		if b.availableBytes.CompareAndSwap(available, available-int64(byteCount)) {

@@ -22,7 +22,9 @@ import (
 func TestWriteIdentitiesCommitOnce(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		data := testutil.GenerateBytes(smallSize)
-		for key, identity := range map[string]client.Identity{"id": {WriteID: f.store.NewWriteID()}, "idempotency": {IdempotencyKey: "request 1"}} {
+		for key, identity := range map[string]client.Identity{
+			"id": {WriteID: f.store.NewWriteID()}, "idempotency": {IdempotencyKey: "request 1"},
+		} {
 			outcome, err := f.store.GetOutcome(f.ctx, bucket, key, identity)
 			require.NoError(t, err)
 			require.Equal(t, client.OutcomeUnrecorded, outcome.Kind)
@@ -30,7 +32,10 @@ func TestWriteIdentitiesCommitOnce(t *testing.T) {
 			first, err := f.store.Put(f.ctx, bucket, key, bytes.NewReader(data), options)
 			require.NoError(t, err)
 
-			deletion := client.DeleteOptions{Identity: client.Identity{IdempotencyKey: "request 2"}, Condition: client.Condition{IfVersion: first.Version}}
+			deletion := client.DeleteOptions{
+				Identity:  client.Identity{IdempotencyKey: "request 2"},
+				Condition: client.Condition{IfVersion: first.Version},
+			}
 			for range 2 {
 				time.Sleep(time.Second)
 				outcome, err = f.store.Delete(f.ctx, bucket, key, deletion)
@@ -52,11 +57,14 @@ func TestWriteIdentitiesCommitOnce(t *testing.T) {
 func TestMetadataAndTagsAreStored(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		staged, err := f.store.Stage(f.ctx, bucket, "key", strings.NewReader("data"), client.PutOptions{
-			UserMetadata: map[string]string{"sample": "NA12878"}, SystemMetadata: map[string]string{"a": "1", "b": "2"}, Tags: map[string]string{"state": "raw"},
+			UserMetadata: map[string]string{"sample": "NA12878"}, SystemMetadata: map[string]string{"a": "1", "b": "2"},
+			Tags: map[string]string{"state": "raw"},
 		})
 		require.NoError(t, err)
 		f.requireAbsent("key")
-		expected, err := staged.Commit(f.ctx, client.CommitOptions{ETag: "etag", SystemMetadata: map[string]string{"b": "3"}})
+		expected, err := staged.Commit(f.ctx, client.CommitOptions{
+			ETag: "etag", SystemMetadata: map[string]string{"b": "3"},
+		})
 		require.NoError(t, err)
 		require.Equal(t, map[string]string{"a": "1", "b": "3"}, expected.SystemMetadata)
 		require.Equal(t, "etag", expected.ETag)
@@ -80,7 +88,8 @@ func TestWaitReturnsAtTheCommitAndSurvivesAnOutage(t *testing.T) {
 		_, err := f.store.Wait(ctx, bucket, "key", first.Version)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
-		waiter, woken := f.newClient("waiter"), make(chan client.ObjectInfo)
+		waiter := f.newClient("waiter")
+		woken := make(chan client.ObjectInfo)
 		go func() {
 			info, err := waiter.Wait(f.ctx, bucket, "key", first.Version)
 			assert.NoError(t, err)
@@ -91,7 +100,8 @@ func TestWaitReturnsAtTheCommitAndSurvivesAnOutage(t *testing.T) {
 		time.Sleep(2 * client.DefaultTimeout)
 		f.Network.Heal()
 		time.Sleep(10 * time.Second)
-		second, committedAt := f.putData("key", nil), time.Now()
+		second := f.putData("key", nil)
+		committedAt := time.Now()
 		require.Equal(t, second, <-woken)
 		require.Less(t, time.Since(committedAt), 20*time.Millisecond)
 	})
@@ -101,7 +111,8 @@ func TestWaitReturnsAtTheCommitAndSurvivesAnOutage(t *testing.T) {
 func listExpected(keys []string, options client.ListOptions) (entries []string) {
 	for _, key := range keys {
 		rest, hasPrefix := strings.CutPrefix(key, options.Prefix)
-		if index := strings.Index(rest, options.Delimiter); options.Delimiter != "" && index >= 0 {
+		index := strings.Index(rest, options.Delimiter)
+		if options.Delimiter != "" && index >= 0 {
 			key = options.Prefix + rest[:index] + options.Delimiter
 		}
 		if hasPrefix && key > options.StartAfter {
@@ -121,13 +132,17 @@ func TestListMergesShardsIntoFullPages(t *testing.T) {
 		}
 		var keys []string
 		for range 150 {
-			if key := generateText(5); key != "" {
+			key := generateText(5)
+			if key != "" {
 				keys = append(keys, f.putData(key, nil).Key)
 			}
 		}
 		slices.Sort(keys)
 		for range 200 {
-			options := client.ListOptions{Prefix: generateText(1), Delimiter: []string{"", "/", "ab"}[rand.N(3)], StartAfter: generateText(3), Limit: 1 + rand.N(30)}
+			options := client.ListOptions{
+				Prefix: generateText(1), Delimiter: []string{"", "/", "ab"}[rand.N(3)], StartAfter: generateText(3),
+				Limit: 1 + rand.N(30),
+			}
 			expected := listExpected(keys, options)
 			var actual []string
 			for entry, err := range f.store.List(f.ctx, bucket, options) {
@@ -168,7 +183,9 @@ func TestClientFollowsARecreatedBucket(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrBucketNotFound)
 			require.NoError(t, other.CreateBucket(f.ctx, bucket, client.BucketOptions{IsWriteOnce: true}))
 		})
-		_, err = f.store.Put(f.ctx, bucket, "key", bytes.NewReader(data), client.PutOptions{Progress: func(int64) { recreateBucket() }})
+		_, err = f.store.Put(f.ctx, bucket, "key", bytes.NewReader(data), client.PutOptions{Progress: func(int64) {
+			recreateBucket()
+		}})
 		require.NoError(t, err)
 		f.requireContent("key", data)
 		_, err = f.store.Put(f.ctx, bucket, "key", bytes.NewReader(data[1:]), client.PutOptions{})
@@ -185,7 +202,9 @@ func TestClientFollowsARecreatedBucket(t *testing.T) {
 
 func TestMultipartUpload(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		upload, err := f.store.CreateUpload(f.ctx, bucket, "key", client.UploadOptions{UserMetadata: map[string]string{"lane": "1"}})
+		upload, err := f.store.CreateUpload(
+			f.ctx, bucket, "key", client.UploadOptions{UserMetadata: map[string]string{"lane": "1"}},
+		)
 		require.NoError(t, err)
 		aborted, err := f.store.CreateUpload(f.ctx, bucket, "other", client.UploadOptions{})
 		require.NoError(t, err)
@@ -195,12 +214,16 @@ func TestMultipartUpload(t *testing.T) {
 		require.Equal(t, upload.UploadID, page.Uploads[0].UploadID)
 		require.NoError(t, f.store.AbortUpload(f.ctx, bucket, "other", aborted.UploadID))
 		for _, uploadID := range []string{aborted.UploadID, "malformed"} {
-			_, err = f.store.StagePart(f.ctx, bucket, "other", uploadID, 1, strings.NewReader("data"), client.PartOptions{})
+			_, err = f.store.StagePart(
+				f.ctx, bucket, "other", uploadID, 1, strings.NewReader("data"), client.PartOptions{},
+			)
 			require.ErrorIs(t, err, client.ErrUploadNotFound)
 		}
 
 		uploadPart := func(number int, data []byte) client.PartInfo {
-			staged, err := f.store.StagePart(f.ctx, bucket, "key", upload.UploadID, number, newStream(data), client.PartOptions{})
+			staged, err := f.store.StagePart(
+				f.ctx, bucket, "key", upload.UploadID, number, newStream(data), client.PartOptions{},
+			)
 			require.NoError(t, err)
 			part, err := staged.Finish(f.ctx, client.CommitOptions{ETag: "etag"})
 			require.NoError(t, err)
@@ -211,7 +234,9 @@ func TestMultipartUpload(t *testing.T) {
 		for index, data := range contents {
 			uploadPart(1+2*index, data)
 		}
-		_, err = f.store.CompleteUpload(f.ctx, bucket, "key", upload.UploadID, []client.PartInfo{replaced}, client.CompleteOptions{})
+		_, err = f.store.CompleteUpload(
+			f.ctx, bucket, "key", upload.UploadID, []client.PartInfo{replaced}, client.CompleteOptions{},
+		)
 		require.ErrorIs(t, err, client.ErrInvalidPart)
 		listed, parts, err := f.store.ListAllParts(f.ctx, bucket, "key", upload.UploadID)
 		require.NoError(t, err)
@@ -219,7 +244,9 @@ func TestMultipartUpload(t *testing.T) {
 		require.Len(t, parts, len(contents))
 		f.requireAbsent("key")
 
-		options := client.CompleteOptions{Identity: client.Identity{IdempotencyKey: upload.UploadID}, Condition: client.Condition{IfAbsent: true}}
+		options := client.CompleteOptions{
+			Identity: client.Identity{IdempotencyKey: upload.UploadID}, Condition: client.Condition{IfAbsent: true},
+		}
 		first, err := f.store.CompleteUpload(f.ctx, bucket, "key", upload.UploadID, parts, options)
 		require.NoError(t, err)
 		repeated, err := f.store.CompleteUpload(f.ctx, bucket, "key", upload.UploadID, parts, options)

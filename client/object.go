@@ -89,12 +89,16 @@ func newObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, err
 func newPartInfos(parts []*protocol.Part) ([]PartInfo, error) {
 	var infos []PartInfo
 	for _, part := range parts {
-		info := PartInfo{Number: int(part.Number), Size: int64(part.Size), ETag: part.Etag, ModifiedAt: convertTime(part.ModifiedUnixMs)}
+		info := PartInfo{
+			Number: int(part.Number), Size: int64(part.Size), ETag: part.Etag,
+			ModifiedAt: convertTime(part.ModifiedUnixMs),
+		}
 		info.CRC64 = part.Crc64
 		copy(info.ID[:], part.PartId)
 		copy(info.Checksum[:], part.Checksum)
 		var err error
-		if _, info.SystemMetadata, _, err = decodeMetadata(part.Attributes, nil); err != nil {
+		_, info.SystemMetadata, _, err = decodeMetadata(part.Attributes, nil)
+		if err != nil {
 			return nil, err
 		}
 		infos = append(infos, info)
@@ -103,29 +107,37 @@ func newPartInfos(parts []*protocol.Part) ([]PartInfo, error) {
 }
 
 // encodeMetadata returns the encoded Attributes and Tags messages.
-func encodeMetadata(userMetadata, systemMetadata, tags map[string]string) (encodedAttributes, encodedTags []byte, err error) {
+func encodeMetadata(
+	userMetadata, systemMetadata, tags map[string]string,
+) (encodedAttributes, encodedTags []byte, err error) {
 	if len(userMetadata)+len(systemMetadata)+len(tags) == 0 {
 		return nil, nil, nil
 	}
-	attributesMessage, tagsMessage := &protocol.Attributes{UserMetadata: userMetadata, SystemMetadata: systemMetadata}, &protocol.Tags{Tags: tags}
+	attributesMessage := &protocol.Attributes{UserMetadata: userMetadata, SystemMetadata: systemMetadata}
+	tagsMessage := &protocol.Tags{Tags: tags}
 	if max(attributesMessage.SizeVT(), tagsMessage.SizeVT()) > protocol.MaxAttributesBytes {
 		return nil, nil, fmt.Errorf("%w: metadata has %d bytes and tags have %d, the limit is %d each",
 			ErrInvalidArgument, attributesMessage.SizeVT(), tagsMessage.SizeVT(), protocol.MaxAttributesBytes)
 	}
-	if encodedAttributes, err = attributesMessage.MarshalVT(); err != nil {
+	encodedAttributes, err = attributesMessage.MarshalVT()
+	if err != nil {
 		return nil, nil, err
 	}
 	encodedTags, err = tagsMessage.MarshalVT()
 	return encodedAttributes, encodedTags, err
 }
 
-func decodeMetadata(encodedAttributes, encodedTags []byte) (userMetadata, systemMetadata, tags map[string]string, err error) {
+func decodeMetadata(encodedAttributes, encodedTags []byte) (
+	userMetadata, systemMetadata, tags map[string]string, err error,
+) {
 	var attributesMessage protocol.Attributes
 	var tagsMessage protocol.Tags
-	if err := attributesMessage.UnmarshalVT(encodedAttributes); err != nil {
+	err = attributesMessage.UnmarshalVT(encodedAttributes)
+	if err != nil {
 		return nil, nil, nil, fmt.Errorf("decode the stored metadata: %w", err)
 	}
-	if err := tagsMessage.UnmarshalVT(encodedTags); err != nil {
+	err = tagsMessage.UnmarshalVT(encodedTags)
+	if err != nil {
 		return nil, nil, nil, fmt.Errorf("decode the stored tags: %w", err)
 	}
 	return attributesMessage.UserMetadata, attributesMessage.SystemMetadata, tagsMessage.Tags, nil

@@ -23,7 +23,9 @@ func (c Condition) encode() *protocol.Condition {
 	if c == (Condition{}) {
 		return nil
 	}
-	return &protocol.Condition{IfAbsent: c.IfAbsent, IfVersion: c.IfVersion, IfExists: c.IfExists, IfEtag: c.IfETag, IfNotEtag: c.IfNotETag}
+	return &protocol.Condition{
+		IfAbsent: c.IfAbsent, IfVersion: c.IfVersion, IfExists: c.IfExists, IfEtag: c.IfETag, IfNotEtag: c.IfNotETag,
+	}
 }
 
 // OutcomeKind says what became of a write ID.
@@ -76,7 +78,9 @@ var errOverwriteDenied = fmt.Errorf("%w: %w: the key exists, and a create grant 
 	ErrPermissionDenied, ErrPreconditionFailed)
 
 // proposeWrite proposes a command with a write ID. Any outcome but a commit is an *Error with the write ID.
-func (c *Client) proposeWrite(ctx context.Context, operation string, t target, write *protocol.Write, command *protocol.Command) (Outcome, error) {
+func (c *Client) proposeWrite(
+	ctx context.Context, operation string, t target, write *protocol.Write, command *protocol.Command,
+) (Outcome, error) {
 	var result *protocol.CommandResult
 	step, err := c.admitWrite(ctx, t, command)
 	if err == nil {
@@ -112,15 +116,18 @@ func (c *Client) proposeWrite(ctx context.Context, operation string, t target, w
 	default:
 		err = fmt.Errorf("%w: the key has version %d", ErrPreconditionFailed, outcome.PreviousVersion)
 	}
-	return Outcome{}, &Error{Operation: operation, Bucket: t.bucket, Key: t.key, WriteID: outcome.WriteID, CurrentVersion: outcome.PreviousVersion, Err: err}
+	return Outcome{}, &Error{
+		Operation: operation, Bucket: t.bucket, Key: t.key, WriteID: outcome.WriteID,
+		CurrentVersion: outcome.PreviousVersion, Err: err,
+	}
 }
 
-// useWrite is useKey for one write. It encodes identity once, after the map has supplied the cluster's time.
-func (c *Client) useWrite(
+// runWithWrite is runWithKey for one write. It encodes identity once, after the map has supplied the cluster's time.
+func (c *Client) runWithWrite(
 	ctx context.Context, operation, bucket, key string, identity Identity, use func(target, *protocol.Write) error,
 ) error {
 	var write *protocol.Write
-	return c.useKey(ctx, operation, bucket, key, func(t target) error {
+	return c.runWithKey(ctx, operation, bucket, key, func(t target) error {
 		if write == nil {
 			write = c.newWrite(identity)
 		}
@@ -148,12 +155,13 @@ func (c *Client) Delete(ctx context.Context, bucket, key string, options DeleteO
 func (c *Client) runWrite(ctx context.Context, operation, bucket, key string, identity Identity,
 	buildCommand func(*protocol.Write) *protocol.Command,
 ) (outcome Outcome, err error) {
-	if err := identity.validate(); err != nil {
-		return Outcome{}, wrapError(operation, bucket, key, err)
+	validateErr := identity.validate()
+	if validateErr != nil {
+		return Outcome{}, wrapError(operation, bucket, key, validateErr)
 	}
 	ctx, traced := c.startOperation(ctx, operation, bucket, key)
 	defer func() { c.endOperation(traced, err) }()
-	err = c.useWrite(ctx, operation, bucket, key, identity, func(t target, write *protocol.Write) error {
+	err = c.runWithWrite(ctx, operation, bucket, key, identity, func(t target, write *protocol.Write) error {
 		outcome, err = c.proposeWrite(ctx, operation, t, write, buildCommand(write))
 		return err
 	})
@@ -169,13 +177,15 @@ func (c *Client) Resolve(ctx context.Context, bucket, key string, writeID WriteI
 
 // ResolveIdentity is Resolve for a write ID or an idempotency key.
 func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identity Identity) (Outcome, error) {
-	outcome, err := c.fetchOutcome(ctx, "resolve", bucket, key, identity, func(t target, write *protocol.Write) (*protocol.Outcome, error) {
-		operation := &protocol.Command_ResolveWrite{ResolveWrite: &protocol.ResolveWrite{Write: write}}
-		result, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
-		return result.Outcome, err
-	})
+	outcome, err := c.fetchOutcome(ctx, "resolve", bucket, key, identity,
+		func(t target, write *protocol.Write) (*protocol.Outcome, error) {
+			operation := &protocol.Command_ResolveWrite{ResolveWrite: &protocol.ResolveWrite{Write: write}}
+			result, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
+			return result.Outcome, err
+		})
 	err = convertWriteError(err, writeState{isResolving: true})
-	if failure, isWrapped := errors.AsType[*Error](err); isWrapped {
+	failure, isWrapped := errors.AsType[*Error](err)
+	if isWrapped {
 		failure.WriteID = identity.WriteID
 	}
 	return outcome, err
@@ -183,22 +193,27 @@ func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identi
 
 // GetOutcome reads the outcome of a write without settling it, so OutcomeUnrecorded proves nothing.
 func (c *Client) GetOutcome(ctx context.Context, bucket, key string, identity Identity) (Outcome, error) {
-	return c.fetchOutcome(ctx, "get outcome", bucket, key, identity, func(t target, write *protocol.Write) (*protocol.Outcome, error) {
-		outcome := &protocol.Outcome{}
-		return outcome, c.queryShard(ctx, t, protocol.Method_GET_OUTCOME, &protocol.GetOutcomeRequest{BucketId: t.bucketID, Key: key, Write: write}, outcome)
-	})
+	return c.fetchOutcome(ctx, "get outcome", bucket, key, identity,
+		func(t target, write *protocol.Write) (*protocol.Outcome, error) {
+			outcome := &protocol.Outcome{}
+			return outcome, c.queryShard(
+				ctx, t, protocol.Method_GET_OUTCOME,
+				&protocol.GetOutcomeRequest{BucketId: t.bucketID, Key: key, Write: write}, outcome,
+			)
+		})
 }
 
 func (c *Client) fetchOutcome(ctx context.Context, operation, bucket, key string, identity Identity,
 	fetch func(target, *protocol.Write) (*protocol.Outcome, error),
 ) (outcome Outcome, err error) {
-	if err = identity.validate(); identity.isZero() {
+	err = identity.validate()
+	if identity.isZero() {
 		err = fmt.Errorf("%w: the write ID is unset", ErrInvalidArgument)
 	}
 	if err != nil {
 		return Outcome{}, wrapError(operation, bucket, key, err)
 	}
-	err = c.useWrite(ctx, operation, bucket, key, identity, func(t target, write *protocol.Write) error {
+	err = c.runWithWrite(ctx, operation, bucket, key, identity, func(t target, write *protocol.Write) error {
 		recorded, err := fetch(t, write)
 		if err == nil {
 			outcome = newOutcome(write, recorded)

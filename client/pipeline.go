@@ -78,7 +78,8 @@ func (p *partPipeline) startStripes(ctx context.Context, group *errgroup.Group, 
 	for data := firstStripe; ; data = (stripeData{}) {
 		if data.Buffer == nil {
 			data = p.allocateStripe()
-			if err := p.source.fillStripe(ctx, data, 0); err != nil {
+			err := p.source.fillStripe(ctx, data, 0)
+			if err != nil {
 				// This cancels the other stripes, unless a failure of theirs is the cause.
 				group.Go(func() error { return err })
 				break
@@ -115,7 +116,8 @@ func (p *partPipeline) continueWithPart(source *sourceReader) *partPipeline {
 func (p *partPipeline) allocateStripe() stripeData {
 	for {
 		if p.inFlightCount < p.depth && len(p.durations) == 0 {
-			if data, isAllocated := p.source.allocateStripe(p.inFlightCount == 0); isAllocated {
+			data, isAllocated := p.source.allocateStripe(p.inFlightCount == 0)
+			if isAllocated {
 				return data
 			}
 		}
@@ -153,7 +155,9 @@ func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error 
 			return err
 		}
 		stripe.Offset = uint64(data.offset)
-		operation := &protocol.Command_AttachAttempt{AttachAttempt: &protocol.AttachAttempt{UploadId: p.uploadID, PartId: p.partID, Stripe: stripe}}
+		operation := &protocol.Command_AttachAttempt{
+			AttachAttempt: &protocol.AttachAttempt{UploadId: p.uploadID, PartId: p.partID, Stripe: stripe},
+		}
 		_, err = p.client.proposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable)
 		if err == nil {
 			reportProgress(p.progress, len(data.Bytes))
@@ -170,11 +174,14 @@ func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error 
 func (p *partPipeline) renewUntilDone(ctx context.Context) error {
 	for {
 		settings := p.client.getSettings()
-		interval := min(settings.StageTimeout(), time.Duration(settings.MultipartTimeoutMs)*time.Millisecond) / renewalsPerTimeout
+		interval := min(
+			settings.StageTimeout(), time.Duration(settings.MultipartTimeoutMs)*time.Millisecond,
+		) / renewalsPerTimeout
 		if async.Sleep(ctx, interval) != nil {
 			return nil //nolint:nilerr // The end of ctx is the normal way to stop the renewals.
 		}
-		if err := p.renewPart(ctx); err != nil {
+		err := p.renewPart(ctx)
+		if err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ type PresignOptions struct {
 // The gateway checks the access key's grants at each use.
 func (c *Client) Presign(ctx context.Context, bucket, key string, options PresignOptions) (string, error) {
 	var signedURL string
-	err := c.useKey(ctx, "presign", bucket, key, func(t target) (err error) {
+	err := c.runWithKey(ctx, "presign", bucket, key, func(t target) (err error) {
 		signedURL, err = c.signURL(t, options)
 		return err
 	})

@@ -22,7 +22,7 @@ func (s *StagedObject) probeCondition(ctx context.Context) error {
 		return nil
 	}
 	response, err := s.client.lookUpKey(ctx, s.target, &protocol.LookupRequest{}, nil)
-	if err != nil && !errors.Is(err, ErrNotFound) || condition.IsMet(response.Object) {
+	if (err != nil && !errors.Is(err, ErrNotFound)) || condition.IsMet(response.Object) {
 		return nil
 	}
 	object, err := s.buildObject(CommitOptions{})
@@ -31,7 +31,8 @@ func (s *StagedObject) probeCondition(ctx context.Context) error {
 	}
 	s.write = s.client.newWrite(s.options.Identity)
 	commit := &protocol.Commit{Write: s.write, Condition: condition, Object: object}
-	if _, err = s.client.commitObject(ctx, "put", s.target, commit); errors.Is(err, ErrPreconditionFailed) {
+	_, err = s.client.commitObject(ctx, "put", s.target, commit)
+	if errors.Is(err, ErrPreconditionFailed) {
 		return err
 	}
 	return nil

@@ -21,7 +21,8 @@ func TestStaleConditionIsRejectedBeforeStaging(t *testing.T) {
 			})
 			return info, stagedBytes, err
 		}
-		winnerID, loserID := f.store.NewWriteID(), f.store.NewWriteID()
+		winnerID := f.store.NewWriteID()
+		loserID := f.store.NewWriteID()
 		winner, _, err := putIfAbsent(winnerID)
 		require.NoError(t, err)
 		retried, _, err := putIfAbsent(winnerID)

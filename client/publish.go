@@ -75,7 +75,8 @@ func (p *publication) getFullPath(file ManifestFile) string {
 }
 
 func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo, error) {
-	if err := p.scanAndValidate(ctx, directory); err != nil {
+	err := p.scanAndValidate(ctx, directory)
+	if err != nil {
 		return RunInfo{}, err
 	}
 	p.scan.waitUntilConclusive()
@@ -94,18 +95,21 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 }
 
 func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
-	if err := p.checkNoRemovedRun(ctx); err != nil {
+	err := p.checkNoRemovedRun(ctx)
+	if err != nil {
 		return RunInfo{}, err
 	}
 	p.manifest = p.scan.manifest
 	p.manifest.Files = slices.Clone(p.manifest.Files)
-	if err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile); err != nil {
+	err = processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
+	if err != nil {
 		return RunInfo{}, err
 	}
 	if p.hasConflicts() {
 		return RunInfo{}, p.explainConflicts(ctx)
 	}
-	if err := p.verifyRun(ctx); err != nil {
+	err = p.verifyRun(ctx)
+	if err != nil {
 		return RunInfo{}, err
 	}
 	return p.commitManifest(ctx)
@@ -113,21 +117,24 @@ func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
 
 // restoreRun checks that the directory has the content of a published manifest, and uploads the missing objects.
 func (p *publication) restoreRun(ctx context.Context, published Manifest) error {
-	if err := p.checkPublishedStructure(published); err != nil {
+	err := p.checkPublishedStructure(published)
+	if err != nil {
 		return err
 	}
 	p.isPublished = true
 	p.manifest = published
 	p.manifest.Files = slices.Clone(published.Files)
 	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
-		if err := p.compareFile(ctx, *file); err != nil {
+		err := p.compareFile(ctx, *file)
+		if err != nil {
 			return err
 		}
 		// The manifest may be a copy, whose versions belong to other keys.
 		file.Version = 0
 		return p.ensureStored(ctx, file, addBytes)
 	}
-	if err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, restoreFile); err != nil {
+	err = processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, restoreFile)
+	if err != nil {
 		return err
 	}
 	return p.verifyRun(ctx)
@@ -150,7 +157,8 @@ func (p *publication) checkPublishedStructure(published Manifest) error {
 
 // verifyRun checks the objects and then the directory again, since hours may have passed since the first file.
 func (p *publication) verifyRun(ctx context.Context) error {
-	if err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, nil, p.ensureStored); err != nil {
+	err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, nil, p.ensureStored)
+	if err != nil {
 		return err
 	}
 	return p.verifyDirectory(ctx)
@@ -316,7 +324,8 @@ func (p *publication) newConflictError(stored ManifestFile, advice string) error
 
 func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
 	var encoded bytes.Buffer
-	if err := json.NewEncoder(&encoded).Encode(p.manifest); err != nil {
+	err := json.NewEncoder(&encoded).Encode(p.manifest)
+	if err != nil {
 		return RunInfo{}, err
 	}
 	options := PutOptions{

@@ -15,7 +15,8 @@ import (
 // The result's Manifest lists the entries that Publish would store, without versions and hashes.
 func PlanPublish(ctx context.Context, directory, bucket, prefix string, options PublishOptions) (RunInfo, error) {
 	p := &publication{bucket: bucket, prefix: prefix, options: options}
-	if err := p.scanAndValidate(ctx, directory); err != nil {
+	err := p.scanAndValidate(ctx, directory)
+	if err != nil {
 		return RunInfo{}, wrapError("publish", bucket, prefix, err)
 	}
 	return newRunInfo(p.scan.manifest, ObjectInfo{Bucket: bucket, Key: joinKey(prefix, ManifestName)}), nil
@@ -39,7 +40,8 @@ func (p *publication) scanAndValidate(ctx context.Context, directory string) err
 func (p *publication) validateScan() error {
 	manifest := p.scan.manifest
 	for _, file := range manifest.Files {
-		if err := protocol.ValidateKey(joinKey(p.prefix, file.Path)); err != nil {
+		err := protocol.ValidateKey(joinKey(p.prefix, file.Path))
+		if err != nil {
 			p.scan.addProblem(file.GetLocalPath(), convertInvalid(err))
 		}
 	}
@@ -49,7 +51,8 @@ func (p *publication) validateScan() error {
 	for _, link := range manifest.Links {
 		p.scan.addProblem(link.GetLocalPath(), link.validateEntry())
 	}
-	if manifestBytes := p.computeMaxManifestBytes(); manifestBytes > maxManifestBytes {
+	manifestBytes := p.computeMaxManifestBytes()
+	if manifestBytes > maxManifestBytes {
 		p.scan.addProblem(".", fmt.Errorf("its manifest may need %d bytes, the limit is %d; publish fewer files",
 			manifestBytes, maxManifestBytes))
 	}

@@ -43,7 +43,7 @@ func (e *PublishConflictError) Unwrap() error { return ErrPreconditionFailed }
 // checkNoRemovedRun detects before the first upload that a write-once bucket would refuse the manifest.
 func (p *publication) checkNoRemovedRun(ctx context.Context) error {
 	c := p.client
-	return c.useKey(ctx, "publish", p.bucket, joinKey(p.prefix, ManifestName), func(t target) error {
+	return c.runWithKey(ctx, "publish", p.bucket, joinKey(p.prefix, ManifestName), func(t target) error {
 		if !c.router.View().Bucket(t.bucketID).GetIsWriteOnce() {
 			return nil
 		}

@@ -58,7 +58,9 @@ type CommitOptions struct {
 //
 // If source is an *os.File of a regular file that changes while it is read, Put fails with ErrFileChanged.
 // If the staged data expires and source is an io.Seeker, Put stages it again.
-func (c *Client) Put(ctx context.Context, bucket, key string, source io.Reader, options PutOptions) (ObjectInfo, error) {
+func (c *Client) Put(
+	ctx context.Context, bucket, key string, source io.Reader, options PutOptions,
+) (ObjectInfo, error) {
 	ctx, traced := c.startOperation(ctx, "put", bucket, key)
 	info, err := c.stageAndCommit(ctx, bucket, key, source, options)
 	c.endOperation(traced, err)
@@ -79,7 +81,8 @@ func (c *Client) stageAndCommit(
 		var info ObjectInfo
 		staged, err := (&StagedObject{client: c, options: options, mayProbe: true}).stage(ctx, bucket, key, source)
 		if err == nil && options.BeforeCommit != nil {
-			if err := options.BeforeCommit(staged); err != nil {
+			err := options.BeforeCommit(staged)
+			if err != nil {
 				return ObjectInfo{}, wrapError("put", bucket, key, err)
 			}
 		}
@@ -90,7 +93,8 @@ func (c *Client) stageAndCommit(
 		if !errors.Is(err, ErrAttemptExpired) || !isSeekable || stageCount == maxStageCount {
 			return info, err
 		}
-		if _, seekErr := seeker.Seek(startOffset, io.SeekStart); seekErr != nil {
+		_, seekErr := seeker.Seek(startOffset, io.SeekStart)
+		if seekErr != nil {
 			return ObjectInfo{}, err
 		}
 		if staged != nil && options.isZero() {
@@ -133,7 +137,9 @@ type StagedObject struct {
 }
 
 // Stage is the first half of Put: it makes the source durable, but not visible.
-func (c *Client) Stage(ctx context.Context, bucket, key string, source io.Reader, options PutOptions) (*StagedObject, error) {
+func (c *Client) Stage(
+	ctx context.Context, bucket, key string, source io.Reader, options PutOptions,
+) (*StagedObject, error) {
 	ctx, traced := c.startOperation(ctx, "stage", bucket, key)
 	staged, err := (&StagedObject{client: c, options: options}).stage(ctx, bucket, key, source)
 	c.endOperation(traced, err)
@@ -177,13 +183,16 @@ func (s *StagedObject) stageVerifiedSource(ctx context.Context, bucket, key stri
 }
 
 func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, source io.Reader) (err error) {
-	if err := s.options.validate(); err != nil {
-		return err
+	validateErr := s.options.validate()
+	if validateErr != nil {
+		return validateErr
 	}
-	if _, err := s.buildObject(CommitOptions{}); err != nil {
-		return err
+	_, buildErr := s.buildObject(CommitOptions{})
+	if buildErr != nil {
+		return buildErr
 	}
-	if s.target, err = s.client.resolveTarget(ctx, bucket, key); err != nil {
+	s.target, err = s.client.resolveTarget(ctx, bucket, key)
+	if err != nil {
 		return err
 	}
 	if s.options.isResumable {
@@ -207,13 +216,16 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 		return s.stageUpload(ctx, reader, data)
 	}
 	defer reader.releaseStripe(data)
-	s.size, s.checksum = int64(len(data.Bytes)), xxh3.Hash128(data.Bytes).Bytes()
+	s.size = int64(len(data.Bytes))
+	s.checksum = xxh3.Hash128(data.Bytes).Bytes()
 	s.crc64 = crc.Compute64(data.Bytes)
 	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
 		s.inlineData = append(s.inlineData, data.Bytes...)
-	} else if err := s.probeCondition(ctx); err != nil {
-		return err
 	} else {
+		err := s.probeCondition(ctx)
+		if err != nil {
+			return err
+		}
 		s.stripe, err = s.client.admitAndStage(ctx, s.target, data.Bytes)
 		if err != nil {
 			return err
@@ -225,7 +237,8 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 
 // stageUpload stages an object of several stripes as an upload with one part.
 func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, firstStripe stripeData) error {
-	if err := s.createUpload(ctx); err != nil {
+	err := s.createUpload(ctx)
+	if err != nil {
 		reader.releaseStripe(firstStripe)
 		return err
 	}
@@ -295,7 +308,10 @@ func (s *StagedObject) commitContent(ctx context.Context, options CommitOptions)
 	if err != nil {
 		return ObjectInfo{}, s.target.wrapError("put", err)
 	}
-	commit := &protocol.Commit{Write: s.write, Condition: s.options.encode(), Object: object, InlineData: s.inlineData, Stripe: s.stripe, UploadId: s.uploadID}
+	commit := &protocol.Commit{
+		Write: s.write, Condition: s.options.encode(), Object: object, InlineData: s.inlineData, Stripe: s.stripe,
+		UploadId: s.uploadID,
+	}
 	commit.Receipt = []byte(options.Receipt)
 	commit.Parts = s.parts
 	startTime := time.Now()
@@ -317,7 +333,9 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 		maps.Copy(systemMetadata, s.options.SystemMetadata)
 		maps.Copy(systemMetadata, options.SystemMetadata)
 	}
-	object := &protocol.Object{Size: uint64(s.size), Checksum: s.checksum[:], Etag: cmp.Or(options.ETag, s.options.ETag)}
+	object := &protocol.Object{
+		Size: uint64(s.size), Checksum: s.checksum[:], Etag: cmp.Or(options.ETag, s.options.ETag),
+	}
 	object.Crc64 = s.crc64
 	object.IsImmutable = s.options.IsImmutable
 	var err error
@@ -325,13 +343,19 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 	return object, err
 }
 
-func (c *Client) commitObject(ctx context.Context, operation string, t target, commit *protocol.Commit) (ObjectInfo, error) {
-	outcome, err := c.proposeWrite(ctx, operation, t, commit.Write, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+func (c *Client) commitObject(
+	ctx context.Context, operation string, t target, commit *protocol.Commit,
+) (ObjectInfo, error) {
+	outcome, err := c.proposeWrite(
+		ctx, operation, t, commit.Write, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}},
+	)
 	if err != nil {
 		return ObjectInfo{}, err
 	}
 	info, err := newObjectInfo(t.bucket, t.key, commit.Object)
-	info.Version, info.ModifiedAt, info.WriteID = outcome.Version, outcome.ModifiedAt, outcome.WriteID
+	info.Version = outcome.Version
+	info.ModifiedAt = outcome.ModifiedAt
+	info.WriteID = outcome.WriteID
 	info.VersionID = outcome.VersionID
 	return info, t.wrapError(operation, err)
 }

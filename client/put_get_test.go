@@ -25,12 +25,16 @@ import (
 func TestObjectsOfEverySizeRoundTrip(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		content := testutil.GenerateBytes(stripeSize + 1)
-		for _, size := range []int{0, 1, 4096, 4097, smallSize, 200_003, 1 << 20, 1<<20 + 1, stripeSize, stripeSize + 1} {
+		for _, size := range []int{
+			0, 1, 4096, 4097, smallSize, 200_003, 1 << 20, 1<<20 + 1, stripeSize, stripeSize + 1,
+		} {
 			data := content[:size]
 			for index, source := range []io.Reader{bytes.NewReader(data), newStream(data)} {
 				key := fmt.Sprint(size, "/", index)
 				var stagedBytes atomic.Int64
-				info, err := f.store.Put(f.ctx, bucket, key, source, client.PutOptions{Progress: func(byteCount int64) { stagedBytes.Add(byteCount) }})
+				info, err := f.store.Put(f.ctx, bucket, key, source, client.PutOptions{Progress: func(byteCount int64) {
+					stagedBytes.Add(byteCount)
+				}})
 				require.NoError(t, err, key)
 				require.EqualValues(t, size, stagedBytes.Load())
 				require.EqualValues(t, size, info.Size)
@@ -65,7 +69,9 @@ func TestReaderDeliversRanges(t *testing.T) {
 				requireRemainder(t, reader, data[:3])
 				require.NoError(t, reader.Close())
 			}
-			for _, invalid := range []client.Range{{Offset: int64(size)}, {Offset: 1e18}, {Offset: -1}, {Length: -1}, {Offset: 1, Suffix: 1}} {
+			for _, invalid := range []client.Range{
+				{Offset: int64(size)}, {Offset: 1e18}, {Offset: -1}, {Length: -1}, {Offset: 1, Suffix: 1},
+			} {
 				_, err := f.store.Get(f.ctx, bucket, "key", client.GetOptions{Range: &invalid})
 				require.ErrorIs(t, err, client.ErrInvalidRange)
 				failure, _ := errors.AsType[*client.Error](err)
@@ -81,7 +87,8 @@ func requireConcurrentReadAt(t *testing.T, reader *client.Reader, data []byte) {
 	var group sync.WaitGroup
 	for range 16 {
 		group.Go(func() {
-			offset, destination := rand.N(len(data)), make([]byte, 1+rand.N(min(len(data), 3<<20)))
+			offset := rand.N(len(data))
+			destination := make([]byte, 1+rand.N(min(len(data), 3<<20)))
 			readCount, err := reader.ReadAt(destination, int64(offset))
 			expected := data[offset:min(offset+len(destination), len(data))]
 			if len(expected) < len(destination) {
@@ -89,7 +96,9 @@ func requireConcurrentReadAt(t *testing.T, reader *client.Reader, data []byte) {
 			} else {
 				assert.NoError(t, err)
 			}
-			assert.True(t, bytes.Equal(expected, destination[:readCount]), "%d bytes at offset %d", len(destination), offset)
+			assert.True(
+				t, bytes.Equal(expected, destination[:readCount]), "%d bytes at offset %d", len(destination), offset,
+			)
 		})
 	}
 	group.Wait()
@@ -98,7 +107,10 @@ func requireConcurrentReadAt(t *testing.T, reader *client.Reader, data []byte) {
 func TestReaderFollowsTheContractsOfIO(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		data := testutil.GenerateBytes(4100)
-		_, err := f.store.Put(f.ctx, bucket, "key", iotest.DataErrReader(iotest.HalfReader(newStream(data))), client.PutOptions{Size: 4100})
+		_, err := f.store.Put(
+			f.ctx, bucket, "key", iotest.DataErrReader(iotest.HalfReader(newStream(data))),
+			client.PutOptions{Size: 4100},
+		)
 		require.NoError(t, err)
 		reader := f.openObject("key", client.GetOptions{})
 		require.NoError(t, iotest.TestReader(reader, data))
@@ -117,12 +129,17 @@ func TestFailedSourceMakesNothingVisible(t *testing.T) {
 			data := content[:size]
 			for _, sourceErr := range []error{io.ErrUnexpectedEOF, fmt.Errorf("connection lost: %w", io.EOF)} {
 				for _, declaredSize := range []int{0, size} {
-					_, err := f.store.Put(f.ctx, bucket, "key", io.MultiReader(newStream(data), iotest.ErrReader(sourceErr)), client.PutOptions{Size: int64(declaredSize)})
+					_, err := f.store.Put(
+						f.ctx, bucket, "key", io.MultiReader(newStream(data), iotest.ErrReader(sourceErr)),
+						client.PutOptions{Size: int64(declaredSize)},
+					)
 					require.ErrorIs(t, err, sourceErr)
 				}
 			}
 			for _, declaredSize := range []int{size - 1, size + 1} {
-				_, err := f.store.Put(f.ctx, bucket, "key", newStream(data), client.PutOptions{Size: int64(declaredSize)})
+				_, err := f.store.Put(
+					f.ctx, bucket, "key", newStream(data), client.PutOptions{Size: int64(declaredSize)},
+				)
 				require.ErrorIs(t, err, client.ErrSourceSize)
 			}
 			ctx, cancel := context.WithCancel(f.ctx)
@@ -183,7 +200,10 @@ func TestObjectsSurviveTheLossOfMServers(t *testing.T) {
 		f.putData("before", data)
 		nodes := f.listStorageNodes()
 		// The second stripe is staged while two of its candidate servers have just failed.
-		_, err := f.store.Put(f.ctx, bucket, "during", newInterruptedStream(data, stripeSize-1, func() { nodes[0].Kill(); nodes[1].PowerOff() }), client.PutOptions{})
+		_, err := f.store.Put(f.ctx, bucket, "during", newInterruptedStream(data, stripeSize-1, func() {
+			nodes[0].Kill()
+			nodes[1].PowerOff()
+		}), client.PutOptions{})
 		require.NoError(t, err)
 		f.requireContent("before", data)
 		f.requireContent("during", data)
@@ -218,7 +238,9 @@ func TestStalledTransfersStarveNoOther(t *testing.T) {
 		var readers []*client.Reader
 		for index := range 6 {
 			group.Go(func() {
-				_, err := f.store.Put(f.ctx, bucket, fmt.Sprint(index), newInterruptedStream(data, 3<<19, func() { <-resume }), client.PutOptions{})
+				_, err := f.store.Put(f.ctx, bucket, fmt.Sprint(index), newInterruptedStream(data, 3<<19, func() {
+					<-resume
+				}), client.PutOptions{})
 				assert.NoError(t, err)
 			})
 			readers = append(readers, f.openObject("existing", client.GetOptions{}))

@@ -28,7 +28,8 @@ const slackBytes = 2 << 20
 func (f *fixture) waitForReclamation(timeout time.Duration, maxBytes int64) {
 	f.t.Helper()
 	f.WaitUntil(timeout, func() error {
-		if storedBytes := f.MeasureStorageBytes(); storedBytes > maxBytes {
+		storedBytes := f.MeasureStorageBytes()
+		if storedBytes > maxBytes {
 			return fmt.Errorf("storage servers hold %d bytes, expected at most %d", storedBytes, maxBytes)
 		}
 		return nil
@@ -43,7 +44,8 @@ func TestLateCommitIsEitherReadableOrRefused(t *testing.T) {
 		for delay := stageTimeout - 10*time.Second; delay < stageTimeout+time.Minute; delay += 2 * time.Second {
 			delays = append(delays, delay)
 		}
-		data, results := testutil.GenerateBytes(smallSize), make([]error, len(delays))
+		data := testutil.GenerateBytes(smallSize)
+		results := make([]error, len(delays))
 		var group sync.WaitGroup
 		for index, delay := range delays {
 			staged := f.stageData(strconv.Itoa(index), data)
@@ -101,7 +103,9 @@ func TestPausedPutStagesAgainAndStalledSourceKeepsItsUpload(t *testing.T) {
 			assert.NoError(t, err)
 		})
 		// Progress runs between the staging and the commit of one stripe.
-		options := client.PutOptions{Identity: client.Identity{WriteID: f.store.NewWriteID()}, Progress: func(int64) { time.Sleep(2 * stageTimeout) }}
+		options := client.PutOptions{Identity: client.Identity{WriteID: f.store.NewWriteID()}, Progress: func(int64) {
+			time.Sleep(2 * stageTimeout)
+		}}
 		group.Go(func() {
 			_, err := f.store.Put(f.ctx, bucket, "stream", newStream(data[:smallSize]), options)
 			assert.ErrorIs(t, err, client.ErrAttemptExpired)
@@ -124,12 +128,16 @@ func TestOneOf500ConditionalWritersWinsEachVersion(t *testing.T) {
 		stores := []*client.Client{f.store, f.newClient("second"), f.newClient("third")}
 		condition := client.Condition{IfAbsent: true}
 		for _, size := range []int{8 << 10, 1 << 10, 8 << 10} {
-			infos, results := make([]client.ObjectInfo, writerCount), make([]error, writerCount)
+			infos := make([]client.ObjectInfo, writerCount)
+			results := make([]error, writerCount)
 			content := testutil.GenerateBytes(size + writerCount)
 			var group sync.WaitGroup
 			for index := range writerCount {
 				group.Go(func() {
-					infos[index], results[index] = stores[index%len(stores)].Put(f.ctx, bucket, "latest", bytes.NewReader(content[index:][:size]), client.PutOptions{Condition: condition})
+					infos[index], results[index] = stores[index%len(stores)].Put(
+						f.ctx, bucket, "latest", bytes.NewReader(content[index:][:size]),
+						client.PutOptions{Condition: condition},
+					)
 				})
 			}
 			group.Wait()
@@ -137,7 +145,8 @@ func TestOneOf500ConditionalWritersWinsEachVersion(t *testing.T) {
 			require.NoError(t, err)
 			winnerCount := 0
 			for index, err := range results {
-				if failure, isFailure := errors.AsType[*client.Error](err); isFailure {
+				failure, isFailure := errors.AsType[*client.Error](err)
+				if isFailure {
 					require.ErrorIs(t, err, client.ErrPreconditionFailed)
 					require.Equal(t, current.Version, failure.CurrentVersion)
 					continue
@@ -197,29 +206,40 @@ func TestEveryWriteResolvesToOneOutcomeAfterFailover(t *testing.T) {
 		leader := f.getShardLeader("0")
 		data := testutil.GenerateBytes(8 << 10)
 		f.putData("warm-up", data)
-		writeIDs, infos, results := make([]client.WriteID, writeCount), make([]client.ObjectInfo, writeCount), make([]error, writeCount)
+		writeIDs := make([]client.WriteID, writeCount)
+		infos := make([]client.ObjectInfo, writeCount)
+		results := make([]error, writeCount)
 		var group sync.WaitGroup
 		for index := range writeCount {
 			writeIDs[index] = f.store.NewWriteID()
 			group.Go(func() {
 				// Every third write outlasts the failover, and the others give up during it.
-				ctx, cancel := context.WithTimeout(f.ctx, []time.Duration{time.Minute, 100 * time.Millisecond, 100 * time.Millisecond}[index%3])
+				ctx, cancel := context.WithTimeout(
+					f.ctx, []time.Duration{time.Minute, 100 * time.Millisecond, 100 * time.Millisecond}[index%3],
+				)
 				defer cancel()
-				options := client.PutOptions{Identity: client.Identity{WriteID: writeIDs[index]}, Condition: client.Condition{IfAbsent: true}}
-				infos[index], results[index] = f.store.Put(ctx, bucket, strconv.Itoa(index), bytes.NewReader(data), options)
+				options := client.PutOptions{
+					Identity: client.Identity{WriteID: writeIDs[index]}, Condition: client.Condition{IfAbsent: true},
+				}
+				infos[index], results[index] = f.store.Put(
+					ctx, bucket, strconv.Itoa(index), bytes.NewReader(data), options,
+				)
 			})
-			if time.Sleep(500 * time.Microsecond); index == writeCount/2 {
+			time.Sleep(500 * time.Microsecond)
+			if index == writeCount/2 {
 				leader.PowerOff()
 			}
 		}
 		group.Wait()
 
-		resolver, unknownCount := f.newClient("resolver"), 0
+		resolver := f.newClient("resolver")
+		unknownCount := 0
 		for index, putErr := range results {
 			key := strconv.Itoa(index)
 			outcome, err := resolver.Resolve(f.ctx, bucket, key, writeIDs[index])
 			require.NoError(t, err)
-			switch failure, _ := errors.AsType[*client.Error](putErr); {
+			failure, _ := errors.AsType[*client.Error](putErr)
+			switch {
 			case putErr == nil || index%3 == 0:
 				require.NoError(t, putErr)
 				require.Equal(t, infos[index].Version, outcome.Version)
@@ -231,7 +251,12 @@ func TestEveryWriteResolvesToOneOutcomeAfterFailover(t *testing.T) {
 				require.ErrorIs(t, putErr, client.ErrUnavailable)
 				require.Equal(t, client.OutcomeAborted, outcome.Kind)
 			}
-			retried, err := f.store.Put(f.ctx, bucket, key, bytes.NewReader(data), client.PutOptions{Identity: client.Identity{WriteID: writeIDs[index]}, Condition: client.Condition{IfAbsent: true}})
+			retried, err := f.store.Put(
+				f.ctx, bucket, key, bytes.NewReader(data),
+				client.PutOptions{
+					Identity: client.Identity{WriteID: writeIDs[index]}, Condition: client.Condition{IfAbsent: true},
+				},
+			)
 			if outcome.Kind == client.OutcomeCommitted {
 				require.NoError(t, err)
 				require.Equal(t, outcome.Version, retried.Version)

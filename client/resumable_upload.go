@@ -50,7 +50,8 @@ func (s *StagedObject) stageResumable(ctx context.Context, source io.Reader) err
 		return err
 	}
 	hasher := xxh3.New()
-	if err := u.stageParts(ctx, io.TeeReader(source, hasher)); err != nil {
+	err = u.stageParts(ctx, io.TeeReader(source, hasher))
+	if err != nil {
 		return err
 	}
 	s.size = s.options.Size
@@ -110,7 +111,8 @@ func (u *resumableUpload) listParts(ctx context.Context, uploadID []byte) (map[u
 	}
 	for {
 		response := &protocol.ListPartsResponse{}
-		if err := u.client.queryShard(ctx, u.target, protocol.Method_LIST_PARTS, request, response); err != nil {
+		err := u.client.queryShard(ctx, u.target, protocol.Method_LIST_PARTS, request, response)
+		if err != nil {
 			return nil, err
 		}
 		for _, part := range response.Parts {
@@ -135,7 +137,8 @@ func (u *resumableUpload) stageParts(parent context.Context, source io.Reader) e
 	renewer := u.client.newPartPipeline(u.target, u.uploadID, reader, u.options.Progress)
 	u.pipeline = renewer
 	// The upload may be about to expire.
-	if err := renewer.renewPart(parent); err != nil {
+	err = renewer.renewPart(parent)
+	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(parent)
@@ -163,7 +166,8 @@ func (u *resumableUpload) startPart(
 	ctx context.Context, group *errgroup.Group, source io.Reader, size int64,
 ) (*protocol.Part, error) {
 	number := uint32(len(u.parts) + 1)
-	if stored := u.storedParts[number]; stored != nil {
+	stored := u.storedParts[number]
+	if stored != nil {
 		return stored, u.verifyStoredPart(ctx, stored, source, size)
 	}
 	reader, err := u.client.newSourceReader(source, size)
@@ -185,7 +189,8 @@ func (u *resumableUpload) startPart(
 	part.Etag = resumablePartETag
 	group.Go(func() error {
 		defer stopRenewals()
-		if err := stripes.Wait(); err != nil {
+		err := stripes.Wait()
+		if err != nil {
 			return err
 		}
 		part.Crc64 = pipeline.combineStripeCRCs()

@@ -115,11 +115,13 @@ func forEachFile(
 				return nil
 			}
 			weight := min(queue[index].Size, maxFileWeightBytes, inFlightBytes)
-			if err := budget.Acquire(ctx, weight); err != nil {
+			err := budget.Acquire(ctx, weight)
+			if err != nil {
 				return convertError(parent, err, ErrUnavailable)
 			}
 			startTime := time.Now()
-			if err := process(ctx, queue[index]); err != nil {
+			err = process(ctx, queue[index])
+			if err != nil {
 				return err
 			}
 			budget.Release(weight)

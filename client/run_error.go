@@ -68,7 +68,8 @@ func (l *problemList) addProblem(localPath string, err error) {
 		return
 	}
 	// Its message would repeat the path, without quoting.
-	if pathError, isPathError := errors.AsType[*fs.PathError](err); isPathError {
+	pathError, isPathError := errors.AsType[*fs.PathError](err)
+	if isPathError {
 		err = pathError.Err
 	}
 	l.mutex.Lock()

@@ -52,7 +52,8 @@ func (v *contentVerifier) Write(data []byte) (int, error) {
 // checkContent follows the last Write.
 func (v *contentVerifier) checkContent() error {
 	actual := ManifestFile{Size: v.offset, Checksum: v.hasher.Sum128().Bytes(), Digests: v.digester.getDigests()}
-	if err := describeDifference(actual, v.expected); err != nil {
+	err := describeDifference(actual, v.expected)
+	if err != nil {
 		return fmt.Errorf("%w: %w", errContentDiffers, err)
 	}
 	return nil
@@ -84,8 +85,9 @@ func (c *Client) readRunFile(
 		return checkRunObject(ObjectInfo{}, err, verifier.expected)
 	}
 	defer reader.Close()
-	if err := checkRunObject(reader.Info(), nil, verifier.expected); err != nil {
-		return err
+	checkErr := checkRunObject(reader.Info(), nil, verifier.expected)
+	if checkErr != nil {
+		return checkErr
 	}
 	isVerifiedByReader := verifier.offset == 0 && reader.Info().PartCount == 0 && verifier.digester == digester{}
 	if isVerifiedByReader {
@@ -93,11 +95,13 @@ func (c *Client) readRunFile(
 		return err
 	}
 	if verifier.offset > 0 {
-		if err := reader.SetRange(Range{Offset: verifier.offset}); err != nil {
+		err := reader.SetRange(Range{Offset: verifier.offset})
+		if err != nil {
 			return err
 		}
 	}
-	if _, err := reader.WriteTo(io.MultiWriter(writer, verifier)); err != nil {
+	_, err = reader.WriteTo(io.MultiWriter(writer, verifier))
+	if err != nil {
 		return err
 	}
 	return verifier.checkContent()

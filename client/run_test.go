@@ -21,7 +21,10 @@ import (
 )
 
 func generateRun() fstest.MapFS {
-	run := fstest.MapFS{"_SUCCESS": {}, "reads.bam": {Data: testutil.GenerateBytes(3 << 20)}, "index.tsv": {Data: testutil.GenerateBytes(10)}, "index/manifest.json": {Data: testutil.GenerateBytes(10)}}
+	run := fstest.MapFS{
+		"_SUCCESS": {}, "reads.bam": {Data: testutil.GenerateBytes(3 << 20)},
+		"index.tsv": {Data: testutil.GenerateBytes(10)}, "index/manifest.json": {Data: testutil.GenerateBytes(10)},
+	}
 	for index := range 30 {
 		run[fmt.Sprintf("index/lane %d/%d.bai", index%3, index)] = &fstest.MapFile{Data: testutil.GenerateBytes(5000)}
 	}
@@ -59,33 +62,44 @@ func (f *fixture) requireDownload(prefix string, expected fstest.MapFS) {
 func TestInterruptedPublishResumesAndWakesTheDownload(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		run := generateRun()
-		source, destination := writeRun(t, run), filepath.Join(t.TempDir(), "new", "run")
+		source := writeRun(t, run)
+		destination := filepath.Join(t.TempDir(), "new", "run")
 		var downloadProgress client.Progress
 		var download sync.WaitGroup
 		download.Go(func() {
-			_, err := f.store.Download(f.ctx, bucket, "run/", destination, client.DownloadOptions{Wait: true, Progress: func(progress client.Progress) { downloadProgress = progress }})
+			_, err := f.store.Download(f.ctx, bucket, "run/", destination,
+				client.DownloadOptions{Wait: true, Progress: func(progress client.Progress) {
+					downloadProgress = progress
+				}})
 			assert.NoError(t, err)
 		})
 
 		ctx, cancel := context.WithCancel(f.ctx)
 		defer cancel()
-		_, err := f.store.Publish(ctx, source, bucket, "run", client.PublishOptions{Concurrency: 1, Progress: func(progress client.Progress) {
-			if progress.DoneFileCount == 10 {
-				cancel()
-			}
-		}})
+		_, err := f.store.Publish(ctx, source, bucket, "run",
+			client.PublishOptions{Concurrency: 1, Progress: func(progress client.Progress) {
+				if progress.DoneFileCount == 10 {
+					cancel()
+				}
+			}})
 		require.ErrorIs(t, err, context.Canceled)
 		time.Sleep(time.Second)
 		f.requireAbsent("run/manifest.json")
 		require.NoDirExists(t, destination)
 
 		var publishProgress client.Progress
-		published, err := f.store.Publish(f.ctx, source, bucket, "run", client.PublishOptions{Progress: func(progress client.Progress) { publishProgress = progress }})
+		published, err := f.store.Publish(f.ctx, source, bucket, "run",
+			client.PublishOptions{Progress: func(progress client.Progress) {
+				publishProgress = progress
+			}})
 		require.NoError(t, err)
 		require.Equal(t, len(run)-10, published.TransferredCount)
 		download.Wait()
 		requireRun(t, run, destination)
-		complete := client.Progress{DoneBytes: published.TotalBytes, TotalBytes: published.TotalBytes, DoneFileCount: len(run), TotalFileCount: len(run)}
+		complete := client.Progress{
+			DoneBytes: published.TotalBytes, TotalBytes: published.TotalBytes, DoneFileCount: len(run),
+			TotalFileCount: len(run),
+		}
 		require.Equal(t, complete, publishProgress)
 		require.Equal(t, complete, downloadProgress)
 
@@ -101,8 +115,11 @@ func TestInterruptedPublishResumesAndWakesTheDownload(t *testing.T) {
 func TestOtherContentNeverDamagesAPublishedRun(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		run := generateRun()
-		changed, extended, reduced := maps.Clone(run), maps.Clone(run), maps.Clone(run)
-		changed["index.tsv"], extended["extra"] = &fstest.MapFile{Data: testutil.GenerateBytes(10)}, &fstest.MapFile{}
+		changed := maps.Clone(run)
+		extended := maps.Clone(run)
+		reduced := maps.Clone(run)
+		changed["index.tsv"] = &fstest.MapFile{Data: testutil.GenerateBytes(10)}
+		extended["extra"] = &fstest.MapFile{}
 		delete(reduced, "_SUCCESS")
 		variants := []fstest.MapFS{run, run, changed, extended, reduced}
 		var directories []string
@@ -142,7 +159,8 @@ func TestOtherContentNeverDamagesAPublishedRun(t *testing.T) {
 
 func TestFailedDownloadNamesTheFileAndLeavesNothing(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		run, parent := generateRun(), t.TempDir()
+		run := generateRun()
+		parent := t.TempDir()
 		requireFailure := func(expected error, expectedMessage string) {
 			_, err := f.store.Download(f.ctx, bucket, "run", filepath.Join(parent, "run"), client.DownloadOptions{})
 			require.ErrorIs(t, err, expected)
@@ -163,7 +181,13 @@ func TestFailedDownloadNamesTheFileAndLeavesNothing(t *testing.T) {
 
 		require.NoError(t, f.deleteKey("run/manifest.json"))
 		outside := f.putData("run/../outside", nil)
-		f.putData("run/manifest.json", fmt.Appendf(nil, `{"format_version":1,"files":[{"path":"../outside","version":%d,"checksum":"%s"}]}`, outside.Version, outside.Checksum))
+		f.putData(
+			"run/manifest.json",
+			fmt.Appendf(
+				nil, `{"format_version":1,"files":[{"path":"../outside","version":%d,"checksum":"%s"}]}`,
+				outside.Version, outside.Checksum,
+			),
+		)
 		requireFailure(client.ErrInvalidManifest, "../outside")
 	})
 }
@@ -188,12 +212,17 @@ func TestPutFileRefusesAFileThatChanges(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		// Without a budget there is no pipelining, so the first Progress call precedes the rest of the read.
 		store := f.newClient("unpipelined", client.WithMemoryLimit(0))
-		data, path := testutil.GenerateBytes(3<<20), filepath.Join(t.TempDir(), "file")
+		data := testutil.GenerateBytes(3 << 20)
+		path := filepath.Join(t.TempDir(), "file")
 		for _, changedSize := range []int{len(data) - 1, len(data), len(data) + 1} {
 			require.NoError(t, os.WriteFile(path, data, 0o600))
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-time.Hour)))
-			changeFile := sync.OnceFunc(func() { assert.NoError(t, os.WriteFile(path, testutil.GenerateBytes(changedSize), 0o600)) })
-			_, err := store.PutFile(f.ctx, bucket, "key", path, client.PutOptions{Progress: func(int64) { changeFile() }})
+			changeFile := sync.OnceFunc(func() {
+				assert.NoError(t, os.WriteFile(path, testutil.GenerateBytes(changedSize), 0o600))
+			})
+			_, err := store.PutFile(f.ctx, bucket, "key", path, client.PutOptions{Progress: func(int64) {
+				changeFile()
+			}})
 			require.ErrorIs(t, err, client.ErrFileChanged)
 		}
 		f.requireAbsent("key")
@@ -202,7 +231,8 @@ func TestPutFileRefusesAFileThatChanges(t *testing.T) {
 
 func TestFailedGetFileKeepsThePreviousFile(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		data, directory := testutil.GenerateBytes(3<<20), t.TempDir()
+		data := testutil.GenerateBytes(3 << 20)
+		directory := t.TempDir()
 		f.putData("key", data)
 		_, err := f.store.GetFile(f.ctx, bucket, "key", filepath.Join(directory, "file"), client.GetOptions{})
 		require.NoError(t, err)
@@ -210,7 +240,10 @@ func TestFailedGetFileKeepsThePreviousFile(t *testing.T) {
 		f.putData("key", testutil.GenerateBytes(3<<20))
 		ctx, cancel := context.WithCancel(f.ctx)
 		defer cancel()
-		_, err = f.store.GetFile(ctx, bucket, "key", filepath.Join(directory, "file"), client.GetOptions{Progress: func(int64) { cancel() }})
+		_, err = f.store.GetFile(ctx, bucket, "key", filepath.Join(directory, "file"),
+			client.GetOptions{Progress: func(int64) {
+				cancel()
+			}})
 		require.ErrorIs(t, err, context.Canceled)
 		requireRun(t, fstest.MapFS{"file": {Data: data}}, directory)
 	})

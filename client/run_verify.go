@@ -54,7 +54,8 @@ func (c *Client) Verify(ctx context.Context, bucket, prefix string, options Veri
 func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	include, includeErr := parseGlobs(v.options.Include)
 	exclude, excludeErr := parseGlobs(v.options.Exclude)
-	if err := errors.Join(includeErr, excludeErr); err != nil {
+	err := errors.Join(includeErr, excludeErr)
+	if err != nil {
 		return RunInfo{}, err
 	}
 	run, err := v.client.readSelectedEntries(ctx, v.bucket, v.prefix, 0, include, exclude)
@@ -100,7 +101,8 @@ func (v *verification) verifyLocalFile(ctx context.Context, expected ManifestFil
 	if err != nil {
 		return err
 	}
-	if err := describeDifference(local, expected); err != nil {
+	err = describeDifference(local, expected)
+	if err != nil {
 		return fmt.Errorf("the local file differs: %w", err)
 	}
 	return nil

@@ -95,7 +95,8 @@ func (s *directoryScan) addEntries(ctx context.Context, parentPath string, entri
 		case localfile.IsReservedPath(localPath):
 			s.addProblem(localPath, errReservedPath)
 		case entry.IsDir():
-			if err := s.addDirectory(ctx, localPath, entry); err != nil {
+			err := s.addDirectory(ctx, localPath, entry)
+			if err != nil {
 				return err
 			}
 		case entry.Type().IsRegular() || s.isReadAsFile(localPath, entry):

@@ -43,7 +43,8 @@ type sourceReader struct {
 }
 
 func (c *Client) newSourceReader(source io.Reader, size int64) (*sourceReader, error) {
-	switch sized, hasLength := source.(interface{ Len() int }); {
+	sized, hasLength := source.(interface{ Len() int })
+	switch {
 	case source == nil:
 		return nil, fmt.Errorf("%w: the source is nil", ErrInvalidArgument)
 	case size > MaxObjectBytes:
@@ -58,23 +59,23 @@ func (c *Client) newSourceReader(source io.Reader, size int64) (*sourceReader, e
 }
 
 // allocateStripe returns a buffer for the next stripe, if the budget allows it. With
-// isBase, for a transfer that holds no other stripe, it shrinks the buffer and always succeeds.
-func (r *sourceReader) allocateStripe(isBase bool) (stripeData, bool) {
+// isOnlyStripe, for a transfer that holds no other stripe, it shrinks the buffer and always succeeds.
+func (r *sourceReader) allocateStripe(isOnlyStripe bool) (stripeData, bool) {
 	size := r.getFullStripeBytes()
 	if r.expectedSize != unknownSize {
 		size = int(min(int64(size), r.expectedSize-r.offset))
 	}
 	for {
-		if isBase && size <= baseTransferBytes {
+		if isOnlyStripe && size <= baseTransferBytes {
 			return stripeData{Buffer: buffer.Get(size), offset: r.offset}, true
 		}
 		dataCount := int(r.settings.DataFragmentCount)
 		codedBytes := size / dataCount * (dataCount + int(r.settings.ParityFragmentCount))
-		if r.memory.tryReserve(codedBytes, isBase) {
+		if r.memory.tryReserve(codedBytes, isOnlyStripe) {
 			return stripeData{Buffer: buffer.Get(size), offset: r.offset, reservedBytes: codedBytes}, true
 		}
 		// A further stripe in flight is not worth a smaller one, which costs metadata for as long as the object exists.
-		if !isBase {
+		if !isOnlyStripe {
 			return stripeData{}, false
 		}
 		size = max(size/2, baseTransferBytes)
@@ -98,7 +99,8 @@ func (r *sourceReader) readFirstStripe(ctx context.Context) (stripeData, error) 
 		return data, r.fillStripe(ctx, data, 0)
 	}
 	start := stripeData{Buffer: buffer.Get(baseTransferBytes)}
-	if err := r.fillStripe(ctx, start, 0); err != nil || r.isAtEnd {
+	err := r.fillStripe(ctx, start, 0)
+	if err != nil || r.isAtEnd {
 		return start, err
 	}
 	defer start.Release()
@@ -113,7 +115,8 @@ func (r *sourceReader) fillStripe(ctx context.Context, data stripeData, filledCo
 	span := tracing.StartSpan(ctx, "read_source")
 	defer span.End()
 	if r.hasLookahead && filledCount < len(data.Bytes) {
-		data.Bytes[filledCount], r.hasLookahead = r.lookahead[0], false
+		data.Bytes[filledCount] = r.lookahead[0]
+		r.hasLookahead = false
 		filledCount++
 	}
 	readCount, err := r.readFull(ctx, data.Bytes[filledCount:])
@@ -122,7 +125,8 @@ func (r *sourceReader) fillStripe(ctx context.Context, data stripeData, filledCo
 	if err == nil && !r.isAtEnd && !r.hasLookahead && (r.expectedSize == unknownSize || r.offset == r.expectedSize) {
 		readCount, err = r.readFull(ctx, r.lookahead[:])
 		// A source may return its last byte together with io.EOF, and then returns io.EOF again.
-		r.hasLookahead, r.isAtEnd = readCount > 0, readCount == 0
+		r.hasLookahead = readCount > 0
+		r.isAtEnd = readCount == 0
 	}
 	switch {
 	case err != nil:
@@ -170,12 +174,14 @@ func (r *sourceReader) readFull(ctx context.Context, destination []byte) (int, e
 		}
 		readCount, err := r.source.Read(destination[filledCount:])
 		if readCount > 0 {
-			filledCount, emptyReadCount = filledCount+readCount, 0
+			filledCount += readCount
+			emptyReadCount = 0
 		} else if err == nil && emptyReadCount >= maxEmptyReadCount {
 			err = io.ErrNoProgress
 		}
 		// Only the bare io.EOF ends a source. A wrapped one reports a failure.
-		if r.isAtEnd = err == io.EOF; err != nil && !r.isAtEnd {
+		r.isAtEnd = err == io.EOF
+		if err != nil && !r.isAtEnd {
 			return filledCount, fmt.Errorf("read the source: %w", err)
 		}
 	}

@@ -57,10 +57,12 @@ func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, erro
 }
 
 // StatWithOptions is Stat with options.
-func (c *Client) StatWithOptions(ctx context.Context, bucket, key string, options StatOptions) (info ObjectInfo, err error) {
+func (c *Client) StatWithOptions(
+	ctx context.Context, bucket, key string, options StatOptions,
+) (info ObjectInfo, err error) {
 	ctx, traced := c.startOperation(ctx, "stat", bucket, key)
 	defer func() { c.endOperation(traced, err) }()
-	err = c.useKey(ctx, "stat", bucket, key, func(t target) error {
+	err = c.runWithKey(ctx, "stat", bucket, key, func(t target) error {
 		request := &protocol.LookupRequest{IncludeParts: options.IncludeParts, VersionId: uint64(options.VersionID)}
 		info, _, err = c.lookUpInfo(ctx, t, request, nil)
 		return err
@@ -72,7 +74,7 @@ func (c *Client) StatWithOptions(ctx context.Context, bucket, key string, option
 // ends. The shard's leader holds the request, so nothing is polled. Once the
 // bucket has been found, Wait continues through outages.
 func (c *Client) Wait(ctx context.Context, bucket, key string, afterVersion uint64) (info ObjectInfo, err error) {
-	err = c.useKey(ctx, "wait for", bucket, key, func(t target) error {
+	err = c.runWithKey(ctx, "wait for", bucket, key, func(t target) error {
 		info, err = c.waitForVersion(ctx, t, afterVersion)
 		return err
 	})
@@ -109,7 +111,7 @@ func (c *Client) SetTags(ctx context.Context, bucket, key string, tags map[strin
 func (c *Client) SetVersionTags(
 	ctx context.Context, bucket, key string, versionID VersionID, tags map[string]string,
 ) error {
-	return c.useKey(ctx, "set tags of", bucket, key, func(t target) error {
+	return c.runWithKey(ctx, "set tags of", bucket, key, func(t target) error {
 		_, encodedTags, err := encodeMetadata(nil, nil, tags)
 		if err != nil {
 			return err
@@ -122,9 +124,13 @@ func (c *Client) SetVersionTags(
 		if err != nil {
 			return err
 		}
-		change := &protocol.SetTags{Version: response.Object.GetVersion(), Tags: encodedTags, TagsRevision: response.TagsRevision}
+		change := &protocol.SetTags{
+			Version: response.Object.GetVersion(), Tags: encodedTags, TagsRevision: response.TagsRevision,
+		}
 		change.VersionId = request.VersionId
-		_, err = c.proposeCommand(ctx, t, &protocol.Command{Operation: &protocol.Command_SetTags{SetTags: change}}, ErrOutcomeUnknown)
+		_, err = c.proposeCommand(
+			ctx, t, &protocol.Command{Operation: &protocol.Command_SetTags{SetTags: change}}, ErrOutcomeUnknown,
+		)
 		// A write that came after the lookup also replaced the tags, so this change counts as applied just before it.
 		if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrNotFound) {
 			return nil

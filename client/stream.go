@@ -63,10 +63,12 @@ func (s *stream) discardBuffers() {
 	for _, discarded := range s.prefetches {
 		discarded.cancel()
 		stripeio.ReleaseAll(discarded.pieces)
-		discarded.pieces, discarded.isDiscarded = nil, true
+		discarded.pieces = nil
+		discarded.isDiscarded = true
 		s.reader.client.memory.release(discarded.reservedBytes)
 	}
-	s.pieces, s.prefetches = nil, nil
+	s.pieces = nil
+	s.prefetches = nil
 }
 
 func (s *stream) read(destination []byte) (int, error) {
@@ -101,7 +103,8 @@ func (s *stream) takePiece() (*buffer.Buffer, error) {
 		}
 		s.mutex.Unlock()
 		// Close ends the context before it discards the pieces, so a discard is never mistaken for the end.
-		if s.err = s.reader.ctx.Err(); s.err == nil && s.loadedOffset == s.end {
+		s.err = s.reader.ctx.Err()
+		if s.err == nil && s.loadedOffset == s.end {
 			return nil, io.EOF
 		} else if s.err == nil {
 			s.err = s.loadPieces()
@@ -115,7 +118,8 @@ func (s *stream) takePiece() (*buffer.Buffer, error) {
 func (s *stream) returnPiece(piece *buffer.Buffer, consumedCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	switch piece.Bytes = piece.Bytes[consumedCount:]; {
+	piece.Bytes = piece.Bytes[consumedCount:]
+	switch {
 	case len(s.pieces) == 0:
 		piece.Release()
 	case len(piece.Bytes) == 0:
@@ -154,7 +158,8 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 		return []*buffer.Buffer{buffer.Wrap(r.inlineData[s.start:s.end])}, nil
 	}
 	if s.plannedOffset > s.loadedOffset {
-		if err := s.startPrefetches(1); err != nil {
+		err := s.startPrefetches(1)
+		if err != nil {
 			return nil, err
 		}
 		return s.awaitPrefetch()
@@ -165,7 +170,8 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 		return nil, err
 	}
 	s.plannedOffset += int64(read.extent.Length)
-	if err := s.startPrefetches(0); err != nil {
+	err = s.startPrefetches(0)
+	if err != nil {
 		return nil, err
 	}
 	pieces := r.provisionalFetch.takePieces(r.ctx, read)
@@ -179,7 +185,9 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 // The first awaitedCount prefetches are about to be consumed.
 func (s *stream) startPrefetches(awaitedCount int) error {
 	r := s.reader
-	windowEnd := min(s.end, s.loadedOffset+min(baseTransferBytes+readAheadGrowth*(s.loadedOffset-s.start), maxReadAheadBytes))
+	windowEnd := min(
+		s.end, s.loadedOffset+min(baseTransferBytes+readAheadGrowth*(s.loadedOffset-s.start), maxReadAheadBytes),
+	)
 	for s.plannedOffset < windowEnd {
 		read, err := r.locations.planRead(r.ctx, s.plannedOffset, s.end)
 		if err != nil || !s.startPrefetch(read, awaitedCount) {
@@ -200,7 +208,8 @@ func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
 	started := &prefetch{done: make(chan struct{})}
 	// One read ahead of the consumer needs no reservation.
 	if len(s.prefetches) > awaitedCount {
-		if started.reservedBytes = read.extent.Length; !r.client.memory.tryReserve(started.reservedBytes, false) {
+		started.reservedBytes = read.extent.Length
+		if !r.client.memory.tryReserve(started.reservedBytes, false) {
 			return false
 		}
 	}
@@ -216,7 +225,8 @@ func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
 		if started.isDiscarded {
 			stripeio.ReleaseAll(pieces)
 		} else {
-			started.pieces, started.err = pieces, err
+			started.pieces = pieces
+			started.err = err
 		}
 	}()
 	return true

@@ -30,7 +30,9 @@ func newUploadInfo(bucket string, upload *protocol.Upload) (info UploadInfo, err
 	if err != nil {
 		return UploadInfo{}, fmt.Errorf("decode the upload ID: %w", err)
 	}
-	info = UploadInfo{Bucket: bucket, Key: upload.Key, UploadID: uploadID.String(), CreatedAt: convertTime(upload.CreatedUnixMs)}
+	info = UploadInfo{
+		Bucket: bucket, Key: upload.Key, UploadID: uploadID.String(), CreatedAt: convertTime(upload.CreatedUnixMs),
+	}
 	info.UserMetadata, info.SystemMetadata, info.Tags, err = decodeMetadata(upload.Attributes, upload.Tags)
 	return info, err
 }
@@ -43,9 +45,11 @@ func parseUploadID(text string) ([]byte, error) {
 	return id[:], nil
 }
 
-// useUpload is useKey for one upload.
-func (c *Client) useUpload(ctx context.Context, operation, bucket, key, uploadID string, use func(t target, uploadID []byte) error) error {
-	return c.useKey(ctx, operation, bucket, key, func(t target) error {
+// runWithUpload is runWithKey for one upload.
+func (c *Client) runWithUpload(
+	ctx context.Context, operation, bucket, key, uploadID string, use func(t target, uploadID []byte) error,
+) error {
+	return c.runWithKey(ctx, operation, bucket, key, func(t target) error {
 		parsedID, err := parseUploadID(uploadID)
 		if err != nil {
 			return err
@@ -57,14 +61,18 @@ func (c *Client) useUpload(ctx context.Context, operation, bucket, key, uploadID
 // CreateUpload starts a multipart upload, whose parts may come from several
 // processes. The cluster aborts it after multipart_timeout without activity.
 // Put needs none, whatever the size.
-func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options UploadOptions) (info UploadInfo, err error) {
-	err = c.useKey(ctx, "create upload of", bucket, key, func(t target) error {
+func (c *Client) CreateUpload(
+	ctx context.Context, bucket, key string, options UploadOptions,
+) (info UploadInfo, err error) {
+	err = c.runWithKey(ctx, "create upload of", bucket, key, func(t target) error {
 		upload := &protocol.Upload{IsMultipart: true}
-		if upload.Attributes, upload.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags); err != nil {
+		upload.Attributes, upload.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags)
+		if err != nil {
 			return err
 		}
-		if err := c.createUpload(ctx, t, upload); err != nil {
-			return err
+		createErr := c.createUpload(ctx, t, upload)
+		if createErr != nil {
+			return createErr
 		}
 		info, err = newUploadInfo(bucket, upload)
 		return err
@@ -76,7 +84,9 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, options U
 func (c *Client) createUpload(ctx context.Context, t target, upload *protocol.Upload) error {
 	now := c.wallClock()
 	uploadID := protocol.NewUUIDv7(now)
-	upload.Key, upload.UploadId, upload.CreatedUnixMs = t.key, uploadID[:], now.UnixMilli()
+	upload.Key = t.key
+	upload.UploadId = uploadID[:]
+	upload.CreatedUnixMs = now.UnixMilli()
 	operation := &protocol.Command_CreateUpload{CreateUpload: &protocol.CreateUpload{Upload: upload}}
 	_, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrUnavailable)
 	return err
@@ -98,10 +108,12 @@ type StagedPart struct {
 }
 
 // StagePart makes the source durable as a candidate for the part with the given number.
-func (c *Client) StagePart(ctx context.Context, bucket, key, uploadID string, number int, source io.Reader, options PartOptions) (*StagedPart, error) {
+func (c *Client) StagePart(
+	ctx context.Context, bucket, key, uploadID string, number int, source io.Reader, options PartOptions,
+) (*StagedPart, error) {
 	staged := &StagedPart{client: c}
 	ctx, traced := c.startOperation(ctx, "stage_part", bucket, key)
-	err := c.useUpload(ctx, "stage part of", bucket, key, uploadID, func(t target, uploadID []byte) error {
+	err := c.runWithUpload(ctx, "stage part of", bucket, key, uploadID, func(t target, uploadID []byte) error {
 		if number < 1 || number > MaxPartCount {
 			return fmt.Errorf("%w: part number is %d, expected 1 to %d", ErrInvalidArgument, number, MaxPartCount)
 		}
@@ -109,7 +121,8 @@ func (c *Client) StagePart(ctx context.Context, bucket, key, uploadID string, nu
 		if staged.uploadID != nil {
 			return fmt.Errorf("%w: its bucket was deleted", ErrUploadNotFound)
 		}
-		staged.target, staged.uploadID = t, uploadID
+		staged.target = t
+		staged.uploadID = uploadID
 		reader, err := c.newSourceReader(source, options.Size)
 		if err != nil {
 			return err
@@ -135,7 +148,8 @@ func (p *StagedPart) Checksum() Checksum { return Checksum(p.part.Checksum) }
 func (p *StagedPart) Finish(ctx context.Context, options CommitOptions) (PartInfo, error) {
 	var err error
 	p.part.Etag, p.part.ModifiedUnixMs = options.ETag, p.client.wallClock().UnixMilli()
-	if p.part.Attributes, _, err = encodeMetadata(nil, options.SystemMetadata, nil); err == nil {
+	p.part.Attributes, _, err = encodeMetadata(nil, options.SystemMetadata, nil)
+	if err == nil {
 		err = p.client.finishPart(ctx, p.target, p.uploadID, p.part, ErrOutcomeUnknown)
 	}
 	var infos []PartInfo
@@ -148,7 +162,9 @@ func (p *StagedPart) Finish(ctx context.Context, options CommitOptions) (PartInf
 	return infos[0], nil
 }
 
-func (c *Client) finishPart(ctx context.Context, t target, uploadID []byte, part *protocol.Part, undecided error) error {
+func (c *Client) finishPart(
+	ctx context.Context, t target, uploadID []byte, part *protocol.Part, undecided error,
+) error {
 	operation := &protocol.Command_FinishPart{FinishPart: &protocol.FinishPart{UploadId: uploadID, Part: part}}
 	_, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, undecided)
 	return err
@@ -171,13 +187,16 @@ type CompleteOptions struct {
 // CompleteUpload commits the concatenation of parts, which come from Finish or
 // ListAllParts, in ascending order of number. It fails with ErrInvalidPart if one
 // has been replaced since. Repeating it with the same Identity returns the first result.
-func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID string, parts []PartInfo, options CompleteOptions) (info ObjectInfo, err error) {
+func (c *Client) CompleteUpload(
+	ctx context.Context, bucket, key, uploadID string, parts []PartInfo, options CompleteOptions,
+) (info ObjectInfo, err error) {
 	const operation = "complete upload of"
 	ctx, traced := c.startOperation(ctx, "complete_upload", bucket, key)
 	defer func() { c.endOperation(traced, err) }()
-	err = c.useUpload(ctx, operation, bucket, key, uploadID, func(t target, uploadID []byte) error {
-		if err := options.validate(); err != nil {
-			return err
+	err = c.runWithUpload(ctx, operation, bucket, key, uploadID, func(t target, uploadID []byte) error {
+		validateErr := options.validate()
+		if validateErr != nil {
+			return validateErr
 		}
 		if len(parts) == 0 || len(parts) > MaxPartCount {
 			return fmt.Errorf("%w: the list has %d parts, expected 1 to %d", ErrInvalidPart, len(parts), MaxPartCount)
@@ -186,10 +205,13 @@ func (c *Client) CompleteUpload(ctx context.Context, bucket, key, uploadID strin
 		object := &protocol.Object{Checksum: sum[:], Etag: options.ETag, PartCount: uint32(len(parts))}
 		object.Crc64 = combineCRCs(parts)
 		object.IsImmutable = options.IsImmutable
-		if object.Attributes, object.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags); err != nil {
+		object.Attributes, object.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags)
+		if err != nil {
 			return err
 		}
-		commit := &protocol.Commit{Write: c.newWrite(options.Identity), Condition: options.encode(), Object: object, UploadId: uploadID}
+		commit := &protocol.Commit{
+			Write: c.newWrite(options.Identity), Condition: options.encode(), Object: object, UploadId: uploadID,
+		}
 		commit.Receipt = []byte(options.Receipt)
 		for _, part := range parts {
 			object.Size += uint64(part.Size)
@@ -223,7 +245,7 @@ func combineCRCs(parts []PartInfo) (combined uint64) {
 
 // AbortUpload discards an upload and its parts.
 func (c *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
-	return c.useUpload(ctx, "abort upload of", bucket, key, uploadID, func(t target, uploadID []byte) error {
+	return c.runWithUpload(ctx, "abort upload of", bucket, key, uploadID, func(t target, uploadID []byte) error {
 		operation := &protocol.Command_AbortUpload{AbortUpload: &protocol.AbortUpload{UploadId: uploadID}}
 		_, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
 		return err

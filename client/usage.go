@@ -16,7 +16,7 @@ type Usage struct {
 // GetUsage returns the usage of the keys that begin with prefix. For a whole bucket it reads one counter
 // per shard, and needs a read grant on all its keys. For a prefix it lists the versions.
 func (c *Client) GetUsage(ctx context.Context, bucket, prefix string) (usage Usage, err error) {
-	err = c.useBucket(ctx, bucket, func(current incarnation) error {
+	err = c.runWithBucket(ctx, bucket, func(current incarnation) error {
 		// Servers of v0.2.0 keep the counters, but do not report them.
 		if (prefix != "") || (c.getSettings().Revision < protocol.Revision2) {
 			usage, err = c.scanUsage(ctx, bucket, prefix)

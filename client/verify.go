@@ -34,11 +34,15 @@ func (v *objectVerifier) verifyNext(data []byte) error {
 		part := &v.parts[0]
 		length := min(int64(len(data)), part.Size)
 		_, _ = v.hasher.Write(data[:length]) // It never fails.
-		if data, part.Size = data[length:], part.Size-length; part.Size > 0 {
+		data, part.Size = data[length:], part.Size-length
+		if part.Size > 0 {
 			break
 		}
-		if actual := Checksum(v.hasher.Sum128().Bytes()); actual != part.Checksum {
-			return fmt.Errorf("%w: part %d has checksum %s, expected %s", ErrChecksumMismatch, part.Number, actual, part.Checksum)
+		actual := Checksum(v.hasher.Sum128().Bytes())
+		if actual != part.Checksum {
+			return fmt.Errorf(
+				"%w: part %d has checksum %s, expected %s", ErrChecksumMismatch, part.Number, actual, part.Checksum,
+			)
 		}
 		v.hasher.Reset()
 		v.parts = v.parts[1:]
@@ -48,7 +52,8 @@ func (v *objectVerifier) verifyNext(data []byte) error {
 
 // verifyInlineData checks an inline object, which has no block checksums.
 func verifyInlineData(info ObjectInfo, data []byte) error {
-	if actual := Checksum(xxh3.Hash128(data).Bytes()); info.PartCount == 0 && actual != info.Checksum {
+	actual := Checksum(xxh3.Hash128(data).Bytes())
+	if info.PartCount == 0 && actual != info.Checksum {
 		return fmt.Errorf("%w: the content has checksum %s, expected %s", ErrChecksumMismatch, actual, info.Checksum)
 	}
 	return nil

@@ -143,16 +143,22 @@ func TestListVersionsPaginatesWhileVersionsAreDeleted(t *testing.T) {
 		for pageSize := 1; pageSize <= 4; pageSize++ {
 			var expected, listed []string
 			for _, key := range []string{"p/a", "p/a.b", "p/a/b", "p/a/c", "p/b", "q"} {
-				ids := []any{f.putData(key, nil).VersionID, f.putData(key, nil).VersionID, f.putData(key, nil).VersionID}
+				ids := []any{
+					f.putData(key, nil).VersionID, f.putData(key, nil).VersionID, f.putData(key, nil).VersionID,
+				}
 				switch key {
 				case "p/a/b":
 					expected = append(expected, "p/a/0")
 				case "p/a", "p/a.b", "p/b":
-					expected = append(expected, fmt.Sprint(key, ids[2]), fmt.Sprint(key, ids[1]), fmt.Sprint(key, ids[0]))
+					expected = append(
+						expected, fmt.Sprint(key, ids[2]), fmt.Sprint(key, ids[1]), fmt.Sprint(key, ids[0]),
+					)
 				}
 			}
 			options := client.ListOptions{Prefix: "p/", Delimiter: "/", Limit: pageSize}
-			for entry, err := range f.store.ListVersions(f.ctx, bucket, client.ListVersionsOptions{ListOptions: options}) {
+			for entry, err := range f.store.ListVersions(
+				f.ctx, bucket, client.ListVersionsOptions{ListOptions: options},
+			) {
 				require.NoError(t, err)
 				listed = append(listed, fmt.Sprint(entry.Key, entry.VersionID))
 				if !entry.IsPrefix {

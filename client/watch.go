@@ -74,7 +74,8 @@ func (w *Watcher) openCursor(ctx context.Context, bucket string, options WatchOp
 		}
 		options.Suffix = "/" + ManifestName
 	}
-	if err := protocol.ValidateWatchFilter(options.Prefix, options.Suffix); err != nil {
+	err := protocol.ValidateWatchFilter(options.Prefix, options.Suffix)
+	if err != nil {
 		return convertInvalid(err)
 	}
 	stored, err := loadWatchCursor(options)

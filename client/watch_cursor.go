@@ -138,7 +138,8 @@ func (c *watchCursor) resumeFrom(stored *watchCursor) error {
 		return fmt.Errorf("%w: it belongs to bucket %.80q, prefix %.1100q and suffix %.1100q",
 			ErrInvalidCursor, stored.Bucket, stored.Prefix, stored.Suffix)
 	}
-	if err := stored.checkCurrent(c.watchHistory); err != nil {
+	err := stored.checkCurrent(c.watchHistory)
+	if err != nil {
 		return err
 	}
 	if len(stored.Shards) != len(c.Shards) {
@@ -146,7 +147,8 @@ func (c *watchCursor) resumeFrom(stored *watchCursor) error {
 	}
 	shardCount := uint32(len(c.Shards))
 	positions := stored.newRequest(listShardIDs(shardCount)).Positions
-	if err := protocol.ValidateWatchPositions(positions, shardCount); err != nil {
+	err = protocol.ValidateWatchPositions(positions, shardCount)
+	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidCursor, err)
 	}
 	c.Shards = stored.Shards

@@ -86,7 +86,8 @@ func (c *Client) streamWatch(
 		mutex.Unlock()
 		for _, encoded := range replies {
 			partial := &protocol.WatchObjectsResponse{}
-			if err := partial.UnmarshalVT(encoded); err != nil {
+			err := partial.UnmarshalVT(encoded)
+			if err != nil {
 				return nil, err
 			}
 			consume(partial)

@@ -70,7 +70,8 @@ func (p *watchPoller) close() {
 // receiveResponses waits for a result or a change of the routes, and passes the events of all results that have
 // arrived to consume. It advances the cursor past the events that consume accepts. An error is final.
 func (p *watchPoller) receiveResponses(ctx context.Context, consume func([]*protocol.WatchEvent) error) error {
-	if err := p.checkCursor(); err != nil {
+	err := p.checkCursor()
+	if err != nil {
 		return err
 	}
 	select {

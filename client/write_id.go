@@ -23,18 +23,24 @@ func (c *Client) NewWriteID() WriteID { return protocol.NewUUIDv7(c.wallClock())
 // ParseWriteID parses a UUIDv7.
 func ParseWriteID(text string) (WriteID, error) {
 	var id WriteID
-	if err := id.UnmarshalText([]byte(text)); err != nil {
+	err := id.UnmarshalText([]byte(text))
+	if err != nil {
 		return WriteID{}, err
 	}
-	if err := id.validate(); err != nil {
+	err = id.validate()
+	if err != nil {
 		return WriteID{}, err
 	}
 	return id, nil
 }
 
 func (id WriteID) validate() error {
-	if _, isV7 := protocol.ParseUUIDv7Time(id[:]); !isV7 {
-		return fmt.Errorf("%w: write ID %s is a UUIDv%d, expected a UUIDv7, whose timestamp bounds how long its outcome is kept", ErrInvalidArgument, id, id[6]>>4)
+	_, isV7 := protocol.ParseUUIDv7Time(id[:])
+	if !isV7 {
+		return fmt.Errorf(
+			"%w: write ID %s is a UUIDv%d, expected a UUIDv7, whose timestamp bounds how long its outcome is kept",
+			ErrInvalidArgument, id, id[6]>>4,
+		)
 	}
 	return nil
 }
@@ -49,7 +55,8 @@ func (id WriteID) MarshalText() ([]byte, error) { return uuid.UUID(id).MarshalTe
 
 // UnmarshalText implements encoding.TextUnmarshaler. It accepts any UUID.
 func (id *WriteID) UnmarshalText(text []byte) error {
-	if err := (*uuid.UUID)(id).UnmarshalText(text); err != nil {
+	err := (*uuid.UUID)(id).UnmarshalText(text)
+	if err != nil {
 		return fmt.Errorf("%w: write ID %.80q: %w", ErrInvalidArgument, text, err)
 	}
 	return nil

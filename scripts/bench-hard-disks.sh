@@ -10,8 +10,8 @@ peak-cold)
 	arguments=(--workload peak-cold --keys 100000 --rate 3950 --warmup 60s --duration 5m)
 	;;
 moved)
-	# The ballast keeps flash above 70%, so every object moves during the warm-up.
-	flags=(--flash-size 4GiB --flash-ballast 2900MiB)
+	# The used space keeps flash above 70%, so every object moves during the warm-up.
+	flags=(--flash-size 4GiB --flash-used 2900MiB)
 	arguments=(--workload peak-cold --keys 20000 --mix get=1 --warmup 60s --schedule "20s:300,20s:1560,20s:3120")
 	;;
 large)

@@ -19,7 +19,8 @@ const (
 	// So the windows of competing clients converge, and one that has fallen behind catches up.
 	waitersPerSlot = 16
 	// The base latency is the minimum over one to two baseLatencyPeriods. It starts at initialBaseLatency, which
-	// covers a satellite link. It never rises above maxBaseLatency, so a standing queue is not taken for the round trip.
+	// covers a satellite link. It never rises above maxBaseLatency, so a standing queue is not taken for the round
+	// trip.
 	baseLatencyPeriod  = time.Minute
 	initialBaseLatency = 750 * time.Millisecond
 	maxBaseLatency     = 300 * time.Millisecond

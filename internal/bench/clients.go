@@ -145,7 +145,8 @@ func (o *Options) newStore(clientIndex int) (store, error) {
 	}
 	defaultScheme := "http://"
 	if tlsConfig != nil {
-		defaultScheme, tlsConfig.ServerName = "https://", ""
+		defaultScheme = "https://"
+		tlsConfig.ServerName = ""
 	}
 	text := o.S3.Endpoints[(clientIndex*o.GeneratorCount+o.GeneratorIndex)%len(o.S3.Endpoints)]
 	if !strings.Contains(text, "://") {

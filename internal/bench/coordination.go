@@ -30,7 +30,8 @@ const (
 // openBucket has the first generator create the bucket, and the others wait for it.
 func (g *generator) openBucket() error {
 	if g.GeneratorIndex == 0 {
-		if err := g.control.createBucket(g.ctx); err != nil {
+		err := g.control.createBucket(g.ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -41,7 +42,8 @@ func (g *generator) openBucket() error {
 		if !errors.Is(err, client.ErrBucketNotFound) && !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		if err := async.Sleep(ctx, s3PollInterval); err != nil {
+		err = async.Sleep(ctx, s3PollInterval)
+		if err != nil {
 			return err
 		}
 	}
@@ -106,7 +108,8 @@ func exchange[Message any](g *generator, messages []Message, readSlot int) ([]Me
 	for sender := range received {
 		group.Go(func() error { return receiveMessage(ctx, g.control, getKey(sender, readSlot), &received[sender]) })
 	}
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err != nil {
 		return nil, fmt.Errorf("exchange %d among the generators: %w", g.roundCount, err)
 	}
 	return received, nil
@@ -114,20 +117,23 @@ func exchange[Message any](g *generator, messages []Message, readSlot int) ([]Me
 
 func sendMessage(ctx context.Context, destination store, key string, message any) error {
 	var encoded bytes.Buffer
-	if err := gob.NewEncoder(&encoded).Encode(message); err != nil {
+	err := gob.NewEncoder(&encoded).Encode(message)
+	if err != nil {
 		return err
 	}
 	content := io.NewSectionReader(bytes.NewReader(encoded.Bytes()), 0, int64(encoded.Len()))
-	_, err := destination.put(ctx, key, content, client.PutOptions{Condition: client.Condition{IfAbsent: true}})
+	_, err = destination.put(ctx, key, content, client.PutOptions{Condition: client.Condition{IfAbsent: true}})
 	return err
 }
 
 func receiveMessage(ctx context.Context, source store, key string, message any) error {
-	if err := source.wait(ctx, key); err != nil {
+	err := source.wait(ctx, key)
+	if err != nil {
 		return err
 	}
 	var encoded bytes.Buffer
-	if _, err := source.get(ctx, key, nil, &encoded); err != nil {
+	_, err = source.get(ctx, key, nil, &encoded)
+	if err != nil {
 		return err
 	}
 	return gob.NewDecoder(&encoded).Decode(message)
@@ -142,7 +148,8 @@ func (g *generator) deleteObjects() error {
 	ctx, cancel := context.WithTimeout(g.ctx, coordinationTimeout)
 	defer cancel()
 	for index := 1; index < g.GeneratorCount; index++ {
-		if err := g.control.wait(ctx, getDoneKey(index)); err != nil {
+		err := g.control.wait(ctx, getDoneKey(index))
+		if err != nil {
 			return err
 		}
 	}
@@ -154,7 +161,10 @@ func (g *generator) deleteObjects() error {
 		if len(keys) == 0 {
 			return g.control.deleteBucket(ctx)
 		}
-		if err := g.forEach(len(keys), setupConcurrency, func(_ *worker, index int) error { return g.control.remove(ctx, keys[index]) }); err != nil {
+		err = g.forEach(len(keys), setupConcurrency, func(_ *worker, index int) error {
+			return g.control.remove(ctx, keys[index])
+		})
+		if err != nil {
 			return err
 		}
 		startAfter = keys[len(keys)-1]

@@ -18,8 +18,10 @@ func readCPUUsage() cpuUsage {
 	if syscall.Getrusage(syscall.RUSAGE_SELF, &process) == nil {
 		usage.Process = time.Duration(process.Utime.Nano() + process.Stime.Nano()).Seconds()
 	}
-	if system, err := procfs.NewDefaultFS(); err == nil {
-		if statistics, err := system.Stat(); err == nil {
+	system, err := procfs.NewDefaultFS()
+	if err == nil {
+		statistics, err := system.Stat()
+		if err == nil {
 			total := statistics.CPUTotal
 			usage.Machine = total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ
 		}

@@ -41,8 +41,9 @@ func newGenerator(ctx context.Context, options Options) *generator {
 
 // Run performs a benchmark. The first generator returns the merged result of all, and the others return nil.
 func Run(ctx context.Context, options Options) (*Result, error) {
-	if err := options.Complete(); err != nil {
-		return nil, err
+	completeErr := options.Complete()
+	if completeErr != nil {
+		return nil, completeErr
 	}
 	g := newGenerator(ctx, options)
 	var err error
@@ -51,11 +52,13 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 		return nil, err
 	}
 	defer g.control.close()
-	if err := g.openBucket(); err != nil {
+	err = g.openBucket()
+	if err != nil {
 		return nil, fmt.Errorf("create bucket %s: %w", g.Bucket, err)
 	}
 	defer g.closeClients()
-	if err := g.openClients(); err != nil {
+	err = g.openClients()
+	if err != nil {
 		return nil, err
 	}
 	g.reclamationDelay, err = g.queryReclamationDelay()
@@ -65,11 +68,13 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	if g.SelectsWarmup {
 		g.Warmup = selectWarmup(g.Duration, g.reclamationDelay)
 	}
-	if err := getWorkloads()[g.Workload].run(g); err != nil {
+	err = getWorkloads()[g.Workload].run(g)
+	if err != nil {
 		return nil, err
 	}
 	g.announcePhase("checking the history")
-	if err := errors.Join(g.resolveWrites(), g.checkHistory(), ctx.Err()); err != nil {
+	err = errors.Join(g.resolveWrites(), g.checkHistory(), ctx.Err())
+	if err != nil {
 		return nil, err
 	}
 	g.report.Stages = g.stages.mergeShards()
@@ -79,7 +84,8 @@ func Run(ctx context.Context, options Options) (*Result, error) {
 	}
 	if !g.KeepsObjects {
 		g.announcePhase("deleting the objects")
-		if err := g.deleteObjects(); err != nil {
+		err := g.deleteObjects()
+		if err != nil {
 			g.announcePhase(fmt.Sprintf("leaving bucket %s: %v", g.Bucket, err))
 		}
 	}
@@ -126,7 +132,8 @@ const maxExampleCount = 5
 func (g *generator) reportViolation(err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.report.ViolationCount++; g.report.ViolationCount <= maxExampleCount {
+	g.report.ViolationCount++
+	if g.report.ViolationCount <= maxExampleCount {
 		g.report.Violations = append(g.report.Violations, err.Error())
 	}
 }

@@ -49,12 +49,14 @@ func mergeZones(zones []zone) []zone {
 	})
 	merged := zones[:0]
 	for _, next := range zones {
-		if count := len(merged); count == 0 || merged[count-1].KeyHash != next.KeyHash || merged[count-1].Seed != next.Seed {
+		count := len(merged)
+		if count == 0 || merged[count-1].KeyHash != next.KeyHash || merged[count-1].Seed != next.Seed {
 			merged = append(merged, next)
 			continue
 		}
 		last := &merged[len(merged)-1]
-		last.EarliestEnd, last.LatestStart = min(last.EarliestEnd, next.EarliestEnd), max(last.LatestStart, next.LatestStart)
+		last.EarliestEnd = min(last.EarliestEnd, next.EarliestEnd)
+		last.LatestStart = max(last.LatestStart, next.LatestStart)
 		last.WriteStart = max(last.WriteStart, next.WriteStart)
 		last.SwapCount += next.SwapCount
 	}
@@ -99,7 +101,9 @@ func checkKey(zones []zone, report func(error)) {
 		}
 	}
 	for _, current := range backward {
-		index := sort.Search(len(forward), func(index int) bool { return forward[index].EarliestEnd >= current.LatestStart }) - 1
+		index := sort.Search(len(forward), func(index int) bool {
+			return forward[index].EarliestEnd >= current.LatestStart
+		}) - 1
 		if index >= 0 && current.EarliestEnd < forward[index].LatestStart {
 			reportStaleRead(forward[index], current)
 		}

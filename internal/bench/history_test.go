@@ -38,9 +38,11 @@ func TestHistoryCheckAgreesWithPorcupine(t *testing.T) {
 		for index := range writeCount + rapid.IntRange(0, 4).Draw(t, "readCount") {
 			start := rapid.Int64Range(1, 20).Draw(t, "start")
 			end := start + rapid.Int64Range(0, 12).Draw(t, "duration")
-			current, newZone := access{isWrite: true, seed: uint64(index + 1)}, newWriteZone
+			current := access{isWrite: true, seed: uint64(index + 1)}
+			newZone := newWriteZone
 			if index >= writeCount {
-				current, newZone = access{seed: rapid.Uint64Range(1, uint64(writeCount)).Draw(t, "seed")}, newReadZone
+				current = access{seed: rapid.Uint64Range(1, uint64(writeCount)).Draw(t, "seed")}
+				newZone = newReadZone
 			}
 			zones = append(zones, newZone(payload.Value{Seed: current.seed}, start, end))
 			operations = append(operations, porcupine.Operation{Input: current, Call: start, Return: end})
@@ -52,19 +54,29 @@ func TestHistoryCheckAgreesWithPorcupine(t *testing.T) {
 func TestHistoryCheckFindsUncommittedReadsAndSecondWinners(t *testing.T) {
 	first := payload.Value{Seed: 1}
 	require.Equal(t, 1, countViolations(newReadZone(first, 1, 2)))
-	require.Zero(t, countViolations(newWriteZone(first, 1, unbounded), newWriteZone(payload.Value{Seed: 2}, 2, 3), newReadZone(first, 4, 5)))
+	require.Zero(
+		t,
+		countViolations(
+			newWriteZone(first, 1, unbounded), newWriteZone(payload.Value{Seed: 2}, 2, 3), newReadZone(first, 4, 5),
+		),
+	)
 	require.Zero(t, countViolations(newWriteZone(first, 1, 2), newSwapZone(first)))
 	require.Equal(t, 1, countViolations(newWriteZone(first, 1, 2), newSwapZone(first), newSwapZone(first)))
 }
 
 func TestVerifierDetectsEveryChange(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		content, err := io.ReadAll(payload.NewValue("key", rapid.Int64Range(payload.HeaderSize+16, 12<<10).Draw(t, "size")).NewReader())
+		content, err := io.ReadAll(
+			payload.NewValue("key", rapid.Int64Range(payload.HeaderSize+16, 12<<10).Draw(t, "size")).NewReader(),
+		)
 		require.NoError(t, err)
 		splitOffset := rapid.IntRange(0, len(content)-1).Draw(t, "splitOffset")
 		verify := func(key string, content []byte) error {
 			var check payload.Verifier
-			if _, err := io.Copy(&check, io.MultiReader(bytes.NewReader(content[:splitOffset]), bytes.NewReader(content[splitOffset:]))); err != nil {
+			_, err := io.Copy(
+				&check, io.MultiReader(bytes.NewReader(content[:splitOffset]), bytes.NewReader(content[splitOffset:])),
+			)
+			if err != nil {
 				return err
 			}
 			return check.CheckComplete(key)
@@ -92,7 +104,9 @@ func TestContentIsIncompressible(t *testing.T) {
 func TestMergedReportsEqualOneReport(t *testing.T) {
 	var samples []sample
 	for index := range int64(1000) {
-		samples = append(samples, sample{kind: kindGet, start: index * 1e6, end: index*1e6 + (index+1)*1e6, byteCount: 1})
+		samples = append(samples, sample{
+			kind: kindGet, start: index * 1e6, end: index*1e6 + (index+1)*1e6, byteCount: 1,
+		})
 	}
 	summarize := func(parts ...[]sample) *Result {
 		var reports []*Report

@@ -43,7 +43,10 @@ type httpConnection struct {
 }
 
 func newHTTPPool(endpoint *url.URL, tlsConfig *tls.Config) *httpPool {
-	pool := &httpPool{endpoint: endpoint, dialer: &net.Dialer{}, address: net.JoinHostPort(endpoint.Hostname(), cmp.Or(endpoint.Port(), endpoint.Scheme))}
+	pool := &httpPool{
+		endpoint: endpoint, dialer: &net.Dialer{},
+		address: net.JoinHostPort(endpoint.Hostname(), cmp.Or(endpoint.Port(), endpoint.Scheme)),
+	}
 	if endpoint.Scheme == "https" {
 		pool.dialer = &tls.Dialer{Config: tlsConfig}
 	}
@@ -89,8 +92,10 @@ func (p *httpPool) takeConnection(ctx context.Context) (*httpConnection, error) 
 func (p *httpPool) popIdle() (connection *httpConnection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if count := len(p.idle); count > 0 {
-		connection, p.idle = p.idle[count-1], p.idle[:count-1]
+	count := len(p.idle)
+	if count > 0 {
+		connection = p.idle[count-1]
+		p.idle = p.idle[:count-1]
 	}
 	return connection
 }
@@ -101,7 +106,9 @@ func (p *httpPool) closeIdle() {
 	}
 }
 
-func (c *httpConnection) exchangeMessages(request *http.Request, consume func(*http.Response)) (isReusable bool, err error) {
+func (c *httpConnection) exchangeMessages(
+	request *http.Request, consume func(*http.Response),
+) (isReusable bool, err error) {
 	writer := httpWriters.Get().(*bufio.Writer)
 	// The wrappers hide the types for which bufio and net/http would send the header and the body separately.
 	writer.Reset(struct{ io.Writer }{c.Conn})

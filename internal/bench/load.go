@@ -24,8 +24,10 @@ func (g *generator) forEach(count, concurrency int, task func(w *worker, index i
 	for range min(count, concurrency) {
 		group.Go(func() error {
 			current := g.newWorker()
-			for index := int(nextIndex.Add(1) - 1); index < count && ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
-				if err := task(current, index); err != nil {
+			for index := int(nextIndex.Add(1) - 1); index < count &&
+				ctx.Err() == nil; index = int(nextIndex.Add(1) - 1) {
+				err := task(current, index)
+				if err != nil {
 					return err
 				}
 			}
@@ -37,7 +39,9 @@ func (g *generator) forEach(count, concurrency int, task func(w *worker, index i
 
 // forEachOwnKey calls task for this generator's share of the indexes of keyCount objects of about size bytes.
 func (g *generator) forEachOwnKey(keyCount int, size int64, task func(w *worker, keyIndex int) error) error {
-	concurrency := max(1, g.getShare(int(min(setupConcurrency*int64(g.GeneratorCount), 4*setupConcurrency, setupBytes/size))))
+	concurrency := max(
+		1, g.getShare(int(min(setupConcurrency*int64(g.GeneratorCount), 4*setupConcurrency, setupBytes/size))),
+	)
 	return g.forEach(g.getShare(keyCount), concurrency, func(w *worker, index int) error {
 		return task(w, index*g.GeneratorCount+g.GeneratorIndex)
 	})

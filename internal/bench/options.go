@@ -138,9 +138,15 @@ func (o *Options) Complete() error {
 	case o.GeneratorIndex < 0 || o.GeneratorIndex >= o.GeneratorCount:
 		return fmt.Errorf("generator-index is %d, expected 0 to %d", o.GeneratorIndex, o.GeneratorCount-1)
 	case min(o.Concurrency, o.ClientCount) < o.GeneratorCount || max(o.Concurrency, o.ClientCount) > maxConcurrency:
-		return fmt.Errorf("concurrency (%d) and clients (%d) must be between the number of generators (%d) and %d", o.Concurrency, o.ClientCount, o.GeneratorCount, maxConcurrency)
-	case o.Size < payload.HeaderSize || o.StreamSize != 0 && o.StreamSize < payload.HeaderSize || max(o.Size, o.StreamSize) > client.MaxObjectBytes:
-		return fmt.Errorf("size and stream-size must be between %d and %d bytes", payload.HeaderSize, int64(client.MaxObjectBytes))
+		return fmt.Errorf(
+			"concurrency (%d) and clients (%d) must be between the number of generators (%d) and %d", o.Concurrency,
+			o.ClientCount, o.GeneratorCount, maxConcurrency,
+		)
+	case o.Size < payload.HeaderSize || (o.StreamSize != 0 && o.StreamSize < payload.HeaderSize) ||
+		max(o.Size, o.StreamSize) > client.MaxObjectBytes:
+		return fmt.Errorf(
+			"size and stream-size must be between %d and %d bytes", payload.HeaderSize, int64(client.MaxObjectBytes),
+		)
 	case math.IsNaN(o.ClientSkew) || (o.ClientSkew < 0):
 		return fmt.Errorf("client-skew is %g, expected at least 0", o.ClientSkew)
 	case (min(o.PollerCount, o.BulkJobCount) < 0) || (max(o.PollerCount, o.BulkJobCount) > maxConcurrency):

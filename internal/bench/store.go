@@ -40,7 +40,9 @@ func (s nativeStore) deleteBucket(ctx context.Context) error {
 	return s.client.DeleteBucket(ctx, s.bucket)
 }
 
-func (s nativeStore) put(ctx context.Context, key string, content *io.SectionReader, options client.PutOptions) (revision, error) {
+func (s nativeStore) put(
+	ctx context.Context, key string, content *io.SectionReader, options client.PutOptions,
+) (revision, error) {
 	options.Size = content.Size()
 	info, err := s.client.Put(ctx, s.bucket, key, content, options)
 	return revision{IfVersion: info.Version}, err
@@ -55,7 +57,9 @@ func (s nativeStore) abandon(ctx context.Context, key string, content *io.Sectio
 	return err
 }
 
-func (s nativeStore) get(ctx context.Context, key string, byteRange *client.Range, destination io.Writer) (revision, error) {
+func (s nativeStore) get(
+	ctx context.Context, key string, byteRange *client.Range, destination io.Writer,
+) (revision, error) {
 	info, err := s.client.GetTo(ctx, s.bucket, key, destination, client.GetOptions{Range: byteRange})
 	return revision{IfVersion: info.Version}, err
 }

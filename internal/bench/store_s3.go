@@ -64,7 +64,8 @@ func (s s3Store) send(ctx context.Context, call s3Request) (current revision, si
 			err = fmt.Errorf("%s %s: %w: %s %q", call.method, request.URL.Path, cause, response.Status, detail)
 			return
 		}
-		current, size = revision{IfETag: response.Header.Get("ETag")}, response.ContentLength
+		current = revision{IfETag: response.Header.Get("ETag")}
+		size = response.ContentLength
 		if call.readBody != nil {
 			err = call.readBody(response.Body)
 		}
@@ -98,7 +99,9 @@ func (s s3Store) createBucket(ctx context.Context) error {
 
 func (s s3Store) deleteBucket(ctx context.Context) error { return s.remove(ctx, "") }
 
-func (s s3Store) put(ctx context.Context, key string, content *io.SectionReader, options client.PutOptions) (revision, error) {
+func (s s3Store) put(
+	ctx context.Context, key string, content *io.SectionReader, options client.PutOptions,
+) (revision, error) {
 	header := http.Header{}
 	if options.IfETag != "" {
 		header.Set("If-Match", options.IfETag)
@@ -106,7 +109,9 @@ func (s s3Store) put(ctx context.Context, key string, content *io.SectionReader,
 	if options.IfAbsent {
 		header.Set("If-None-Match", "*")
 	}
-	written, _, err := s.send(ctx, s3Request{method: http.MethodPut, key: key, header: header, body: content, size: content.Size()})
+	written, _, err := s.send(ctx, s3Request{
+		method: http.MethodPut, key: key, header: header, body: content, size: content.Size(),
+	})
 	return written, err
 }
 
@@ -121,17 +126,20 @@ func (s s3Store) abandon(ctx context.Context, key string, content *io.SectionRea
 	return nil
 }
 
-func (s s3Store) get(ctx context.Context, key string, byteRange *client.Range, destination io.Writer) (revision, error) {
+func (s s3Store) get(
+	ctx context.Context, key string, byteRange *client.Range, destination io.Writer,
+) (revision, error) {
 	header := http.Header{}
 	if byteRange != nil {
 		header.Set("Range", fmt.Sprintf("bytes=%d-%d", byteRange.Offset, byteRange.Offset+byteRange.Length-1))
 	}
-	current, _, err := s.send(ctx, s3Request{method: http.MethodGet, key: key, header: header, readBody: func(body io.Reader) error {
-		scratch := buffer.Get(s3CopyBufferBytes)
-		defer scratch.Release()
-		_, err := io.CopyBuffer(destination, body, scratch.Bytes)
-		return err
-	}})
+	current, _, err := s.send(ctx,
+		s3Request{method: http.MethodGet, key: key, header: header, readBody: func(body io.Reader) error {
+			scratch := buffer.Get(s3CopyBufferBytes)
+			defer scratch.Release()
+			_, err := io.CopyBuffer(destination, body, scratch.Bytes)
+			return err
+		}})
 	return current, err
 }
 
@@ -156,10 +164,12 @@ func (s s3Store) list(ctx context.Context, prefix, startAfter string) ([]string,
 
 func (s s3Store) wait(ctx context.Context, key string) error {
 	for {
-		if _, err := s.stat(ctx, key); !errors.Is(err, client.ErrNotFound) {
+		_, err := s.stat(ctx, key)
+		if !errors.Is(err, client.ErrNotFound) {
 			return err
 		}
-		if err := async.Sleep(ctx, s3PollInterval); err != nil {
+		err = async.Sleep(ctx, s3PollInterval)
+		if err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,8 @@ type worker struct {
 	random      *rand.Rand
 	// ownStore, if set, performs all of the worker's operations.
 	ownStore store
-	// intendedStart is when the current operation was due; its latency counts from there. It is 0 outside a measurement.
+	// intendedStart is when the current operation was due; its latency counts from there. It is 0 outside a
+	// measurement.
 	intendedStart int64
 	samples       []sample
 	zones         []zone
@@ -71,14 +72,18 @@ func (w *worker) record(kind operationKind, byteCount int64, err error) {
 
 // put writes a new value and adds it to the history.
 func (w *worker) put(key string, size int64, condition client.Condition) error {
-	content, target := payload.NewValue(key, size), w.pickStore()
+	content := payload.NewValue(key, size)
+	target := w.pickStore()
 	options := client.PutOptions{Condition: condition, Identity: client.Identity{WriteID: client.NewWriteID()}}
 	start := w.getTime()
 	written, err := target.put(w.ctx, key, content.NewReader(), options)
 	w.addWrite(content, start, err)
 	isSlow := w.intendedStart != 0 && w.getTime()-start > int64(slowWriteThreshold)
-	if _, isNative := target.(nativeStore); isNative && (isSlow || errors.Is(err, client.ErrOutcomeUnknown)) {
-		w.slowWrites = append(w.slowWrites, slowWrite{key: key, id: options.WriteID, version: written.IfVersion, err: err})
+	_, isNative := target.(nativeStore)
+	if isNative && (isSlow || errors.Is(err, client.ErrOutcomeUnknown)) {
+		w.slowWrites = append(w.slowWrites, slowWrite{
+			key: key, id: options.WriteID, version: written.IfVersion, err: err,
+		})
 	}
 	return err
 }
@@ -128,7 +133,8 @@ func (w *worker) getRange(key string, content payload.Value, byteRange client.Ra
 
 // checkReadError reports the errors that break a promise about a key that must exist, and returns err.
 func (w *worker) checkReadError(key string, err error) error {
-	if errors.Is(err, payload.ErrWrongContent) || errors.Is(err, client.ErrNotFound) || errors.Is(err, client.ErrChecksumMismatch) {
+	if errors.Is(err, payload.ErrWrongContent) || errors.Is(err, client.ErrNotFound) ||
+		errors.Is(err, client.ErrChecksumMismatch) {
 		w.reportViolation(fmt.Errorf("read %s: %w", key, err))
 	}
 	return err
@@ -172,7 +178,11 @@ func (g *generator) resolveWrites() error {
 		case errors.Is(write.err, client.ErrOutcomeUnknown):
 			g.addCount("unknown_write_count", 1)
 		case outcome.Version != write.version:
-			g.reportViolation(fmt.Errorf("write %s returned version %d and the error %v, but resolves to %+v", write.id, write.version, write.err, outcome)) //nolint:errorlint // The error may be nil.
+			//nolint:errorlint // The error may be nil.
+			g.reportViolation(fmt.Errorf(
+				"write %s returned version %d and the error %v, but resolves to %+v", write.id, write.version,
+				write.err, outcome,
+			))
 		}
 		return nil
 	})

@@ -16,7 +16,8 @@ const contentionReaderCount = 16
 func runContention(g *generator) error {
 	size := int64(g.Size)
 	keys := newKeySet("latest/", g.KeyCount, size, size)
-	if err := errors.Join(g.load(keys), g.waitForAll()); err != nil {
+	err := errors.Join(g.load(keys), g.waitForAll())
+	if err != nil {
 		return err
 	}
 	var readers sync.WaitGroup
@@ -25,7 +26,8 @@ func runContention(g *generator) error {
 		reader := g.newWorker()
 		readers.Go(func() {
 			for !isFinished.Load() && g.ctx.Err() == nil {
-				if _, _, err := reader.getWithPause(keys.pickKey(), g.ReaderPause); err != nil {
+				_, _, err := reader.getWithPause(keys.pickKey(), g.ReaderPause)
+				if err != nil {
 					g.reportError(err)
 				} else {
 					g.addCount("reader_get_count", 1)
@@ -35,7 +37,7 @@ func runContention(g *generator) error {
 	}
 	// The readers stop on time: on a store whose read locks starve writers, the last swaps would never end.
 	scheduleStop := sync.OnceFunc(func() { time.AfterFunc(g.Warmup+g.Duration, func() { isFinished.Store(true) }) })
-	err := g.measure(g.Warmup, g.Duration, func(w *worker) bool {
+	err = g.measure(g.Warmup, g.Duration, func(w *worker) bool {
 		scheduleStop()
 		w.swap(keys.pickKey(), size)
 		return true

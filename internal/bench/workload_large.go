@@ -101,8 +101,12 @@ func runRange(g *generator) error {
 		return err
 	}
 	return g.measure(g.Warmup, g.Duration, func(w *worker) bool {
-		key, length := keys.pickKey(), min(size, pickLogUniform(minRangeBytes, maxRangeBytes))
-		w.record(kindGet, length, w.getRange(key, getValue(key), client.Range{Offset: w.random.Int64N(size - length + 1), Length: length}))
+		key := keys.pickKey()
+		length := min(size, pickLogUniform(minRangeBytes, maxRangeBytes))
+		w.record(
+			kindGet, length,
+			w.getRange(key, getValue(key), client.Range{Offset: w.random.Int64N(size - length + 1), Length: length}),
+		)
 		return true
 	})
 }

@@ -71,7 +71,9 @@ func runMixedSize(g *generator) error {
 	return g.runTraffic(
 		sizeClass{newKeySet("small/", g.KeyCount, size, 4*size), 0.95, kindPut, kindGet},
 		sizeClass{newKeySet("medium/", max(1, g.KeyCount/20), 4*size, 128*size), 0.0499, kindLargePut, kindLargeGet},
-		sizeClass{newKeySet("large/", max(1, g.KeyCount/10_000), 1526*size, 4096*size), 0.0001, kindLargePut, kindLargeGet},
+		sizeClass{
+			newKeySet("large/", max(1, g.KeyCount/10_000), 1526*size, 4096*size), 0.0001, kindLargePut, kindLargeGet,
+		},
 	)
 }
 
@@ -82,7 +84,8 @@ func (g *generator) runTraffic(classes ...sizeClass) error {
 		weighted = append(weighted, slices.Repeat([]trafficOperation{trafficOperations[name]}, weight)...)
 	}
 	for _, class := range classes {
-		if err := g.load(class.keySet); err != nil {
+		err := g.load(class.keySet)
+		if err != nil {
 			return err
 		}
 	}
@@ -91,11 +94,13 @@ func (g *generator) runTraffic(classes ...sizeClass) error {
 		return true
 	})
 	t.lateCommits.Wait()
-	if err = errors.Join(err, g.waitForAll()); err != nil {
+	err = errors.Join(err, g.waitForAll())
+	if err != nil {
 		return err
 	}
 	for _, class := range classes {
-		if err := g.readBack(class.keySet); err != nil {
+		err := g.readBack(class.keySet)
+		if err != nil {
 			return err
 		}
 	}
@@ -108,7 +113,8 @@ func (g *generator) runTraffic(classes ...sizeClass) error {
 func (t *traffic) pickClass(w *worker) sizeClass {
 	remaining := w.random.Float64()
 	for _, class := range t.classes {
-		if remaining -= class.fraction; remaining < 0 {
+		remaining -= class.fraction
+		if remaining < 0 {
 			return class
 		}
 	}
@@ -121,11 +127,13 @@ func (t *traffic) put(w *worker, class sizeClass) { t.write(w, class, w.random.I
 func (t *traffic) create(w *worker, class sizeClass) { t.write(w, class, true) }
 
 func (t *traffic) write(w *worker, class sizeClass, isNew bool) {
-	key, size := class.pickKey(), class.pickSize()
+	key := class.pickKey()
+	size := class.pickSize()
 	if isNew {
 		key = newUniqueKey("created/")
 	}
-	switch draw := w.random.Float64(); {
+	draw := w.random.Float64()
+	switch {
 	case draw < abandonedFraction:
 		w.record(kindAbandonedPut, size, w.pickStore().abandon(w.ctx, key, payload.NewValue(key, size).NewReader()))
 	case draw < abandonedFraction+lateCommitFraction && len(w.LateCommitDelays) > 0:
@@ -187,12 +195,15 @@ func (*traffic) list(w *worker, class sizeClass) {
 		isExpected = isExpected && key == class.getKey(afterIndex+1+index)
 	}
 	if err == nil && !isExpected {
-		w.reportViolation(fmt.Errorf("the %d keys listed after %s are not the expected ones", len(keys), class.getKey(afterIndex)))
+		w.reportViolation(fmt.Errorf(
+			"the %d keys listed after %s are not the expected ones", len(keys), class.getKey(afterIndex),
+		))
 	}
 }
 
 func (*traffic) putAndDelete(w *worker, class sizeClass) {
-	key, size := newUniqueKey("deleted/"), class.pickSize()
+	key := newUniqueKey("deleted/")
+	size := class.pickSize()
 	err := w.put(key, size, client.Condition{})
 	w.record(class.putKind, size, err)
 	err = w.pickStore().remove(w.ctx, key)
@@ -206,7 +217,8 @@ func (*traffic) putAndDelete(w *worker, class sizeClass) {
 // be either readable or, if the commit was refused, absent.
 func (w *worker) commitLate(size int64) {
 	key := newUniqueKey("late/")
-	content, start := payload.NewValue(key, size), w.getTime()
+	content := payload.NewValue(key, size)
+	start := w.getTime()
 	staged, err := w.pickStore().(nativeStore).stage(w.ctx, key, content.NewReader())
 	if err == nil {
 		// The jitter spreads a delay that equals stage_timeout over both sides of the abort.
@@ -221,7 +233,8 @@ func (w *worker) commitLate(size int64) {
 	case err == nil:
 		w.addCount("late_commit_count", 1)
 		// A wrong deletion would follow the commit, so give it time to happen.
-		if err = async.Sleep(w.ctx, 10*time.Second); err == nil {
+		err = async.Sleep(w.ctx, 10*time.Second)
+		if err == nil {
 			_, _, err = w.get(key)
 		}
 	case errors.Is(err, client.ErrAttemptExpired):

@@ -72,7 +72,8 @@ func (w *worker) publishRun(run *pendingRun) bool {
 	if !put(run.getManifestKey(), manifestSize) {
 		return false
 	}
-	if err := <-run.woken; err != nil {
+	err := <-run.woken
+	if err != nil {
 		w.record(kindWake, 0, err)
 		return false
 	}
@@ -87,7 +88,8 @@ func (w *worker) publishRun(run *pendingRun) bool {
 func (w *worker) consumeRun(run *pendingRun) {
 	keys, err := w.pickStore().list(w.ctx, run.prefix, "")
 	w.record(kindList, 0, err)
-	if expectedCount := min(w.KeyCount+1, client.MaxPageSize); err == nil && len(keys) != expectedCount {
+	expectedCount := min(w.KeyCount+1, client.MaxPageSize)
+	if err == nil && len(keys) != expectedCount {
 		w.reportViolation(fmt.Errorf("run %s lists %d keys, expected %d", run.prefix, len(keys), expectedCount))
 	}
 	for _, key := range keys {

@@ -24,7 +24,9 @@ func parseObjectPath(path string) (bucket, key string, err error) {
 }
 
 // runOnObject adapts a command body whose argument at pathIndex is BUCKET/KEY.
-func (a *application) runOnObject(pathIndex int, run func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error) runFunction {
+func (a *application) runOnObject(
+	pathIndex int, run func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error,
+) runFunction {
 	return func(command *cobra.Command, arguments []string) error {
 		bucket, key, err := parseObjectPath(arguments[pathIndex])
 		if err != nil {
@@ -40,15 +42,18 @@ func (a *application) runOnObject(pathIndex int, run func(ctx context.Context, s
 func addWriteFlags(command *cobra.Command, identity *client.Identity, condition *client.Condition) {
 	command.Flags().Func("if-version", "succeed only if the current version is `N`", func(text string) (err error) {
 		// Version 0 would silently mean "no condition".
-		if condition.IfVersion, err = strconv.ParseUint(text, 10, 64); err != nil || condition.IfVersion == 0 {
+		condition.IfVersion, err = strconv.ParseUint(text, 10, 64)
+		if err != nil || condition.IfVersion == 0 {
 			return errors.New("expected a positive version number")
 		}
 		return nil
 	})
-	command.Flags().Func("write-id", "a version 7 `UUID` (see 'cpstore write-id'); repeating the command with it commits at most once", func(text string) (err error) {
-		identity.WriteID, err = client.ParseWriteID(text)
-		return err
-	})
+	command.Flags().Func("write-id",
+		"a version 7 `UUID` (see 'cpstore write-id'); repeating the command with it commits at most once",
+		func(text string) (err error) {
+			identity.WriteID, err = client.ParseWriteID(text)
+			return err
+		})
 }
 
 // validateDurations refuses a negative duration, which would silently mean "no timeout" or "already expired".

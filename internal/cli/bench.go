@@ -76,17 +76,29 @@ func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
 	flags.Var(&options.Size, "size", "object size (default: by workload)")
 	flags.StringToIntVar(&options.Mix, "mix", nil, "peak, mixed-size: weights of put, create (a put of a new key), "+
 		"get, stat, absent, list and delete (default put=4,get=15); large: put=1 skips the gets")
-	flags.DurationSliceVar(&options.LateCommitDelays, "late-commit-delays", nil, "peak: 0.1% of the puts commit about this long after staging")
+	flags.DurationSliceVar(
+		&options.LateCommitDelays, "late-commit-delays", nil,
+		"peak: 0.1% of the puts commit about this long after staging",
+	)
 	flags.DurationVar(&options.ReaderPause, "reader-pause", 0, "contention: how long each reader stops in mid-read")
 	flags.Var(&options.StreamSize, "stream-size", "large: also put and get one object of this size, such as 20GB")
 	flags.BoolVar(&options.KeepsObjects, "keep", false, "keep the bucket and its objects")
 	flags.StringSliceVar(&options.S3.Endpoints, "s3-endpoints", nil, "use S3 at these URLs or HOST:PORT addresses")
 	flags.StringVar(&options.S3.Region, "s3-region", "us-east-1", "region of the S3 signatures")
 	flags.IntVar(&b.processCount, "processes", 0, "divide the load among this many processes on this machine")
-	flags.StringVar(&options.Bucket, "bucket", "", "name of the new bucket, the same for all generators (default: random)")
-	flags.IntVar(&options.GeneratorCount, "generator-count", 0, "number of generators, each started with the same flags")
-	flags.IntVar(&options.GeneratorIndex, "generator-index", 0, "this generator's index, from 0; the first prints the result")
-	flags.DurationVar(&options.ClockUncertainty, "clock-uncertainty", 0, "bound on the error of each machine's clock, for the history check")
+	flags.StringVar(
+		&options.Bucket, "bucket", "", "name of the new bucket, the same for all generators (default: random)",
+	)
+	flags.IntVar(
+		&options.GeneratorCount, "generator-count", 0, "number of generators, each started with the same flags",
+	)
+	flags.IntVar(
+		&options.GeneratorIndex, "generator-index", 0, "this generator's index, from 0; the first prints the result",
+	)
+	flags.DurationVar(
+		&options.ClockUncertainty, "clock-uncertainty", 0,
+		"bound on the error of each machine's clock, for the history check",
+	)
 	flags.BoolVar(&b.output.HasTimeline, "timeline", false, "also print a line for each second")
 	flags.BoolVar(&b.output.HasHistograms, "histograms", false, "include the latency histograms in the JSON result")
 	flags.StringVar(&b.profilePath, "cpu-profile", "", "write the first generator's CPU profile to this `FILE`")
@@ -98,10 +110,12 @@ func (b *benchCommand) run(ctx context.Context) error {
 		options.Bucket = cmp.Or(options.Bucket, bench.NewBucketName())
 	}
 	options.GeneratorCount = cmp.Or(b.processCount, options.GeneratorCount)
-	if err := options.Complete(); err != nil {
+	err := options.Complete()
+	if err != nil {
 		return usageError{err}
 	}
-	if err := b.loadCredentials(&options); err != nil {
+	err = b.loadCredentials(&options)
+	if err != nil {
 		return err
 	}
 	if options.GeneratorIndex > 0 {
@@ -114,7 +128,8 @@ func (b *benchCommand) run(ctx context.Context) error {
 			return err
 		}
 		defer profile.Close()
-		if err := pprof.StartCPUProfile(profile); err != nil {
+		err = pprof.StartCPUProfile(profile)
+		if err != nil {
 			return err
 		}
 		defer pprof.StopCPUProfile()
@@ -129,7 +144,8 @@ func (b *benchCommand) run(ctx context.Context) error {
 		result, err = bench.Run(ctx, options)
 		return err
 	})
-	if err := group.Wait(); err != nil {
+	err = group.Wait()
+	if err != nil {
 		return err
 	}
 	return b.printBenchResult(result)
@@ -139,10 +155,12 @@ func (b *benchCommand) loadCredentials(options *bench.Options) (err error) {
 	_, pathErr := b.getConfigPath()
 	if (pathErr == nil) || (len(options.S3.Endpoints) == 0) || options.HasKeyPerClient {
 		options.Config, err = b.loadClientConfig()
-		options.S3.AccessKey, options.S3.SecretKey = options.Config.AccessKey, options.Config.SecretKey
+		options.S3.AccessKey = options.Config.AccessKey
+		options.S3.SecretKey = options.Config.SecretKey
 		return err
 	}
-	options.S3.AccessKey, options.S3.SecretKey = os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	options.S3.AccessKey = os.Getenv("AWS_ACCESS_KEY_ID")
+	options.S3.SecretKey = os.Getenv("AWS_SECRET_ACCESS_KEY")
 	if options.S3.AccessKey == "" || options.S3.SecretKey == "" {
 		return newUsageError("no credentials: pass --config FILE, or set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
@@ -155,8 +173,12 @@ func (b *benchCommand) runProcess(ctx context.Context, bucket string, index int)
 	if err != nil {
 		return err
 	}
-	process := exec.CommandContext(ctx, executable, slices.Concat(os.Args[1:], []string{"--bucket", bucket, "--generator-index", strconv.Itoa(index)})...)
-	if output, err := process.CombinedOutput(); err != nil {
+	process := exec.CommandContext(
+		ctx, executable,
+		slices.Concat(os.Args[1:], []string{"--bucket", bucket, "--generator-index", strconv.Itoa(index)})...,
+	)
+	output, err := process.CombinedOutput()
+	if err != nil {
 		return fmt.Errorf("generator %d: %w: %s", index, err, output)
 	}
 	return nil

@@ -34,7 +34,8 @@ func (a *application) newBucketCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 			options.IsRangeGuardDisabled = !hasRangeGuard
-			if err := store.CreateBucket(ctx, arguments[0], options); err != nil {
+			err := store.CreateBucket(ctx, arguments[0], options)
+			if err != nil {
 				return err
 			}
 			result := map[string]any{
@@ -44,7 +45,9 @@ func (a *application) newBucketCommand() *cobra.Command {
 			return a.printResult(result, "created bucket %s", arguments[0])
 		}),
 	}
-	create.Flags().BoolVar(&options.IsWriteOnce, "write-once", false, "never let a key hold a second content, even after a delete")
+	create.Flags().BoolVar(
+		&options.IsWriteOnce, "write-once", false, "never let a key hold a second content, even after a delete",
+	)
 	create.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, true, rangeGuardUsage)
 	addRetainFlag(create, func(retention time.Duration) { options.Retention = retention })
 	list := &cobra.Command{
@@ -58,7 +61,8 @@ func (a *application) newBucketCommand() *cobra.Command {
 		Short: "Delete an empty bucket",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-			if err := store.DeleteBucket(ctx, arguments[0]); err != nil {
+			err := store.DeleteBucket(ctx, arguments[0])
+			if err != nil {
 				return err
 			}
 			return a.printResult(map[string]any{"name": arguments[0]}, "deleted bucket %s", arguments[0])
@@ -133,7 +137,8 @@ func (a *application) listBuckets(ctx context.Context, store *client.Client, _ [
 		return err
 	}
 	for _, bucket := range buckets {
-		if err := a.printBucket(formatTime(bucket.CreatedAt)+"  ", bucket); err != nil {
+		err := a.printBucket(formatTime(bucket.CreatedAt)+"  ", bucket)
+		if err != nil {
 			return err
 		}
 	}

@@ -23,10 +23,13 @@ func (a *application) newDevCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "dev --dir DIR",
 		Short: "Run a local cluster, each node as its own process",
-		Long:  "Run a cluster on loopback until interrupted. Running it again on DIR brings back the data and the flags.",
-		Args:  cobra.NoArgs,
+		Long: "Run a cluster on loopback until interrupted. Running it again on DIR brings back the data and " +
+			"the flags.",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			err := loadUnderFlags(command.LocalFlags(), func() error { return config.ReadFile(devcluster.GetOptionsPath(directory), &options) })
+			err := loadUnderFlags(command.LocalFlags(), func() error {
+				return config.ReadFile(devcluster.GetOptionsPath(directory), &options)
+			})
 			if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
@@ -39,7 +42,8 @@ func (a *application) newDevCommand() *cobra.Command {
 				return err
 			}
 			defer cluster.Stop()
-			fmt.Fprintf(a.stdout, "ready: %s=%s s3=%s status=%s\n", configEnvironmentVariable, filepath.Join(cluster.Directory, inventory.ClientFileName),
+			fmt.Fprintf(a.stdout, "ready: %s=%s s3=%s status=%s\n", configEnvironmentVariable,
+				filepath.Join(cluster.Directory, inventory.ClientFileName),
 				strings.Join(cluster.S3Endpoints, ","), cluster.GetHTTPURL(cluster.Nodes[0]))
 			// The nodes may all be restarted by hand, so their exit does not end the command.
 			_ = a.watchProcesses(command.Context(), cluster.ListProcesses())
@@ -55,7 +59,10 @@ func (a *application) newDevCommand() *cobra.Command {
 	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of 100 ports")
 	flags.BoolVar(&options.TLS, "tls", false, "use TLS, with the CA in DIR/"+inventory.CAFileName)
 	flags.Uint32Var(&options.Settings.ShardCount, "shards", options.Settings.ShardCount, "number of metadata shards")
-	flags.DurationVar(&options.Settings.ReadLease.Duration, "read-lease", options.Settings.ReadLease.Duration, "how long a lookup protects its version")
+	flags.DurationVar(
+		&options.Settings.ReadLease.Duration, "read-lease", options.Settings.ReadLease.Duration,
+		"how long a lookup protects its version",
+	)
 	addSettingsFlags(flags, &options.Settings)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 	return command

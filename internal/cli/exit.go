@@ -74,7 +74,8 @@ func getExitCode(err error) int {
 		return exitNotFound
 	case errors.Is(err, client.ErrPreconditionFailed):
 		return exitPreconditionFailed
-	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrUnreadable), errors.Is(err, client.ErrAttemptExpired):
+	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrUnreadable),
+		errors.Is(err, client.ErrAttemptExpired):
 		return exitUnavailable
 	case isAdminError:
 		return adminFailure.exitCode
@@ -97,9 +98,10 @@ func (a *application) reportError(command *cobra.Command, err error) int {
 	}
 	if errors.Is(err, client.ErrOutcomeUnknown) && !failure.WriteID.IsZero() {
 		commandLine := a.formatCommandLine("resolve", failure.Bucket+"/"+failure.Key, failure.WriteID.String())
-		fmt.Fprintf(a.stderr, "To settle the write, run: %s\n", commandLine)
+		fmt.Fprintf(a.stderr, "To resolve the write, run: %s\n", commandLine)
 	}
-	if conflict, isConflict := errors.AsType[*client.PublishConflictError](err); isConflict {
+	conflict, isConflict := errors.AsType[*client.PublishConflictError](err)
+	if isConflict {
 		fmt.Fprintln(a.stderr, "To delete them, run:")
 		for _, object := range conflict.Objects {
 			version := strconv.FormatUint(object.Version, 10)

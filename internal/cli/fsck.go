@@ -52,7 +52,8 @@ func (a *application) newFsckCommand() *cobra.Command {
 				fmt.Fprintf(&details, "retained: %d versions, checked like the objects\n", result.RetainedObjectCount)
 			}
 			err = a.printResult(result, "%s%d objects, %d degraded stripes, %d unreadable objects, %d orphan fragments",
-				&details, result.ObjectCount, result.DegradedStripeCount, result.UnreadableObjectCount, result.OrphanFragmentCount)
+				&details, result.ObjectCount, result.DegradedStripeCount, result.UnreadableObjectCount,
+				result.OrphanFragmentCount)
 			if err == nil && result.UnreadableObjectCount > 0 {
 				err = fmt.Errorf("%d objects are unreadable", result.UnreadableObjectCount)
 			}

@@ -16,31 +16,35 @@ func (a *application) newGetCommand() *cobra.Command {
 		Use:   "get BUCKET/KEY FILE|-",
 		Short: "Write one version of an object to a file or standard output",
 		Args:  cobra.ExactArgs(2),
-		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
-			path := arguments[1]
-			if a.isStandardOutput(path) {
-				path = standardStreamPath
-			}
-			info, err := a.getObject(ctx, store, bucket, key, path, options)
-			// A result line on the standard output would become part of the content.
-			hasResultLine := (err == nil) && (path != standardStreamPath)
-			a.printTrace(hasResultLine)
-			if !hasResultLine {
-				return err
-			}
-			return a.printObject(info)
-		}),
+		RunE: a.runOnObject(0,
+			func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
+				path := arguments[1]
+				if a.isStandardOutput(path) {
+					path = standardStreamPath
+				}
+				info, err := a.getObject(ctx, store, bucket, key, path, options)
+				// A result line on the standard output would become part of the content.
+				hasResultLine := (err == nil) && (path != standardStreamPath)
+				a.printTrace(hasResultLine)
+				if !hasResultLine {
+					return err
+				}
+				return a.printObject(info)
+			}),
 	}
-	command.Flags().Func("range", "read bytes `FIRST-LAST` (inclusive), FIRST- or -LENGTH", func(text string) (err error) {
-		options.Range, err = parseRange(text)
-		return err
-	})
+	command.Flags().Func("range", "read bytes `FIRST-LAST` (inclusive), FIRST- or -LENGTH",
+		func(text string) (err error) {
+			options.Range, err = parseRange(text)
+			return err
+		})
 	addVersionIDFlag(command, &options.VersionID, "read the current or retained version with this `ID`")
 	a.tracing.addFlag(command)
 	return command
 }
 
-func (a *application) getObject(ctx context.Context, store *client.Client, bucket, key, path string, options client.GetOptions) (client.ObjectInfo, error) {
+func (a *application) getObject(
+	ctx context.Context, store *client.Client, bucket, key, path string, options client.GetOptions,
+) (client.ObjectInfo, error) {
 	bar := a.newProgressBar("get")
 	defer bar.close()
 	if path != standardStreamPath {

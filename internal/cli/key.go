@@ -27,10 +27,13 @@ func (a *application) newKeyCommand() *cobra.Command {
 		Short: "Revoke an access key and close its connections",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
-			if err := admin.RevokeKey(ctx, router, arguments[0]); err != nil {
+			err := admin.RevokeKey(ctx, router, arguments[0])
+			if err != nil {
 				return err
 			}
-			return a.printResult(map[string]any{"access_key": arguments[0], "is_revoked": true}, "revoked %s", arguments[0])
+			return a.printResult(
+				map[string]any{"access_key": arguments[0], "is_revoked": true}, "revoked %s", arguments[0],
+			)
 		}),
 	}
 	return newParentCommand("key", "Create, list and revoke access keys", a.newKeyCreateCommand(), list, revoke)
@@ -70,8 +73,11 @@ but not runs/seq10/a. 'runs/seq1*' covers both.`,
 			if err != nil {
 				return err
 			}
-			clientConfig.AccessKey, clientConfig.SecretKey, key.Secret = key.ID, key.Secret, ""
-			if err := config.WriteFile(outputPath, clientConfig); err != nil {
+			clientConfig.AccessKey = key.ID
+			clientConfig.SecretKey = key.Secret
+			key.Secret = ""
+			err = config.WriteFile(outputPath, clientConfig)
+			if err != nil {
 				// Nobody has the key's secret.
 				return errors.Join(fmt.Errorf("write %s: %w", outputPath, err), admin.RevokeKey(ctx, router, key.ID))
 			}
@@ -122,7 +128,8 @@ func (a *application) listKeys(ctx context.Context, router *routing.Router, _ []
 			addRight(grant.CanCreate, "create:"+path)
 			addRight(grant.CanWrite, "write:"+path)
 		}
-		if err := a.printResult(key, "%s  %-20s  %s", key.ID, quoteText(key.Name), strings.Join(rights, " ")); err != nil {
+		err := a.printResult(key, "%s  %-20s  %s", key.ID, quoteText(key.Name), strings.Join(rights, " "))
+		if err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,9 @@ func (a *application) printOutcome(bucket, key string, outcome client.Outcome) e
 	if outcome.Kind == client.OutcomeCommitted {
 		version = fmt.Sprintf("  version=%d", outcome.Version)
 	}
-	return a.printResult(outcomeResult{Key: key, Outcome: outcome.Kind.String(), Version: outcome.Version, WriteID: outcome.WriteID},
+	return a.printResult(outcomeResult{
+		Key: key, Outcome: outcome.Kind.String(), Version: outcome.Version, WriteID: outcome.WriteID,
+	},
 		"%s/%s  %s%s  write_id=%s", bucket, quoteText(key), outcome.Kind, version, outcome.WriteID)
 }
 
@@ -115,9 +117,15 @@ func (a *application) newListCommand() *cobra.Command {
 
 func (a *application) printListEntry(entry client.ListEntry) error {
 	if entry.IsPrefix {
-		return a.printResult(objectResult{Bucket: entry.Bucket, Key: entry.Key, IsPrefix: true}, "%46s  %s", "PREFIX", quoteText(entry.Key))
+		return a.printResult(
+			objectResult{Bucket: entry.Bucket, Key: entry.Key, IsPrefix: true}, "%46s  %s", "PREFIX",
+			quoteText(entry.Key),
+		)
 	}
-	return a.printResult(newObjectResult(entry.ObjectInfo), "%s %10d %14d  %s", formatTime(entry.ModifiedAt), entry.Version, entry.Size, quoteText(entry.Key))
+	return a.printResult(
+		newObjectResult(entry.ObjectInfo), "%s %10d %14d  %s", formatTime(entry.ModifiedAt), entry.Version, entry.Size,
+		quoteText(entry.Key),
+	)
 }
 
 func (a *application) newWaitCommand() *cobra.Command {
@@ -136,7 +144,9 @@ func (a *application) newWaitCommand() *cobra.Command {
 			info, err := store.Wait(ctx, bucket, key, afterVersion)
 			if errors.Is(err, context.DeadlineExceeded) {
 				// Not ErrNotFound: an unreachable shard also ends in a timeout.
-				return fmt.Errorf("wait %s/%s: no version above %d was seen within %s", bucket, quoteText(key), afterVersion, timeout)
+				return fmt.Errorf(
+					"wait %s/%s: no version above %d was seen within %s", bucket, quoteText(key), afterVersion, timeout,
+				)
 			}
 			if err != nil {
 				return err
@@ -159,16 +169,17 @@ func (a *application) newResolveCommand() *cobra.Command {
 		Short: "Resolve a write whose outcome is unknown",
 		Long:  "Print the write's outcome. If it has none yet, abort it, so that it can never commit.",
 		Args:  cobra.ExactArgs(2),
-		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
-			writeID, err := client.ParseWriteID(arguments[1])
-			if err != nil {
-				return usageError{err}
-			}
-			outcome, err := store.Resolve(ctx, bucket, key, writeID)
-			if err != nil {
-				return err
-			}
-			return a.printOutcome(bucket, key, outcome)
-		}),
+		RunE: a.runOnObject(0,
+			func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
+				writeID, err := client.ParseWriteID(arguments[1])
+				if err != nil {
+					return usageError{err}
+				}
+				outcome, err := store.Resolve(ctx, bucket, key, writeID)
+				if err != nil {
+					return err
+				}
+				return a.printOutcome(bucket, key, outcome)
+			}),
 	}
 }

@@ -28,7 +28,8 @@ func (a *application) newPresignCommand() *cobra.Command {
 			}
 			// Otherwise only the link's recipient would notice a mistyped key.
 			if options.Method != http.MethodPut {
-				if _, err := store.Stat(ctx, bucket, key); err != nil {
+				_, err := store.Stat(ctx, bucket, key)
+				if err != nil {
 					return err
 				}
 			}

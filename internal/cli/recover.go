@@ -35,7 +35,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		Use:   "recover --config NODE_FILE [--backup DIR] --dry-run|--accept-data-loss",
 		Short: "Recover the metadata groups that have lost their majority, while the others serve",
 		Long: "Recover each group that lacks a majority among the running metadata servers, from its latest replica\n" +
-			"or from the backup. Any node's configuration file will do. The command is safe to interrupt and repeat.\n\n" +
+			"or from the backup. Any node's configuration file will do. The command is safe to interrupt and " +
+			"repeat.\n\n" +
 			recoveryWarning + "\nIf the missing disks can come back, restart them instead. See docs/operations.md.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return a.runRecover(command.Context(), flags) },
@@ -75,7 +76,9 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 			return err
 		}
 		if options.Backup.ClusterID != nodeConfig.ClusterID {
-			return fmt.Errorf("the backup has cluster_id %q, expected %q", options.Backup.ClusterID, nodeConfig.ClusterID)
+			return fmt.Errorf(
+				"the backup has cluster_id %q, expected %q", options.Backup.ClusterID, nodeConfig.ClusterID,
+			)
 		}
 	}
 	options.Router, err = nodeConfig.GetClientConfig().NewRouter(nil)

@@ -56,7 +56,8 @@ func (a *application) runCommandLine(ctx context.Context, arguments []string) in
 		err = usageError{err}
 	}
 	// The client reports a cancelled request as unavailable, which a script would retry.
-	if ctx.Err() != nil && (getExitCode(err) == exitUnavailable || getExitCode(err) == exitFailure && errors.Is(err, context.Canceled)) {
+	if ctx.Err() != nil &&
+		(getExitCode(err) == exitUnavailable || (getExitCode(err) == exitFailure && errors.Is(err, context.Canceled))) {
 		err = errInterrupted
 	}
 	return a.reportError(command, err)
@@ -91,7 +92,8 @@ func (a *application) newRootCommand() *cobra.Command {
 			root.AddCommand(command)
 		}
 	}
-	addGroup("Objects", a.newPutCommand(), a.newGetCommand(), a.newStatCommand(), a.newListCommand(), a.newRemoveCommand(),
+	addGroup("Objects", a.newPutCommand(), a.newGetCommand(), a.newStatCommand(), a.newListCommand(),
+		a.newRemoveCommand(),
 		a.newWaitCommand(), a.newWatchCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand(),
 		a.newUndeleteCommand(), a.newUsageCommand(), a.newPresignCommand())
 	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand(), a.newVerifyCommand())
@@ -135,7 +137,9 @@ func (a *application) loadClientConfig() (client.Config, error) {
 type runFunction func(command *cobra.Command, arguments []string) error
 
 // runWithClient adapts a command body that needs a client.
-func (a *application) runWithClient(run func(ctx context.Context, store *client.Client, arguments []string) error) runFunction {
+func (a *application) runWithClient(
+	run func(ctx context.Context, store *client.Client, arguments []string) error,
+) runFunction {
 	return func(command *cobra.Command, arguments []string) error {
 		clientConfig, err := a.loadClientConfig()
 		if err != nil {
@@ -151,7 +155,9 @@ func (a *application) runWithClient(run func(ctx context.Context, store *client.
 }
 
 // runWithRouter adapts an administrative command body.
-func (a *application) runWithRouter(run func(ctx context.Context, router *routing.Router, arguments []string) error) runFunction {
+func (a *application) runWithRouter(
+	run func(ctx context.Context, router *routing.Router, arguments []string) error,
+) runFunction {
 	return func(command *cobra.Command, arguments []string) error {
 		clientConfig, err := a.loadClientConfig()
 		if err != nil {
@@ -167,7 +173,9 @@ func (a *application) runWithRouter(run func(ctx context.Context, router *routin
 }
 
 // runAdminRequest is runWithRouter for a body that must finish within the request timeout.
-func (a *application) runAdminRequest(run func(ctx context.Context, router *routing.Router, arguments []string) error) runFunction {
+func (a *application) runAdminRequest(
+	run func(ctx context.Context, router *routing.Router, arguments []string) error,
+) runFunction {
 	return a.runWithRouter(func(ctx context.Context, router *routing.Router, arguments []string) error {
 		ctx, cancel := context.WithTimeout(ctx, a.requestTimeout)
 		defer cancel()

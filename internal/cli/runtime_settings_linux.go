@@ -24,13 +24,13 @@ func configureProcessorCount(nodeConfig config.Node) {
 	}
 }
 
-// gatewayBallastBytes is the additional garbage that a gateway accumulates before a collection. Its live heap is
+// gatewayHeapReserveBytes is the additional garbage that a gateway accumulates before a collection. Its live heap is
 // small, so under load it would otherwise collect several times a second. See journal/cpu-per-operation.md.
-const gatewayBallastBytes = 256 << 20
+const gatewayHeapReserveBytes = 256 << 20
 
 // configureGarbageCollector applies the settings of a server's role, unless GOGC or GOMEMLIMIT overrides them.
-// The caller keeps ballast, which may be nil, alive. Nothing touches its pages, so they do not become resident.
-func configureGarbageCollector(nodeConfig config.Node) (ballast []byte) {
+// The caller keeps heapReserve, which may be nil, alive. Nothing touches its pages, so they do not become resident.
+func configureGarbageCollector(nodeConfig config.Node) (heapReserve []byte) {
 	switch {
 	case os.Getenv("GOMEMLIMIT") != "":
 	case nodeConfig.Role == config.RoleMetadata:
@@ -38,7 +38,7 @@ func configureGarbageCollector(nodeConfig config.Node) (ballast []byte) {
 		debug.SetMemoryLimit(metadata.ComputeMemoryLimit(cacheBytes))
 	case (nodeConfig.Role == config.RoleGateway) && (os.Getenv("GOGC") == ""):
 		// A higher GOGC would also multiply the gigabytes that stalled transfers may hold.
-		return make([]byte, gatewayBallastBytes)
+		return make([]byte, gatewayHeapReserveBytes)
 	}
 	return nil
 }

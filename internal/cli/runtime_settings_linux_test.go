@@ -21,15 +21,15 @@ func TestGatewayGetsNoProcessorForDiskWriters(t *testing.T) {
 	assert.Equal(t, minProcessorCount, runtime.GOMAXPROCS(0))
 }
 
-func TestEnvironmentDisablesGatewayBallast(t *testing.T) {
+func TestEnvironmentDisablesGatewayHeapReserve(t *testing.T) {
 	var nodeConfig config.Node
 	nodeConfig.Role = config.RoleGateway
-	getBallastBytes := func(percent, memoryLimit string) int {
+	getHeapReserveBytes := func(percent, memoryLimit string) int {
 		t.Setenv("GOGC", percent)
 		t.Setenv("GOMEMLIMIT", memoryLimit)
 		return len(configureGarbageCollector(nodeConfig))
 	}
-	assert.Equal(t, gatewayBallastBytes, getBallastBytes("", ""))
-	assert.Zero(t, getBallastBytes("200", ""))
-	assert.Zero(t, getBallastBytes("", "200MiB"))
+	assert.Equal(t, gatewayHeapReserveBytes, getHeapReserveBytes("", ""))
+	assert.Zero(t, getHeapReserveBytes("200", ""))
+	assert.Zero(t, getHeapReserveBytes("", "200MiB"))
 }

@@ -48,8 +48,8 @@ func (a *application) newNodeCommand(name, short string) *cobra.Command {
 				return newUsageError("node %s has role %s, expected %s", nodeConfig.Name, nodeConfig.Role, name)
 			}
 			configureProcessorCount(nodeConfig)
-			ballast := configureGarbageCollector(nodeConfig)
-			defer runtime.KeepAlive(ballast)
+			heapReserve := configureGarbageCollector(nodeConfig)
+			defer runtime.KeepAlive(heapReserve)
 			// Without a handler, a write to a standard error whose reader has exited would end the server.
 			signal.Ignore(syscall.SIGPIPE)
 			logger, closeLog := a.newLogger(logLevel)
@@ -112,7 +112,8 @@ func (a *application) newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init INVENTORY DIR",
 		Short: "Generate the CA, the credentials and each node's configuration",
-		Long: "Write DIR/nodes/NAME.toml for each node of the inventory, DIR/client.toml for the first administrator,\n" +
+		Long: "Write DIR/nodes/NAME.toml for each node of the inventory, DIR/client.toml for the first " +
+			"administrator,\n" +
 			"and DIR/secrets.toml. Run it again on the same DIR after changing the inventory.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, arguments []string) error {
@@ -125,15 +126,25 @@ func (a *application) newInitCommand() *cobra.Command {
 				return err
 			}
 			if deployment.IsGenesisOutdated {
-				fmt.Fprintf(a.stderr, "note: a cluster forms with the settings and metadata addresses of the first init, and the inventory now differs.\n"+
-					"If the cluster has never formed, run init on a new directory. Otherwise 'cpstore settings' changes the settings.\n")
+				fmt.Fprintf(a.stderr,
+					"note: a cluster forms with the settings and metadata addresses of the first init, and the "+
+						"inventory now differs.\n"+
+						"If the cluster has never formed, run init on a new directory. Otherwise 'cpstore "+
+						"settings' changes the settings.\n")
 			}
-			clusterID, isTLS := deployment.Client.ClusterID, deployment.Client.CACertificate != ""
-			return a.printResult(map[string]any{"cluster_id": clusterID, "node_count": len(deployment.Nodes), "tls": isTLS},
-				"wrote %d node configurations of cluster %s to %s (tls=%t)", len(deployment.Nodes), clusterID, arguments[1], isTLS)
+			clusterID := deployment.Client.ClusterID
+			isTLS := deployment.Client.CACertificate != ""
+			return a.printResult(map[string]any{
+				"cluster_id": clusterID, "node_count": len(deployment.Nodes), "tls": isTLS,
+			},
+				"wrote %d node configurations of cluster %s to %s (tls=%t)", len(deployment.Nodes), clusterID,
+				arguments[1], isTLS)
 		},
 	}
-	command.Flags().StringVar(&rotationStep, "rotate", "", "one `STEP` of replacing the CA and the node secret: add, then switch, then retire")
+	command.Flags().StringVar(
+		&rotationStep, "rotate", "",
+		"one `STEP` of replacing the CA and the node secret: add, then switch, then retire",
+	)
 	return command
 }
 
@@ -153,7 +164,9 @@ func (a *application) newStartCommand() *cobra.Command {
 			return a.watchProcesses(command.Context(), processes)
 		},
 	}
-	command.Flags().StringVar(&machine, "machine", "", "the nodes' machine label; in an inventory it defaults to the host of their address")
+	command.Flags().StringVar(
+		&machine, "machine", "", "the nodes' machine label; in an inventory it defaults to the host of their address",
+	)
 	command.Flags().StringVar(&logDirectory, "log-dir", "/var/log/cpstore", "directory for NAME.log of each node")
 	cobra.CheckErr(command.MarkFlagRequired("machine"))
 	return command

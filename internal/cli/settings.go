@@ -50,11 +50,22 @@ func (a *application) newSettingsCommand() *cobra.Command {
 
 // addSettingsFlags adds a flag for each setting that can change on a running cluster.
 func addSettingsFlags(flags *pflag.FlagSet, settings *config.Settings) {
-	flags.DurationVar(&settings.StageTimeout.Duration, "stage-timeout", settings.StageTimeout.Duration, "how long staged fragments wait for their commit")
-	flags.DurationVar(&settings.MultipartTimeout.Duration, "multipart-timeout", settings.MultipartTimeout.Duration, "how long an S3 multipart upload may be idle")
-	flags.DurationVar(&settings.RepairDelay.Duration, "repair-delay", settings.RepairDelay.Duration, "how long a server may be silent before its contents are rebuilt")
+	flags.DurationVar(
+		&settings.StageTimeout.Duration, "stage-timeout", settings.StageTimeout.Duration,
+		"how long staged fragments wait for their commit",
+	)
+	flags.DurationVar(
+		&settings.MultipartTimeout.Duration, "multipart-timeout", settings.MultipartTimeout.Duration,
+		"how long an S3 multipart upload may be idle",
+	)
+	flags.DurationVar(
+		&settings.RepairDelay.Duration, "repair-delay", settings.RepairDelay.Duration,
+		"how long a server may be silent before its contents are rebuilt",
+	)
 	flags.Var(&settings.InlineLimit, "inline-limit", "largest object that is stored in its metadata entry")
-	flags.Var(&settings.MinFragmentSize, "min-fragment-size", "small objects get fewer data fragments, of at least this size")
+	flags.Var(
+		&settings.MinFragmentSize, "min-fragment-size", "small objects get fewer data fragments, of at least this size",
+	)
 	flags.Var(&settings.RepairRate, "repair-rate", "bytes per second that each storage server may rebuild")
 	flags.Var(&settings.ScrubRate, "scrub-rate", "bytes per second that each disk may scrub")
 }

@@ -83,7 +83,8 @@ func formatStatus(status *admin.Status) string {
 		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
 	})
 	for _, node := range status.Nodes {
-		state, details := node.State, ""
+		state := node.State
+		details := ""
 		if node.IsDown {
 			state += ", down"
 		}
@@ -96,7 +97,8 @@ func formatStatus(status *admin.Status) string {
 		if node.IsSlow {
 			state += ", slow"
 		}
-		if skew := node.DescribeClockSkew(); skew != "" {
+		skew := node.DescribeClockSkew()
+		if skew != "" {
 			state += ", " + skew
 		}
 		if node.ReplicaCount > 0 {
@@ -116,18 +118,24 @@ func formatStatus(status *admin.Status) string {
 			quoteText(node.Rack), quoteText(node.Version), state, details, strings.Join(disks, ", "))
 	}
 	table.Flush()
-	capacity, repair, reclamation := status.Capacity, status.Repair, status.Reclamation
+	capacity := status.Capacity
+	repair := status.Repair
+	reclamation := status.Reclamation
 	fmt.Fprintf(&text, "\nobjects:      %d, %s\n", status.ObjectCount, humanize.IBytes(status.ObjectBytes))
 	if len(status.LeaderlessShardIDs) > 0 {
 		fmt.Fprintf(&text, "              not counting %d shards without a leader\n", len(status.LeaderlessShardIDs))
 	}
 	writeClientActivity(&text, status.Clients)
-	fmt.Fprintf(&text, "capacity:     %s stored, %s free\n", humanize.IBytes(capacity.StoredBytes), humanize.IBytes(capacity.FreeBytes))
+	fmt.Fprintf(
+		&text, "capacity:     %s stored, %s free\n", humanize.IBytes(capacity.StoredBytes),
+		humanize.IBytes(capacity.FreeBytes),
+	)
 	if capacity.FlashTotalBytes > 0 && capacity.FlashTotalBytes < capacity.TotalBytes {
 		fmt.Fprintf(&text, "              flash has %s of %s free\n",
 			humanize.IBytes(capacity.FlashFreeBytes), humanize.IBytes(capacity.FlashTotalBytes))
 	}
-	if refusal := status.DescribePutRefusal(); refusal != "" {
+	refusal := status.DescribePutRefusal()
+	if refusal != "" {
 		fmt.Fprintf(&text, "              %s\n", refusal)
 	}
 	for _, mount := range status.MissingMounts {
@@ -137,7 +145,10 @@ func formatStatus(status *admin.Status) string {
 		fmt.Fprintf(&text, "mounts:       %s\n", description)
 	}
 	writeOfflineReasons(&text, status.Nodes)
-	fmt.Fprintf(&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
+	fmt.Fprintf(
+		&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount,
+		status.UnderReplicatedShardCount, status.LeaderlessShardCount,
+	)
 	if status.BalancingShardCount > 0 {
 		fmt.Fprintf(&text, "              %d move a replica for balance\n", status.BalancingShardCount)
 	}
@@ -149,12 +160,14 @@ func formatStatus(status *admin.Status) string {
 	if status.UncountedShardCount > 0 {
 		fmt.Fprintf(&text, "              %d shards are not yet counted\n", status.UncountedShardCount)
 	}
-	if notice := status.DescribeRecovery(); notice != "" {
+	notice := status.DescribeRecovery()
+	if notice != "" {
 		fmt.Fprintf(&text, "recovery:     %s\n", notice)
 	}
 	fmt.Fprintf(&text, "backup:       %s\n", status.Backup)
 	fmt.Fprintf(&text, "repair:       %d fragments rebuilt, %s/s; %d disks lost, %d draining\n",
-		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount, repair.DrainingDiskCount)
+		repair.RepairedFragmentCount, humanize.IBytes(uint64(repair.BytesPerSecond)), repair.LostDiskCount,
+		repair.DrainingDiskCount)
 	if status.IsRebalancingPaused {
 		fmt.Fprintln(&text, "              rebalancing is paused")
 	}
@@ -230,9 +243,12 @@ func (a *application) newLocateCommand() *cobra.Command {
 			var stripes strings.Builder
 			for _, stripe := range location.Stripes {
 				fmt.Fprintf(&stripes, "\nstripe at %d: %d+%d on %s", stripe.Offset,
-					stripe.DataFragmentCount, len(stripe.Nodes)-stripe.DataFragmentCount, quoteText(strings.Join(stripe.Nodes, " ")))
+					stripe.DataFragmentCount, len(stripe.Nodes)-stripe.DataFragmentCount,
+					quoteText(strings.Join(stripe.Nodes, " ")))
 			}
-			return a.printResult(location, "shard: %d\nleader: %s%s", location.ShardID, quoteText(location.Leader), &stripes)
+			return a.printResult(
+				location, "shard: %d\nleader: %s%s", location.ShardID, quoteText(location.Leader), &stripes,
+			)
 		}),
 	}
 }

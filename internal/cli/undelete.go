@@ -21,7 +21,8 @@ func (a *application) newUndeleteCommand() *cobra.Command {
 		Short: "Restore a deleted object, or a run or other prefix",
 		Long: "Give a deleted key its newest retained version. --version-id undoes an overwrite too.\n" +
 			"With --recursive, restore every deleted key below PREFIX/, the manifests last. The files of a run\n" +
-			"get the content that its manifest describes. The bucket must retain versions; see 'bucket create --retain'.",
+			"get the content that its manifest describes. The bucket must retain versions; see 'bucket create " +
+			"--retain'.",
 		Example: "  cpstore undelete runs/42 --recursive && cpstore verify runs/42",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
@@ -68,7 +69,9 @@ func explainUndeleteError(
 	case errors.Is(err, client.ErrPreconditionFailed):
 		return fmt.Errorf("%w; to undo an overwrite, pass a --version-id from 'ls --versions'", err)
 	case errors.Is(err, client.ErrNotFound):
-		return fmt.Errorf("%w; %s", err, cmp.Or(describeMissingRetention(ctx, store, bucket), "a prefix needs --recursive"))
+		return fmt.Errorf(
+			"%w; %s", err, cmp.Or(describeMissingRetention(ctx, store, bucket), "a prefix needs --recursive"),
+		)
 	}
 	return err
 }
@@ -102,7 +105,9 @@ func (a *application) undeletePrefix(
 	}
 	if restored == (client.RestoredObjects{}) {
 		cause := cmp.Or(describeMissingRetention(ctx, store, bucket), "for one key, omit --recursive")
-		return fmt.Errorf("%w: nothing is current or retained below %q; %s", client.ErrNotFound, bucket+"/"+prefix, cause)
+		return fmt.Errorf(
+			"%w: nothing is current or retained below %q; %s", client.ErrNotFound, bucket+"/"+prefix, cause,
+		)
 	}
 	result := map[string]any{
 		"prefix": prefix, "object_count": restored.ObjectCount, "size": restored.TotalBytes,

@@ -15,7 +15,9 @@ func (a *application) newVersionCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return a.printResult(map[string]string{"version": buildinfo.GetVersion(), "go_version": runtime.Version(), "platform": platform},
+			return a.printResult(map[string]string{
+				"version": buildinfo.GetVersion(), "go_version": runtime.Version(), "platform": platform,
+			},
 				"cpstore %s %s %s", buildinfo.GetVersion(), runtime.Version(), platform)
 		},
 	}

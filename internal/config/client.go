@@ -40,10 +40,12 @@ type Client struct {
 // LoadClient reads and validates a client configuration file.
 func LoadClient(path string) (Client, error) {
 	var client Client
-	if err := ReadFile(path, &client); err != nil {
+	err := ReadFile(path, &client)
+	if err != nil {
 		return Client{}, err
 	}
-	if err := client.Validate(); err != nil {
+	err = client.Validate()
+	if err != nil {
 		return Client{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return client, nil
@@ -60,7 +62,8 @@ func (c Client) Validate() error {
 		return errors.New("access_key or secret_key is missing")
 	}
 	for _, address := range c.MetadataAddresses {
-		if err := ValidateAddress(address); err != nil {
+		err := ValidateAddress(address)
+		if err != nil {
 			return fmt.Errorf("metadata_addresses: %w", err)
 		}
 	}
@@ -81,7 +84,8 @@ func (c Client) NewTLSConfig() (*tls.Config, error) {
 
 // NewRouter returns a router for the cluster, without performing I/O.
 func (c Client) NewRouter(logger *slog.Logger) (*routing.Router, error) {
-	if err := c.Validate(); err != nil {
+	err := c.Validate()
+	if err != nil {
 		return nil, err
 	}
 	tlsConfig, err := c.NewTLSConfig()
@@ -115,7 +119,8 @@ func (n dialNetwork) Dial(ctx context.Context, address string) (net.Conn, error)
 // ValidateAddress checks that address has the form HOST:PORT.
 func ValidateAddress(address string) error {
 	host, port, err := net.SplitHostPort(address)
-	if number, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil || number == 0 || host == "" {
+	number, portErr := strconv.ParseUint(port, 10, 16)
+	if err != nil || portErr != nil || number == 0 || host == "" {
 		return fmt.Errorf("invalid address %q, expected HOST:PORT", address)
 	}
 	return nil

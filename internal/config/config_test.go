@@ -26,7 +26,9 @@ func TestLoadClientAcceptsEncodingsOfEditors(t *testing.T) {
 	windowsText := strings.ReplaceAll(clientText, "\n", "\r\n")
 	utf16Text, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windowsText)
 	require.NoError(t, err)
-	expected := Client{ClusterID: "c1", MetadataAddresses: []string{"[::1]:7400"}, AccessKey: "key", SecretKey: "hidden"}
+	expected := Client{
+		ClusterID: "c1", MetadataAddresses: []string{"[::1]:7400"}, AccessKey: "key", SecretKey: "hidden",
+	}
 	for _, text := range []string{clientText, windowsText, "\ufeff" + windowsText, utf16Text} {
 		loaded, err := loadClientText(t, text)
 		require.NoError(t, err)

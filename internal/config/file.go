@@ -27,7 +27,9 @@ func ReadFile(path string, target any) error {
 		return err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileBytes+1))
+	text, err := io.ReadAll(io.LimitReader(
+		transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxFileBytes+1,
+	))
 	if err != nil {
 		return err
 	}
@@ -35,11 +37,13 @@ func ReadFile(path string, target any) error {
 		return fmt.Errorf("%s: the file exceeds the limit of %d bytes", path, maxFileBytes)
 	}
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+	unknown, ok := errors.AsType[*toml.StrictMissingError](err)
+	if ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(unknown.Errors[0].Key(), "."))
 	}
-	if invalid, ok := errors.AsType[*toml.DecodeError](err); ok {
+	invalid, ok := errors.AsType[*toml.DecodeError](err)
+	if ok {
 		line, column := invalid.Position()
 		return fmt.Errorf("%s:%d:%d: %w", path, line, column, err)
 	}

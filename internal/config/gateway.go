@@ -21,7 +21,8 @@ func (s Server) validateGateway() error {
 			s.S3CertificateFile, s.S3PrivateKeyFile)
 	}
 	if s.PublicURL != "" {
-		if _, err := ParseEndpoint(s.PublicURL); err != nil {
+		_, err := ParseEndpoint(s.PublicURL)
+		if err != nil {
 			return fmt.Errorf("public_url: %w", err)
 		}
 	}

@@ -97,7 +97,10 @@ type Genesis struct {
 func (s Server) Validate() error {
 	switch {
 	case !nodeNamePattern.MatchString(s.Name):
-		return fmt.Errorf("name %q must have 1 to 63 letters, digits, dots, hyphens and underscores, and begin with a letter or digit", s.Name)
+		return fmt.Errorf(
+			"name %q must have 1 to 63 letters, digits, dots, hyphens and underscores, and begin with a letter "+
+				"or digit", s.Name,
+		)
 	case rolesByName[s.Role] == protocol.Role_ROLE_UNSPECIFIED:
 		return fmt.Errorf("role is %q, expected storage, metadata or gateway", s.Role)
 	case len(s.Disks) > 0 && s.Role != RoleStorage:
@@ -111,7 +114,8 @@ func (s Server) Validate() error {
 		}
 	}
 	for _, address := range []string{s.Address, cmp.Or(s.ListenAddress, s.Address), cmp.Or(s.HTTPAddress, s.Address)} {
-		if err := ValidateAddress(address); err != nil {
+		err := ValidateAddress(address)
+		if err != nil {
 			return err
 		}
 	}
@@ -155,7 +159,9 @@ func (s Server) ParseDiskClasses() map[string]protocol.DiskClass {
 // ToProto returns the node's record for registration, with the default failure domains filled in.
 func (s Server) ToProto() *protocol.Node {
 	machine := cmp.Or(s.Machine, s.Name)
-	return &protocol.Node{Name: s.Name, Role: rolesByName[s.Role], Address: s.Address, Machine: machine, Rack: cmp.Or(s.Rack, machine)}
+	return &protocol.Node{
+		Name: s.Name, Role: rolesByName[s.Role], Address: s.Address, Machine: machine, Rack: cmp.Or(s.Rack, machine),
+	}
 }
 
 // GetDiskPaths returns Disks or its default.
@@ -176,10 +182,12 @@ func (s Server) ListMountedPaths() []string {
 // LoadNode reads and validates a node configuration file.
 func LoadNode(path string) (Node, error) {
 	var node Node
-	if err := ReadFile(path, &node); err != nil {
+	err := ReadFile(path, &node)
+	if err != nil {
 		return Node{}, err
 	}
-	if err := node.Validate(); err != nil {
+	err = node.Validate()
+	if err != nil {
 		return Node{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return node, nil
@@ -187,7 +195,8 @@ func LoadNode(path string) (Node, error) {
 
 // Validate checks that the required fields are present and well-formed.
 func (n Node) Validate() error {
-	if err := n.Server.Validate(); err != nil {
+	err := n.Server.Validate()
+	if err != nil {
 		return err
 	}
 	if len(n.NodeSecrets) == 0 {
@@ -197,7 +206,8 @@ func (n Node) Validate() error {
 		if n.Genesis == nil {
 			return errors.New("genesis is missing")
 		}
-		if err := n.Genesis.Settings.ToProto().Validate(); err != nil {
+		err := n.Genesis.Settings.ToProto().Validate()
+		if err != nil {
 			return err
 		}
 	}

@@ -47,7 +47,9 @@ func NewFleetSettings() Settings {
 // NewDevSettings returns the defaults of a cluster on one machine.
 func NewDevSettings() Settings {
 	settings := NewFleetSettings()
-	settings.ShardCount, settings.DataFragments, settings.ParityFragments = 12, 4, 2
+	settings.ShardCount = 12
+	settings.DataFragments = 4
+	settings.ParityFragments = 2
 	return settings
 }
 

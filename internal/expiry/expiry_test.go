@@ -131,7 +131,8 @@ func TestFilesWaitForEveryEnclosingManifest(t *testing.T) {
 			client.LifecycleRule{Prefix: "young/a/", ObjectAge: time.Hour},
 			client.LifecycleRule{Prefix: "uncovered/a/", ObjectAge: time.Hour})
 		expectedKeys := []string{
-			"uncovered/a/file", "uncovered/manifest.json", "young/a/file", "young/a/manifest.json", "young/manifest.json",
+			"uncovered/a/file", "uncovered/manifest.json", "young/a/file", "young/a/manifest.json",
+			"young/manifest.json",
 		}
 		expectedOrder := []string{"due/manifest.json", "due/a/manifest.json", "due/a/file"}
 		f.putKeys(expectedKeys...)

@@ -12,7 +12,8 @@ import (
 func (p *pass) expireObjects(ctx context.Context, prefix string) error {
 	options := client.ListOptions{Prefix: prefix}
 	for {
-		if err := p.admitRequests(ctx, pageRequestCount); err != nil {
+		err := p.admitRequests(ctx, pageRequestCount)
+		if err != nil {
 			return err
 		}
 		page, err := p.Client.ListPage(ctx, p.bucket.Name, options)
@@ -88,7 +89,8 @@ func (p *pass) expireManifest(ctx context.Context, key string) (isAbsent bool, e
 	if len(key) > client.MaxKeyBytes {
 		return true, nil
 	}
-	if err := p.admitRequests(ctx, 1); err != nil {
+	err = p.admitRequests(ctx, 1)
+	if err != nil {
 		return false, err
 	}
 	manifest, err := p.Client.Stat(ctx, p.bucket.Name, key)

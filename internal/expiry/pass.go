@@ -60,7 +60,8 @@ func (p *pass) applyRules(ctx context.Context) error {
 	}
 	for _, action := range actions {
 		for _, prefix := range p.listPrefixes(action.getAgeMs) {
-			if err := action.expirePrefix(ctx, prefix); err != nil {
+			err := action.expirePrefix(ctx, prefix)
+			if err != nil {
 				return err
 			}
 		}
@@ -114,7 +115,8 @@ func (p *pass) checkCachedRules() error {
 
 // admitRequests applies the rate limit.
 func (p *pass) admitRequests(ctx context.Context, requestCount int) error {
-	if err := p.limiter.WaitN(ctx, requestCount); err != nil {
+	err := p.limiter.WaitN(ctx, requestCount)
+	if err != nil {
 		return err
 	}
 	return p.checkCachedRules()
@@ -127,7 +129,8 @@ func removeEntries[Entry any](
 	if len(entries) == 0 {
 		return nil
 	}
-	if err := p.confirmRules(ctx); err != nil {
+	err := p.confirmRules(ctx)
+	if err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -78,7 +78,8 @@ func Run(ctx context.Context, options Options) {
 	s := newService(options)
 	var schedule map[protocol.BucketID]scheduledPass
 	for async.Sleep(ctx, pollInterval) == nil {
-		if view := s.Router.View(); view != nil {
+		view := s.Router.View()
+		if view != nil {
 			schedule = s.runDuePasses(ctx, view.Buckets(), schedule)
 		}
 	}
@@ -113,7 +114,8 @@ func (s *service) runPass(ctx context.Context, bucket *protocol.Bucket) time.Dur
 	err := p.applyRules(ctx)
 	logger := s.Logger.With("bucket", bucket.Name, "duration", time.Since(startTime),
 		"removed_count", p.removalCount.Load(), "kept_for_manifest_count", p.keptCount.Load())
-	if key := p.keptManifestKey.Load(); key != nil {
+	key := p.keptManifestKey.Load()
+	if key != nil {
 		logger = logger.With("example_manifest", *key)
 	}
 	interval := computePassInterval(bucket.Lifecycle)

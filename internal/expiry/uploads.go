@@ -9,7 +9,8 @@ import (
 func (p *pass) abortUploads(ctx context.Context, prefix string) error {
 	options := client.ListUploadsOptions{Prefix: prefix}
 	for {
-		if err := p.admitRequests(ctx, pageRequestCount); err != nil {
+		err := p.admitRequests(ctx, pageRequestCount)
+		if err != nil {
 			return err
 		}
 		page, err := p.Client.ListUploads(ctx, p.bucket.Name, options)

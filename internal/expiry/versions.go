@@ -24,7 +24,8 @@ func (p *pass) expireVersions(ctx context.Context, prefix string) error {
 	options := client.ListVersionsOptions{ListOptions: client.ListOptions{Prefix: prefix}}
 	selector := versionSelector{pass: p}
 	for {
-		if err := p.admitRequests(ctx, pageRequestCount); err != nil {
+		err := p.admitRequests(ctx, pageRequestCount)
+		if err != nil {
 			return err
 		}
 		page, err := p.Client.ListVersionsPage(ctx, p.bucket.Name, options)

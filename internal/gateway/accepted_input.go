@@ -98,7 +98,8 @@ func (o *operation) acceptsHeader(name string, values []string) bool {
 	if (len(values) > 1) && (name != "X-Amz-Object-Attributes") {
 		return false
 	}
-	if satisfied, isFeature := satisfiedValues[name]; isFeature {
+	satisfied, isFeature := satisfiedValues[name]
+	if isFeature {
 		isRequested := func(value string) bool { return strings.EqualFold(value, values[0]) }
 		return (values[0] == "") || slices.ContainsFunc(satisfied, isRequested)
 	}

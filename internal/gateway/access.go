@@ -28,10 +28,12 @@ func (c *call) authenticate() error {
 	if err != nil {
 		return err
 	}
-	if err := c.checkOwnClock(); err != nil {
-		return err
+	checkErr := c.checkOwnClock()
+	if checkErr != nil {
+		return checkErr
 	}
-	if c.chunkSigner, err = c.verifier.Verify(c.request, c.query, c.authorization, key.Secret, c.WallClock()); err != nil {
+	c.chunkSigner, err = c.verifier.Verify(c.request, c.query, c.authorization, key.Secret, c.WallClock())
+	if err != nil {
 		return err
 	}
 	if c.form != nil {
@@ -99,18 +101,23 @@ func (c *call) newClockError() error {
 // findAccessKey returns the unrevoked key that the request names. The node credential is not an access key.
 func (c *call) findAccessKey() (*protocol.AccessKey, error) {
 	keyID := c.authorization.AccessKey
-	if view := c.Router.View(); keyID != protocol.NodeKeyID && (view == nil || view.Key(keyID) == nil) {
+	view := c.Router.View()
+	if keyID != protocol.NodeKeyID && (view == nil || view.Key(keyID) == nil) {
 		// The key may be newer than the cached map, which GetSecrets refreshes.
 		_, err := c.Router.GetSecrets(c.ctx, keyID)
 		if protocol.FindUnformedClusterError(err) != nil {
 			return nil, apierror.ServiceUnavailable.Errorf("%v", err)
 		}
 		if (err != nil) && (protocol.GetCode(err) != protocol.Code_UNAUTHENTICATED) {
-			return nil, apierror.ServiceUnavailable.Errorf("the access key is not cached and the cluster map is unavailable")
+			return nil, apierror.ServiceUnavailable.Errorf(
+				"the access key is not cached and the cluster map is unavailable",
+			)
 		}
 	}
-	if view := c.Router.View(); view != nil {
-		if key := view.Key(keyID); key != nil && !key.IsRevoked && key.Secret != "" {
+	view = c.Router.View()
+	if view != nil {
+		key := view.Key(keyID)
+		if key != nil && !key.IsRevoked && key.Secret != "" {
 			return key, nil
 		}
 	}
@@ -161,7 +168,8 @@ func (c *call) newCaller() *protocol.Caller {
 
 // checkRevocation stops a transfer in progress. A key's grants never change, so only revocation matters.
 func (c *call) checkRevocation() error {
-	if key := c.Router.View().Key(c.authorization.AccessKey); key == nil || key.IsRevoked {
+	key := c.Router.View().Key(c.authorization.AccessKey)
+	if key == nil || key.IsRevoked {
 		return errInvalidAccessKey
 	}
 	return nil

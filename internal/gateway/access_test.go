@@ -36,10 +36,18 @@ func TestRefusesBadCredentials(t *testing.T) {
 		revoked.requireContent("/runs/key", []byte("content"))
 		revoked.revokeKey()
 		nodeSecret := f.cluster.ListNodes(config.RoleGateway)[0].Config.NodeSecrets[0]
-		for _, line := range []string{"GET /", "GET /runs", "GET /runs/key", "GET /unknown/key", "PUT /runs/key", "DELETE /runs/key", "GET /runs?policy"} {
+		for _, line := range []string{
+			"GET /", "GET /runs", "GET /runs/key", "GET /unknown/key", "PUT /runs/key", "DELETE /runs/key",
+			"GET /runs?policy",
+		} {
 			f.roundTrip(f.newRequest(line, nil)).requireError(http.StatusForbidden, "AccessDenied")
-			f.withCredentials(f.credentials.AccessKeyID, "wrong").send(line, nil).requireError(http.StatusForbidden, "SignatureDoesNotMatch")
-			for _, caller := range []*fixture{revoked, revoked.viaGateway(1), f.withCredentials("UNKNOWN", ""), f.withCredentials(protocol.NodeKeyID, nodeSecret)} {
+			f.withCredentials(f.credentials.AccessKeyID, "wrong").send(line, nil).requireError(
+				http.StatusForbidden, "SignatureDoesNotMatch",
+			)
+			for _, caller := range []*fixture{
+				revoked, revoked.viaGateway(1), f.withCredentials("UNKNOWN", ""),
+				f.withCredentials(protocol.NodeKeyID, nodeSecret),
+			} {
 				caller.send(line, nil).requireError(http.StatusForbidden, "InvalidAccessKeyId")
 			}
 		}
@@ -56,25 +64,33 @@ func TestEnforcesGrants(t *testing.T) {
 		writer := f.withGrants(admin.Grant{Bucket: bucket, CanWrite: true})
 		unauthorized := f.withGrants(admin.Grant{Bucket: "other", CanRead: true, CanWrite: true})
 
-		for _, line := range []string{"GET /runs/key", "HEAD /runs/key", "GET /runs/key?tagging", "GET /runs/key?acl", "GET /runs",
+		for _, line := range []string{"GET /runs/key", "HEAD /runs/key", "GET /runs/key?tagging", "GET /runs/key?acl",
+			"GET /runs",
 			"GET /runs?list-type=2", "GET /runs?versions", "GET /runs?acl"} {
 			reader.send(line, nil).requireOK()
 			writer.send(line, nil).requireStatus(http.StatusForbidden)
 			unauthorized.send(line, nil).requireStatus(http.StatusForbidden)
 		}
-		for _, line := range []string{"PUT /runs/key", "DELETE /runs/key", "PUT /runs/key?tagging", "DELETE /runs/key?tagging", "PUT /runs/key?acl",
-			"POST /runs?delete", "POST /runs/key?uploads", "PUT " + upload + "&partNumber=1", "POST " + upload, "DELETE " + upload, "GET " + upload,
+		for _, line := range []string{"PUT /runs/key", "DELETE /runs/key", "PUT /runs/key?tagging",
+			"DELETE /runs/key?tagging", "PUT /runs/key?acl",
+			"POST /runs?delete", "POST /runs/key?uploads", "PUT " + upload + "&partNumber=1", "POST " + upload,
+			"DELETE " + upload, "GET " + upload,
 			"GET /runs?uploads", "PUT /runs", "DELETE /runs"} {
 			reader.send(line, nil).requireError(http.StatusForbidden, "AccessDenied")
 			unauthorized.send(line, nil).requireError(http.StatusForbidden, "AccessDenied")
 		}
-		for _, line := range []string{"HEAD /runs", "GET /runs?location", "GET /runs?versioning", "GET /runs?tagging", "GET /runs?object-lock", "GET /runs/key?attributes"} {
+		for _, line := range []string{
+			"HEAD /runs", "GET /runs?location", "GET /runs?versioning", "GET /runs?tagging", "GET /runs?object-lock",
+			"GET /runs/key?attributes",
+		} {
 			unauthorized.send(line, nil).requireStatus(http.StatusForbidden)
 		}
 		require.Equal(f, []string{"other"}, unauthorized.send("GET /", nil).findElements("Name"))
 
 		for _, target := range []string{"/other/copy", unauthorized.createUpload("/other/copy") + "&partNumber=1"} {
-			unauthorized.send("PUT "+target, nil, "X-Amz-Copy-Source: /runs/key").requireError(http.StatusForbidden, "AccessDenied")
+			unauthorized.send(
+				"PUT "+target, nil, "X-Amz-Copy-Source: /runs/key",
+			).requireError(http.StatusForbidden, "AccessDenied")
 		}
 		f.requireAbsent("/other/copy")
 		f.requireContent("/runs/key", []byte("content"))
@@ -82,7 +98,9 @@ func TestEnforcesGrants(t *testing.T) {
 		writer.put("/runs/new", nil)
 		writer.put("/runs", nil)
 		writer.send("DELETE /runs", nil).requireError(http.StatusForbidden, "AccessDenied")
-		f.withGrants(admin.Grant{Bucket: "new", CanWrite: true}).send("PUT /new", nil).requireError(http.StatusForbidden, "AccessDenied")
+		f.withGrants(admin.Grant{Bucket: "new", CanWrite: true}).send("PUT /new", nil).requireError(
+			http.StatusForbidden, "AccessDenied",
+		)
 		creator := f.withGrants(admin.Grant{Bucket: "*", CanWrite: true})
 		creator.put("/new", nil)
 		creator.viaGateway(1).send("DELETE /new", nil).requireStatus(http.StatusNoContent)
@@ -131,18 +149,31 @@ func TestPresignedURLs(t *testing.T) {
 			request.Header = signedHeader
 			return f.roundTrip(request)
 		}
-		put, err := presigner.PresignPutObject(f.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: new("a b"), Metadata: map[string]string{"lane": "1"}})
+		put, err := presigner.PresignPutObject(f.Context(), &sdk.PutObjectInput{
+			Bucket: new(bucket), Key: new("a b"), Metadata: map[string]string{"lane": "1"},
+		})
 		require.NoError(f, err)
 		use(put.Method, put.URL, []byte("content"), put.SignedHeader).requireOK()
-		get, err := presigner.PresignGetObject(f.Context(), &sdk.GetObjectInput{Bucket: new(bucket), Key: new("a b"), ResponseContentType: new("text/x-sam")})
+		get, err := presigner.PresignGetObject(f.Context(), &sdk.GetObjectInput{
+			Bucket: new(bucket), Key: new("a b"), ResponseContentType: new("text/x-sam"),
+		})
 		require.NoError(f, err)
 		response := use(get.Method, get.URL, nil, get.SignedHeader).requireOK()
-		require.Equal(f, []string{"content", "1", "text/x-sam"}, []string{string(response.body), response.header.Get("X-Amz-Meta-Lane"), response.header.Get("Content-Type")})
-		use(http.MethodDelete, get.URL, nil, get.SignedHeader).requireError(http.StatusForbidden, "SignatureDoesNotMatch")
+		require.Equal(
+			f, []string{"content", "1", "text/x-sam"},
+			[]string{
+				string(response.body), response.header.Get("X-Amz-Meta-Lane"), response.header.Get("Content-Type"),
+			},
+		)
+		use(
+			http.MethodDelete, get.URL, nil, get.SignedHeader,
+		).requireError(http.StatusForbidden, "SignatureDoesNotMatch")
 
 		// Some presigners move x-amz-* headers into the query.
 		hoisted := f.newRequest("PUT /runs/encrypted?X-Amz-Expires=60&x-amz-server-side-encryption=AES256", nil)
-		url, header, err := v4.NewSigner().PresignHTTP(f.Context(), user.credentials, hoisted, sigv4.UnsignedPayload, "s3", gateway.DefaultRegion, time.Now())
+		url, header, err := v4.NewSigner().PresignHTTP(
+			f.Context(), user.credentials, hoisted, sigv4.UnsignedPayload, "s3", gateway.DefaultRegion, time.Now(),
+		)
 		require.NoError(f, err)
 		use(http.MethodPut, url, nil, header).requireError(http.StatusNotImplemented, "NotImplemented")
 

@@ -15,7 +15,9 @@ import (
 const userMetadataPrefix = "X-Amz-Meta-"
 
 // representationHeaders are stored in system metadata under these names, and sent with every read.
-var representationHeaders = []string{"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires"}
+var representationHeaders = []string{
+	"Content-Type", "Content-Encoding", "Content-Language", "Content-Disposition", "Cache-Control", "Expires",
+}
 
 // parseAttributes returns the metadata and the tags in the request's headers. SystemMetadata is not nil.
 func (c *call) parseAttributes() (client.UploadOptions, error) {
@@ -28,7 +30,9 @@ func (c *call) parseAttributes() (client.UploadOptions, error) {
 		}
 		value := strings.Join(values, ",")
 		if !utf8.ValidString(value) || !isToken(name) {
-			return attributes, apierror.InvalidArgument.Errorf("the header %.64q has an invalid name, or a value that is not UTF-8", strings.ToLower(name))
+			return attributes, apierror.InvalidArgument.Errorf(
+				"the header %.64q has an invalid name, or a value that is not UTF-8", strings.ToLower(name),
+			)
 		}
 		if name == "Content-Encoding" {
 			value = removeChunkedEncoding(value)
@@ -45,7 +49,9 @@ func (c *call) parseAttributes() (client.UploadOptions, error) {
 		}
 	}
 	if userMetadataBytes > maxUserMetadataBytes {
-		return attributes, apierror.MetadataTooLarge.Errorf("the user metadata has %d bytes, the limit is %d", userMetadataBytes, maxUserMetadataBytes)
+		return attributes, apierror.MetadataTooLarge.Errorf(
+			"the user metadata has %d bytes, the limit is %d", userMetadataBytes, maxUserMetadataBytes,
+		)
 	}
 	var err error
 	attributes.Tags, err = parseTaggingHeader(c.request.Header.Get("X-Amz-Tagging"))
@@ -66,7 +72,8 @@ func (c *call) setAttributeHeaders(info *client.ObjectInfo) {
 	for _, name := range representationHeaders {
 		value := info.SystemMetadata[name]
 		if len(c.query) > 0 {
-			if override := c.query.Get("response-" + strings.ToLower(name)); override != "" {
+			override := c.query.Get("response-" + strings.ToLower(name))
+			if override != "" {
 				value = override
 			}
 		}
@@ -80,7 +87,8 @@ func (c *call) setAttributeHeaders(info *client.ObjectInfo) {
 	if len(info.UserMetadata) == 0 {
 		return
 	}
-	header, missingCount := c.response.Header(), 0
+	header := c.response.Header()
+	missingCount := 0
 	for _, name := range slices.Sorted(maps.Keys(info.UserMetadata)) {
 		// The native API accepts names that no header can carry.
 		if !isToken(name) {
@@ -97,7 +105,9 @@ func (c *call) setAttributeHeaders(info *client.ObjectInfo) {
 
 // encodeHeaderValue applies RFC 2047 to a value with control characters, which a header cannot carry.
 func encodeHeaderValue(value string) string {
-	if strings.ContainsFunc(value, func(character rune) bool { return character < ' ' && character != '\t' || character == 0x7f }) {
+	if strings.ContainsFunc(value, func(character rune) bool {
+		return (character < ' ' && character != '\t') || character == 0x7f
+	}) {
 		return encodeMetadataValue(value)
 	}
 	return value

@@ -46,7 +46,8 @@ func (c *batchingConnection) Write(data []byte) (int, error) {
 	defer c.mutex.Unlock()
 	isDirect := !c.isBatching.Load() || (len(data) > maxBatchedWriteBytes)
 	if isDirect || (len(c.batch.GetBytes())+len(data) > batchBytes) {
-		if err := c.sendBatchLocked(); err != nil {
+		err := c.sendBatchLocked()
+		if err != nil {
 			return 0, err
 		}
 	}

@@ -48,34 +48,44 @@ func (c *call) listBuckets() error {
 	prefix := c.query.Get("prefix")
 	result := listBucketsResult{Owner: clusterOwner, Prefix: exactText(prefix)}
 	for _, bucket := range buckets {
-		if bucket.Name <= c.query.Get("continuation-token") || !strings.HasPrefix(bucket.Name, prefix) || c.authorizeAny(bucket.Name) != nil {
+		if bucket.Name <= c.query.Get("continuation-token") || !strings.HasPrefix(bucket.Name, prefix) ||
+			c.authorizeAny(bucket.Name) != nil {
 			continue
 		}
-		if entries := result.Buckets.Entries; len(entries) == max(limit, 1) {
+		entries := result.Buckets.Entries
+		if len(entries) == max(limit, 1) {
 			result.ContinuationToken = entries[len(entries)-1].Name
 			break
 		}
-		result.Buckets.Entries = append(result.Buckets.Entries, bucketEntry{bucket.Name, formatTimestamp(bucket.CreatedAt)})
+		result.Buckets.Entries = append(result.Buckets.Entries, bucketEntry{
+			bucket.Name, formatTimestamp(bucket.CreatedAt),
+		})
 	}
 	return c.writeXML(result)
 }
 
 // createBucket succeeds for an existing bucket that the caller may write, because rclone creates before each upload.
 func (c *call) createBucket() error {
-	if err := c.checkBucketConfiguration(); err != nil {
+	err := c.checkBucketConfiguration()
+	if err != nil {
 		return err
 	}
-	_, err := c.Client.GetBucket(c.ctx, c.bucket)
+	_, err = c.Client.GetBucket(c.ctx, c.bucket)
 	if errors.Is(err, client.ErrBucketNotFound) {
-		if err := c.authorizeBucketChange(); err != nil {
-			return err
+		authorizeErr := c.authorizeBucketChange()
+		if authorizeErr != nil {
+			return authorizeErr
 		}
 		if nonHostNamePattern.MatchString(c.bucket) {
-			return apierror.InvalidBucketName.Errorf("the bucket name %q is an IP address, or has a dot next to a dot or a hyphen", c.bucket)
+			return apierror.InvalidBucketName.Errorf(
+				"the bucket name %q is an IP address, or has a dot next to a dot or a hyphen", c.bucket,
+			)
 		}
-		if err = c.Client.CreateBucket(c.ctx, c.bucket, client.BucketOptions{}); errors.Is(err, client.ErrBucketExists) {
+		err = c.Client.CreateBucket(c.ctx, c.bucket, client.BucketOptions{})
+		if errors.Is(err, client.ErrBucketExists) {
 			// Either a concurrent call created it, or the name belongs to a deleted write-once bucket.
-			if _, getErr := c.Client.GetBucket(c.ctx, c.bucket); !errors.Is(getErr, client.ErrBucketNotFound) {
+			_, getErr := c.Client.GetBucket(c.ctx, c.bucket)
+			if !errors.Is(getErr, client.ErrBucketNotFound) {
 				err = getErr
 			}
 		}
@@ -98,7 +108,8 @@ func (c *call) checkBucketConfiguration() error {
 		LocationConstraint string
 		unsupportedElements
 	}
-	if err := c.readXML(&configuration, maxSmallXMLBytes); err != nil {
+	err := c.readXML(&configuration, maxSmallXMLBytes)
+	if err != nil {
 		return err
 	}
 	return configuration.refuseUnsupported()
@@ -106,10 +117,12 @@ func (c *call) checkBucketConfiguration() error {
 
 // updateBucket changes a setting, and responds with status.
 func (c *call) updateBucket(update client.BucketUpdate, status int) error {
-	if err := c.authorizeBucketChange(); err != nil {
+	err := c.authorizeBucketChange()
+	if err != nil {
 		return err
 	}
-	if err := c.Client.UpdateBucket(c.ctx, c.bucket, update); err != nil {
+	err = c.Client.UpdateBucket(c.ctx, c.bucket, update)
+	if err != nil {
 		return err
 	}
 	c.writeHeader(status)
@@ -117,10 +130,12 @@ func (c *call) updateBucket(update client.BucketUpdate, status int) error {
 }
 
 func (c *call) deleteBucket() error {
-	if err := c.authorizeBucketChange(); err != nil {
+	err := c.authorizeBucketChange()
+	if err != nil {
 		return err
 	}
-	if err := c.Client.DeleteBucket(c.ctx, c.bucket); err != nil {
+	err = c.Client.DeleteBucket(c.ctx, c.bucket)
+	if err != nil {
 		return err
 	}
 	c.writeHeader(http.StatusNoContent)
@@ -135,14 +150,16 @@ func (c *call) requireBucket() error {
 
 // getAuthorizedBucket describes the bucket to a caller with any grant on it.
 func (c *call) getAuthorizedBucket() (client.BucketInfo, error) {
-	if err := c.authorizeAny(c.bucket); err != nil {
+	err := c.authorizeAny(c.bucket)
+	if err != nil {
 		return client.BucketInfo{}, err
 	}
 	return c.Client.GetBucket(c.ctx, c.bucket)
 }
 
 func (c *call) headBucket() error {
-	if err := c.requireBucket(); err != nil {
+	err := c.requireBucket()
+	if err != nil {
 		return err
 	}
 	c.setHeader(regionHeader, DefaultRegion)

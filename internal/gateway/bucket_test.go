@@ -21,13 +21,20 @@ func TestBucketLifecycle(t *testing.T) {
 		second.send("HEAD /new", nil).requireOK()
 		second.put("/new/key", nil)
 		firstPage := f.send("GET /?max-buckets=1", nil).requireOK()
-		secondPage := f.send("GET /?continuation-token="+firstPage.findElements("ContinuationToken")[0], nil).requireOK()
-		require.Equal(f, []string{"new", bucket}, append(firstPage.findElements("Name"), secondPage.findElements("Name")...))
+		secondPage := f.send(
+			"GET /?continuation-token="+firstPage.findElements("ContinuationToken")[0], nil,
+		).requireOK()
+		require.Equal(
+			f, []string{"new", bucket}, append(firstPage.findElements("Name"), secondPage.findElements("Name")...),
+		)
 
 		f.send("DELETE /new", nil).requireError(http.StatusConflict, "BucketNotEmpty")
 		f.send("DELETE /new/key", nil).requireStatus(http.StatusNoContent)
 		f.send("DELETE /new", nil).requireStatus(http.StatusNoContent)
-		for _, line := range []string{"PUT /new/key", "GET /new/key", "GET /new", "GET /new?max-keys=0", "GET /new?location", "GET /new?tagging", "DELETE /new"} {
+		for _, line := range []string{
+			"PUT /new/key", "GET /new/key", "GET /new", "GET /new?max-keys=0", "GET /new?location", "GET /new?tagging",
+			"DELETE /new",
+		} {
 			second.send(line, nil).requireError(http.StatusNotFound, "NoSuchBucket")
 		}
 	})
@@ -36,7 +43,9 @@ func TestBucketLifecycle(t *testing.T) {
 func TestFixedAnswers(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		require.Equal(f, []string{""}, f.send("GET /runs?location", nil).requireOK().findElements("LocationConstraint"))
-		require.Equal(f, []string{""}, f.send("GET /runs?versioning", nil).requireOK().findElements("VersioningConfiguration"))
+		require.Equal(
+			f, []string{""}, f.send("GET /runs?versioning", nil).requireOK().findElements("VersioningConfiguration"),
+		)
 		f.send("GET /runs?object-lock", nil).requireError(http.StatusNotFound, "ObjectLockConfigurationNotFoundError")
 		f.send("GET /runs?tagging", nil).requireError(http.StatusNotFound, "NoSuchTagSet")
 		f.send("GET /runs?policy", nil).requireError(http.StatusNotFound, "NoSuchBucketPolicy")

@@ -38,7 +38,8 @@ func (c *call) parseChecksum() (checksum, error) {
 		case name == "X-Amz-Checksum-Type", name == "X-Amz-Checksum-Mode":
 			continue
 		case strings.HasPrefix(name, "X-Amz-Checksum-"):
-			if algorithmName, declared.value = name, values[0]; declared.value == "" {
+			algorithmName, declared.value = name, values[0]
+			if declared.value == "" {
 				return checksum{}, apierror.InvalidRequest.Errorf("the header %s is empty", strings.ToLower(name))
 			}
 		default:
@@ -46,7 +47,10 @@ func (c *call) parseChecksum() (checksum, error) {
 		}
 		algorithm := digest.FindAlgorithm(algorithmName)
 		if algorithm == nil {
-			return checksum{}, apierror.NotImplemented.Errorf("the checksum algorithm %.64q is not supported; use CRC32, CRC32C, CRC64NVME, SHA1 or SHA256", algorithmName)
+			return checksum{}, apierror.NotImplemented.Errorf(
+				"the checksum algorithm %.64q is not supported; use CRC32, CRC32C, CRC64NVME, SHA1 or SHA256",
+				algorithmName,
+			)
 		}
 		if declared.algorithm != nil && declared.algorithm != algorithm {
 			return checksum{}, apierror.InvalidRequest.Errorf("the request names more than one checksum algorithm")
@@ -59,7 +63,8 @@ func (c *call) parseChecksum() (checksum, error) {
 // findChecksum returns the checksum in an object's or a part's system metadata.
 func findChecksum(systemMetadata map[string]string) checksum {
 	for _, algorithm := range digest.Algorithms {
-		if value := systemMetadata[algorithm.Header]; value != "" {
+		value := systemMetadata[algorithm.Header]
+		if value != "" {
 			return checksum{algorithm, value}
 		}
 	}

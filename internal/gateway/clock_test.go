@@ -23,7 +23,7 @@ func TestOldPresignedPutNeedsNoControlGroup(t *testing.T) {
 			shardID := protocol.ComputeShardID(view.BucketByName(bucket).Id, key, view.Settings().ShardCount)
 			return f.cluster.GetLeader(shardID)
 		}
-		// Leadership settles on the preferred servers.
+		// Leadership converges on the preferred servers.
 		time.Sleep(time.Minute)
 		controlLeader := f.cluster.GetLeader(protocol.ControlGroupID)
 		keys := strings.Split("abcdefghijklmnopqrstuvwxyz", "")

@@ -23,19 +23,27 @@ func unquoteETag(etag string) string { return strings.Trim(etag, "\" \t") }
 func (c *call) parseWriteCondition() (client.Condition, error) {
 	var condition client.Condition
 	var err error
-	if values, isSet := c.request.Header["If-Match"]; isSet {
-		if condition.IfETag, condition.IfExists, err = parseWriteETag(values[0]); err != nil {
+	values, isSet := c.request.Header["If-Match"]
+	if isSet {
+		condition.IfETag, condition.IfExists, err = parseWriteETag(values[0])
+		if err != nil {
 			return condition, err
 		}
 	}
-	if values, isSet := c.request.Header["If-None-Match"]; isSet {
-		if condition.IfNotETag, condition.IfAbsent, err = parseWriteETag(values[0]); err != nil {
+	values, isSet = c.request.Header["If-None-Match"]
+	if isSet {
+		condition.IfNotETag, condition.IfAbsent, err = parseWriteETag(values[0])
+		if err != nil {
 			return condition, err
 		}
 	}
-	if values, isSet := c.request.Header[ifVersionHeader]; isSet {
-		if condition.IfVersion, err = strconv.ParseUint(values[0], 10, 64); err != nil || condition.IfVersion == 0 {
-			return condition, apierror.InvalidArgument.Errorf("x-cpstore-if-version is %.32q, expected a positive integer", values[0])
+	values, isSet = c.request.Header[ifVersionHeader]
+	if isSet {
+		condition.IfVersion, err = strconv.ParseUint(values[0], 10, 64)
+		if err != nil || condition.IfVersion == 0 {
+			return condition, apierror.InvalidArgument.Errorf(
+				"x-cpstore-if-version is %.32q, expected a positive integer", values[0],
+			)
 		}
 	}
 	return condition, nil
@@ -49,7 +57,8 @@ func formatCondition(condition client.Condition) string {
 
 // parseWriteETag parses one ETag or "*".
 func parseWriteETag(text string) (etag string, isWildcard bool, err error) {
-	switch etag = unquoteETag(text); {
+	etag = unquoteETag(text)
+	switch {
 	case etag == "*":
 		return "", true, nil
 	case etag == "":
@@ -64,15 +73,24 @@ func parseWriteETag(text string) (etag string, isWildcard bool, err error) {
 // prefix to an object, in the order of RFC 9110, section 13.2.2.
 func evaluateReadConditions(header http.Header, prefix string, info *client.ObjectInfo) (isModified bool, err error) {
 	modifiedAt := info.ModifiedAt.Truncate(time.Second)
-	if etags, isSet := header[prefix+"If-Match"]; isSet {
+	etags, isSet := header[prefix+"If-Match"]
+	if isSet {
 		if !containsETag(etags[0], info.ETag) {
 			// s3fs recognizes a changed file by the word "pre-conditions".
-			return false, apierror.PreconditionFailed.Errorf("the object's ETag does not satisfy the pre-conditions in %sIf-Match", prefix)
+			return false, apierror.PreconditionFailed.Errorf(
+				"the object's ETag does not satisfy the pre-conditions in %sIf-Match", prefix,
+			)
 		}
-	} else if date, isSet := parseDate(header[prefix+"If-Unmodified-Since"]); isSet && modifiedAt.After(date) {
-		return false, apierror.PreconditionFailed.Errorf("the object was modified after %sIf-Unmodified-Since", prefix)
+	} else {
+		date, isSet := parseDate(header[prefix+"If-Unmodified-Since"])
+		if isSet && modifiedAt.After(date) {
+			return false, apierror.PreconditionFailed.Errorf(
+				"the object was modified after %sIf-Unmodified-Since", prefix,
+			)
+		}
 	}
-	if etags, isSet := header[prefix+"If-None-Match"]; isSet {
+	etags, isSet = header[prefix+"If-None-Match"]
+	if isSet {
 		return !containsETag(strings.ReplaceAll(etags[0], `W/"`, `"`), info.ETag), nil
 	}
 	date, isSet := parseDate(header[prefix+"If-Modified-Since"])
@@ -81,7 +99,8 @@ func evaluateReadConditions(header http.Header, prefix string, info *client.Obje
 
 func containsETag(list, etag string) bool {
 	for element := range strings.SplitSeq(list, ",") {
-		if element = unquoteETag(element); element == etag || element == "*" {
+		element = unquoteETag(element)
+		if element == etag || element == "*" {
 			return true
 		}
 	}

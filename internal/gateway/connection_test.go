@@ -53,7 +53,8 @@ type pipeListener struct {
 }
 
 func (l pipeListener) Accept() (net.Conn, error) {
-	if conn, isOpen := <-l.accepted; isOpen {
+	conn, isOpen := <-l.accepted
+	if isOpen {
 		return conn, nil
 	}
 	return nil, net.ErrClosed
@@ -92,7 +93,9 @@ func TestRequestPastLimitGetsSlowDown(t *testing.T) {
 		}
 		dial().sendHeader("GET /runs").receive().requireOK()
 		synctest.Wait()
-		require.True(f, gateway.AddActiveRequest(handler, f.credentials.AccessKeyID), "a finished request is still counted")
+		require.True(
+			f, gateway.AddActiveRequest(handler, f.credentials.AccessKeyID), "a finished request is still counted",
+		)
 
 		dial().sendHeader("GET /runs").receive().requireError(http.StatusServiceUnavailable, "SlowDown")
 		synctest.Wait()
@@ -150,7 +153,9 @@ func TestRequestWithTwoFramingsClosesItsConnection(t *testing.T) {
 
 func TestHeaderLimits(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		f.send("GET /runs", nil, slices.Repeat([]string{"Name: a"}, 300)...).requireError(http.StatusBadRequest, "InvalidRequest")
+		f.send(
+			"GET /runs", nil, slices.Repeat([]string{"Name: a"}, 300)...,
+		).requireError(http.StatusBadRequest, "InvalidRequest")
 		connection := f.dial()
 		for range 3 {
 			connection.sendText("G")

@@ -52,13 +52,18 @@ type content struct {
 
 // newContent refuses a declared size above limit. The caller must call close.
 func (c *call) newContent(source io.Reader, size int64, limit sizeLimit, declared checksum) (*content, error) {
-	if err := limit.check(size); err != nil {
+	err := limit.check(size)
+	if err != nil {
 		return nil, err
 	}
-	if err := c.admitTransfer(size); err != nil {
+	err = c.admitTransfer(size)
+	if err != nil {
 		return nil, err
 	}
-	b := &content{call: c, source: source, size: size, limit: limit, declared: declared, pipeline: digest.Pipeline{Slots: c.pipelineSlots}}
+	b := &content{
+		call: c, source: source, size: size, limit: limit, declared: declared,
+		pipeline: digest.Pipeline{Slots: c.pipelineSlots},
+	}
 	b.md5Hash = b.pipeline.Add(md5.New())
 	if declared.algorithm != nil {
 		b.checksumHash = b.pipeline.Add(declared.algorithm.New())
@@ -75,16 +80,18 @@ func (b *content) Read(destination []byte) (int, error) {
 	if isLargeTransfer(b.size) && (b.readBytes != b.size) {
 		destination = b.admitRead(destination)
 	}
-	if err := b.call.checkRevocation(); err != nil {
+	err := b.call.checkRevocation()
+	if err != nil {
 		return 0, err
 	}
 	count, err := b.source.Read(destination)
 	b.readBytes += int64(count)
-	b.isAtEnd = err == io.EOF // A wrapped io.EOF is a failure.
-	if err := b.limit.check(b.readBytes); err != nil {
-		return 0, err
+	b.isAtEnd = err == io.EOF //nolint:errorlint // A wrapped io.EOF is a failure.
+	checkErr := b.limit.check(b.readBytes)
+	if checkErr != nil {
+		return 0, checkErr
 	}
-	if b.size != unknownSize && (b.readBytes > b.size || b.isAtEnd && b.readBytes < b.size) {
+	if b.size != unknownSize && (b.readBytes > b.size || (b.isAtEnd && b.readBytes < b.size)) {
 		return 0, apierror.IncompleteBody.Errorf("the content does not have the declared length of %d bytes", b.size)
 	}
 	b.pipeline.Write(destination[:count])
@@ -111,7 +118,9 @@ func (b *content) verify() (client.CommitOptions, error) {
 	b.pipeline.Close()
 	md5Sum := b.md5Hash.Sum(nil)
 	if b.declaredSHA256 != nil && !bytes.Equal(b.declaredSHA256, b.sha256Hash.Sum(nil)) {
-		return client.CommitOptions{}, apierror.ContentSHA256Mismatch.Errorf("the body does not match x-amz-content-sha256")
+		return client.CommitOptions{}, apierror.ContentSHA256Mismatch.Errorf(
+			"the body does not match x-amz-content-sha256",
+		)
 	}
 	if b.declaredMD5 != nil && !bytes.Equal(b.declaredMD5, md5Sum) {
 		return client.CommitOptions{}, apierror.BadDigest.Errorf("the body does not match Content-MD5")
@@ -119,9 +128,14 @@ func (b *content) verify() (client.CommitOptions, error) {
 	computed := checksum{algorithm: b.declared.algorithm}
 	if computed.algorithm != nil {
 		computed.value = digest.Encode(b.checksumHash.Sum(nil))
-		if b.declared.value != "" && b.declared.value != computed.value || b.trailer != nil && b.trailer.TrailerValue() != computed.value {
-			return client.CommitOptions{}, apierror.BadDigest.Errorf("the body does not match %s", computed.algorithm.Header)
+		if (b.declared.value != "" && b.declared.value != computed.value) ||
+			(b.trailer != nil && b.trailer.TrailerValue() != computed.value) {
+			return client.CommitOptions{}, apierror.BadDigest.Errorf(
+				"the body does not match %s", computed.algorithm.Header,
+			)
 		}
 	}
-	return client.CommitOptions{ETag: hex.EncodeToString(md5Sum), SystemMetadata: computed.toMetadata()}, b.call.checkRevocation()
+	return client.CommitOptions{
+		ETag: hex.EncodeToString(md5Sum), SystemMetadata: computed.toMetadata(),
+	}, b.call.checkRevocation()
 }

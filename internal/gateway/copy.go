@@ -42,7 +42,8 @@ func (c *call) parseCopySource() (copySource, error) {
 	if (err != nil) || (key == "") {
 		return copySource{}, apierror.InvalidArgument.Errorf("x-amz-copy-source must be a URL-encoded BUCKET/KEY")
 	}
-	if err := validateResource(bucket, key); err != nil {
+	err = validateResource(bucket, key)
+	if err != nil {
 		return copySource{}, err
 	}
 	return copySource{bucket, key, versionID}, c.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
@@ -65,7 +66,9 @@ func (c *call) openCopySource(source copySource, requested *client.Range) (*clie
 	c.setReadVersionID(sourceVersionIDHeader, &info)
 	isModified, err := evaluateReadConditions(c.request.Header, copySourceHeader+"-", &info)
 	if err == nil && !isModified {
-		err = apierror.PreconditionFailed.Errorf("the source does not satisfy x-amz-copy-source-if-none-match or -if-modified-since")
+		err = apierror.PreconditionFailed.Errorf(
+			"the source does not satisfy x-amz-copy-source-if-none-match or -if-modified-since",
+		)
 	}
 	if err != nil {
 		return nil, errors.Join(err, reader.Close())
@@ -105,7 +108,8 @@ func (c *call) copyObject() error {
 	if err != nil {
 		return err
 	}
-	result := copyResult{XMLName: xml.Name{Local: "CopyObjectResult"}, LastModified: formatModifiedTime(info.ModifiedAt),
+	result := copyResult{XMLName: xml.Name{Local: "CopyObjectResult"},
+		LastModified:     formatModifiedTime(info.ModifiedAt),
 		checksumElements: newChecksumElements(info.SystemMetadata)}
 	if info.ETag != "" {
 		result.ETag = quoteETag(info.ETag)
@@ -120,7 +124,8 @@ func (c *call) storeCopy(
 	replacesMetadata, metadataErr := c.parseDirective("X-Amz-Metadata-Directive")
 	replacesTags, tagsErr := c.parseDirective("X-Amz-Tagging-Directive")
 	declared, checksumErr := c.parseChecksum()
-	if err := cmp.Or(metadataErr, tagsErr, checksumErr); err != nil {
+	err := cmp.Or(metadataErr, tagsErr, checksumErr)
+	if err != nil {
 		return client.ObjectInfo{}, err
 	}
 	reader, err := c.openCopySource(selected, nil)
@@ -132,15 +137,19 @@ func (c *call) storeCopy(
 	restoresVersion := hasFixedContent(selected.versionID) || ((selected.versionID != 0) && c.isVersioned(c.bucket))
 	if (source.Bucket == c.bucket) && (source.Key == c.key) && !restoresVersion {
 		if !replacesMetadata && declared.algorithm == nil {
-			return client.ObjectInfo{}, apierror.InvalidRequest.Errorf("a copy of an object to itself must replace its metadata or its checksum")
+			return client.ObjectInfo{}, apierror.InvalidRequest.Errorf(
+				"a copy of an object to itself must replace its metadata or its checksum",
+			)
 		}
 		// A change of metadata must not restore old content over a concurrent write.
 		options.IfVersion = cmp.Or(options.IfVersion, source.Version)
 	}
 	if !replacesMetadata {
-		options.UserMetadata, options.SystemMetadata = source.UserMetadata, map[string]string{}
+		options.UserMetadata = source.UserMetadata
+		options.SystemMetadata = map[string]string{}
 		for _, name := range representationHeaders {
-			if value, isSet := source.SystemMetadata[name]; isSet {
+			value, isSet := source.SystemMetadata[name]
+			if isSet {
 				options.SystemMetadata[name] = value
 			}
 		}
@@ -162,16 +171,22 @@ func (c *call) storeCopy(
 func (c *call) parseDirective(headerName string) (isReplace bool, err error) {
 	directive := c.request.Header.Get(headerName)
 	if directive != "" && directive != "COPY" && directive != "REPLACE" {
-		return false, apierror.InvalidArgument.Errorf("%s is %.32q, expected COPY or REPLACE", strings.ToLower(headerName), directive)
+		return false, apierror.InvalidArgument.Errorf(
+			"%s is %.32q, expected COPY or REPLACE", strings.ToLower(headerName), directive,
+		)
 	}
 	return directive == "REPLACE", nil
 }
 
 func (c *call) copyPart() error {
 	var requested *client.Range
-	if values, isSet := c.request.Header["X-Amz-Copy-Source-Range"]; isSet {
-		if requested = parseRange(values[0]); requested == nil || requested.Length == 0 {
-			return apierror.InvalidArgument.Errorf("x-amz-copy-source-range is %.64q, expected bytes=FIRST-LAST", values[0])
+	values, isSet := c.request.Header["X-Amz-Copy-Source-Range"]
+	if isSet {
+		requested = parseRange(values[0])
+		if requested == nil || requested.Length == 0 {
+			return apierror.InvalidArgument.Errorf(
+				"x-amz-copy-source-range is %.64q, expected bytes=FIRST-LAST", values[0],
+			)
 		}
 	}
 	partNumber, declared, err := c.preparePart()
@@ -189,7 +204,9 @@ func (c *call) copyPart() error {
 	defer reader.Close()
 	_, length := reader.Range()
 	if requested != nil && length != requested.Length {
-		return apierror.InvalidRange.Errorf("x-amz-copy-source-range exceeds the source, which has %d bytes", reader.Info().Size)
+		return apierror.InvalidRange.Errorf(
+			"x-amz-copy-source-range exceeds the source, which has %d bytes", reader.Info().Size,
+		)
 	}
 	body, err := c.newContent(reader, length, copyLimit, declared)
 	if err != nil {
@@ -201,7 +218,8 @@ func (c *call) copyPart() error {
 	if err != nil {
 		return err
 	}
-	return c.writeXML(copyResult{XMLName: xml.Name{Local: "CopyPartResult"}, ETag: quoteETag(part.ETag), LastModified: formatModifiedTime(part.ModifiedAt),
+	return c.writeXML(copyResult{XMLName: xml.Name{Local: "CopyPartResult"}, ETag: quoteETag(part.ETag),
+		LastModified:     formatModifiedTime(part.ModifiedAt),
 		checksumElements: checksumElements{Checksum: findChecksum(part.SystemMetadata).toElement()}})
 }
 

@@ -55,7 +55,8 @@ func (c *call) getCORS() error {
 
 func (c *call) putCORS() error {
 	var request corsDocument
-	if err := c.readXML(&request, maxSmallXMLBytes); err != nil {
+	err := c.readXML(&request, maxSmallXMLBytes)
+	if err != nil {
 		return err
 	}
 	if len(request.Rules) == 0 {
@@ -77,7 +78,8 @@ func (c *call) setCORSRules(rules []client.CORSRule, status int) error {
 // answerPreflight serves the only request without a signature, from the cached cluster map.
 func (c *call) answerPreflight() error {
 	c.operation = &preflightOperation
-	if err := c.checkPreflight(); err != nil {
+	err := c.checkPreflight()
+	if err != nil {
 		c.prepareClose()
 		return err
 	}
@@ -87,7 +89,8 @@ func (c *call) answerPreflight() error {
 
 // checkPreflight does not distinguish an absent bucket from one without a matching rule.
 func (c *call) checkPreflight() error {
-	if err := c.parseRequest(); err != nil {
+	err := c.parseRequest()
+	if err != nil {
 		return err
 	}
 	header := c.request.Header

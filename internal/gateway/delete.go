@@ -72,7 +72,7 @@ func (c *call) deleteKey(request deletion) (outcome client.Outcome, err error) {
 		outcome, err = c.Client.Delete(c.ctx, c.bucket, request.key, request.DeleteOptions)
 	}
 	if err != nil {
-		return c.settleWrite(request.key, request.Identity, err)
+		return c.resolveUnknownWrite(request.key, request.Identity, err)
 	}
 	return outcome, nil
 }
@@ -109,11 +109,14 @@ type deleteEntry struct {
 
 func (c *call) deleteObjects() error {
 	var request deleteRequest
-	if err := c.readXML(&request, maxListXMLBytes); err != nil {
+	err := c.readXML(&request, maxListXMLBytes)
+	if err != nil {
 		return err
 	}
 	if len(request.Objects) == 0 || len(request.Objects) > maxDeleteKeys {
-		return apierror.MalformedXML.Errorf("the request names %d objects, expected 1 to %d", len(request.Objects), maxDeleteKeys)
+		return apierror.MalformedXML.Errorf(
+			"the request names %d objects, expected 1 to %d", len(request.Objects), maxDeleteKeys,
+		)
 	}
 	identity, err := c.parseIdentity()
 	if err != nil {
@@ -137,7 +140,7 @@ func (c *call) deleteObjects() error {
 // deleteTargets returns the result of each target, with a Code if it was refused. A failure that does not concern
 // one target fails the whole call: SDKs retry only that, and many programs ignore per-key errors.
 func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) ([]deleteEntry, error) {
-	// A failure starts no further delete, but cancels none: an unsettled delete could commit after the call's retry.
+	// A failure starts no further delete, but cancels none: an unresolved delete could commit after the call's retry.
 	group, groupCtx := errgroup.WithContext(c.ctx)
 	group.SetLimit(deleteConcurrency)
 	entries := make([]deleteEntry, len(targets))

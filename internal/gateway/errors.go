@@ -44,7 +44,8 @@ var clientErrorCodes = []struct {
 }
 
 func convertError(err error) *apierror.Error {
-	if apiError, ok := errors.AsType[*apierror.Error](err); ok {
+	apiError, ok := errors.AsType[*apierror.Error](err)
+	if ok {
 		return apiError
 	}
 	for _, entry := range clientErrorCodes {
@@ -80,10 +81,12 @@ func (c *call) reportError(err error) {
 			delete(header, name)
 		}
 	}
-	if writeID := findWriteID(err); !writeID.IsZero() {
+	writeID := findWriteID(err)
+	if !writeID.IsZero() {
 		c.setHeader(writeIDHeader, writeID.String())
 	}
-	if marker, isMarker := errors.AsType[deleteMarkerError](err); isMarker {
+	marker, isMarker := errors.AsType[deleteMarkerError](err)
+	if isMarker {
 		c.setHeader(deleteMarkerHeader, "true")
 		c.setHeader(versionIDHeader, marker.versionID.String())
 	} else if (apiError.Code == apierror.NoSuchKey) && c.operation.isRead() && !c.isVersioned(c.bucket) {
@@ -93,7 +96,8 @@ func (c *call) reportError(err error) {
 		c.setHeader("Allow", http.MethodDelete)
 	}
 	response := errorResponse{Code: c.getCodeName(apiError.Code), Message: apiError.Message, RequestID: c.id}
-	if size, hasSize := strings.CutPrefix(header.Get("Content-Range"), "bytes */"); hasSize {
+	size, hasSize := strings.CutPrefix(header.Get("Content-Range"), "bytes */")
+	if hasSize {
 		response.RangeRequested = c.request.Header.Get("Range")
 		response.ActualObjectSize = size
 	}
@@ -122,15 +126,20 @@ func (c *call) logError(err error, apiError *apierror.Error) {
 		return
 	}
 	// The query is never logged: in a presigned URL it is a credential.
-	attributes := []any{"operation", c.operation.name, "bucket", c.bucket, "key", c.key, "request_id", c.id, "code", apiError.Code.Name, "error", err}
-	if writeID := findWriteID(err); !writeID.IsZero() {
+	attributes := []any{
+		"operation", c.operation.name, "bucket", c.bucket, "key", c.key, "request_id", c.id, "code", apiError.Code.Name,
+		"error", err,
+	}
+	writeID := findWriteID(err)
+	if !writeID.IsZero() {
 		attributes = append(attributes, "write_id", writeID)
 	}
 	c.Logger.Log(c.ctx, level, "S3 request failed", attributes...)
 }
 
 func findWriteID(err error) client.WriteID {
-	if clientError, ok := errors.AsType[*client.Error](err); ok {
+	clientError, ok := errors.AsType[*client.Error](err)
+	if ok {
 		return clientError.WriteID
 	}
 	return client.WriteID{}

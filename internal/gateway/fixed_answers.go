@@ -58,7 +58,8 @@ func listFixedOperations() []operation {
 }
 
 func (s fixedSetting) writeAnswer(c *call) error {
-	if err := c.requireBucket(); err != nil {
+	err := c.requireBucket()
+	if err != nil {
 		return err
 	}
 	if s.absenceCode != "" {
@@ -73,7 +74,8 @@ func (s fixedSetting) writeAnswer(c *call) error {
 }
 
 func (c *call) deleteAbsentSetting() error {
-	if err := c.requireBucket(); err != nil {
+	err := c.requireBucket()
+	if err != nil {
 		return err
 	}
 	c.writeHeader(http.StatusNoContent)
@@ -82,7 +84,8 @@ func (c *call) deleteAbsentSetting() error {
 
 // getObjectLock uses the message of Amazon S3, which clients match.
 func (c *call) getObjectLock() error {
-	if err := c.requireResource(); err != nil {
+	err := c.requireResource()
+	if err != nil {
 		return err
 	}
 	return apierror.InvalidRequest.Errorf("Bucket is missing Object Lock Configuration")
@@ -112,7 +115,8 @@ type grantee struct {
 }
 
 func (c *call) getACL() error {
-	if err := c.requireResource(); err != nil {
+	err := c.requireResource()
+	if err != nil {
 		return err
 	}
 	return c.writeXML(accessControlPolicy{Owner: clusterOwner, Permission: "FULL_CONTROL",
@@ -135,7 +139,8 @@ func (c *call) checkPrivateACL() error {
 	var policy struct {
 		Grants []grant `xml:"AccessControlList>Grant"`
 	}
-	if err := c.readXML(&policy, maxSmallXMLBytes); err != nil {
+	err := c.readXML(&policy, maxSmallXMLBytes)
+	if err != nil {
 		return err
 	}
 	if !slices.Equal(policy.Grants, []grant{{clusterOwner.ID, "FULL_CONTROL"}}) {
@@ -146,10 +151,12 @@ func (c *call) checkPrivateACL() error {
 
 // putACL changes nothing.
 func (c *call) putACL() error {
-	if err := c.checkPrivateACL(); err != nil {
+	err := c.checkPrivateACL()
+	if err != nil {
 		return err
 	}
-	if err := c.requireResource(); err != nil {
+	err = c.requireResource()
+	if err != nil {
 		return err
 	}
 	c.writeHeader(http.StatusOK)

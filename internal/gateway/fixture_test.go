@@ -67,7 +67,8 @@ func runWithOptions(t *testing.T, scheme string, configure func(*simcluster.Opti
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := simcluster.Start(t, func(options *simcluster.Options) {
-			options.GatewayCount, options.TLS = 2, scheme == "https"
+			options.GatewayCount = 2
+			options.TLS = scheme == "https"
 			options.ConfigureServer = func(server *config.Server) {
 				if server.Role == config.RoleGateway {
 					server.Domain = domain
@@ -80,13 +81,16 @@ func runWithOptions(t *testing.T, scheme string, configure func(*simcluster.Opti
 		roots := x509.NewCertPool()
 		roots.AppendCertsFromPEM([]byte(clientConfig.CACertificate))
 		transport := &http.Transport{
-			DialContext:        func(ctx context.Context, _, address string) (net.Conn, error) { return clientConfig.Dial(ctx, address) },
+			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return clientConfig.Dial(ctx, address)
+			},
 			TLSClientConfig:    &tls.Config{RootCAs: roots},
 			ForceAttemptHTTP2:  true,
 			DisableCompression: true,
 		}
 		t.Cleanup(transport.CloseIdleConnections)
-		f := &fixture{T: t, cluster: cluster, store: cluster.NewClient("native"), httpClient: &http.Client{Transport: transport}, scheme: scheme,
+		f := &fixture{T: t, cluster: cluster, store: cluster.NewClient("native"),
+			httpClient: &http.Client{Transport: transport}, scheme: scheme,
 			credentials: aws.Credentials{AccessKeyID: clientConfig.AccessKey, SecretAccessKey: clientConfig.SecretKey}}
 		require.NoError(t, f.store.CreateBucket(t.Context(), bucket, client.BucketOptions{}))
 		test(f.viaGateway(0))
@@ -125,9 +129,13 @@ func (f *fixture) withReadWriteKey() *fixture {
 
 func (f *fixture) newSDKClient() *sdk.Client {
 	return sdk.New(sdk.Options{
-		Region: gateway.DefaultRegion, BaseEndpoint: new(f.scheme + "://" + f.address), UsePathStyle: true, HTTPClient: f.httpClient, RetryMaxAttempts: 1,
-		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported, ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
-		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) { return f.credentials, nil }),
+		Region: gateway.DefaultRegion, BaseEndpoint: new(f.scheme + "://" + f.address), UsePathStyle: true,
+		HTTPClient: f.httpClient, RetryMaxAttempts: 1,
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenSupported,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenSupported,
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return f.credentials, nil
+		}),
 	})
 }
 
@@ -236,7 +244,8 @@ func (r reply) findElements(name string) []string {
 	var texts []string
 	decoder := xml.NewDecoder(bytes.NewReader(r.body))
 	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
-		if start, ok := token.(xml.StartElement); ok && start.Name.Local == name {
+		start, ok := token.(xml.StartElement)
+		if ok && start.Name.Local == name {
 			texts = append(texts, "")
 			require.NoError(r.t, decoder.DecodeElement(&texts[len(texts)-1], &start))
 		}
@@ -254,7 +263,10 @@ func (f *fixture) put(path string, content []byte, headers ...string) reply {
 func (f *fixture) requireContent(path string, expected []byte) reply {
 	f.Helper()
 	response := f.send("GET "+path, nil).requireOK()
-	require.True(f, bytes.Equal(expected, response.body), "%s has %d bytes %.32q, expected %d bytes %.32q", path, len(response.body), response.body, len(expected), expected)
+	require.True(
+		f, bytes.Equal(expected, response.body), "%s has %d bytes %.32q, expected %d bytes %.32q", path,
+		len(response.body), response.body, len(expected), expected,
+	)
 	return response
 }
 
@@ -265,14 +277,18 @@ func (f *fixture) requireAbsent(path string) {
 
 // createUpload returns the path and query that address a new multipart upload.
 func (f *fixture) createUpload(path string, headers ...string) string {
-	return path + "?uploadId=" + f.send("POST "+path+"?uploads", nil, headers...).requireOK().findElements("UploadId")[0]
+	return path + "?uploadId=" +
+		f.send("POST "+path+"?uploads", nil, headers...).requireOK().findElements("UploadId")[0]
 }
 
 // formatCompletion names parts 1 and up as htslib does: without a namespace, and with bare ETags.
 func formatCompletion(parts ...[]byte) []byte {
 	document := []byte("<CompleteMultipartUpload>\n")
 	for index, part := range parts {
-		document = fmt.Appendf(document, "\t<Part>\n\t\t<PartNumber>%d</PartNumber>\n\t\t<ETag>%x</ETag>\n\t</Part>\n", index+1, md5.Sum(part))
+		document = fmt.Appendf(
+			document, "\t<Part>\n\t\t<PartNumber>%d</PartNumber>\n\t\t<ETag>%x</ETag>\n\t</Part>\n", index+1,
+			md5.Sum(part),
+		)
 	}
 	return append(document, "</CompleteMultipartUpload>\n"...)
 }

@@ -51,7 +51,8 @@ func (c *call) parseForm() (*sigv4.Authorization, error) {
 	c.response.setReadTimeout(headerTimeout)
 	c.form = &uploadForm{fields: map[string]string{}}
 	c.form.input.Reader = io.LimitReader(c.request.Body, maxFormPrefixBytes)
-	if err := c.form.readFields(c.request.Header.Get("Content-Type")); err != nil {
+	err := c.form.readFields(c.request.Header.Get("Content-Type"))
+	if err != nil {
 		return nil, apierror.InvalidArgument.Errorf(
 			"the form needs a field named file within its first %d bytes: %.200s", maxFormPrefixBytes, err.Error())
 	}
@@ -95,13 +96,15 @@ func (f *uploadForm) readFields(contentType string) error {
 // acceptForm checks the fields against the verified policy. They then replace the request's unsigned headers.
 func (c *call) acceptForm() error {
 	fields := c.form.fields
-	if err := c.form.policy.CheckFields(fields); err != nil {
+	err := c.form.policy.CheckFields(fields)
+	if err != nil {
 		return err
 	}
 	c.key = fields["key"]
 	header := http.Header{"X-Amz-Acl": {fields["acl"]}}
 	for _, name := range []string{"User-Agent", "X-Forwarded-For"} {
-		if values, isSet := c.request.Header[name]; isSet {
+		values, isSet := c.request.Header[name]
+		if isSet {
 			header[name] = values
 		}
 	}
@@ -140,7 +143,8 @@ func (c *call) postObject() error {
 	options, optionsErr := c.parsePutOptions()
 	declared, checksumErr := c.parseChecksum()
 	tags, tagsErr := c.form.parseTags()
-	if err := cmp.Or(optionsErr, checksumErr, tagsErr); err != nil {
+	err := cmp.Or(optionsErr, checksumErr, tagsErr)
+	if err != nil {
 		return err
 	}
 	if tags != nil {
@@ -167,7 +171,8 @@ func (f *uploadForm) parseTags() (map[string]string, error) {
 		return nil, nil
 	}
 	var document taggingDocument
-	if err := decodeXML([]byte(f.fields["tagging"]), &document); err != nil {
+	err := decodeXML([]byte(f.fields["tagging"]), &document)
+	if err != nil {
 		return nil, err
 	}
 	return validateTags(document.TagSet.Tags)

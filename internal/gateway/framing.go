@@ -95,7 +95,8 @@ func (c *framingConnection) NetConn() net.Conn { return c.halfCloser }
 
 func (c *framingConnection) Read(data []byte) (int, error) {
 	count, err := c.halfCloser.Read(data)
-	if recordError, isPlain := errors.AsType[tls.RecordHeaderError](err); isPlain && recordError.Conn != nil {
+	recordError, isPlain := errors.AsType[tls.RecordHeaderError](err)
+	if isPlain && recordError.Conn != nil {
 		_, _ = io.WriteString(recordError.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nthis server requires TLS; use https\n")
 		return 0, io.EOF
 	}

@@ -92,10 +92,12 @@ func (c *call) sendVersion(requested *client.Range, step protocol.ReadStep) erro
 		c.writeHeader(selected.status)
 		return nil
 	}
-	if err := c.admitTransfer(selected.length); err != nil {
+	err = c.admitTransfer(selected.length)
+	if err != nil {
 		return err
 	}
-	if err := selectRange(reader, selected.offset, selected.length); err != nil {
+	err = selectRange(reader, selected.offset, selected.length)
+	if err != nil {
 		return err
 	}
 	return c.sendBody(reader, selected)
@@ -103,7 +105,8 @@ func (c *call) sendVersion(requested *client.Range, step protocol.ReadStep) erro
 
 // selectRange makes reader deliver a non-empty range of its version.
 func selectRange(reader *client.Reader, offset, length int64) error {
-	if currentOffset, currentLength := reader.Range(); currentOffset == offset && currentLength == length {
+	currentOffset, currentLength := reader.Range()
+	if currentOffset == offset && currentLength == length {
 		return nil
 	}
 	return reader.SetRange(client.Range{Offset: offset, Length: length})
@@ -122,7 +125,8 @@ func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (se
 		return selection{status: http.StatusNotModified}, nil
 	}
 	// A date in If-Range never matches, since a key can change twice in one second.
-	if validators, isSet := c.request.Header["If-Range"]; isSet && unquoteETag(validators[0]) != info.ETag {
+	validators, isSet := c.request.Header["If-Range"]
+	if isSet && unquoteETag(validators[0]) != info.ETag {
 		requested = nil
 	}
 
@@ -131,7 +135,8 @@ func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (se
 	case c.query.Has("partNumber") && requested != nil:
 		return selection{}, apierror.InvalidRequest.Errorf("the request has both a Range header and a partNumber")
 	case c.query.Has("partNumber"):
-		if selected, err = c.selectPart(info); err != nil {
+		selected, err = c.selectPart(info)
+		if err != nil {
 			return selection{}, err
 		}
 	case requested != nil:
@@ -139,14 +144,19 @@ func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (se
 		offset, length, isSatisfiable := resolveRange(requested, info.Size)
 		if !isSatisfiable {
 			c.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
-			return selection{}, apierror.InvalidRange.Errorf("the range is outside the object, which has %d bytes", info.Size)
+			return selection{}, apierror.InvalidRange.Errorf(
+				"the range is outside the object, which has %d bytes", info.Size,
+			)
 		}
 		selected = selection{http.StatusPartialContent, offset, length}
 	default:
 		c.addChecksumHeaders(info, info.SystemMetadata)
 	}
 	if selected.status == http.StatusPartialContent {
-		c.setHeader("Content-Range", fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size))
+		c.setHeader(
+			"Content-Range",
+			fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size),
+		)
 	}
 	c.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
 	c.setHeader("Accept-Ranges", "bytes")
@@ -171,7 +181,9 @@ func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
 		c.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(len(parts)))
 	}
 	if partNumber > len(parts) {
-		return selection{}, apierror.InvalidPart.Errorf("partNumber is %d, but the object has %d parts", partNumber, len(parts))
+		return selection{}, apierror.InvalidPart.Errorf(
+			"partNumber is %d, but the object has %d parts", partNumber, len(parts),
+		)
 	}
 	selected := selection{status: http.StatusPartialContent, length: parts[partNumber-1].Size}
 	for _, part := range parts[:partNumber-1] {
@@ -184,7 +196,8 @@ func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
 	return selected, nil
 }
 
-// addChecksumHeaders sends the checksum in systemMetadata, which is the object's or a part's, if the client asked for it.
+// addChecksumHeaders sends the checksum in systemMetadata, which is the object's or a part's, if the client asked for
+// it.
 func (c *call) addChecksumHeaders(info *client.ObjectInfo, systemMetadata map[string]string) {
 	if strings.EqualFold(c.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
 		c.setChecksumHeaders(findChecksum(systemMetadata), getChecksumType(info.SystemMetadata))

@@ -170,14 +170,18 @@ func (c *call) parseRequest() error {
 
 // admitRequest authenticates the request. Until it succeeds, the request holds none of the gateway's shared limits.
 func (c *call) admitRequest() error {
-	if err := c.parseRequest(); err != nil {
+	err := c.parseRequest()
+	if err != nil {
 		return err
 	}
-	if err := c.authenticate(); err != nil {
+	err = c.authenticate()
+	if err != nil {
 		return err
 	}
 	if !connlimit.Authenticate(c.ctx, c.authorization.AccessKey) {
-		return apierror.SlowDown.Errorf("the gateway has %d authenticated connections, which is its limit", maxConnections)
+		return apierror.SlowDown.Errorf(
+			"the gateway has %d authenticated connections, which is its limit", maxConnections,
+		)
 	}
 	return nil
 }
@@ -193,7 +197,8 @@ func (c *call) serve() error {
 	if (c.request.Method == http.MethodOptions) && (c.request.Header["Origin"] != nil) {
 		return c.answerPreflight()
 	}
-	if err := c.admitRequest(); err != nil {
+	err := c.admitRequest()
+	if err != nil {
 		c.prepareClose()
 		return err
 	}
@@ -201,7 +206,7 @@ func (c *call) serve() error {
 	c.ctx = protocol.WithCaller(c.ctx, c.newCaller())
 	c.prepareTransfer()
 	mayIssueWrongIDs := c.mayIssueWrongIDs()
-	err := c.runOperation()
+	err = c.runOperation()
 	// These are the shard's final refusals of an ID that is too far ahead, and of an upload ID that is too old.
 	if mayIssueWrongIDs && (errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrUploadNotFound)) {
 		return c.newClockError()
@@ -211,20 +216,24 @@ func (c *call) serve() error {
 
 func (c *call) runOperation() error {
 	defer c.releaseBudgets()
-	if err := c.admitOperation(); err != nil {
+	err := c.admitOperation()
+	if err != nil {
 		return err
 	}
-	if err := c.selectOperation(); err != nil {
+	err = c.selectOperation()
+	if err != nil {
 		return err
 	}
 	if c.bucket != "" {
-		if err := validateResource(c.bucket, c.key); err != nil {
+		err := validateResource(c.bucket, c.key)
+		if err != nil {
 			return err
 		}
 	} else if c.key != "" {
 		return apierror.InvalidBucketName.Errorf("the bucket name is empty")
 	}
-	if err := c.authorizeOperation(); err != nil {
+	err = c.authorizeOperation()
+	if err != nil {
 		return err
 	}
 	versionID, err := parseVersionID(c.query.Get("versionId"))

@@ -24,10 +24,13 @@ const (
 func (c *call) parseIdentity() (client.Identity, error) {
 	// Only responses carry versionHeader. A client that repeats their headers names no write of its own.
 	repeatsResponse := c.request.Header[versionHeader] != nil
-	if values, isSet := c.request.Header[writeIDHeader]; isSet && !repeatsResponse {
+	values, isSet := c.request.Header[writeIDHeader]
+	if isSet && !repeatsResponse {
 		writeID, err := client.ParseWriteID(values[0])
 		if err != nil {
-			return client.Identity{}, apierror.InvalidArgument.Errorf("x-cpstore-write-id is %.64q, expected a UUIDv7", values[0])
+			return client.Identity{}, apierror.InvalidArgument.Errorf(
+				"x-cpstore-write-id is %.64q, expected a UUIDv7", values[0],
+			)
 		}
 		return client.Identity{WriteID: writeID}, nil
 	}
@@ -40,7 +43,9 @@ func (c *call) parseIdentity() (client.Identity, error) {
 
 // deriveIdentity must give the same key in every release, since a retry may reach an upgraded gateway.
 func (c *call) deriveIdentity(elements ...string) client.Identity {
-	return client.Identity{IdempotencyKey: "s3\n" + c.operation.name + "\n" + strings.Join(elements, "\n"), IssuedAt: c.getIssueTime()}
+	return client.Identity{
+		IdempotencyKey: "s3\n" + c.operation.name + "\n" + strings.Join(elements, "\n"), IssuedAt: c.getIssueTime(),
+	}
 }
 
 // getIssueTime returns the signed date, unless that is ahead of the gateway's
@@ -53,10 +58,10 @@ func (c *call) getIssueTime() time.Time {
 	return c.authorization.SignedAt
 }
 
-// settleWrite resolves a write that failed with an unknown outcome and whose retry would be
+// resolveUnknownWrite resolves a write that failed with an unknown outcome and whose retry would be
 // a different write. A write with an identity stays unresolved: an abort would refuse its retries.
 // It returns the outcome if the write committed, and otherwise the error to report.
-func (c *call) settleWrite(key string, identity client.Identity, err error) (client.Outcome, error) {
+func (c *call) resolveUnknownWrite(key string, identity client.Identity, err error) (client.Outcome, error) {
 	if !errors.Is(err, client.ErrOutcomeUnknown) || identity != (client.Identity{}) {
 		return client.Outcome{}, err
 	}
@@ -85,7 +90,8 @@ func (c *call) newOutcomeError(key string, outcome client.Outcome, cause error) 
 // convertAbsentKey turns a put's failed If-Match on an absent key into NoSuchKey, as in Amazon S3.
 func convertAbsentKey(err error, condition client.Condition) error {
 	clientError, ok := errors.AsType[*client.Error](err)
-	if ok && errors.Is(err, client.ErrPreconditionFailed) && clientError.CurrentVersion == 0 && (condition.IfExists || condition.IfETag != "") {
+	if ok && errors.Is(err, client.ErrPreconditionFailed) && clientError.CurrentVersion == 0 &&
+		(condition.IfExists || condition.IfETag != "") {
 		return apierror.NoSuchKey.Errorf("If-Match was given, but the key does not exist")
 	}
 	return err

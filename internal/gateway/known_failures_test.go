@@ -27,7 +27,9 @@ func TestTrailerUploadStoresOnlyTheContent(t *testing.T) {
 	runWithScheme(t, "https", func(f *fixture) {
 		content := []byte("one line\n")
 		// With TLS, the SDK sends unsigned chunks and a trailer.
-		_, err := f.newSDKClient().PutObject(f.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: new("line"), Body: bytes.NewReader(content)})
+		_, err := f.newSDKClient().PutObject(f.Context(), &sdk.PutObjectInput{
+			Bucket: new(bucket), Key: new("line"), Body: bytes.NewReader(content),
+		})
 		require.NoError(f, err)
 		require.Empty(f, f.requireContent("/runs/line", content).header.Values("Content-Encoding"))
 	})
@@ -36,7 +38,8 @@ func TestTrailerUploadStoresOnlyTheContent(t *testing.T) {
 func TestRacingPutsIfAbsentHaveOneWinner(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		const racerCount = 32
-		contents, statuses := make([][]byte, racerCount), make([]int, racerCount)
+		contents := make([][]byte, racerCount)
+		statuses := make([]int, racerCount)
 		var racers sync.WaitGroup
 		for index := range racerCount {
 			contents[index] = testutil.GenerateBytes(64 << 10)
@@ -60,11 +63,14 @@ func TestLostQuorumGivesServiceUnavailable(t *testing.T) {
 			node.Kill()
 		}
 		var calls sync.WaitGroup
-		for _, line := range []string{"GET /runs/key", "GET /runs/absent", "HEAD /runs/absent", "GET /runs", "GET /runs?list-type=2",
+		for _, line := range []string{"GET /runs/key", "GET /runs/absent", "HEAD /runs/absent", "GET /runs",
+			"GET /runs?list-type=2",
 			"GET /runs?uploads", "GET " + upload, "GET /unknown/key", "HEAD /unknown"} {
 			calls.Go(func() { require.Equal(f, http.StatusServiceUnavailable, f.send(line, nil).status, line) })
 		}
-		f.send("PUT /runs/key", []byte("new"), "If-None-Match: *").requireError(http.StatusServiceUnavailable, "ServiceUnavailable")
+		f.send("PUT /runs/key", []byte("new"), "If-None-Match: *").requireError(
+			http.StatusServiceUnavailable, "ServiceUnavailable",
+		)
 		calls.Wait()
 		for _, node := range stoppedNodes {
 			require.NoError(f, node.Start())
@@ -79,7 +85,9 @@ func TestIfMatchAcceptsQuotedAndBareETags(t *testing.T) {
 		etag := f.send("GET /runs/key", nil).header.Get("ETag")
 		secondETag := f.put("/runs/key", []byte("second"), "If-Match: "+etag).header.Get("ETag")
 		f.put("/runs/key", []byte("third"), "If-Match: "+strings.Trim(secondETag, `"`))
-		f.send("PUT /runs/key", []byte("stale"), "If-Match: "+etag).requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+		f.send("PUT /runs/key", []byte("stale"), "If-Match: "+etag).requireError(
+			http.StatusPreconditionFailed, "PreconditionFailed",
+		)
 		f.requireContent("/runs/key", []byte("third"))
 	})
 }
@@ -88,7 +96,10 @@ func TestKeyCoexistsWithKeysBelowIt(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		f.put("/runs/run/1", []byte("marker"))
 		f.put("/runs/run/1/reads.bam", []byte("reads"))
-		require.Equal(f, []string{"run/1/reads.bam"}, f.send("GET /runs?list-type=2&prefix=run/1/&delimiter=/", nil).findElements("Key"))
+		require.Equal(
+			f, []string{"run/1/reads.bam"},
+			f.send("GET /runs?list-type=2&prefix=run/1/&delimiter=/", nil).findElements("Key"),
+		)
 		f.requireContent("/runs/run/1", []byte("marker"))
 		f.requireContent("/runs/run/1/reads.bam", []byte("reads"))
 	})
@@ -108,9 +119,14 @@ func TestPlusSignIsEncodedOnRequestOnly(t *testing.T) {
 
 func TestKeysAreOpaque(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		keys := []string{"b%az", "%41", "a//b", "a/../b", "./a", "/a", "a/", "a b", "a?b#c", "<a>&amp;", "é", "line\nbreak", strings.Repeat("k", 1024)}
+		keys := []string{
+			"b%az", "%41", "a//b", "a/../b", "./a", "/a", "a/", "a b", "a?b#c", "<a>&amp;", "é", "line\nbreak",
+			strings.Repeat("k", 1024),
+		}
 		for _, key := range keys {
-			_, err := f.newSDKClient().PutObject(f.Context(), &sdk.PutObjectInput{Bucket: new(bucket), Key: &key, Body: strings.NewReader(key)})
+			_, err := f.newSDKClient().PutObject(f.Context(), &sdk.PutObjectInput{
+				Bucket: new(bucket), Key: &key, Body: strings.NewReader(key),
+			})
 			require.NoError(f, err)
 			info, err := f.store.Stat(f.Context(), bucket, key)
 			require.NoError(f, err)
@@ -124,9 +140,13 @@ func TestKeysAreOpaque(t *testing.T) {
 func TestEmptyBodyGetsContinue(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		connection := f.dial()
-		connection.sendHeader("PUT /runs/_SUCCESS", "Content-Length: 0", "Expect: 100-continue").receive().requireStatus(http.StatusContinue)
+		connection.sendHeader(
+			"PUT /runs/_SUCCESS", "Content-Length: 0", "Expect: 100-continue",
+		).receive().requireStatus(http.StatusContinue)
 		connection.receive().requireOK()
-		connection.sendHeader("PUT /runs/next", "Content-Length: 4", "Expect: 100-continue").receive().requireStatus(http.StatusContinue)
+		connection.sendHeader(
+			"PUT /runs/next", "Content-Length: 4", "Expect: 100-continue",
+		).receive().requireStatus(http.StatusContinue)
 		connection.sendBytes([]byte("next")).receive().requireOK()
 		f.requireContent("/runs/_SUCCESS", nil)
 	})
@@ -152,7 +172,8 @@ func TestResendingPartDuringCompletion(t *testing.T) {
 			lastReply := make(chan reply)
 			go func() {
 				for {
-					if response := f.viaGateway(1).send("PUT "+upload+"&partNumber=2", last); response.status != http.StatusOK {
+					response := f.viaGateway(1).send("PUT "+upload+"&partNumber=2", last)
+					if response.status != http.StatusOK {
 						lastReply <- response
 						return
 					}
@@ -168,8 +189,11 @@ func TestResendingPartDuringCompletion(t *testing.T) {
 
 // sendChunks uploads content in an aws-chunked mode, after edit, if not nil, has changed the encoded body.
 func (f *fixture) sendChunks(path, mode string, content []byte, trailer string, edit func([]byte) []byte) reply {
-	request := f.newRequest("PUT "+path, nil, "Content-Encoding: aws-chunked", "X-Amz-Decoded-Content-Length: "+strconv.Itoa(len(content)))
-	if name, _, hasTrailer := strings.Cut(trailer, ":"); hasTrailer {
+	request := f.newRequest(
+		"PUT "+path, nil, "Content-Encoding: aws-chunked", "X-Amz-Decoded-Content-Length: "+strconv.Itoa(len(content)),
+	)
+	name, _, hasTrailer := strings.Cut(trailer, ":")
+	if hasTrailer {
 		request.Header.Set("X-Amz-Trailer", name)
 	}
 	signer := f.sign(request, mode)
@@ -180,7 +204,8 @@ func (f *fixture) sendChunks(path, mode string, content []byte, trailer string, 
 	if edit != nil {
 		body = edit(body)
 	}
-	request.Body, request.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	request.Body = io.NopCloser(bytes.NewReader(body))
+	request.ContentLength = int64(len(body))
 	if mode == sigv4.StreamingUnsignedTrailer {
 		request.ContentLength = -1
 	}
@@ -193,8 +218,14 @@ func TestSignedChunksStoreOnlyTheContent(t *testing.T) {
 		for _, size := range []int{0, 1, 128 << 10, 1<<20 + 1} {
 			content := testutil.GenerateBytes(size)
 			trailer := "x-amz-checksum-crc32:" + computeChecksum(digest.CRC32, content)
-			for mode, trailer := range map[string]string{sigv4.StreamingSigned: "", sigv4.StreamingSignedTrailer: trailer, sigv4.StreamingUnsignedTrailer: trailer} {
-				require.Equal(f, computeETag(content), f.sendChunks("/runs/"+mode, mode, content, trailer, nil).requireOK().header.Get("ETag"))
+			for mode, trailer := range map[string]string{
+				sigv4.StreamingSigned: "", sigv4.StreamingSignedTrailer: trailer,
+				sigv4.StreamingUnsignedTrailer: trailer,
+			} {
+				require.Equal(
+					f, computeETag(content),
+					f.sendChunks("/runs/"+mode, mode, content, trailer, nil).requireOK().header.Get("ETag"),
+				)
 				require.Empty(f, f.requireContent("/runs/"+mode, content).header.Values("Content-Encoding"))
 			}
 		}
@@ -204,7 +235,10 @@ func TestSignedChunksStoreOnlyTheContent(t *testing.T) {
 func TestTaggingLeavesContentUntouched(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		version := f.put("/runs/key", []byte("content"), "X-Amz-Tagging: old=1").getVersion()
-		f.put("/runs/key?tagging", []byte("<Tagging><TagSet><Tag><Key>qc</Key><Value>&lt;pass&gt;</Value></Tag></TagSet></Tagging>"))
+		f.put(
+			"/runs/key?tagging",
+			[]byte("<Tagging><TagSet><Tag><Key>qc</Key><Value>&lt;pass&gt;</Value></Tag></TagSet></Tagging>"),
+		)
 		require.Equal(f, []string{"<pass>"}, f.send("GET /runs/key?tagging", nil).findElements("Value"))
 		f.send("DELETE /runs/key?tagging", nil).requireStatus(http.StatusNoContent)
 		require.Empty(f, f.send("GET /runs/key?tagging", nil).requireOK().findElements("Value"))
@@ -214,7 +248,9 @@ func TestTaggingLeavesContentUntouched(t *testing.T) {
 
 func TestETagHeaderSpelling(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		for _, line := range []string{"PUT /runs/key", "GET /runs/key", "PUT " + f.createUpload("/runs/key") + "&partNumber=1"} {
+		for _, line := range []string{
+			"PUT /runs/key", "GET /runs/key", "PUT " + f.createUpload("/runs/key") + "&partNumber=1",
+		} {
 			wire, err := io.ReadAll(f.dial().sendHeader(line, "Content-Length: 0", "Connection: close"))
 			require.NoError(f, err)
 			require.Contains(f, string(wire), "\r\nETag: "+computeETag(nil)+"\r\n", line)

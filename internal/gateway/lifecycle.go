@@ -145,10 +145,12 @@ func (c *call) getLifecycle() error {
 
 func (c *call) putLifecycle() error {
 	var request lifecycleDocument
-	if err := c.readXML(&request, maxSmallXMLBytes); err != nil {
+	err := c.readXML(&request, maxSmallXMLBytes)
+	if err != nil {
 		return err
 	}
-	if err := request.refuseUnsupported(); err != nil {
+	err = request.refuseUnsupported()
+	if err != nil {
 		return err
 	}
 	if len(request.Rules) == 0 {

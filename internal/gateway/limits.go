@@ -66,7 +66,8 @@ const maxPipelinedUploads = 64
 
 // validateResource checks a bucket name and, unless it is empty, a key.
 func validateResource(bucket, key string) error {
-	if err := protocol.ValidateBucketName(bucket); err != nil {
+	err := protocol.ValidateBucketName(bucket)
+	if err != nil {
 		return apierror.InvalidBucketName.Errorf("%v", err)
 	}
 	if len(key) > client.MaxKeyBytes {

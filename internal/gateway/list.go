@@ -100,10 +100,12 @@ func (c *call) listPage(startAfter string, objectOwner *owner) (listing, error) 
 		if entry.IsPrefix {
 			result.CommonPrefixes = append(result.CommonPrefixes, commonPrefix{encoding.encode(entry.Key)})
 		} else {
-			result.objects = append(result.objects, objectEntry{Key: encoding.encode(entry.Key), LastModified: formatModifiedTime(entry.ModifiedAt),
-				ETag: quoteETag(entry.ETag), Size: entry.Size, StorageClass: storageClass, Owner: objectOwner})
+			result.objects = append(result.objects,
+				objectEntry{Key: encoding.encode(entry.Key), LastModified: formatModifiedTime(entry.ModifiedAt),
+					ETag: quoteETag(entry.ETag), Size: entry.Size, StorageClass: storageClass, Owner: objectOwner})
 		}
-		if result.IsTruncated = page.IsTruncated; page.IsTruncated {
+		result.IsTruncated = page.IsTruncated
+		if page.IsTruncated {
 			result.nextKey = entry.Key
 		}
 	}
@@ -122,14 +124,19 @@ func (c *call) listObjects() error {
 		Marker     exactText
 		NextMarker exactText `xml:",omitempty"`
 		Contents   []objectEntry
-	}{listing: page, Marker: page.EncodingType.encode(marker), NextMarker: page.EncodingType.encode(page.nextKey), Contents: page.objects})
+	}{
+		listing: page, Marker: page.EncodingType.encode(marker), NextMarker: page.EncodingType.encode(page.nextKey),
+		Contents: page.objects,
+	})
 }
 
 func (c *call) listObjectsV2() error {
-	if listType := c.query.Get("list-type"); listType != "2" {
+	listType := c.query.Get("list-type")
+	if listType != "2" {
 		return apierror.InvalidArgument.Errorf("list-type is %.32q, expected 2", listType)
 	}
-	startAfter, tokens := c.query.Get("start-after"), c.query["continuation-token"]
+	startAfter := c.query.Get("start-after")
+	tokens := c.query["continuation-token"]
 	if len(tokens) > 0 && tokens[0] != "" {
 		key, err := base64.RawURLEncoding.DecodeString(tokens[0])
 		if err != nil {
@@ -154,7 +161,9 @@ func (c *call) listObjectsV2() error {
 		NextContinuationToken string `xml:",omitempty"`
 		Contents              []objectEntry
 	}{
-		listing: page, KeyCount: len(page.objects) + len(page.CommonPrefixes), StartAfter: page.EncodingType.encode(c.query.Get("start-after")),
-		ContinuationToken: tokens, NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(page.nextKey)), Contents: page.objects,
+		listing: page, KeyCount: len(page.objects) + len(page.CommonPrefixes),
+		StartAfter:        page.EncodingType.encode(c.query.Get("start-after")),
+		ContinuationToken: tokens, NextContinuationToken: base64.RawURLEncoding.EncodeToString([]byte(page.nextKey)),
+		Contents: page.objects,
 	})
 }

@@ -28,7 +28,8 @@ func (c *call) createUpload() error {
 		return err
 	}
 	if declared.algorithm != nil {
-		attributes.SystemMetadata[checksumAlgorithmKey], attributes.SystemMetadata[checksumTypeKey] = declared.algorithm.Name, checksumType
+		attributes.SystemMetadata[checksumAlgorithmKey] = declared.algorithm.Name
+		attributes.SystemMetadata[checksumTypeKey] = checksumType
 		c.setHeader(checksumAlgorithmKey, declared.algorithm.Name)
 		c.setHeader(checksumTypeKey, checksumType)
 	}
@@ -47,7 +48,8 @@ func (c *call) createUpload() error {
 
 // selectChecksumType returns how the parts' checksums will be combined. requestedType may be empty.
 func selectChecksumType(declared checksum, requestedType string) (string, error) {
-	switch algorithm := declared.algorithm; {
+	algorithm := declared.algorithm
+	switch {
 	case declared.value != "":
 		return "", apierror.InvalidRequest.Errorf("the object's checksum belongs in CompleteMultipartUpload")
 	case algorithm == nil && requestedType == "":
@@ -59,7 +61,9 @@ func selectChecksumType(declared checksum, requestedType string) (string, error)
 	case algorithm != digest.CRC64NVME && (requestedType == "" || requestedType == compositeType):
 		return compositeType, nil
 	}
-	return "", apierror.InvalidRequest.Errorf("x-amz-checksum-type %.32q cannot be used with %s", requestedType, declared.algorithm.Name)
+	return "", apierror.InvalidRequest.Errorf(
+		"x-amz-checksum-type %.32q cannot be used with %s", requestedType, declared.algorithm.Name,
+	)
 }
 
 func (c *call) parsePartNumber() (int, error) {
@@ -75,16 +79,20 @@ func (c *call) parsePartNumber() (int, error) {
 func (c *call) preparePart() (int, checksum, error) {
 	partNumber, numberErr := c.parsePartNumber()
 	declared, checksumErr := c.parseChecksum()
-	if err := cmp.Or(numberErr, checksumErr); err != nil {
+	err := cmp.Or(numberErr, checksumErr)
+	if err != nil {
 		return 0, declared, err
 	}
 	upload, err := c.Client.GetUpload(c.ctx, c.bucket, c.key, c.getUploadID())
 	if err != nil {
 		return 0, declared, err
 	}
-	if algorithm := digest.FindAlgorithm(upload.SystemMetadata[checksumAlgorithmKey]); algorithm != nil {
+	algorithm := digest.FindAlgorithm(upload.SystemMetadata[checksumAlgorithmKey])
+	if algorithm != nil {
 		if declared.algorithm != nil && declared.algorithm != algorithm {
-			return 0, declared, apierror.InvalidRequest.Errorf("the part's checksum algorithm is %s, but the upload's is %s", declared.algorithm.Name, algorithm.Name)
+			return 0, declared, apierror.InvalidRequest.Errorf(
+				"the part's checksum algorithm is %s, but the upload's is %s", declared.algorithm.Name, algorithm.Name,
+			)
 		}
 		declared.algorithm = algorithm
 	}
@@ -92,7 +100,8 @@ func (c *call) preparePart() (int, checksum, error) {
 }
 
 func (c *call) uploadPart() error {
-	if err := c.requireBodyFraming(); err != nil {
+	err := c.requireBodyFraming()
+	if err != nil {
 		return err
 	}
 	partNumber, declared, err := c.preparePart()
@@ -117,7 +126,9 @@ func (c *call) uploadPart() error {
 // storePart stages body, verifies it, and only then makes it the upload's part.
 // It adds the part's checksum to systemMetadata.
 func (c *call) storePart(partNumber int, body *content, systemMetadata map[string]string) (client.PartInfo, error) {
-	staged, err := c.Client.StagePart(c.ctx, c.bucket, c.key, c.getUploadID(), partNumber, body, client.PartOptions{Size: body.getStageSize()})
+	staged, err := c.Client.StagePart(
+		c.ctx, c.bucket, c.key, c.getUploadID(), partNumber, body, client.PartOptions{Size: body.getStageSize()},
+	)
 	if err != nil {
 		return client.PartInfo{}, err
 	}
@@ -130,7 +141,8 @@ func (c *call) storePart(partNumber int, body *content, systemMetadata map[strin
 }
 
 func (c *call) abortUpload() error {
-	if err := c.Client.AbortUpload(c.ctx, c.bucket, c.key, c.getUploadID()); err != nil {
+	err := c.Client.AbortUpload(c.ctx, c.bucket, c.key, c.getUploadID())
+	if err != nil {
 		return err
 	}
 	c.writeHeader(http.StatusNoContent)

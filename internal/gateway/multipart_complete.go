@@ -98,12 +98,17 @@ func (c *call) getObjectURL() string {
 }
 
 func (c *call) parseCompletion() (*completion, error) {
-	request := &completion{checksumType: c.request.Header.Get("X-Amz-Checksum-Type"), sizeText: c.request.Header.Get("X-Amz-Mp-Object-Size")}
+	request := &completion{
+		checksumType: c.request.Header.Get("X-Amz-Checksum-Type"),
+		sizeText:     c.request.Header.Get("X-Amz-Mp-Object-Size"),
+	}
 	var err error
-	if request.condition, err = c.parseWriteCondition(); err != nil {
+	request.condition, err = c.parseWriteCondition()
+	if err != nil {
 		return nil, err
 	}
-	if request.declared, err = c.parseChecksum(); err != nil {
+	request.declared, err = c.parseChecksum()
+	if err != nil {
 		return nil, err
 	}
 	// In this operation the checksum headers describe the object, not the body.
@@ -111,16 +116,21 @@ func (c *call) parseCompletion() (*completion, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := decodeXML(encoded, request); err != nil {
+	err = decodeXML(encoded, request)
+	if err != nil {
 		return nil, err
 	}
 	if len(request.Parts) == 0 || len(request.Parts) > client.MaxPartCount {
-		return nil, apierror.MalformedXML.Errorf("the request names %d parts, expected 1 to %d", len(request.Parts), client.MaxPartCount)
+		return nil, apierror.MalformedXML.Errorf(
+			"the request names %d parts, expected 1 to %d", len(request.Parts), client.MaxPartCount,
+		)
 	}
 	for index := range request.Parts {
 		part := &request.Parts[index]
 		if index > 0 && part.PartNumber <= request.Parts[index-1].PartNumber {
-			return nil, apierror.InvalidPartOrder.Errorf("part %d follows part %d; the numbers must ascend", part.PartNumber, request.Parts[index-1].PartNumber)
+			return nil, apierror.InvalidPartOrder.Errorf(
+				"part %d follows part %d; the numbers must ascend", part.PartNumber, request.Parts[index-1].PartNumber,
+			)
 		}
 		part.ETag = unquoteETag(part.ETag)
 	}
@@ -166,12 +176,14 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
-	if err := checkPartSources(parts); err != nil {
+	err = checkPartSources(parts)
+	if err != nil {
 		return client.ObjectInfo{}, err
 	}
 	systemMetadata := map[string]string{}
 	maps.Copy(systemMetadata, upload.SystemMetadata)
-	if err := request.addChecksum(systemMetadata, parts); err != nil {
+	err = request.addChecksum(systemMetadata, parts)
+	if err != nil {
 		return client.ObjectInfo{}, err
 	}
 	etag := request.computeETag()
@@ -188,28 +200,39 @@ func (r *completion) selectParts(storedParts []client.PartInfo) ([]client.PartIn
 	parts := make([]client.PartInfo, 0, len(r.Parts))
 	var size int64
 	for _, requested := range r.Parts {
-		index, isFound := slices.BinarySearchFunc(storedParts, requested.PartNumber, func(part client.PartInfo, number int) int {
-			return cmp.Compare(part.Number, number)
-		})
+		index, isFound := slices.BinarySearchFunc(storedParts, requested.PartNumber,
+			func(part client.PartInfo, number int) int {
+				return cmp.Compare(part.Number, number)
+			})
 		if !isFound || storedParts[index].ETag != requested.ETag {
-			return nil, apierror.InvalidPart.Errorf("the upload has no part %d with ETag %.64q", requested.PartNumber, requested.ETag)
+			return nil, apierror.InvalidPart.Errorf(
+				"the upload has no part %d with ETag %.64q", requested.PartNumber, requested.ETag,
+			)
 		}
 		part := storedParts[index]
 		for _, element := range requested.Checksums {
 			algorithm := digest.FindAlgorithm(strings.TrimPrefix(element.XMLName.Local, "Checksum"))
-			if element.Value != "" && strings.HasPrefix(element.XMLName.Local, "Checksum") && (algorithm == nil || part.SystemMetadata[algorithm.Header] != element.Value) {
-				return nil, apierror.InvalidPart.Errorf("part %d was not uploaded with this %.32s", part.Number, element.XMLName.Local)
+			if element.Value != "" && strings.HasPrefix(element.XMLName.Local, "Checksum") &&
+				(algorithm == nil || part.SystemMetadata[algorithm.Header] != element.Value) {
+				return nil, apierror.InvalidPart.Errorf(
+					"part %d was not uploaded with this %.32s", part.Number, element.XMLName.Local,
+				)
 			}
 		}
-		parts, size = append(parts, part), size+part.Size
+		parts = append(parts, part)
+		size += part.Size
 	}
 	for _, part := range parts[:len(parts)-1] {
 		if part.Size < minPartBytes {
-			return nil, apierror.EntityTooSmall.Errorf("part %d has %d bytes; every part but the last needs %d", part.Number, part.Size, minPartBytes)
+			return nil, apierror.EntityTooSmall.Errorf(
+				"part %d has %d bytes; every part but the last needs %d", part.Number, part.Size, minPartBytes,
+			)
 		}
 	}
 	if r.sizeText != "" && r.sizeText != strconv.FormatInt(size, 10) {
-		return nil, apierror.InvalidRequest.Errorf("x-amz-mp-object-size is %.32q, but the parts have %d bytes", r.sizeText, size)
+		return nil, apierror.InvalidRequest.Errorf(
+			"x-amz-mp-object-size is %.32q, but the parts have %d bytes", r.sizeText, size,
+		)
 	}
 	return parts, sizeLimit{client.MaxObjectBytes, apierror.EntityTooLarge}.check(size)
 }
@@ -217,7 +240,8 @@ func (r *completion) selectParts(storedParts []client.PartInfo) ([]client.PartIn
 // addChecksum combines the parts' checksums, compares the result with the
 // declared one, and stores it in systemMetadata, which is a copy of the upload's.
 func (r *completion) addChecksum(systemMetadata map[string]string, parts []client.PartInfo) error {
-	algorithm, checksumType := digest.FindAlgorithm(systemMetadata[checksumAlgorithmKey]), systemMetadata[checksumTypeKey]
+	algorithm := digest.FindAlgorithm(systemMetadata[checksumAlgorithmKey])
+	checksumType := systemMetadata[checksumTypeKey]
 	delete(systemMetadata, checksumAlgorithmKey)
 	if algorithm == nil && r.declared.algorithm == nil {
 		return nil
@@ -226,7 +250,8 @@ func (r *completion) addChecksum(systemMetadata map[string]string, parts []clien
 		// The upload named no algorithm, but its parts may each have declared this one.
 		var err error
 		algorithm = r.declared.algorithm
-		if checksumType, err = selectChecksumType(checksum{algorithm: algorithm}, r.checksumType); err != nil {
+		checksumType, err = selectChecksumType(checksum{algorithm: algorithm}, r.checksumType)
+		if err != nil {
 			return err
 		}
 	}
@@ -246,7 +271,8 @@ func (r *completion) addChecksum(systemMetadata map[string]string, parts []clien
 		return apierror.InvalidRequest.Errorf("every part needs a %s checksum: %v", algorithm.Name, err)
 	}
 	// Clients send a composite checksum with or without its part count.
-	if withoutCount, _, _ := strings.Cut(value, "-"); r.declared.value != "" && r.declared.value != value && r.declared.value != withoutCount {
+	withoutCount, _, _ := strings.Cut(value, "-")
+	if r.declared.value != "" && r.declared.value != value && r.declared.value != withoutCount {
 		return apierror.BadDigest.Errorf("the parts do not match %s", algorithm.Header)
 	}
 	systemMetadata[algorithm.Header], systemMetadata[checksumTypeKey] = value, checksumType

@@ -32,7 +32,8 @@ func newUploadElements(upload client.UploadInfo, encoding keyEncoding) uploadEle
 	return uploadElements{
 		Key: encoding.encode(upload.Key), UploadID: upload.UploadID, Initiator: clusterOwner, Owner: clusterOwner,
 		StorageClass: storageClass, Initiated: formatTimestamp(upload.CreatedAt),
-		ChecksumAlgorithm: upload.SystemMetadata[checksumAlgorithmKey], ChecksumType: upload.SystemMetadata[checksumTypeKey],
+		ChecksumAlgorithm: upload.SystemMetadata[checksumAlgorithmKey],
+		ChecksumType:      upload.SystemMetadata[checksumTypeKey],
 	}
 }
 
@@ -51,10 +52,13 @@ type listPartsResult struct {
 func (c *call) listParts() error {
 	limit, limitErr := parseCount("max-parts", c.query.Get("max-parts"), client.MaxPageSize, client.MaxPageSize)
 	marker, markerErr := parseCount("part-number-marker", c.query.Get("part-number-marker"), 0, client.MaxPartCount)
-	if err := cmp.Or(limitErr, markerErr); err != nil {
+	err := cmp.Or(limitErr, markerErr)
+	if err != nil {
 		return err
 	}
-	page, err := c.Client.ListParts(c.ctx, c.bucket, c.key, c.getUploadID(), client.ListPartsOptions{AfterNumber: marker, Limit: max(limit, 1)})
+	page, err := c.Client.ListParts(
+		c.ctx, c.bucket, c.key, c.getUploadID(), client.ListPartsOptions{AfterNumber: marker, Limit: max(limit, 1)},
+	)
 	if err != nil {
 		return err
 	}
@@ -62,8 +66,9 @@ func (c *call) listParts() error {
 		PartNumberMarker: marker, MaxParts: limit, IsTruncated: page.IsTruncated && limit > 0}
 	for _, part := range page.Parts[:min(limit, len(page.Parts))] {
 		result.NextPartNumberMarker = part.Number
-		result.Parts = append(result.Parts, partElement{part.Number, formatModifiedTime(part.ModifiedAt), quoteETag(part.ETag), part.Size,
-			findChecksum(part.SystemMetadata).toElement()})
+		result.Parts = append(result.Parts,
+			partElement{part.Number, formatModifiedTime(part.ModifiedAt), quoteETag(part.ETag), part.Size,
+				findChecksum(part.SystemMetadata).toElement()})
 	}
 	return c.writeXML(result)
 }
@@ -88,7 +93,8 @@ type listUploadsResult struct {
 func (c *call) listUploads() error {
 	encoding, encodingErr := c.parseKeyEncoding()
 	limit, limitErr := parseCount("max-uploads", c.query.Get("max-uploads"), client.MaxPageSize, client.MaxPageSize)
-	if err := cmp.Or(encodingErr, limitErr); err != nil {
+	err := cmp.Or(encodingErr, limitErr)
+	if err != nil {
 		return err
 	}
 	options := client.ListUploadsOptions{Prefix: c.query.Get("prefix"), AfterKey: c.query.Get("key-marker")}
@@ -96,8 +102,10 @@ func (c *call) listUploads() error {
 		options.AfterUploadID = c.query.Get("upload-id-marker")
 	}
 	delimiter := c.query.Get("delimiter")
-	result := listUploadsResult{Bucket: c.bucket, KeyMarker: encoding.encode(options.AfterKey), UploadIDMarker: options.AfterUploadID,
-		Prefix: encoding.encode(options.Prefix), Delimiter: encoding.encode(delimiter), MaxUploads: limit, EncodingType: encoding}
+	result := listUploadsResult{Bucket: c.bucket, KeyMarker: encoding.encode(options.AfterKey),
+		UploadIDMarker: options.AfterUploadID,
+		Prefix:         encoding.encode(options.Prefix), Delimiter: encoding.encode(delimiter), MaxUploads: limit,
+		EncodingType: encoding}
 	lastKey := options.AfterKey
 	for {
 		page, err := c.Client.ListUploads(c.ctx, c.bucket, options)
@@ -105,7 +113,8 @@ func (c *call) listUploads() error {
 			return err
 		}
 		for _, upload := range page.Uploads {
-			options.AfterKey, options.AfterUploadID = upload.Key, upload.UploadID
+			options.AfterKey = upload.Key
+			options.AfterUploadID = upload.UploadID
 			prefix := findCommonPrefix(upload.Key, options.Prefix, delimiter)
 			if prefix != "" && prefix <= lastKey {
 				continue
@@ -115,10 +124,12 @@ func (c *call) listUploads() error {
 				return c.writeXML(result)
 			}
 			if prefix != "" {
-				lastKey, result.NextUploadIDMarker = prefix, ""
+				lastKey = prefix
+				result.NextUploadIDMarker = ""
 				result.CommonPrefixes = append(result.CommonPrefixes, commonPrefix{encoding.encode(prefix)})
 			} else {
-				lastKey, result.NextUploadIDMarker = upload.Key, upload.UploadID
+				lastKey = upload.Key
+				result.NextUploadIDMarker = upload.UploadID
 				result.Uploads = append(result.Uploads, newUploadElements(upload, encoding))
 			}
 			result.NextKeyMarker = encoding.encode(lastKey)

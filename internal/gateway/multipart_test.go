@@ -19,15 +19,21 @@ import (
 func TestRepeatedCompletionReturnsFirstResult(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		parts := [][]byte{testutil.GenerateBytes(minPartSize), testutil.GenerateBytes(100)}
-		upload := f.stageUpload("/runs/key", parts, "Content-Type: application/x-bam", "X-Amz-Meta-Lane: 1", "X-Amz-Tagging: qc=pass")
+		upload := f.stageUpload(
+			"/runs/key", parts, "Content-Type: application/x-bam", "X-Amz-Meta-Lane: 1", "X-Amz-Tagging: qc=pass",
+		)
 		f.requireAbsent("/runs/key")
 		first := f.send("POST "+upload, formatCompletion(parts...), "If-None-Match: *", invocationHeader).requireOK()
-		firstSum, secondSum := md5.Sum(parts[0]), md5.Sum(parts[1])
+		firstSum := md5.Sum(parts[0])
+		secondSum := md5.Sum(parts[1])
 		etag := fmt.Sprintf(`"%x-2"`, md5.Sum(append(firstSum[:], secondSum[:]...)))
 		require.Equal(f, []string{etag}, first.findElements("ETag"))
 		header := f.requireContent("/runs/key", slices.Concat(parts...)).header
 		require.Equal(f, []string{etag, "application/x-bam", "1", "1"},
-			[]string{header.Get("ETag"), header.Get("Content-Type"), header.Get("X-Amz-Meta-Lane"), header.Get("X-Amz-Tagging-Count")})
+			[]string{
+				header.Get("ETag"), header.Get("Content-Type"), header.Get("X-Amz-Meta-Lane"),
+				header.Get("X-Amz-Tagging-Count"),
+			})
 
 		f.put("/runs/key", []byte("newer"))
 		repeated := f.viaGateway(1).send("POST "+upload, formatCompletion(parts...), "If-None-Match: *").requireOK()
@@ -40,7 +46,8 @@ func TestRepeatedCompletionReturnsFirstResult(t *testing.T) {
 
 func TestRefusesInvalidCompletions(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		first, second := []byte("first"), []byte("second")
+		first := []byte("first")
+		second := []byte("second")
 		upload := f.stageUpload("/runs/key", [][]byte{first, second})
 		for code, document := range map[string][]byte{
 			"EntityTooSmall":   formatCompletion(first, second),
@@ -50,8 +57,12 @@ func TestRefusesInvalidCompletions(t *testing.T) {
 		} {
 			f.send("POST "+upload, document).requireError(http.StatusBadRequest, code)
 		}
-		f.send("POST "+upload, formatCompletion(first), "X-Amz-Mp-Object-Size: 6").requireError(http.StatusBadRequest, "InvalidRequest")
-		f.send("POST "+upload, formatCompletion(first), "X-Amz-Checksum-Crc32: AAAAAA==").requireError(http.StatusBadRequest, "InvalidRequest")
+		f.send(
+			"POST "+upload, formatCompletion(first), "X-Amz-Mp-Object-Size: 6",
+		).requireError(http.StatusBadRequest, "InvalidRequest")
+		f.send(
+			"POST "+upload, formatCompletion(first), "X-Amz-Checksum-Crc32: AAAAAA==",
+		).requireError(http.StatusBadRequest, "InvalidRequest")
 		f.send("PUT "+upload+"&partNumber=10001", first).requireError(http.StatusBadRequest, "InvalidArgument")
 		f.send("DELETE "+upload, nil).requireStatus(http.StatusNoContent)
 		f.send("POST "+upload, formatCompletion(first)).requireError(http.StatusNotFound, "NoSuchUpload")
@@ -63,7 +74,8 @@ func TestMultipartChecksums(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		parts := [][]byte{testutil.GenerateBytes(minPartSize), testutil.GenerateBytes(100)}
 		content := slices.Concat(parts...)
-		firstHash, secondHash := digest.SHA256.New(), digest.SHA256.New()
+		firstHash := digest.SHA256.New()
+		secondHash := digest.SHA256.New()
 		firstHash.Write(parts[0])
 		secondHash.Write(parts[1])
 		for _, test := range []struct {
@@ -75,16 +87,28 @@ func TestMultipartChecksums(t *testing.T) {
 		} {
 			name := test.algorithm.Header
 			upload := f.stageUpload("/runs/key", parts, "X-Amz-Checksum-Algorithm: "+test.algorithm.Name)
-			f.send("POST "+upload, formatCompletion(parts...), name+": "+computeChecksum(test.algorithm, nil)).requireError(http.StatusBadRequest, "BadDigest")
+			f.send(
+				"POST "+upload, formatCompletion(parts...), name+": "+computeChecksum(test.algorithm, nil),
+			).requireError(http.StatusBadRequest, "BadDigest")
 			f.send("POST "+upload, formatCompletion(parts...), name+": "+test.expected).requireOK()
 			header := f.send("HEAD /runs/key", nil, "X-Amz-Checksum-Mode: ENABLED").header
-			require.Equal(f, []string{test.expected, test.checksumType}, []string{header.Get(name), header.Get("X-Amz-Checksum-Type")})
+			require.Equal(
+				f, []string{test.expected, test.checksumType},
+				[]string{header.Get(name), header.Get("X-Amz-Checksum-Type")},
+			)
 
-			part := f.send("GET /runs/key?partNumber=2", nil, "X-Amz-Checksum-Mode: ENABLED").requireStatus(http.StatusPartialContent)
+			part := f.send(
+				"GET /runs/key?partNumber=2", nil, "X-Amz-Checksum-Mode: ENABLED",
+			).requireStatus(http.StatusPartialContent)
 			require.Equal(f, parts[1], part.body)
 			require.Equal(f, computeChecksum(test.algorithm, parts[1]), part.header.Get(name))
-			attributes := f.send("GET /runs/key?attributes", nil, "X-Amz-Object-Attributes: Checksum,ObjectParts").requireOK()
-			require.Equal(f, []string{test.expected, computeChecksum(test.algorithm, parts[0]), computeChecksum(test.algorithm, parts[1])},
+			attributes := f.send(
+				"GET /runs/key?attributes", nil, "X-Amz-Object-Attributes: Checksum,ObjectParts",
+			).requireOK()
+			require.Equal(f,
+				[]string{
+					test.expected, computeChecksum(test.algorithm, parts[0]), computeChecksum(test.algorithm, parts[1]),
+				},
 				attributes.findElements("Checksum"+test.algorithm.Name))
 		}
 	})
@@ -107,12 +131,17 @@ func TestCopiesRangesIntoParts(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		source := testutil.GenerateBytes(minPartSize + 1000)
 		f.put("/runs/a%2Bb%20%3F", source)
-		upload, sourceHeader := f.createUpload("/runs/key"), "X-Amz-Copy-Source: /runs/a%2Bb+%3F?versionId=null"
+		upload := f.createUpload("/runs/key")
+		sourceHeader := "X-Amz-Copy-Source: /runs/a%2Bb+%3F?versionId=null"
 		f.put(upload+"&partNumber=1", nil, sourceHeader, "X-Amz-Copy-Source-If-Match: "+computeETag(source))
 		f.put(upload+"&partNumber=2", nil, sourceHeader, "X-Amz-Copy-Source-Range: bytes=10-19")
 		line := "PUT " + upload + "&partNumber=2"
-		f.send(line, nil, sourceHeader, "X-Amz-Copy-Source-If-Match: abc").requireError(http.StatusPreconditionFailed, "PreconditionFailed")
-		f.send(line, nil, sourceHeader, "X-Amz-Copy-Source-Range: bytes=0-99999999").requireError(http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
+		f.send(
+			line, nil, sourceHeader, "X-Amz-Copy-Source-If-Match: abc",
+		).requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+		f.send(
+			line, nil, sourceHeader, "X-Amz-Copy-Source-Range: bytes=0-99999999",
+		).requireError(http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
 
 		page := f.send("GET "+upload+"&part-number-marker=1", nil).requireOK()
 		require.Equal(f, []string{computeETag(source[10:20])}, page.findElements("ETag"))
@@ -130,7 +159,8 @@ func TestListsUploadsInPages(t *testing.T) {
 		for markers, isTruncated := "", true; isTruncated; {
 			page := f.send("GET /runs?uploads&delimiter=/&max-uploads=1"+markers, nil).requireOK()
 			entries = slices.Concat(entries, page.findElements("Key"), page.findElements("Prefix")[1:])
-			markers = "&key-marker=" + url.QueryEscape(page.findElements("NextKeyMarker")[0]) + "&upload-id-marker=" + page.findElements("NextUploadIdMarker")[0]
+			markers = "&key-marker=" + url.QueryEscape(page.findElements("NextKeyMarker")[0]) + "&upload-id-marker=" +
+				page.findElements("NextUploadIdMarker")[0]
 			isTruncated = page.findElements("IsTruncated")[0] == "true"
 		}
 		require.Equal(f, []string{"a", "a", "b/", "c"}, entries)

@@ -40,11 +40,13 @@ func (c *call) getObjectAttributes() error {
 		case "ETag":
 			response.ETag = info.ETag
 		case "Checksum":
-			if elements := newChecksumElements(info.SystemMetadata); elements.Checksum != nil {
+			elements := newChecksumElements(info.SystemMetadata)
+			if elements.Checksum != nil {
 				response.Checksum = &elements
 			}
 		case "ObjectParts":
-			if response.ObjectParts, err = c.pageObjectParts(info.Parts); err != nil {
+			response.ObjectParts, err = c.pageObjectParts(info.Parts)
+			if err != nil {
 				return err
 			}
 		case "StorageClass":
@@ -64,18 +66,28 @@ func (c *call) pageObjectParts(parts []client.PartInfo) (*objectParts, error) {
 	if len(parts) == 0 {
 		return nil, nil
 	}
-	limit, err := parseCount("x-amz-max-parts", c.request.Header.Get("X-Amz-Max-Parts"), client.MaxPageSize, client.MaxPageSize)
+	limit, err := parseCount(
+		"x-amz-max-parts", c.request.Header.Get("X-Amz-Max-Parts"), client.MaxPageSize, client.MaxPageSize,
+	)
 	if err != nil {
 		return nil, err
 	}
-	marker, err := parseCount("x-amz-part-number-marker", c.request.Header.Get("X-Amz-Part-Number-Marker"), 0, client.MaxPartCount)
+	marker, err := parseCount(
+		"x-amz-part-number-marker", c.request.Header.Get("X-Amz-Part-Number-Marker"), 0, client.MaxPartCount,
+	)
 	if err != nil {
 		return nil, err
 	}
 	end := min(marker+limit, len(parts))
-	page := &objectParts{PartsCount: len(parts), PartNumberMarker: marker, NextPartNumberMarker: end, MaxParts: limit, IsTruncated: end < len(parts)}
+	page := &objectParts{
+		PartsCount: len(parts), PartNumberMarker: marker, NextPartNumberMarker: end, MaxParts: limit,
+		IsTruncated: end < len(parts),
+	}
 	for index := marker; index < end; index++ {
-		page.Parts = append(page.Parts, partElement{PartNumber: index + 1, Size: parts[index].Size, Checksum: findChecksum(parts[index].SystemMetadata).toElement()})
+		page.Parts = append(page.Parts, partElement{
+			PartNumber: index + 1, Size: parts[index].Size,
+			Checksum: findChecksum(parts[index].SystemMetadata).toElement(),
+		})
 	}
 	return page, nil
 }

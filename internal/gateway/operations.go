@@ -37,8 +37,10 @@ var unknownOperation = operation{name: "Unknown"}
 
 // Groups of headers, in canonical form.
 var (
-	writeHeaders      = []string{"If-Match", "If-None-Match", ifVersionHeader, writeIDHeader}
-	readHeaders       = []string{"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range", "X-Amz-Checksum-Mode"}
+	writeHeaders = []string{"If-Match", "If-None-Match", ifVersionHeader, writeIDHeader}
+	readHeaders  = []string{
+		"If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", "If-Range", "X-Amz-Checksum-Mode",
+	}
 	attributeHeaders  = []string{userMetadataPrefix, "X-Amz-Tagging", "X-Amz-Checksum-Algorithm"}
 	copySourceHeaders = []string{copySourceHeader, "X-Amz-Copy-Source-If-Match", "X-Amz-Copy-Source-If-None-Match",
 		"X-Amz-Copy-Source-If-Modified-Since", "X-Amz-Copy-Source-If-Unmodified-Since"}
@@ -55,33 +57,67 @@ var objectOperations = []operation{
 		[]string{"partNumber"}, slices.Concat(copySourceHeaders, []string{"X-Amz-Copy-Source-Range"})},
 	{"UploadPart", http.MethodPut, objectResource, "uploadId", false, clustermap.Create, (*call).uploadPart,
 		[]string{"partNumber"}, []string{"X-Amz-Checksum-Algorithm"}},
-	{"PutObjectTagging", http.MethodPut, objectResource, "tagging", false, clustermap.Write, (*call).putObjectTagging, versionParameter, nil},
-	{"PutObjectAcl", http.MethodPut, objectResource, "acl", false, clustermap.Create, (*call).putACL, versionParameter, nil},
+	{
+		"PutObjectTagging", http.MethodPut, objectResource, "tagging", false, clustermap.Write,
+		(*call).putObjectTagging, versionParameter, nil,
+	},
+	{
+		"PutObjectAcl", http.MethodPut, objectResource, "acl", false, clustermap.Create, (*call).putACL,
+		versionParameter, nil,
+	},
 	{"CopyObject", http.MethodPut, objectResource, "", true, clustermap.Create, (*call).copyObject,
-		nil, slices.Concat(writeHeaders, attributeHeaders, copySourceHeaders, []string{"X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive"})},
-	{"PutObject", http.MethodPut, objectResource, "", false, clustermap.Create, (*call).putObject, nil, slices.Concat(writeHeaders, attributeHeaders)},
+		nil,
+		slices.Concat(
+			writeHeaders, attributeHeaders, copySourceHeaders,
+			[]string{"X-Amz-Metadata-Directive", "X-Amz-Tagging-Directive"},
+		)},
+	{
+		"PutObject", http.MethodPut, objectResource, "", false, clustermap.Create, (*call).putObject, nil,
+		slices.Concat(writeHeaders, attributeHeaders),
+	},
 
 	{"ListParts", http.MethodGet, objectResource, "uploadId", false, clustermap.Create, (*call).listParts,
 		[]string{"max-parts", "part-number-marker"}, nil},
-	{"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, clustermap.Read, (*call).getObjectTagging, versionParameter, nil},
-	{"GetObjectAcl", http.MethodGet, objectResource, "acl", false, clustermap.Read, (*call).getACL, versionParameter, nil},
+	{
+		"GetObjectTagging", http.MethodGet, objectResource, "tagging", false, clustermap.Read, (*call).getObjectTagging,
+		versionParameter, nil,
+	},
+	{
+		"GetObjectAcl", http.MethodGet, objectResource, "acl", false, clustermap.Read, (*call).getACL, versionParameter,
+		nil,
+	},
 	{"GetObjectRetention", http.MethodGet, objectResource, "retention", false, clustermap.Read, (*call).getObjectLock,
 		versionParameter, nil},
 	{"GetObjectLegalHold", http.MethodGet, objectResource, "legal-hold", false, clustermap.Read, (*call).getObjectLock,
 		versionParameter, nil},
-	{"GetObjectAttributes", http.MethodGet, objectResource, "attributes", false, clustermap.Read, (*call).getObjectAttributes,
+	{"GetObjectAttributes", http.MethodGet, objectResource, "attributes", false, clustermap.Read,
+		(*call).getObjectAttributes,
 		versionParameter, []string{"X-Amz-Object-Attributes", "X-Amz-Max-Parts", "X-Amz-Part-Number-Marker"}},
-	{"GetObject", http.MethodGet, objectResource, "", false, clustermap.Read, (*call).getObject, readParameters, readHeaders},
-	{"HeadObject", http.MethodHead, objectResource, "", false, clustermap.Read, (*call).headObject, readParameters, readHeaders},
+	{
+		"GetObject", http.MethodGet, objectResource, "", false, clustermap.Read, (*call).getObject, readParameters,
+		readHeaders,
+	},
+	{
+		"HeadObject", http.MethodHead, objectResource, "", false, clustermap.Read, (*call).headObject, readParameters,
+		readHeaders,
+	},
 
-	{"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, clustermap.Create, (*call).abortUpload, nil, nil},
-	{"DeleteObjectTagging", http.MethodDelete, objectResource, "tagging", false, clustermap.Write, (*call).deleteObjectTagging, versionParameter, nil},
+	{
+		"AbortMultipartUpload", http.MethodDelete, objectResource, "uploadId", false, clustermap.Create,
+		(*call).abortUpload, nil, nil,
+	},
+	{
+		"DeleteObjectTagging", http.MethodDelete, objectResource, "tagging", false, clustermap.Write,
+		(*call).deleteObjectTagging, versionParameter, nil,
+	},
 	{"DeleteObject", http.MethodDelete, objectResource, "", false, clustermap.Write, (*call).deleteObject,
 		versionParameter, []string{"If-Match", ifVersionHeader, ifSizeHeader, ifModifiedTimeHeader, writeIDHeader}},
 
-	{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, clustermap.Create, (*call).createUpload,
+	{"CreateMultipartUpload", http.MethodPost, objectResource, "uploads", false, clustermap.Create,
+		(*call).createUpload,
 		nil, slices.Concat(attributeHeaders, []string{"X-Amz-Checksum-Type"})},
-	{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, clustermap.Create, (*call).completeUpload,
+	{"CompleteMultipartUpload", http.MethodPost, objectResource, "uploadId", false, clustermap.Create,
+		(*call).completeUpload,
 		nil, slices.Concat(writeHeaders, []string{"X-Amz-Checksum-Type", "X-Amz-Mp-Object-Size"})},
 	{"PostObject", http.MethodPost, objectResource, "", false, clustermap.Create, (*call).postObject,
 		nil, attributeHeaders},
@@ -89,8 +125,11 @@ var objectOperations = []operation{
 
 var bucketOperations = []operation{
 	{"ListObjectsV2", http.MethodGet, bucketResource, "list-type", false, clustermap.Read, (*call).listObjectsV2,
-		[]string{"prefix", "delimiter", "max-keys", "encoding-type", "continuation-token", "start-after", "fetch-owner"}, nil},
-	{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, clustermap.Read, (*call).listObjectVersions,
+		[]string{
+			"prefix", "delimiter", "max-keys", "encoding-type", "continuation-token", "start-after", "fetch-owner",
+		}, nil},
+	{"ListObjectVersions", http.MethodGet, bucketResource, "versions", false, clustermap.Read,
+		(*call).listObjectVersions,
 		[]string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}, nil},
 	{"ListMultipartUploads", http.MethodGet, bucketResource, "uploads", false, clustermap.Create, (*call).listUploads,
 		[]string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}, nil},
@@ -113,7 +152,10 @@ var bucketOperations = []operation{
 	{"PutBucketAcl", http.MethodPut, bucketResource, "acl", false, clustermap.Write, (*call).putACL, nil, nil},
 	{"CreateBucket", http.MethodPut, bucketResource, "", false, clustermap.Create, (*call).createBucket, nil, nil},
 	{"DeleteBucket", http.MethodDelete, bucketResource, "", false, clustermap.Write, (*call).deleteBucket, nil, nil},
-	{"DeleteObjects", http.MethodPost, bucketResource, "delete", false, clustermap.Write, (*call).deleteObjects, nil, nil},
+	{
+		"DeleteObjects", http.MethodPost, bucketResource, "delete", false, clustermap.Write, (*call).deleteObjects, nil,
+		nil,
+	},
 
 	{"ListBuckets", http.MethodGet, serviceResource, "", false, 0, (*call).listBuckets,
 		[]string{"prefix", "max-buckets", "continuation-token"}, nil},

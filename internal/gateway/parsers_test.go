@@ -16,7 +16,9 @@ import (
 
 // FuzzRange compares each satisfiable range with net/http's answer.
 func FuzzRange(f *testing.F) {
-	for _, text := range []string{"bytes=0-0", "bytes=3-", "bytes=-4", "bytes=2-99", "bytes=-0", "bytes=5-2", "bytes=0-1,3-4", "lines=1-2"} {
+	for _, text := range []string{
+		"bytes=0-0", "bytes=3-", "bytes=-4", "bytes=2-99", "bytes=-0", "bytes=5-2", "bytes=0-1,3-4", "lines=1-2",
+	} {
 		f.Add(text, uint8(10))
 	}
 	f.Fuzz(func(t *testing.T, text string, size uint8) {
@@ -35,7 +37,8 @@ func FuzzRange(f *testing.F) {
 		selected := content[offset : offset+length]
 		// net/http refuses the numbers beyond int64 that parseRange clamps.
 		if len(text) < len("bytes=-")+19 {
-			response, request := httptest.NewRecorder(), &http.Request{Header: http.Header{"Range": {text}}}
+			response := httptest.NewRecorder()
+			request := &http.Request{Header: http.Header{"Range": {text}}}
 			http.ServeContent(response, request, "", time.Time{}, strings.NewReader(string(content)))
 			require.Equal(t, response.Body.Bytes(), selected)
 		}

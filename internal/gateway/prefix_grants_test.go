@@ -66,7 +66,9 @@ func TestPrefixGrantHidesOtherKeys(t *testing.T) {
 			require.Equal(f, []string{"inbox/1", "inbox/2"}, keys, query)
 			creator.send("GET /runs?prefix=a/&"+query, nil).requireAccessDenied()
 		}
-		for _, target := range []string{"/runs/inbox/copy", creator.createUpload("/runs/inbox/copy") + "&partNumber=1"} {
+		for _, target := range []string{
+			"/runs/inbox/copy", creator.createUpload("/runs/inbox/copy") + "&partNumber=1",
+		} {
 			creator.send("PUT "+target, nil, "X-Amz-Copy-Source: /runs/a/1").requireAccessDenied()
 			creator.send("PUT "+target, nil, "X-Amz-Copy-Source: /runs/inbox/1").requireOK()
 		}

@@ -16,7 +16,8 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
-	if err := c.requireBodyFraming(); err != nil {
+	err = c.requireBodyFraming()
+	if err != nil {
 		return err
 	}
 	body, err := c.openBody(declared, sizeLimit{client.MaxObjectBytes, apierror.EntityTooLarge})
@@ -41,14 +42,18 @@ func (c *call) putObject() error {
 }
 
 func (c *call) parsePutOptions() (options client.PutOptions, err error) {
-	if options.Identity, err = c.parseIdentity(); err != nil {
+	options.Identity, err = c.parseIdentity()
+	if err != nil {
 		return options, err
 	}
-	if options.Condition, err = c.parseWriteCondition(); err != nil {
+	options.Condition, err = c.parseWriteCondition()
+	if err != nil {
 		return options, err
 	}
 	attributes, err := c.parseAttributes()
-	options.UserMetadata, options.SystemMetadata, options.Tags = attributes.UserMetadata, attributes.SystemMetadata, attributes.Tags
+	options.UserMetadata = attributes.UserMetadata
+	options.SystemMetadata = attributes.SystemMetadata
+	options.Tags = attributes.Tags
 	return options, err
 }
 
@@ -68,6 +73,6 @@ func (c *call) storeObject(body *content, options client.PutOptions, requestDige
 	if err == nil {
 		return info, nil
 	}
-	outcome, err := c.settleWrite(c.key, options.Identity, err)
+	outcome, err := c.resolveUnknownWrite(c.key, options.Identity, err)
 	return newCommittedInfo(outcome, verified.ETag, verified.SystemMetadata), convertAbsentKey(err, options.Condition)
 }

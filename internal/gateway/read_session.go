@@ -81,7 +81,8 @@ func (c *call) selectGetStep(requested *client.Range) protocol.ReadStep {
 	if c.hasETagCondition("If-Match") || (requested != nil && c.hasETagCondition("If-Range")) {
 		return protocol.ReadStep_READ_STEP_NONE
 	}
-	if step := identifyTool(c.request.UserAgent()).rangeStep; step != protocol.ReadStep_READ_STEP_NONE {
+	step := identifyTool(c.request.UserAgent()).rangeStep
+	if step != protocol.ReadStep_READ_STEP_NONE {
 		return step
 	}
 	if (requested != nil) && (requested.Length >= minChunkBytes) && hasUnguardedTransfers(c.request.UserAgent()) {

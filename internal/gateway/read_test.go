@@ -32,12 +32,19 @@ func TestRanges(t *testing.T) {
 			"0-1,4-5":                 {"0123456789", ""},
 		} {
 			response := f.send("GET /runs/key", nil, "Range: bytes="+specification)
-			require.Equal(f, expected, [2]string{string(response.body), response.header.Get("Content-Range")}, specification)
+			require.Equal(
+				f, expected, [2]string{string(response.body), response.header.Get("Content-Range")}, specification,
+			)
 			require.Equal(f, expected[1] != "", response.status == http.StatusPartialContent, specification)
-			require.Equal(f, expected[1], f.send("HEAD /runs/key", nil, "Range: bytes="+specification).header.Get("Content-Range"))
+			require.Equal(
+				f, expected[1],
+				f.send("HEAD /runs/key", nil, "Range: bytes="+specification).header.Get("Content-Range"),
+			)
 		}
 		for _, specification := range []string{"-0", "10-20", "999999999999999999999-"} {
-			f.send("GET /runs/key", nil, "Range: bytes="+specification).requireError(http.StatusRequestedRangeNotSatisfiable, "InvalidRange")
+			f.send("GET /runs/key", nil, "Range: bytes="+specification).requireError(
+				http.StatusRequestedRangeNotSatisfiable, "InvalidRange",
+			)
 		}
 	})
 }
@@ -45,7 +52,8 @@ func TestRanges(t *testing.T) {
 func TestReadConditions(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		etag := f.put("/runs/key", []byte("content")).header.Get("ETag")
-		past, future := time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat), time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
+		past := time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat)
+		future := time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
 		for headers, expected := range map[string]int{
 			`If-Match: "abc", ` + etag:                            http.StatusOK,
 			"If-Match: abc":                                       http.StatusPreconditionFailed,
@@ -82,7 +90,10 @@ func TestNativeAndS3ObjectsAreInterchangeable(t *testing.T) {
 		}
 		require.NotRegexp(f, `^"[0-9a-f]{32}"$`, header.Get("ETag"), "the ETag must not look like an MD5")
 
-		f.put("/runs/s3", content, "X-Amz-Meta-Lane: 1", "Content-Encoding: gzip", "X-Amz-Tagging: qc=a%20b", "If-None-Match: *")
+		f.put(
+			"/runs/s3", content, "X-Amz-Meta-Lane: 1", "Content-Encoding: gzip", "X-Amz-Tagging: qc=a%20b",
+			"If-None-Match: *",
+		)
 		f.put("/runs/native", nil, "X-Amz-Copy-Source: runs/s3", "If-Match: "+header.Get("ETag"))
 		for _, key := range []string{"s3", "native"} {
 			reader, err := f.store.Get(f.Context(), bucket, key, client.GetOptions{})
@@ -92,7 +103,10 @@ func TestNativeAndS3ObjectsAreInterchangeable(t *testing.T) {
 			require.NoError(f, reader.Close())
 			require.True(f, bytes.Equal(content, stored))
 			info := reader.Info()
-			require.Equal(f, []map[string]string{{"lane": "1"}, {"Content-Encoding": "gzip"}, {"qc": "a b"}}, []map[string]string{info.UserMetadata, info.SystemMetadata, info.Tags})
+			require.Equal(
+				f, []map[string]string{{"lane": "1"}, {"Content-Encoding": "gzip"}, {"qc": "a b"}},
+				[]map[string]string{info.UserMetadata, info.SystemMetadata, info.Tags},
+			)
 		}
 	})
 }
@@ -131,7 +145,8 @@ func TestDownloadKeepsItsVersionAndEndsWhenAbandoned(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		content := testutil.GenerateBytes(17 << 20)
 		f.put("/runs/key", content)
-		slow, abandoned := f.dial().sendHeader("GET /runs/key", "Range: bytes=0-"), f.dial().sendHeader("GET /runs/key")
+		slow := f.dial().sendHeader("GET /runs/key", "Range: bytes=0-")
+		abandoned := f.dial().sendHeader("GET /runs/key")
 		time.Sleep(time.Second)
 		f.put("/runs/key", []byte("newer"))
 		require.Zero(f, f.countFinishedRequests("GetObject"))
@@ -163,8 +178,13 @@ func TestListingsPageThroughAllShards(t *testing.T) {
 			next := []string{""}
 			for expectedPage := range slices.Chunk(expected, 4) {
 				require.Len(f, next, 1)
-				page := f.send("GET /runs?prefix=run/&delimiter=/&max-keys=4"+query+"&"+marker[0]+"="+url.QueryEscape(next[0]), nil).requireOK()
-				require.ElementsMatch(f, expectedPage, slices.Concat(page.findElements("Key"), page.findElements("Prefix")[1:]))
+				page := f.send(
+					"GET /runs?prefix=run/&delimiter=/&max-keys=4"+query+"&"+marker[0]+"="+url.QueryEscape(next[0]),
+					nil,
+				).requireOK()
+				require.ElementsMatch(
+					f, expectedPage, slices.Concat(page.findElements("Key"), page.findElements("Prefix")[1:]),
+				)
 				next = page.findElements(marker[1])
 			}
 			require.Empty(f, next)

@@ -15,9 +15,12 @@ import (
 
 func TestUnsupportedFeaturesAreNotImplemented(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		version := f.put("/runs/key?x-id=PutObject", []byte("content"), "X-Amz-Acl: private", "X-Amz-Storage-Class: STANDARD").getVersion()
+		version := f.put(
+			"/runs/key?x-id=PutObject", []byte("content"), "X-Amz-Acl: private", "X-Amz-Storage-Class: STANDARD",
+		).getVersion()
 		for _, line := range []string{
-			"PUT /runs/key?retention", "PUT /runs/key?legal-hold", "PUT /runs/key?acl", "PUT /runs/key?partNumber=1", "PUT /runs/key?renameObject",
+			"PUT /runs/key?retention", "PUT /runs/key?legal-hold", "PUT /runs/key?acl", "PUT /runs/key?partNumber=1",
+			"PUT /runs/key?renameObject",
 			"DELETE /runs/key?unknown", "PUT /runs/key?versionId=3", "GET /runs/key?torrent",
 			"POST /runs/key?restore", "POST /runs/key?select&select-type=2", "PATCH /runs/key", "POST /runs",
 			"PUT /runs?encryption", "PUT /runs?policy", "PUT /runs?tagging", "PUT /runs?object-lock",
@@ -27,11 +30,14 @@ func TestUnsupportedFeaturesAreNotImplemented(t *testing.T) {
 			f.send(line, nil).requireError(http.StatusNotImplemented, "NotImplemented")
 		}
 		for _, header := range []string{
-			"X-Amz-Server-Side-Encryption: AES256", "X-Amz-Server-Side-Encryption-Customer-Algorithm: AES256", "X-Amz-Acl: public-read",
+			"X-Amz-Server-Side-Encryption: AES256", "X-Amz-Server-Side-Encryption-Customer-Algorithm: AES256",
+			"X-Amz-Acl: public-read",
 			"X-Amz-Grant-Read: id=a", "X-Amz-Object-Lock-Mode: COMPLIANCE", "X-Amz-Bucket-Object-Lock-Enabled: true",
 			"X-Amz-Object-Lock-Legal-Hold: ON", "X-Amz-Unknown: 1",
-			"X-Amz-Checksum-Sha512: AA==", "X-Amz-Checksum-Algorithm: XXHASH3", "X-Amz-Write-Offset-Bytes: 7", "X-Amz-Website-Redirect-Location: /a",
-			"X-Amz-Security-Token: a", "Content-Range: bytes 0-1/2", "If-Unmodified-Since: Sat, 01 Jan 2000 00:00:00 GMT", `If-Match: "a", "b"`,
+			"X-Amz-Checksum-Sha512: AA==", "X-Amz-Checksum-Algorithm: XXHASH3", "X-Amz-Write-Offset-Bytes: 7",
+			"X-Amz-Website-Redirect-Location: /a",
+			"X-Amz-Security-Token: a", "Content-Range: bytes 0-1/2",
+			"If-Unmodified-Since: Sat, 01 Jan 2000 00:00:00 GMT", `If-Match: "a", "b"`,
 		} {
 			for _, line := range []string{"PUT /runs/key", "POST /runs/key?uploads", "PUT /new"} {
 				f.send(line, nil, header).requireError(http.StatusNotImplemented, "NotImplemented")
@@ -56,14 +62,22 @@ func TestRefusesInputPastLimits(t *testing.T) {
 			{"POST " + upload, "Content-Length: 4194305", "MaxMessageLengthExceeded"},
 			{"PUT /runs/key?tagging", "Content-Length: 65537", "MaxMessageLengthExceeded"},
 		} {
-			f.dial().sendHeader(test.line, test.header, "Expect: 100-continue").receive().requireError(http.StatusBadRequest, test.code)
+			f.dial().sendHeader(
+				test.line, test.header, "Expect: 100-continue",
+			).receive().requireError(http.StatusBadRequest, test.code)
 		}
 		for _, name := range []string{"127.0.0.1", "a..b", "a-.b"} {
 			f.send("PUT /"+name, nil).requireError(http.StatusBadRequest, "InvalidBucketName")
 		}
-		f.send("PUT /runs/key", nil, "X-Amz-Meta-A: "+strings.Repeat("a", 8<<10)).requireError(http.StatusBadRequest, "MetadataTooLarge")
-		f.send("PUT /runs/key", nil, "X-Amz-Tagging: a&b&c&d&e&f&g&h&i&j&k").requireError(http.StatusBadRequest, "InvalidTag")
-		f.send("PUT /runs/key", nil, "Padding: "+strings.Repeat("a", 40<<10)).requireStatus(http.StatusRequestHeaderFieldsTooLarge)
+		f.send(
+			"PUT /runs/key", nil, "X-Amz-Meta-A: "+strings.Repeat("a", 8<<10),
+		).requireError(http.StatusBadRequest, "MetadataTooLarge")
+		f.send(
+			"PUT /runs/key", nil, "X-Amz-Tagging: a&b&c&d&e&f&g&h&i&j&k",
+		).requireError(http.StatusBadRequest, "InvalidTag")
+		f.send(
+			"PUT /runs/key", nil, "Padding: "+strings.Repeat("a", 40<<10),
+		).requireStatus(http.StatusRequestHeaderFieldsTooLarge)
 		for _, document := range []string{
 			"<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", 1001) + "</Delete>",
 			"<Delete>" + strings.Repeat("<a>", 1<<20),
@@ -73,22 +87,29 @@ func TestRefusesInputPastLimits(t *testing.T) {
 			f.send("POST /runs?delete", []byte(document)).requireError(http.StatusBadRequest, "MalformedXML")
 		}
 		f.send("PUT "+upload+"&partNumber=10001", nil).requireError(http.StatusBadRequest, "InvalidArgument")
-		f.send("POST "+upload, formatCompletion(make([][]byte, 10_001)...)).requireError(http.StatusBadRequest, "MalformedXML")
+		f.send(
+			"POST "+upload, formatCompletion(make([][]byte, 10_001)...),
+		).requireError(http.StatusBadRequest, "MalformedXML")
 		f.requireAbsent("/runs/key")
 	})
 }
 
 func TestLargeTransfersAreLimited(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		small, large := testutil.GenerateBytes(256<<10), testutil.GenerateBytes(256<<10+1)
+		small := testutil.GenerateBytes(256 << 10)
+		large := testutil.GenerateBytes(256<<10 + 1)
 		f.put("/runs/large", large)
 		var stalled *rawConnection
 		for range 2048 {
-			stalled = f.dial().sendHeader("PUT /runs/stalled", "Content-Length: "+strconv.Itoa(len(large)), "Expect: 100-continue")
+			stalled = f.dial().sendHeader(
+				"PUT /runs/stalled", "Content-Length: "+strconv.Itoa(len(large)), "Expect: 100-continue",
+			)
 			stalled.receive().requireStatus(http.StatusContinue)
 		}
 		f.send("GET /runs/large", nil).requireError(http.StatusServiceUnavailable, "SlowDown")
-		f.send("PUT /runs/copy", nil, "X-Amz-Copy-Source: runs/large").requireError(http.StatusServiceUnavailable, "SlowDown")
+		f.send(
+			"PUT /runs/copy", nil, "X-Amz-Copy-Source: runs/large",
+		).requireError(http.StatusServiceUnavailable, "SlowDown")
 		f.put("/runs/small", small)
 		f.requireContent("/runs/small", small)
 		f.withReadWriteKey().requireContent("/runs/large", large)
@@ -102,7 +123,9 @@ func TestLargeTransfersAreLimited(t *testing.T) {
 func TestLargeXMLBodiesShareBudget(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		formatDeletion := func(keyCount int) []byte {
-			return []byte("<Delete>" + strings.Repeat("<Object><Key>"+strings.Repeat("&quot;", 1024)+"</Key></Object>", keyCount) + "</Delete>")
+			return []byte("<Delete>" +
+				strings.Repeat("<Object><Key>"+strings.Repeat("&quot;", 1024)+"</Key></Object>", keyCount) +
+				"</Delete>")
 		}
 		var stalled *rawConnection
 		for range 8 {
@@ -142,12 +165,15 @@ func TestClosesStalledConnections(t *testing.T) {
 func TestSlowUploadsOutliveStageTimeout(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		const pauseCount = 14
-		small, large := testutil.GenerateBytes(64<<10), testutil.GenerateBytes(16<<20+2*pauseCount)
+		small := testutil.GenerateBytes(64 << 10)
+		large := testutil.GenerateBytes(16<<20 + 2*pauseCount)
 		upload := f.createUpload("/runs/multipart")
 		contents := map[string][]byte{"/runs/small": small, "/runs/large": large, upload + "&partNumber=1": large}
 		connections := map[string]*rawConnection{}
 		for target, content := range contents {
-			connections[target] = f.dial().sendHeader("PUT "+target, "Content-Length: "+strconv.Itoa(len(content))).sendBytes(content[:len(content)-pauseCount])
+			connections[target] = f.dial().sendHeader(
+				"PUT "+target, "Content-Length: "+strconv.Itoa(len(content)),
+			).sendBytes(content[:len(content)-pauseCount])
 		}
 		for remainingBytes := pauseCount; remainingBytes > 0; remainingBytes-- {
 			time.Sleep(50 * time.Second)

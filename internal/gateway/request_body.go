@@ -18,13 +18,19 @@ import (
 
 // openBody returns the decoded request body, in any of the five payload modes. The caller must call close.
 func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
-	header, mode := c.request.Header, c.authorization.PayloadHash
+	header := c.request.Header
+	mode := c.authorization.PayloadHash
 	trailerName := strings.ToLower(header.Get("X-Amz-Trailer"))
-	if hasTrailer := mode == sigv4.StreamingSignedTrailer || mode == sigv4.StreamingUnsignedTrailer; trailerName != "" && !hasTrailer {
-		return nil, apierror.InvalidRequest.Errorf("x-amz-trailer needs a value of x-amz-content-sha256 that ends in -TRAILER")
+	hasTrailer := mode == sigv4.StreamingSignedTrailer || mode == sigv4.StreamingUnsignedTrailer
+	if trailerName != "" && !hasTrailer {
+		return nil, apierror.InvalidRequest.Errorf(
+			"x-amz-trailer needs a value of x-amz-content-sha256 that ends in -TRAILER",
+		)
 	}
 	if trailerName != "" && (declared.algorithm == nil || declared.algorithm.Header != trailerName) {
-		return nil, apierror.NotImplemented.Errorf("the trailer %.64q is not supported by %s", trailerName, c.operation.name)
+		return nil, apierror.NotImplemented.Errorf(
+			"the trailer %.64q is not supported by %s", trailerName, c.operation.name,
+		)
 	}
 
 	var source io.Reader = &timedBody{call: c}
@@ -38,8 +44,11 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 		decoder = chunked.NewReader(source, nil, trailerName)
 	default:
 		var err error
-		if declaredSHA256, err = hex.DecodeString(mode); err != nil || len(declaredSHA256) != sha256.Size {
-			return nil, apierror.InvalidArgument.Errorf("x-amz-content-sha256 is %.80q, expected a SHA-256 digest or a supported payload mode", mode)
+		declaredSHA256, err = hex.DecodeString(mode)
+		if err != nil || len(declaredSHA256) != sha256.Size {
+			return nil, apierror.InvalidArgument.Errorf(
+				"x-amz-content-sha256 is %.80q, expected a SHA-256 digest or a supported payload mode", mode,
+			)
 		}
 	}
 	if decoder != nil {
@@ -58,7 +67,8 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 	if err != nil {
 		return nil, err
 	}
-	body.declaredMD5, body.declaredSHA256 = declaredMD5, declaredSHA256
+	body.declaredMD5 = declaredMD5
+	body.declaredSHA256 = declaredSHA256
 	if trailerName != "" {
 		body.trailer = decoder
 	}
@@ -72,10 +82,13 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 
 // parseBodySize returns the declared size of the decoded body, or unknownSize.
 func (c *call) parseBodySize(isChunked bool) (int64, error) {
-	if text := c.request.Header.Get("X-Amz-Decoded-Content-Length"); text != "" {
+	text := c.request.Header.Get("X-Amz-Decoded-Content-Length")
+	if text != "" {
 		size, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
-			return 0, apierror.InvalidArgument.Errorf("x-amz-decoded-content-length is %.32q, expected a number of bytes", text)
+			return 0, apierror.InvalidArgument.Errorf(
+				"x-amz-decoded-content-length is %.32q, expected a number of bytes", text,
+			)
 		}
 		return int64(size), nil
 	}

@@ -49,7 +49,8 @@ func (b *responseBody) Write(data []byte) (int, error) {
 }
 
 func (b *responseBody) writeBlock(block []byte) error {
-	if err := b.call.checkRevocation(); err != nil {
+	err := b.call.checkRevocation()
+	if err != nil {
 		return err
 	}
 	if b.call.status == 0 {
@@ -57,7 +58,7 @@ func (b *responseBody) writeBlock(block []byte) error {
 	}
 	b.writtenBytes += int64(len(block))
 	b.socket.startBatch()
-	_, err := b.call.response.Write(block)
+	_, err = b.call.response.Write(block)
 	// A large body's next block may have to wait for storage servers.
 	if (err == nil) && isLargeTransfer(b.length) {
 		return b.flushBatch()

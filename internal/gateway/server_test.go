@@ -83,7 +83,8 @@ func TestPipelinedRequestWithTwoFramingsClosesItsConnection(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		request := f.newRequest("PUT /runs/key", nil)
 		f.sign(request, sigv4.UnsignedPayload)
-		header := bytes.NewBufferString("PUT /runs/key HTTP/1.1\r\nContent-Length: 60\r\nHost: " + request.Host + "\r\n")
+		header := bytes.NewBufferString("PUT /runs/key HTTP/1.1\r\nContent-Length: 60\r\nHost: " + request.Host +
+			"\r\n")
 		require.NoError(f, request.Header.Write(header))
 		wire := header.String() + "Transfer-Encoding: chunked\r\n\r\n" + chunkedBody
 		// The gateway reads wire[:splitOffset] together with the previous request's body.

@@ -42,7 +42,8 @@ func (c *call) getObjectTagging() error {
 
 func (c *call) putObjectTagging() error {
 	var request taggingDocument
-	if err := c.readXML(&request, maxSmallXMLBytes); err != nil {
+	err := c.readXML(&request, maxSmallXMLBytes)
+	if err != nil {
 		return err
 	}
 	tags, err := validateTags(request.TagSet.Tags)
@@ -64,7 +65,8 @@ func (c *call) setTags(tags map[string]string, status int) error {
 		}
 		versionID = info.VersionID
 	}
-	if err := c.Client.SetVersionTags(c.ctx, c.bucket, c.key, versionID, tags); err != nil {
+	err := c.Client.SetVersionTags(c.ctx, c.bucket, c.key, versionID, tags)
+	if err != nil {
 		return c.explainAbsence(err)
 	}
 	c.writeHeader(status)
@@ -93,13 +95,17 @@ func validateTags(tags []tag) (map[string]string, error) {
 		return nil, apierror.InvalidTag.Errorf("the request has %d tags, the limit is %d", len(tags), maxTagCount)
 	}
 	isValid := func(text string, maxLength int) bool {
-		return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength && !strings.ContainsFunc(text, unicode.IsControl)
+		return utf8.ValidString(text) && utf8.RuneCountInString(text) <= maxLength &&
+			!strings.ContainsFunc(text, unicode.IsControl)
 	}
 	valid := make(map[string]string, len(tags))
 	for _, each := range tags {
-		key, value := string(each.Key), string(each.Value)
-		if _, isRepeated := valid[key]; isRepeated || key == "" || !isValid(key, maxTagKeyLength) || !isValid(value, maxTagValueLength) {
-			return nil, apierror.InvalidTag.Errorf("the tag %.32q needs a unique key of 1 to %d characters and a value of at most %d, without control characters",
+		key := string(each.Key)
+		value := string(each.Value)
+		_, isRepeated := valid[key]
+		if isRepeated || key == "" || !isValid(key, maxTagKeyLength) || !isValid(value, maxTagValueLength) {
+			return nil, apierror.InvalidTag.Errorf("the tag %.32q needs a unique key of 1 to %d characters and "+
+				"a value of at most %d, without control characters",
 				key, maxTagKeyLength, maxTagValueLength)
 		}
 		valid[key] = value

@@ -47,10 +47,12 @@ func (c *call) getVersioning() error {
 
 func (c *call) putVersioning() error {
 	var request versioningDocument
-	if err := c.readXML(&request, maxSmallXMLBytes); err != nil {
+	err := c.readXML(&request, maxSmallXMLBytes)
+	if err != nil {
 		return err
 	}
-	if err := request.refuseUnsupported(); err != nil {
+	err = request.refuseUnsupported()
+	if err != nil {
 		return err
 	}
 	if (request.MFADelete != "") && (request.MFADelete != "Disabled") {

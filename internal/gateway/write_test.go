@@ -35,17 +35,24 @@ func (f *fixture) getLeader(key string) *simcluster.Node {
 func TestVerifiesDeclaredDigestsBeforeCommit(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		for _, size := range []int{10, 1 << 20} {
-			old, content := testutil.GenerateBytes(size), testutil.GenerateBytes(size)
+			old := testutil.GenerateBytes(size)
+			content := testutil.GenerateBytes(size)
 			f.put("/runs/key", old)
 			upload := f.stageUpload("/runs/parts", [][]byte{old})
 			for _, path := range []string{"/runs/key", upload + "&partNumber=1"} {
 				for _, algorithm := range digest.Algorithms {
 					wrong := computeChecksum(algorithm, old)
-					f.send("PUT "+path, content, algorithm.Header+": "+wrong).requireError(http.StatusBadRequest, "BadDigest")
-					f.sendChunks(path, sigv4.StreamingUnsignedTrailer, content, algorithm.Header+":"+wrong, nil).requireError(http.StatusBadRequest, "BadDigest")
+					f.send(
+						"PUT "+path, content, algorithm.Header+": "+wrong,
+					).requireError(http.StatusBadRequest, "BadDigest")
+					f.sendChunks(
+						path, sigv4.StreamingUnsignedTrailer, content, algorithm.Header+":"+wrong, nil,
+					).requireError(http.StatusBadRequest, "BadDigest")
 				}
 				wrongMD5 := md5.Sum(old)
-				f.send("PUT "+path, content, "Content-MD5: "+digest.Encode(wrongMD5[:])).requireError(http.StatusBadRequest, "BadDigest")
+				f.send(
+					"PUT "+path, content, "Content-MD5: "+digest.Encode(wrongMD5[:]),
+				).requireError(http.StatusBadRequest, "BadDigest")
 				request := f.newRequest("PUT "+path, content)
 				f.sign(request, fmt.Sprintf("%x", sha256.Sum256(old)))
 				f.roundTrip(request).requireError(http.StatusBadRequest, "XAmzContentSHA256Mismatch")
@@ -53,7 +60,9 @@ func TestVerifiesDeclaredDigestsBeforeCommit(t *testing.T) {
 					body[bytes.LastIndex(body, []byte("\r\n0;"))-1] ^= 1
 					return body
 				}
-				f.sendChunks(path, sigv4.StreamingSigned, content, "", flipLastByte).requireError(http.StatusForbidden, "SignatureDoesNotMatch")
+				f.sendChunks(
+					path, sigv4.StreamingSigned, content, "", flipLastByte,
+				).requireError(http.StatusForbidden, "SignatureDoesNotMatch")
 			}
 			f.requireContent("/runs/key", old)
 			f.send("POST "+upload, formatCompletion(old)).requireOK()
@@ -70,8 +79,15 @@ func TestReturnsChecksumsOfWholeObjectsOnly(t *testing.T) {
 			request := f.newRequest("PUT /runs/key", content, algorithm.Header+": "+expected)
 			f.sign(request, fmt.Sprintf("%x", sha256.Sum256(content)))
 			require.Equal(f, expected, f.roundTrip(request).requireOK().header.Get(algorithm.Header))
-			require.Equal(f, expected, f.send("GET /runs/key", nil, "X-Amz-Checksum-Mode: ENABLED").header.Get(algorithm.Header))
-			require.Empty(f, f.send("GET /runs/key", nil, "X-Amz-Checksum-Mode: ENABLED", "Range: bytes=0-9").header.Get(algorithm.Header))
+			require.Equal(
+				f, expected, f.send("GET /runs/key", nil, "X-Amz-Checksum-Mode: ENABLED").header.Get(algorithm.Header),
+			)
+			require.Empty(
+				f,
+				f.send(
+					"GET /runs/key", nil, "X-Amz-Checksum-Mode: ENABLED", "Range: bytes=0-9",
+				).header.Get(algorithm.Header),
+			)
 		}
 	})
 }
@@ -89,13 +105,23 @@ func TestTruncatedUploadIsNeverVisible(t *testing.T) {
 				connection.receive().requireStatus(http.StatusContinue)
 				require.NoError(f, connection.sendBytes(body).Close())
 			}
-			dropFinalChunk := func(body []byte) []byte { return body[:bytes.LastIndex(body, []byte("0;chunk-signature"))] }
-			f.sendChunks("/runs/key", sigv4.StreamingSigned, content, "", dropFinalChunk).requireError(http.StatusBadRequest, "IncompleteBody")
+			dropFinalChunk := func(body []byte) []byte {
+				return body[:bytes.LastIndex(body, []byte("0;chunk-signature"))]
+			}
+			f.sendChunks(
+				"/runs/key", sigv4.StreamingSigned, content, "", dropFinalChunk,
+			).requireError(http.StatusBadRequest, "IncompleteBody")
 		}
-		f.send("PUT /runs/key", []byte("short"), "X-Amz-Decoded-Content-Length: 6").requireError(http.StatusBadRequest, "IncompleteBody")
-		f.send("PUT /runs/key", []byte("long"), "X-Amz-Decoded-Content-Length: 0").requireError(http.StatusBadRequest, "IncompleteBody")
+		f.send(
+			"PUT /runs/key", []byte("short"), "X-Amz-Decoded-Content-Length: 6",
+		).requireError(http.StatusBadRequest, "IncompleteBody")
+		f.send(
+			"PUT /runs/key", []byte("long"), "X-Amz-Decoded-Content-Length: 0",
+		).requireError(http.StatusBadRequest, "IncompleteBody")
 		f.dial().sendHeader("PUT /runs/key").receive().requireError(http.StatusLengthRequired, "MissingContentLength")
-		f.dial().sendHeader("PUT /runs/key", "Content-Length: 4").sendBytes([]byte("ab")).receive().requireError(http.StatusBadRequest, "RequestTimeout")
+		f.dial().sendHeader("PUT /runs/key", "Content-Length: 4").sendBytes([]byte("ab")).receive().requireError(
+			http.StatusBadRequest, "RequestTimeout",
+		)
 		f.requireAbsent("/runs/key")
 	})
 }
@@ -106,11 +132,16 @@ func TestRetriesCommitOnce(t *testing.T) {
 		for _, identity := range []string{invocationHeader, "X-Cpstore-Write-Id: " + f.store.NewWriteID().String()} {
 			first := f.put("/runs/key", content, identity, "If-None-Match: *")
 			time.Sleep(time.Second)
-			require.Equal(f, first.getVersion(), f.viaGateway(1).put("/runs/key", content, identity, "If-None-Match: *").getVersion())
+			require.Equal(
+				f, first.getVersion(),
+				f.viaGateway(1).put("/runs/key", content, identity, "If-None-Match: *").getVersion(),
+			)
 
 			f.put("/runs/key", []byte("newer"))
 			require.Equal(f, first.getVersion(), f.put("/runs/key", content, identity, "If-None-Match: *").getVersion())
-			f.send("PUT /runs/key", []byte("other"), identity, "If-None-Match: *").requireError(http.StatusBadRequest, "IdempotencyParameterMismatch")
+			f.send(
+				"PUT /runs/key", []byte("other"), identity, "If-None-Match: *",
+			).requireError(http.StatusBadRequest, "IdempotencyParameterMismatch")
 			f.requireContent("/runs/key", []byte("newer"))
 			f.send("DELETE /runs/key", nil).requireStatus(http.StatusNoContent)
 		}
@@ -155,7 +186,9 @@ func TestRepeatedInvocationIDOfOtherSDKsIsNewWrite(t *testing.T) {
 
 func TestRetriedDeleteSparesNewerObject(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		for line, body := range map[string]string{"DELETE /runs/key": "", "POST /runs?delete": "<Delete><Object><Key>key</Key></Object></Delete>"} {
+		for line, body := range map[string]string{
+			"DELETE /runs/key": "", "POST /runs?delete": "<Delete><Object><Key>key</Key></Object></Delete>",
+		} {
 			f.put("/runs/key", []byte("old"))
 			status := f.send(line, []byte(body), invocationHeader).status
 			f.requireAbsent("/runs/key")
@@ -187,7 +220,8 @@ func TestRequestsSurviveLeaderFailure(t *testing.T) {
 		var writers sync.WaitGroup
 		for index := range 8 {
 			writers.Go(func() {
-				path, condition := fmt.Sprintf("/runs/%d", index), "If-None-Match: *"
+				path := fmt.Sprintf("/runs/%d", index)
+				condition := "If-None-Match: *"
 				time.Sleep(time.Duration(index) * time.Millisecond)
 				for range 10 {
 					content := testutil.GenerateBytes(20 << 10)
@@ -226,7 +260,10 @@ func TestWriteConditions(t *testing.T) {
 				return f.send("PUT /runs/copy", nil, "X-Amz-Copy-Source: runs/source", condition)
 			},
 			"parts": func(condition string) reply {
-				return f.send("POST "+f.stageUpload("/runs/parts", [][]byte{[]byte("new")}), formatCompletion([]byte("new")), condition)
+				return f.send(
+					"POST "+f.stageUpload("/runs/parts", [][]byte{[]byte("new")}), formatCompletion([]byte("new")),
+					condition,
+				)
 			},
 		}
 		for key, write := range writers {
@@ -234,16 +271,22 @@ func TestWriteConditions(t *testing.T) {
 			write("If-Match: abc").requireError(http.StatusNotFound, "NoSuchKey")
 			firstVersion := write("If-None-Match: *").requireOK().getVersion()
 			current := f.put("/runs/"+key, []byte("old"))
-			for _, condition := range []string{"If-None-Match: *", "If-Match: abc", "X-Cpstore-If-Version: " + firstVersion} {
+			for _, condition := range []string{
+				"If-None-Match: *", "If-Match: abc", "X-Cpstore-If-Version: " + firstVersion,
+			} {
 				write(condition).requireError(http.StatusPreconditionFailed, "PreconditionFailed")
 			}
 			write(`If-Match: ""`).requireError(http.StatusBadRequest, "InvalidArgument")
-			f.send("DELETE /runs/"+key, nil, "If-Match: abc").requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+			f.send("DELETE /runs/"+key, nil, "If-Match: abc").requireError(
+				http.StatusPreconditionFailed, "PreconditionFailed",
+			)
 			f.requireContent("/runs/"+key, []byte("old"))
 			write("X-Cpstore-If-Version: " + current.getVersion()).requireOK()
 			etag := f.requireContent("/runs/"+key, []byte("new")).header.Get("ETag")
 			f.send("DELETE /runs/"+key, nil, "If-Match: "+etag).requireStatus(http.StatusNoContent)
-			f.send("DELETE /runs/"+key, nil, "If-Match: "+etag).requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+			f.send("DELETE /runs/"+key, nil, "If-Match: "+etag).requireError(
+				http.StatusPreconditionFailed, "PreconditionFailed",
+			)
 		}
 	})
 }
@@ -284,13 +327,19 @@ func TestDeleteObjectsReportsEachKey(t *testing.T) {
 		for _, key := range []string{"a", "b", "c", "d"} {
 			f.put("/runs/"+key, nil)
 		}
-		document := []byte(`<Delete><Object><Key>a</Key><VersionId>null</VersionId></Object><Object><Key>absent</Key></Object>
+		document := []byte(`<Delete><Object><Key>a</Key><VersionId>null</VersionId></Object>
+			<Object><Key>absent</Key></Object>
 			<Object><Key>b</Key><ETag>abc</ETag></Object><Object><Key>c</Key><VersionId>x</VersionId></Object>
 			<Object><Key>d</Key><Size>5</Size></Object><Object><Key></Key></Object></Delete>`)
-		f.send("POST /runs?delete", document, "X-Amz-Checksum-Crc32: AAAAAA==").requireError(http.StatusBadRequest, "BadDigest")
+		f.send(
+			"POST /runs?delete", document, "X-Amz-Checksum-Crc32: AAAAAA==",
+		).requireError(http.StatusBadRequest, "BadDigest")
 		f.requireContent("/runs/a", nil)
 		response := f.send("POST /runs?delete", document).requireOK()
-		require.Equal(f, []string{"PreconditionFailed", "InvalidArgument", "NotImplemented", "InvalidArgument"}, response.findElements("Code"))
+		require.Equal(
+			f, []string{"PreconditionFailed", "InvalidArgument", "NotImplemented", "InvalidArgument"},
+			response.findElements("Code"),
+		)
 		require.Len(f, response.findElements("Deleted"), 2)
 		require.Equal(f, []string{"b", "c", "d"}, f.send("GET /runs", nil).findElements("Key"))
 		f.send("POST /unknown?delete", document).requireError(http.StatusNotFound, "NoSuchBucket")
@@ -299,7 +348,8 @@ func TestDeleteObjectsReportsEachKey(t *testing.T) {
 
 func TestCopyDirectives(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		content, source := []byte("content"), "X-Amz-Copy-Source: runs/source"
+		content := []byte("content")
+		source := "X-Amz-Copy-Source: runs/source"
 		f.put("/runs/source", content, "X-Amz-Meta-Lane: 1", "X-Amz-Tagging: qc=pass")
 		f.put("/runs/copy", nil, source, "X-Amz-Tagging-Directive: REPLACE")
 		header := f.requireContent("/runs/copy", content).header
@@ -319,7 +369,9 @@ func TestMetadataChangeDoesNotRestoreOldContent(t *testing.T) {
 		for _, node := range f.cluster.ListNodes(config.RoleStorage) {
 			f.cluster.Network.Block(node.Config.Name, "gateway-1")
 		}
-		copying := f.dial().sendHeader("PUT /runs/key", "X-Amz-Copy-Source: runs/key", "X-Amz-Metadata-Directive: REPLACE")
+		copying := f.dial().sendHeader(
+			"PUT /runs/key", "X-Amz-Copy-Source: runs/key", "X-Amz-Metadata-Directive: REPLACE",
+		)
 		time.Sleep(100 * time.Millisecond)
 		f.viaGateway(1).put("/runs/key", []byte("newer"))
 		f.cluster.Network.Heal()

@@ -76,13 +76,14 @@ func (c *call) writeXMLStatus(status int, document any) error {
 		return c.finishDocument(status, document)
 	}
 	encoded := bytes.NewBufferString(xml.Header)
-	if err := xml.NewEncoder(encoded).Encode(document); err != nil {
+	err := xml.NewEncoder(encoded).Encode(document)
+	if err != nil {
 		return err
 	}
 	c.setHeader("Content-Type", xmlContentType)
 	c.setHeader("Content-Length", strconv.Itoa(encoded.Len()))
 	c.writeHeader(status)
-	_, err := encoded.WriteTo(c.response)
+	_, err = encoded.WriteTo(c.response)
 	return err
 }
 
@@ -93,7 +94,8 @@ func (c *call) readDocument(declared checksum, limitBytes int64) ([]byte, error)
 		return nil, err
 	}
 	defer body.close()
-	if err := c.admitDocument(body); err != nil {
+	err = c.admitDocument(body)
+	if err != nil {
 		return nil, err
 	}
 	encoded, err := io.ReadAll(body)
@@ -124,10 +126,13 @@ func decodeXML(encoded []byte, document any) error {
 	}
 	for segment := range bytes.SplitSeq(encoded, []byte("<")) {
 		if len(segment) > maxXMLSegmentBytes {
-			return apierror.MalformedXML.Errorf("the XML body has a tag or a text of more than %d bytes", maxXMLSegmentBytes)
+			return apierror.MalformedXML.Errorf(
+				"the XML body has a tag or a text of more than %d bytes", maxXMLSegmentBytes,
+			)
 		}
 	}
-	if err := xml.Unmarshal(encoded, document); err != nil {
+	err := xml.Unmarshal(encoded, document)
+	if err != nil {
 		return apierror.MalformedXML.Errorf("the XML body is invalid: %.200s", err.Error())
 	}
 	return nil

@@ -223,7 +223,8 @@ func (q *swapQueue) findIndexAfter(ticket uint64) int {
 
 // assignTicket returns the writer's ticket, and issues one if it has none.
 func (q *swapQueue) assignTicket(writer any) uint64 {
-	if ticket, isFound := q.ticketsByWriter[writer]; isFound {
+	ticket, isFound := q.ticketsByWriter[writer]
+	if isFound {
 		return ticket
 	}
 	// Writers that give up leave their tickets behind.

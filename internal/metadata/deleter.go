@@ -50,7 +50,8 @@ func (s *Server) acknowledgeDeletes(state *shardState) {
 	acknowledgement := &protocol.AcknowledgeDeletes{}
 	state.deletes.mutex.Lock()
 	for diskID, sequence := range state.deletes.sequences {
-		if queue, exists := queues[diskID]; exists && queue.FirstSequence <= sequence {
+		queue, exists := queues[diskID]
+		if exists && queue.FirstSequence <= sequence {
 			acknowledgement.DiskIds = append(acknowledgement.DiskIds, diskID)
 			acknowledgement.Sequences = append(acknowledgement.Sequences, sequence)
 		} else {
@@ -59,7 +60,9 @@ func (s *Server) acknowledgeDeletes(state *shardState) {
 	}
 	state.deletes.mutex.Unlock()
 	if len(acknowledgement.DiskIds) > 0 {
-		command := &protocol.Command{Operation: &protocol.Command_AcknowledgeDeletes{AcknowledgeDeletes: acknowledgement}}
+		command := &protocol.Command{
+			Operation: &protocol.Command_AcknowledgeDeletes{AcknowledgeDeletes: acknowledgement},
+		}
 		s.proposeCommand(state.id, command, func(*protocol.CommandResult, error) {})
 	}
 }
@@ -116,22 +119,26 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 		var states []*shardState
 		var fragmentCount uint64
 		for _, state := range candidates {
-			if queue, exists := state.machine.Load().GetStats().DeleteQueues[disk.Id]; exists {
+			queue, exists := state.machine.Load().GetStats().DeleteQueues[disk.Id]
+			if exists {
 				states = append(states, state)
 				fragmentCount += queue.FragmentCount
 			}
 		}
 		address := view.Node(disk.NodeId).GetAddress()
-		if len(states) == 0 || disk.State == protocol.State_STATE_REMOVED || !s.options.Router.Pool().IsResponsive(address) {
+		if len(states) == 0 || disk.State == protocol.State_STATE_REMOVED ||
+			!s.options.Router.Pool().IsResponsive(address) {
 			continue
 		}
 		if !schedule.admitRequest(view.Settings(), disk, fragmentCount) {
 			continue
 		}
-		if _, isBusy := s.deletingDiskIDs.LoadOrStore(disk.Id, nil); !isBusy {
+		_, isBusy := s.deletingDiskIDs.LoadOrStore(disk.Id, nil)
+		if !isBusy {
 			s.workers.Go(func() {
 				defer s.deletingDiskIDs.Delete(disk.Id)
-				if err := s.drainDeleteQueues(address, disk.Id, states, view.Epoch()); err != nil {
+				err := s.drainDeleteQueues(address, disk.Id, states, view.Epoch())
+				if err != nil {
 					s.metrics.deleteFailures.Inc()
 					s.options.Logger.Debug("cannot delete fragments", "disk_id", disk.Id, "error", err)
 					_ = async.Sleep(s.ctx, deleteRetryInterval)
@@ -145,7 +152,8 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 func (s *Server) drainDeleteQueues(
 	address string, diskID protocol.DiskID, states []*shardState, mapEpoch uint64,
 ) error {
-	if err := s.deleteSlots.Acquire(s.ctx, 1); err != nil {
+	err := s.deleteSlots.Acquire(s.ctx, 1)
+	if err != nil {
 		return err
 	}
 	defer s.deleteSlots.Release(1)
@@ -154,17 +162,23 @@ func (s *Server) drainDeleteQueues(
 		sequences := map[*shardState]uint64{}
 		for len(states) > 0 && len(request.FragmentIds) < deleteBatchFragments*protocol.FragmentIDSize {
 			state := states[0]
-			machine, afterSequence := state.machine.Load(), max(sequences[state], state.deletes.getSequence(diskID))
-			fragmentIDs, sequence, err := machine.ReadDeleteQueue(s.host.DB(), diskID, afterSequence, deleteBatchFragments)
+			machine := state.machine.Load()
+			afterSequence := max(sequences[state], state.deletes.getSequence(diskID))
+			fragmentIDs, sequence, err := machine.ReadDeleteQueue(
+				s.host.DB(), diskID, afterSequence, deleteBatchFragments,
+			)
 			if err != nil {
 				return err
 			}
-			request.FragmentIds, sequences[state] = append(request.FragmentIds, fragmentIDs...), sequence
-			if count := uint64(len(fragmentIDs) / protocol.FragmentIDSize); count == 0 || count >= machine.GetStats().DeleteQueues[diskID].FragmentCount {
+			request.FragmentIds = append(request.FragmentIds, fragmentIDs...)
+			sequences[state] = sequence
+			count := uint64(len(fragmentIDs) / protocol.FragmentIDSize)
+			if count == 0 || count >= machine.GetStats().DeleteQueues[diskID].FragmentCount {
 				states = states[1:]
 			}
 		}
-		if err := s.sendDeletes(address, request); err != nil {
+		err := s.sendDeletes(address, request)
+		if err != nil {
 			return err
 		}
 		for state, sequence := range sequences {
@@ -180,7 +194,9 @@ func (s *Server) sendDeletes(address string, request *protocol.DeleteFragmentsRe
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, deleteTimeout)
 	defer cancel()
-	payload, err := s.options.Router.Pool().Call(ctx, address, rpc.Request{Method: protocol.Method_DELETE_FRAGMENTS, Message: request})
+	payload, err := s.options.Router.Pool().Call(ctx, address, rpc.Request{
+		Method: protocol.Method_DELETE_FRAGMENTS, Message: request,
+	})
 	payload.Release()
 	if err == nil {
 		s.metrics.deletedFragments.Add(float64(len(request.FragmentIds) / protocol.FragmentIDSize))

@@ -43,7 +43,8 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	activity.LookupLatencyCounts, activity.LookupCount = listLatencyCounts(s.metrics.lookupLatency)
 	request.Activity = activity
 	for _, status := range s.host.ListGroups() {
-		if otherID := status.Divergence.LeaderReplicaID; otherID != 0 {
+		otherID := status.Divergence.LeaderReplicaID
+		if otherID != 0 {
 			other := &protocol.Replica{Id: otherID}
 			divergence := &protocol.Divergence{GroupId: status.GroupID, OtherNodeId: other.NodeID()}
 			request.Divergences = append(request.Divergences, divergence)
@@ -57,7 +58,9 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		}
 		if status.GroupID != protocol.ControlGroupID {
 			stats := s.getShard(status.GroupID).GetStats()
-			report.ObjectCount, report.ObjectBytes, report.QueuedDeleteCount = stats.ObjectCount, stats.ObjectBytes, countQueuedDeletes(stats)
+			report.ObjectCount = stats.ObjectCount
+			report.ObjectBytes = stats.ObjectBytes
+			report.QueuedDeleteCount = countQueuedDeletes(stats)
 			lookups := &s.shards[status.GroupID].lookups
 			report.RequestCount = status.AppliedIndex + lookups.directCount.Load() + lookups.forwardedCount.Load()
 			now, isConfirmed := s.options.Clock.ReadConfirmedTime()

@@ -40,9 +40,11 @@ func (s *Server) beginListing(
 	ctx context.Context, shardIDs []protocol.ShardID, limit uint32, keyFieldSizes ...int,
 ) ([]shardRead, []*protocol.Redirect, error) {
 	// A bound that follows a key or a common prefix is longer than the key.
-	if size := slices.Max(keyFieldSizes); limit < 1 || size > 2*protocol.MaxKeyBytes {
+	size := slices.Max(keyFieldSizes)
+	if limit < 1 || size > 2*protocol.MaxKeyBytes {
 		return nil, nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-			"listing has limit %d and a prefix, delimiter or start of %d bytes, expected at least 1 and at most %d", limit, size, 2*protocol.MaxKeyBytes)
+			"listing has limit %d and a prefix, delimiter or start of %d bytes, expected at least 1 and at most %d",
+			limit, size, 2*protocol.MaxKeyBytes)
 	}
 	slices.Sort(shardIDs)
 	return s.confirmShards(ctx, slices.Compact(shardIDs))
@@ -131,11 +133,13 @@ func mergeObjects(
 	}))
 	heap.Init(&merged)
 	delimiter := []byte(request.Delimiter)
-	limit, size := int(min(request.Limit, protocol.MaxListEntries)), 0
+	limit := int(min(request.Limit, protocol.MaxListEntries))
+	size := 0
 	for len(merged) > 0 && len(entries) < limit && size < maxListResponseBytes {
 		var entry *protocol.ListEntry
 		key := merged[0].Key()
-		if index := bytes.Index(key[len(request.Prefix):], delimiter); (index >= 0) && (len(delimiter) > 0) {
+		index := bytes.Index(key[len(request.Prefix):], delimiter)
+		if (index >= 0) && (len(delimiter) > 0) {
 			entry = &protocol.ListEntry{Key: string(key[:len(request.Prefix)+index+len(delimiter)])}
 			// No UTF-8 key contains 0xff, so this bound is above every key under the prefix.
 			end := append([]byte(entry.Key), 0xff)
@@ -179,7 +183,9 @@ func (h *iteratorHeap) reorderFirst(hasKey bool) {
 	}
 }
 
-func (s *Server) handleListUploads(ctx context.Context, call *rpc.Call, request *protocol.ListUploadsRequest) (rpc.Message, error) {
+func (s *Server) handleListUploads(
+	ctx context.Context, call *rpc.Call, request *protocol.ListUploadsRequest,
+) (rpc.Message, error) {
 	permission := clustermap.Read
 	if call.KeyID() == protocol.NodeKeyID {
 		// In S3, ListMultipartUploads belongs to writers.

@@ -39,7 +39,8 @@ func (q *lookupQueue) push(l *lookup) error {
 	default:
 		q.last.next = l
 	}
-	q.last, l.next = l, nil
+	q.last = l
+	l.next = nil
 	q.length++
 	if q.idleWorkerCount > 0 && q.length > (maxLookupWorkers-q.idleWorkerCount)*backlogPerWorker {
 		q.idleWorkerCount--

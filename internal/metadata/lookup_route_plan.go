@@ -104,5 +104,7 @@ func (p *routePlan) choosePeer(shard busyShard, shareRate float64) protocol.Node
 		return cost
 	}
 	nodeIDs := slices.Collect(maps.Keys(p.peerRates))
-	return slices.MinFunc(nodeIDs, func(a, b protocol.NodeID) int { return cmp.Compare(computeCost(a), computeCost(b)) })
+	return slices.MinFunc(nodeIDs, func(a, b protocol.NodeID) int {
+		return cmp.Compare(computeCost(a), computeCost(b))
+	})
 }

@@ -51,7 +51,9 @@ func TestRoutesLevelZipfLoad(t *testing.T) {
 }
 
 func TestRouteRequiresImbalance(t *testing.T) {
-	computeRoute := func(leaderRate float64, previous *protocol.LookupRoute, peerRates map[protocol.NodeID]float64) []protocol.NodeID {
+	computeRoute := func(
+		leaderRate float64, previous *protocol.LookupRoute, peerRates map[protocol.NodeID]float64,
+	) []protocol.NodeID {
 		shard := busyShard{lookupRate: 2400, previousRoute: previous}
 		plan := routePlan{leaderNodeID: 1, shards: []busyShard{shard}, leaderRate: leaderRate, peerRates: peerRates}
 		return plan.computeRoutes()[shard.id].GetNodeIds()
@@ -61,8 +63,14 @@ func TestRouteRequiresImbalance(t *testing.T) {
 	require.Empty(t, computeRoute(50_000, previous, nil), "no peer answered")
 	require.Empty(t, computeRoute(2400, previous, map[protocol.NodeID]float64{2: 0, 3: 0}), "light load")
 	require.Empty(t, computeRoute(7000, nil, map[protocol.NodeID]float64{2: 5000, 3: 5200}), "below startImbalance")
-	require.Equal(t, []protocol.NodeID{3, 1}, computeRoute(7000, previous, map[protocol.NodeID]float64{2: 5000, 3: 5200}), "hysteresis")
-	require.Equal(t, []protocol.NodeID{2, 3}, computeRoute(7000, nil, map[protocol.NodeID]float64{2: 0, 3: 200}), "least busy first")
+	require.Equal(
+		t, []protocol.NodeID{3, 1}, computeRoute(7000, previous, map[protocol.NodeID]float64{2: 5000, 3: 5200}),
+		"hysteresis",
+	)
+	require.Equal(
+		t, []protocol.NodeID{2, 3}, computeRoute(7000, nil, map[protocol.NodeID]float64{2: 0, 3: 200}),
+		"least busy first",
+	)
 }
 
 func TestCongestedLeaderRoutesAtLowRates(t *testing.T) {

@@ -47,8 +47,12 @@ func (s *Server) registerMetrics() {
 			"Service time of puts and deletes that reached an outcome."),
 		lookupLatency: newLatencyHistogram(factory, prefix+"lookup_seconds",
 			"Service time of lookups, waits excluded."),
-		deletedFragments: factory.NewCounter(prometheus.CounterOpts{Name: prefix + "deleted_fragments_total", Help: "Fragment deletes that disks acknowledged."}),
-		deleteFailures:   factory.NewCounter(prometheus.CounterOpts{Name: prefix + "delete_failures_total", Help: "Batches of fragment deletes that failed."}),
+		deletedFragments: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "deleted_fragments_total", Help: "Fragment deletes that disks acknowledged.",
+		}),
+		deleteFailures: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "delete_failures_total", Help: "Batches of fragment deletes that failed.",
+		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "waiters", Help: "Lookups that wait for a key."},
 		func() float64 { return float64(s.waiterCount.Load()) })
@@ -75,8 +79,12 @@ func (s *Server) registerMetrics() {
 	}
 	addShardGauge("led_shards", "Shards that this server leads.", func(*shard.Stats) uint64 { return 1 })
 	addShardGauge("objects", "Objects in the led shards.", func(stats *shard.Stats) uint64 { return stats.ObjectCount })
-	addShardGauge("object_bytes", "Size of the objects in the led shards.", func(stats *shard.Stats) uint64 { return stats.ObjectBytes })
-	addShardGauge("queued_deletes", "Dead fragments in the led shards whose deletion is not acknowledged.", countQueuedDeletes)
+	addShardGauge("object_bytes", "Size of the objects in the led shards.", func(stats *shard.Stats) uint64 {
+		return stats.ObjectBytes
+	})
+	addShardGauge(
+		"queued_deletes", "Dead fragments in the led shards whose deletion is not acknowledged.", countQueuedDeletes,
+	)
 }
 
 func countQueuedDeletes(stats *shard.Stats) (count uint64) {

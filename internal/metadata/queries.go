@@ -29,14 +29,17 @@ func (s *Server) authorizeBucket(
 // convertCallerError returns the refusal of a call's Caller. A gateway would take UNAUTHENTICATED, which means that
 // its client's key is revoked, for a refusal of its own credential.
 func convertCallerError(call *rpc.Call, err error) error {
-	if (err != nil) && (call.KeyID() == protocol.NodeKeyID) && (protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED) {
+	if (err != nil) && (call.KeyID() == protocol.NodeKeyID) &&
+		(protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED) {
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "%v", err)
 	}
 	return err
 }
 
 // admitKey checks a request about one key, and returns the key's shard.
-func (s *Server) admitKey(call *rpc.Call, bucketID protocol.BucketID, key string, permission clustermap.Permission) (*shardState, error) {
+func (s *Server) admitKey(
+	call *rpc.Call, bucketID protocol.BucketID, key string, permission clustermap.Permission,
+) (*shardState, error) {
 	_, err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, permission, clustermap.RequireKey(key))
 	if err != nil {
 		return nil, err
@@ -45,12 +48,16 @@ func (s *Server) admitKey(call *rpc.Call, bucketID protocol.BucketID, key string
 }
 
 // queryKey runs a linearizable query on the shard of a key. It needs Create, because its subject is a write.
-func (s *Server) queryKey(ctx context.Context, call *rpc.Call, bucketID protocol.BucketID, key string, query func(*shard.Shard) (rpc.Message, error)) (rpc.Message, error) {
+func (s *Server) queryKey(
+	ctx context.Context, call *rpc.Call, bucketID protocol.BucketID, key string,
+	query func(*shard.Shard) (rpc.Message, error),
+) (rpc.Message, error) {
 	state, err := s.admitKey(call, bucketID, key, clustermap.Create)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.host.WaitForRead(ctx, state.id); err != nil {
+	err = s.host.WaitForRead(ctx, state.id)
+	if err != nil {
 		return nil, err
 	}
 	read := state.beginRead()
@@ -58,13 +65,17 @@ func (s *Server) queryKey(ctx context.Context, call *rpc.Call, bucketID protocol
 	return response, read.checkResult(err)
 }
 
-func (s *Server) handleGetOutcome(ctx context.Context, call *rpc.Call, request *protocol.GetOutcomeRequest) (rpc.Message, error) {
+func (s *Server) handleGetOutcome(
+	ctx context.Context, call *rpc.Call, request *protocol.GetOutcomeRequest,
+) (rpc.Message, error) {
 	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
 		return machine.GetOutcome(s.host.DB(), request)
 	})
 }
 
-func (s *Server) handleListParts(ctx context.Context, call *rpc.Call, request *protocol.ListPartsRequest) (rpc.Message, error) {
+func (s *Server) handleListParts(
+	ctx context.Context, call *rpc.Call, request *protocol.ListPartsRequest,
+) (rpc.Message, error) {
 	request.Limit = min(request.Limit, protocol.MaxListEntries)
 	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
 		return machine.ListParts(s.host.DB(), request)
@@ -74,12 +85,19 @@ func (s *Server) handleListParts(ctx context.Context, call *rpc.Call, request *p
 func (s *Server) handleGetVerdicts(
 	ctx context.Context, call *rpc.Call, request *protocol.GetVerdictsRequest,
 ) (rpc.Message, error) {
-	if count := len(request.FragmentIds) / protocol.FragmentIDSize; count > protocol.MaxBatchFragments {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "request names %d fragments, the limit is %d", count, protocol.MaxBatchFragments)
+	count := len(request.FragmentIds) / protocol.FragmentIDSize
+	if count > protocol.MaxBatchFragments {
+		return nil, protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "request names %d fragments, the limit is %d", count,
+			protocol.MaxBatchFragments,
+		)
 	}
 	if s.options.Router.View().Disk(request.DiskId).GetStoreId() != request.DiskStoreId {
 		s.options.Router.PromptRefresh()
-		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "the cluster map does not list store %016x as disk %d", request.DiskStoreId, request.DiskId)
+		return nil, protocol.Errorf(
+			protocol.Code_STALE_MAP, "the cluster map does not list store %016x as disk %d", request.DiskStoreId,
+			request.DiskId,
+		)
 	}
 	fragmentIDs, err := protocol.ParseFragmentIDs(request.FragmentIds)
 	if err != nil {
@@ -101,7 +119,9 @@ func (s *Server) handleGetVerdicts(
 		for _, read := range reads {
 			err := slot.YieldIfDue(ctx)
 			if err == nil {
-				err = s.readVerdicts(read, request.DiskId, fragmentIDs, indexesByShard[read.shard.id], response.Verdicts)
+				err = s.readVerdicts(
+					read, request.DiskId, fragmentIDs, indexesByShard[read.shard.id], response.Verdicts,
+				)
 			}
 			if err != nil {
 				return err

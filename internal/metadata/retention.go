@@ -14,7 +14,8 @@ func (s *Server) admitBucketSync(view *clustermap.View, keyID string, request *p
 		return err
 	}
 	epoch := view.Bucket(bucketID).GetRetentionPolicy().GetEpoch()
-	if minEpoch := request.Command.GetSyncBucket().MinPolicyEpoch; epoch < minEpoch {
+	minEpoch := request.Command.GetSyncBucket().MinPolicyEpoch
+	if epoch < minEpoch {
 		s.options.Router.PromptRefresh()
 		return protocol.Errorf(protocol.Code_STALE_MAP,
 			"the retention policy of bucket %d has epoch %d, expected at least %d", bucketID, epoch, minEpoch)

@@ -144,7 +144,8 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		Node: options.Node, Directory: options.Directory, FS: s.options.FS,
 		InitialAddresses: options.InitialAddresses, Settings: options.Settings, AdminKey: options.AdminKey,
 		WallClock: options.Clock.ReadTime,
-		OpenHost:  s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent, Logger: options.Logger,
+		OpenHost:  s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent,
+		Logger: options.Logger,
 	})
 	if err != nil {
 		s.transport.pool.Close()
@@ -155,7 +156,8 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	s.isOpen.Store(true)
 	go func() {
 		defer close(s.done)
-		if err := s.run(); !errors.Is(err, context.Canceled) {
+		err := s.run()
+		if !errors.Is(err, context.Canceled) {
 			s.runErr = err
 		}
 	}()
@@ -171,7 +173,9 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 			SegmentBytes:  min(cacheBytes/128, maxSegmentBytes),
 		},
 		FS: s.options.FS, Directory: directory, ClusterID: s.options.ClusterID, Transport: s.transport,
-		NewStateMachine:   func(groupID protocol.GroupID) multiraft.StateMachine { return s.newStateMachine(groupID, getGenesis()) },
+		NewStateMachine: func(groupID protocol.GroupID) multiraft.StateMachine {
+			return s.newStateMachine(groupID, getGenesis())
+		},
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID != protocol.ControlGroupID },
 		OnLeaderChange:    s.handleLeaderChange,
 		Logger:            s.options.Logger, Registerer: s.options.Registerer,
@@ -258,7 +262,9 @@ func (s *Server) beginQuery() (isAdmitted bool) {
 }
 
 // trackHandler keeps the database open while handle runs, and ends its context when the server stops.
-func trackHandler[Request any](s *Server, handle func(context.Context, *rpc.Call, *Request) (rpc.Message, error)) func(context.Context, *rpc.Call, *Request) (rpc.Message, error) {
+func trackHandler[Request any](
+	s *Server, handle func(context.Context, *rpc.Call, *Request) (rpc.Message, error),
+) func(context.Context, *rpc.Call, *Request) (rpc.Message, error) {
 	return func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
 		isAdmitted := s.beginQuery()
 		if !isAdmitted {

@@ -35,12 +35,15 @@ type shardRead struct {
 }
 
 func (state *shardState) beginRead() shardRead {
-	return shardRead{shard: state, leadershipChangeCount: state.leadershipChangeCount.Load(), machine: state.machine.Load()}
+	return shardRead{
+		shard: state, leadershipChangeCount: state.leadershipChangeCount.Load(), machine: state.machine.Load(),
+	}
 }
 
 // checkResult returns the read's own error if the server has led the shard since beginRead, and otherwise NOT_LEADER.
 func (r shardRead) checkResult(readErr error) error {
-	if count := r.shard.leadershipChangeCount.Load(); count != r.leadershipChangeCount || count%2 == 0 {
+	count := r.shard.leadershipChangeCount.Load()
+	if count != r.leadershipChangeCount || count%2 == 0 {
 		return protocol.Errorf(protocol.Code_NOT_LEADER, "the leader of shard %d changed during the read", r.shard.id)
 	}
 	return readErr
@@ -76,7 +79,9 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
 		CachedRowCount:    cachedRowCount / s.getShardCount(genesis),
 		CachedDeleteBytes: cacheBytes / 4 / s.getShardCount(genesis),
-		GetBucket:         func(bucketID protocol.BucketID) *protocol.Bucket { return s.options.Router.View().Bucket(bucketID) },
+		GetBucket: func(bucketID protocol.BucketID) *protocol.Bucket {
+			return s.options.Router.View().Bucket(bucketID)
+		},
 		OnApplied: func(index uint64, command *protocol.Command, result *protocol.CommandResult) {
 			s.logAppliedCommand(groupID, index, command, result.Outcome)
 		},
@@ -88,7 +93,8 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 // getShardCount may be called before the server has joined. A store that joined a formed cluster may have no
 // genesis. If the cached map is lost too, the result is the largest count, which selects the smallest caches.
 func (s *Server) getShardCount(genesis *protocol.ClusterMap) int {
-	if view := s.options.Router.View(); view != nil {
+	view := s.options.Router.View()
+	if view != nil {
 		return int(view.Settings().ShardCount)
 	}
 	return int(cmp.Or(genesis.GetSettings().GetShardCount(), protocol.MaxShardCount))
@@ -99,7 +105,8 @@ func (s *Server) handleLeaderChange(groupID protocol.GroupID, isLeader bool) {
 	if groupID == protocol.ControlGroupID {
 		return
 	}
-	if state := s.getShardState(groupID); state.isLeader() != isLeader {
+	state := s.getShardState(groupID)
+	if state.isLeader() != isLeader {
 		state.leadershipChangeCount.Add(1)
 		state.waiters.wakeAll()
 		s.changeLog.SetLeader(groupID, isLeader)
@@ -122,15 +129,20 @@ func (s *Server) computeShardID(bucketID protocol.BucketID, key string) protocol
 func (s *Server) checkShardIDs(shardIDs ...protocol.ShardID) error {
 	for _, shardID := range shardIDs {
 		if int(shardID) >= len(s.shards) {
-			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "shard ID %d is not below shard_count %d", shardID, len(s.shards))
+			return protocol.Errorf(
+				protocol.Code_INVALID_ARGUMENT, "shard ID %d is not below shard_count %d", shardID, len(s.shards),
+			)
 		}
 	}
 	return nil
 }
 
 // confirmShards confirms distinct shards together. Each of them is in either reads or redirects.
-func (s *Server) confirmShards(ctx context.Context, shardIDs []protocol.ShardID) (reads []shardRead, redirects []*protocol.Redirect, err error) {
-	if err := s.checkShardIDs(shardIDs...); err != nil {
+func (s *Server) confirmShards(ctx context.Context, shardIDs []protocol.ShardID) (
+	reads []shardRead, redirects []*protocol.Redirect, err error,
+) {
+	err = s.checkShardIDs(shardIDs...)
+	if err != nil {
 		return nil, nil, err
 	}
 	type confirmation struct {

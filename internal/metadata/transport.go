@@ -17,7 +17,8 @@ type raftTransport struct {
 }
 
 func (t raftTransport) Send(nodeID protocol.NodeID, batch []byte) {
-	if node := t.router.View().Node(nodeID); node != nil {
+	node := t.router.View().Node(nodeID)
+	if node != nil {
 		t.pool.SendWithProbe(t.router.GetAddress(node), protocol.Method_RAFT_MESSAGES, batch)
 	}
 }

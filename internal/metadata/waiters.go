@@ -48,7 +48,8 @@ func (set *waiterSet) park(l *lookup, changeCount uint64, timeout time.Duration)
 		set.serverWaiterCount.Add(-1)
 		return false, protocol.Errorf(protocol.Code_OVERLOADED, "%d lookups are waiting", maxWaiters)
 	}
-	name, w := objectName{l.request.BucketId, l.request.Key}, &waiter{lookup: l}
+	name := objectName{l.request.BucketId, l.request.Key}
+	w := &waiter{lookup: l}
 	if set.waiters[name] == nil {
 		set.waiters[name] = map[*waiter]struct{}{}
 	}
@@ -67,7 +68,8 @@ func (set *waiterSet) park(l *lookup, changeCount uint64, timeout time.Duration)
 func (set *waiterSet) remove(name objectName, w *waiter) (wasParked bool) {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	if _, wasParked = set.waiters[name][w]; wasParked {
+	_, wasParked = set.waiters[name][w]
+	if wasParked {
 		set.removeLocked(name, w)
 	}
 	return wasParked
@@ -77,7 +79,8 @@ func (set *waiterSet) removeLocked(name objectName, w *waiter) {
 	w.timer.Stop()
 	w.stopCloseWatch()
 	set.serverWaiterCount.Add(-1)
-	if delete(set.waiters[name], w); len(set.waiters[name]) == 0 {
+	delete(set.waiters[name], w)
+	if len(set.waiters[name]) == 0 {
 		delete(set.waiters, name)
 	}
 }

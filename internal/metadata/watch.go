@@ -41,17 +41,19 @@ func (s *Server) handleWatchObjects(
 		server: s, call: call, request: request, response: &protocol.WatchObjectsResponse{},
 		filter: changelog.Filter{BucketID: request.BucketId, Prefix: request.Prefix, Suffix: request.Suffix},
 	}
-	if err := q.checkAccess(); err != nil {
+	err := q.checkAccess()
+	if err != nil {
 		return nil, err
 	}
-	if err := q.validateRequest(); err != nil {
+	err = q.validateRequest()
+	if err != nil {
 		return nil, err
 	}
 	run := q.streamEvents
 	if request.SkipsExisting {
 		run = q.skipExisting
 	}
-	err := run(ctx)
+	err = run(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +82,8 @@ func (q *watchQuery) checkAccess() error {
 }
 
 func (q *watchQuery) validateRequest() error {
-	if err := protocol.ValidateWatchFilter(q.request.Prefix, q.request.Suffix); err != nil {
+	err := protocol.ValidateWatchFilter(q.request.Prefix, q.request.Suffix)
+	if err != nil {
 		return err
 	}
 	return protocol.ValidateWatchPositions(q.request.Positions, uint32(len(q.server.shards)))
@@ -122,7 +125,8 @@ func (q *watchQuery) streamEvents(ctx context.Context) error {
 		if (err != nil) || !q.isCaughtUp || !hasOnlyEvents {
 			return err
 		}
-		if err := q.checkAccess(); err != nil {
+		err = q.checkAccess()
+		if err != nil {
 			return err
 		}
 		isSent := q.call.SendPartialReply(q.response)

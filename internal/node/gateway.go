@@ -46,7 +46,8 @@ func (n *Node) startGateway() error {
 		return server.Serve(listener)
 	})
 	n.handOver = func(ctx context.Context) {
-		if err := server.Shutdown(ctx); err != nil {
+		err := server.Shutdown(ctx)
+		if err != nil {
 			logger.Warn("closing the S3 requests that are still in progress", "error", err)
 		}
 	}

@@ -34,7 +34,9 @@ func (n *Node) serveHTTP() error {
 	if err != nil {
 		return err
 	}
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.registry.MustRegister(
+		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+	)
 
 	adminRoutes := http.NewServeMux()
 	adminRoutes.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -49,8 +51,10 @@ func (n *Node) serveHTTP() error {
 	routes.Handle("GET /{$}", statuspage.NewHandler(n.router))
 
 	server := &http.Server{
-		Handler: routes, ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout, MaxHeaderBytes: httpMaxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(n.environment.Logger.Handler(), slog.LevelDebug), ConnContext: connlimit.ConnContext,
+		Handler: routes, ReadTimeout: httpReadTimeout, WriteTimeout: httpWriteTimeout,
+		MaxHeaderBytes: httpMaxHeaderBytes,
+		ErrorLog:       slog.NewLogLogger(n.environment.Logger.Handler(), slog.LevelDebug),
+		ConnContext:    connlimit.ConnContext,
 	}
 	n.closers = append(n.closers, server.Close)
 	n.runInBackground(func() error { return server.Serve(listener) })

@@ -108,18 +108,24 @@ func runOnce(ctx context.Context, nodeConfig config.Node, environment Environmen
 // Start recovers a node's local state and starts serving. The node joins the cluster in the background.
 func Start(nodeConfig config.Node, environment Environment) (*Node, error) {
 	environment.Logger = environment.Logger.With("node", nodeConfig.Name)
-	n := &Node{config: nodeConfig, environment: environment, registry: prometheus.NewRegistry(), handOver: func(context.Context) {}}
+	n := &Node{
+		config: nodeConfig, environment: environment, registry: prometheus.NewRegistry(),
+		handOver: func(context.Context) {},
+	}
 	n.clock = agent.NewClock(environment.WallClock)
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	startRole := map[string]func() error{
 		config.RoleStorage: n.startStorage, config.RoleMetadata: n.startMetadata, config.RoleGateway: n.startGateway,
 	}[nodeConfig.Role]
 	for _, step := range []func() error{nodeConfig.Validate, n.openDataDirectory, n.connect, startRole, n.serveHTTP} {
-		if err := step(); err != nil {
+		err := step()
+		if err != nil {
 			return nil, errors.Join(fmt.Errorf("start node %s: %w", nodeConfig.Name, err), n.Close())
 		}
 	}
-	environment.Logger.Info("started", "role", nodeConfig.Role, "address", nodeConfig.Address, "tls", n.tlsConfig != nil)
+	environment.Logger.Info(
+		"started", "role", nodeConfig.Role, "address", nodeConfig.Address, "tls", n.tlsConfig != nil,
+	)
 	return n, nil
 }
 
@@ -171,14 +177,16 @@ func (n *Node) onClose(closeResource func()) {
 // runInBackground makes the node fail if task returns an error before Close.
 func (n *Node) runInBackground(task func() error) {
 	n.goroutines.Go(func() {
-		if err := task(); err != nil {
+		err := task()
+		if err != nil {
 			n.cancel(err)
 		}
 	})
 }
 
 func (n *Node) openDataDirectory() error {
-	if err := filesystem.CreateDirectory(n.environment.FS, n.config.DataDirectory); err != nil {
+	err := filesystem.CreateDirectory(n.environment.FS, n.config.DataDirectory)
+	if err != nil {
 		return err
 	}
 	return n.lockDirectory(n.config.DataDirectory)
@@ -196,17 +204,20 @@ func (n *Node) lockDirectory(directory string) error {
 
 func (n *Node) getClientConfig() config.Client {
 	clientConfig := n.config.GetClientConfig()
-	clientConfig.Dial, clientConfig.WallClock = n.environment.Network.Dial, n.clock.ReadTime
+	clientConfig.Dial = n.environment.Network.Dial
+	clientConfig.WallClock = n.clock.ReadTime
 	return clientConfig
 }
 
 // connect builds what every role needs: the router, the RPC server and the agent.
 func (n *Node) connect() (err error) {
 	logger := n.environment.Logger
-	if n.tlsConfig, err = n.config.NewTLSConfig(); err != nil {
+	n.tlsConfig, err = n.config.NewTLSConfig()
+	if err != nil {
 		return err
 	}
-	if n.router, err = n.getClientConfig().NewRouter(logger); err != nil {
+	n.router, err = n.getClientConfig().NewRouter(logger)
+	if err != nil {
 		return err
 	}
 	n.onClose(n.router.Close)

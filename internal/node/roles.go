@@ -70,7 +70,9 @@ func (n *Node) startMetadata() error {
 	server, err := metadata.Start(n.ctx, metadata.Options{
 		Node: record, Directory: n.config.DataDirectory, FS: n.environment.FS, ClusterID: n.config.ClusterID,
 		InitialAddresses: genesis.MetadataAddresses, Settings: genesis.Settings.ToProto(),
-		AdminKey:          &protocol.AccessKey{Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true},
+		AdminKey: &protocol.AccessKey{
+			Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true,
+		},
 		AuditLogDirectory: n.config.AuditLogDirectory, AuditLogBytes: int64(n.config.AuditLogSize),
 		CacheBytes: int64(n.config.CacheSize), Router: n.router, Server: n.server, Agent: n.agent,
 		Clock: n.clock, Logger: n.environment.Logger, Registerer: n.registry,
@@ -79,7 +81,8 @@ func (n *Node) startMetadata() error {
 		return err
 	}
 	n.closers = append(n.closers, server.Close)
-	n.isRoleReady, n.handOver = server.IsReady, server.HandOver
+	n.isRoleReady = server.IsReady
+	n.handOver = server.HandOver
 	n.runInBackground(func() error {
 		select {
 		case <-server.Done():
@@ -88,7 +91,8 @@ func (n *Node) startMetadata() error {
 			return nil
 		}
 	})
-	if err := n.startExpiry(server); err != nil {
+	err = n.startExpiry(server)
+	if err != nil {
 		return err
 	}
 	return n.serveRPC()

@@ -26,12 +26,14 @@ func (n *Node) newS3TLSConfig() (*tls.Config, error) {
 		current.Store(&certificate)
 		return nil
 	}
-	if err := loadCertificate(); err != nil {
+	err := loadCertificate()
+	if err != nil {
 		return nil, err
 	}
 	n.runInBackground(func() error {
 		for async.Sleep(n.ctx, certificateReloadInterval) == nil {
-			if err := loadCertificate(); err != nil {
+			err := loadCertificate()
+			if err != nil {
 				n.environment.Logger.Warn("keeping the previous S3 certificate", "error", err)
 			}
 		}

@@ -16,7 +16,8 @@ func (c *CorsConfiguration) Validate() error {
 		return Errorf(Code_INVALID_ARGUMENT, "the CORS rules have %d bytes, the limit is %d", c.SizeVT(), MaxCORSBytes)
 	}
 	for _, rule := range c.GetRules() {
-		if err := rule.validate(); err != nil {
+		err := rule.validate()
+		if err != nil {
 			return err
 		}
 	}

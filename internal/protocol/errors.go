@@ -29,7 +29,8 @@ func (e *Error) Is(target error) bool {
 
 // GetCode returns the code of the first Error in err's chain, or Code_INTERNAL.
 func GetCode(err error) Code {
-	if protocolError, ok := errors.AsType[*Error](err); ok {
+	protocolError, ok := errors.AsType[*Error](err)
+	if ok {
 		return protocolError.Code
 	}
 	return Code_INTERNAL

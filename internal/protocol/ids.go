@@ -50,7 +50,9 @@ func NewAttemptID(bucketID BucketID, keyHash uint32, now time.Time) AttemptID {
 // ParseAttemptID checks the length of an encoded attempt ID.
 func ParseAttemptID(encoded []byte) (AttemptID, error) {
 	if len(encoded) != AttemptIDSize {
-		return AttemptID{}, Errorf(Code_INVALID_ARGUMENT, "attempt ID has %d bytes, expected %d", len(encoded), AttemptIDSize)
+		return AttemptID{}, Errorf(
+			Code_INVALID_ARGUMENT, "attempt ID has %d bytes, expected %d", len(encoded), AttemptIDSize,
+		)
 	}
 	return AttemptID(encoded), nil
 }
@@ -90,7 +92,9 @@ func ComputeFirstFragmentID(unixMs int64) FragmentID {
 // ParseFragmentID checks the length of an encoded fragment ID.
 func ParseFragmentID(encoded []byte) (FragmentID, error) {
 	if len(encoded) != FragmentIDSize {
-		return FragmentID{}, Errorf(Code_INVALID_ARGUMENT, "fragment ID has %d bytes, expected %d", len(encoded), FragmentIDSize)
+		return FragmentID{}, Errorf(
+			Code_INVALID_ARGUMENT, "fragment ID has %d bytes, expected %d", len(encoded), FragmentIDSize,
+		)
 	}
 	return FragmentID(encoded), nil
 }
@@ -98,7 +102,10 @@ func ParseFragmentID(encoded []byte) (FragmentID, error) {
 // ParseFragmentIDs splits concatenated fragment IDs.
 func ParseFragmentIDs(encoded []byte) ([]FragmentID, error) {
 	if len(encoded)%FragmentIDSize != 0 {
-		return nil, Errorf(Code_INVALID_ARGUMENT, "fragment ID list has %d bytes, expected a multiple of %d", len(encoded), FragmentIDSize)
+		return nil, Errorf(
+			Code_INVALID_ARGUMENT, "fragment ID list has %d bytes, expected a multiple of %d", len(encoded),
+			FragmentIDSize,
+		)
 	}
 	ids := make([]FragmentID, 0, len(encoded)/FragmentIDSize)
 	for chunk := range slices.Chunk(encoded, FragmentIDSize) {

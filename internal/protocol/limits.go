@@ -50,7 +50,8 @@ func ValidateKey(key string) error {
 func ValidateBucketName(name string) error {
 	if !bucketNamePattern.MatchString(name) {
 		return Errorf(Code_INVALID_ARGUMENT,
-			"bucket name %.80q must have 3 to 63 lowercase letters, digits, dots and hyphens, and begin and end with a letter or digit", name)
+			"bucket name %.80q must have 3 to 63 lowercase letters, digits, dots and hyphens, and begin and end "+
+				"with a letter or digit", name)
 	}
 	return nil
 }

@@ -34,20 +34,35 @@ func (s *Settings) Validate() error {
 		return Errorf(Code_INVALID_ARGUMENT, "shard_count is %d, expected 1 to %d", s.GetShardCount(), MaxShardCount)
 	case s.ReplicaCount != 1 && s.ReplicaCount != 3 && s.ReplicaCount != 5:
 		return Errorf(Code_INVALID_ARGUMENT, "replica_count is %d, expected 1, 3 or 5", s.ReplicaCount)
-	case s.DataFragmentCount < 1 || s.ParityFragmentCount < 1 || uint64(s.DataFragmentCount)+uint64(s.ParityFragmentCount) > MaxStripeFragments:
-		return Errorf(Code_INVALID_ARGUMENT, "data_fragments is %d and parity_fragments is %d, expected at least 1 each and at most %d together",
+	case s.DataFragmentCount < 1 || s.ParityFragmentCount < 1 ||
+		uint64(s.DataFragmentCount)+uint64(s.ParityFragmentCount) > MaxStripeFragments:
+		return Errorf(Code_INVALID_ARGUMENT,
+			"data_fragments is %d and parity_fragments is %d, expected at least 1 each and at most %d together",
 			s.DataFragmentCount, s.ParityFragmentCount, MaxStripeFragments)
 	case min(s.ReadLeaseMs, s.StageTimeoutMs, s.MultipartTimeoutMs, s.RepairDelayMs) < minTimerMs:
-		return Errorf(Code_INVALID_ARGUMENT, "read_lease (%d ms), stage_timeout (%d ms), multipart_timeout (%d ms) and repair_delay (%d ms) must each be at least 1s",
+		return Errorf(Code_INVALID_ARGUMENT,
+			"read_lease (%d ms), stage_timeout (%d ms), multipart_timeout (%d ms) and repair_delay (%d ms) must "+
+				"each be at least 1s",
 			s.ReadLeaseMs, s.StageTimeoutMs, s.MultipartTimeoutMs, s.RepairDelayMs)
 	case s.WriteIdRetentionMs < 2*s.StageTimeoutMs:
-		return Errorf(Code_INVALID_ARGUMENT, "write_id_retention (%d ms) must be at least twice stage_timeout (%d ms)", s.WriteIdRetentionMs, s.StageTimeoutMs)
+		return Errorf(
+			Code_INVALID_ARGUMENT, "write_id_retention (%d ms) must be at least twice stage_timeout (%d ms)",
+			s.WriteIdRetentionMs, s.StageTimeoutMs,
+		)
 	case s.InlineLimitBytes > MaxInlineBytes:
-		return Errorf(Code_INVALID_ARGUMENT, "inline_limit is %d bytes, the limit is %d", s.InlineLimitBytes, MaxInlineBytes)
+		return Errorf(
+			Code_INVALID_ARGUMENT, "inline_limit is %d bytes, the limit is %d", s.InlineLimitBytes, MaxInlineBytes,
+		)
 	case s.MinFragmentBytes < 1 || s.MinFragmentBytes > MaxFragmentBytes/2:
-		return Errorf(Code_INVALID_ARGUMENT, "min_fragment_size is %d bytes, expected 1 to %d", s.MinFragmentBytes, MaxFragmentBytes/2)
+		return Errorf(
+			Code_INVALID_ARGUMENT, "min_fragment_size is %d bytes, expected 1 to %d", s.MinFragmentBytes,
+			MaxFragmentBytes/2,
+		)
 	case s.RepairBytesPerSecond == 0 || s.ScrubBytesPerSecond == 0:
-		return Errorf(Code_INVALID_ARGUMENT, "repair_rate (%d) and scrub_rate (%d) must be positive", s.RepairBytesPerSecond, s.ScrubBytesPerSecond)
+		return Errorf(
+			Code_INVALID_ARGUMENT, "repair_rate (%d) and scrub_rate (%d) must be positive", s.RepairBytesPerSecond,
+			s.ScrubBytesPerSecond,
+		)
 	}
 	return nil
 }

@@ -31,15 +31,23 @@ func (s *Stripe) FragmentID(fragmentIndex int) FragmentID {
 
 // Validate checks a stripe's structure. The other Stripe methods require it.
 func (s *Stripe) Validate() error {
-	if _, err := ParseAttemptID(s.GetAttemptId()); err != nil {
+	_, err := ParseAttemptID(s.GetAttemptId())
+	if err != nil {
 		return err
 	}
 	fragmentCount := len(s.DiskIds)
-	if s.DataFragmentCount == 0 || int(s.DataFragmentCount) > fragmentCount || fragmentCount > MaxStripeFragments || len(s.Checksums) != fragmentCount {
-		return Errorf(Code_INVALID_ARGUMENT, "stripe has data_fragment_count %d, %d disks and %d checksums", s.DataFragmentCount, fragmentCount, len(s.Checksums))
+	if s.DataFragmentCount == 0 || int(s.DataFragmentCount) > fragmentCount || fragmentCount > MaxStripeFragments ||
+		len(s.Checksums) != fragmentCount {
+		return Errorf(
+			Code_INVALID_ARGUMENT, "stripe has data_fragment_count %d, %d disks and %d checksums", s.DataFragmentCount,
+			fragmentCount, len(s.Checksums),
+		)
 	}
 	if s.Size == 0 || s.FragmentSize() > MaxFragmentBytes || s.Offset > MaxObjectBytes {
-		return Errorf(Code_INVALID_ARGUMENT, "stripe has size %d at offset %d with data_fragment_count %d", s.Size, s.Offset, s.DataFragmentCount)
+		return Errorf(
+			Code_INVALID_ARGUMENT, "stripe has size %d at offset %d with data_fragment_count %d", s.Size, s.Offset,
+			s.DataFragmentCount,
+		)
 	}
 	for index, diskID := range s.DiskIds {
 		if diskID == 0 || slices.Contains(s.DiskIds[:index], diskID) {
@@ -48,7 +56,9 @@ func (s *Stripe) Validate() error {
 	}
 	for _, replacement := range s.Replacements {
 		if int(replacement.FragmentIndex) >= fragmentCount || len(replacement.AttemptId) != AttemptIDSize {
-			return Errorf(Code_INVALID_ARGUMENT, "stripe has an invalid replacement for fragment %d", replacement.FragmentIndex)
+			return Errorf(
+				Code_INVALID_ARGUMENT, "stripe has an invalid replacement for fragment %d", replacement.FragmentIndex,
+			)
 		}
 	}
 	return nil

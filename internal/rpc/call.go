@@ -43,10 +43,13 @@ type messagePointer[T any] interface {
 // HandleAsync registers a handler that runs on a goroutine that may read many connections. It must not block,
 // and call must be answered exactly once, from any goroutine, even if the request is one-way.
 // A method may be registered, or replaced, while the server is serving.
-func HandleAsync[T any, Pointer messagePointer[T]](s *Server, method protocol.Method, access Access, handle func(call *Call, request *T)) {
+func HandleAsync[T any, Pointer messagePointer[T]](
+	s *Server, method protocol.Method, access Access, handle func(call *Call, request *T),
+) {
 	s.handlers[method].Store(&handler{access: access, dispatch: func(call *Call, message []byte) {
 		request := new(T)
-		if err := call.decodeRequest(Pointer(request), message); err != nil {
+		err := call.decodeRequest(Pointer(request), message)
+		if err != nil {
 			call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "malformed %s request: %v", method, err))
 			return
 		}
@@ -54,11 +57,16 @@ func HandleAsync[T any, Pointer messagePointer[T]](s *Server, method protocol.Me
 	}})
 }
 
-// Handle registers a handler that runs on its own goroutine and whose results answer the call. ctx ends with the connection.
-func Handle[T any, Pointer messagePointer[T]](s *Server, method protocol.Method, access Access, handle func(ctx context.Context, call *Call, request *T) (Message, error)) {
+// Handle registers a handler that runs on its own goroutine and whose results answer the call. ctx ends with the
+// connection.
+func Handle[T any, Pointer messagePointer[T]](
+	s *Server, method protocol.Method, access Access,
+	handle func(ctx context.Context, call *Call, request *T) (Message, error),
+) {
 	HandleAsync[T, Pointer](s, method, access, func(call *Call, request *T) {
 		s.goroutines.Go(func() {
-			if response, err := handle(call.Context(), call, request); err != nil {
+			response, err := handle(call.Context(), call, request)
+			if err != nil {
 				call.Fail(err)
 			} else {
 				call.Reply(response)
@@ -78,9 +86,14 @@ func (s *Server) findHandler(method protocol.Method, keyID string) (*handler, er
 	case h.access == AccessKey || keyID == protocol.NodeKeyID:
 		return h, nil
 	case h.access == AccessNode:
-		return nil, protocol.Errorf(protocol.Code_PERMISSION_DENIED, "method %s is reserved for nodes, but the caller has access key %q", method, keyID)
+		return nil, protocol.Errorf(
+			protocol.Code_PERMISSION_DENIED, "method %s is reserved for nodes, but the caller has access key %q",
+			method, keyID,
+		)
 	case s.options.IsAdmin == nil || !s.options.IsAdmin(keyID):
-		return nil, protocol.Errorf(protocol.Code_PERMISSION_DENIED, "method %s requires an administrator key, which %q is not", method, keyID)
+		return nil, protocol.Errorf(
+			protocol.Code_PERMISSION_DENIED, "method %s requires an administrator key, which %q is not", method, keyID,
+		)
 	}
 	return h, nil
 }
@@ -104,7 +117,8 @@ type Call struct {
 
 func (c *Call) decodeRequest(request Message, encoded []byte) error {
 	if !c.connection.isNode() {
-		if err := checkExpansion(request, encoded); err != nil {
+		err := checkExpansion(request, encoded)
+		if err != nil {
 			return err
 		}
 	}
@@ -156,8 +170,10 @@ func ConvertError(err error) *protocol.Error {
 	if len(result.Message) > maxErrorBytes {
 		result.Message = result.Message[:maxErrorBytes]
 	}
-	if cause, hasCode := errors.AsType[*protocol.Error](err); hasCode {
-		result.Code, result.LeaderNodeId = cause.Code, cause.LeaderNodeId
+	cause, hasCode := errors.AsType[*protocol.Error](err)
+	if hasCode {
+		result.Code = cause.Code
+		result.LeaderNodeId = cause.LeaderNodeId
 		result.Route = cause.Route
 		result.IsClusterUnformed = cause.IsClusterUnformed
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
@@ -176,7 +192,8 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 		c.finish()
 		return
 	}
-	if err := c.encodeReply(kind, message, payload); err != nil {
+	err := c.encodeReply(kind, message, payload)
+	if err != nil {
 		c.reply.release()
 		// An error message is within every limit.
 		_ = c.encodeReply(kindError, ConvertError(err), nil)
@@ -202,10 +219,13 @@ func (c *Call) encodeReply(kind frameKind, message Message, payload *buffer.Buff
 		c.reply.setTiming(c.measureTiming())
 	}
 	c.reply.costBytes += cap(payload.GetBytes())
-	server, queuedBytes := c.connection.server, c.connection.sender.queuedBytes.Load()
-	if c.reply.costBytes > smallReplyBytes && !server.hasRoom(queuedBytes, server.replyBytes.Load(), int64(c.reply.costBytes)) {
+	server := c.connection.server
+	queuedBytes := c.connection.sender.queuedBytes.Load()
+	if c.reply.costBytes > smallReplyBytes &&
+		!server.hasRoom(queuedBytes, server.replyBytes.Load(), int64(c.reply.costBytes)) {
 		server.overloadCount.Add(1)
-		return protocol.Errorf(protocol.Code_OVERLOADED, "server is overloaded: unread replies hold %d bytes, %d of them on this connection",
+		return protocol.Errorf(protocol.Code_OVERLOADED,
+			"server is overloaded: unread replies hold %d bytes, %d of them on this connection",
 			server.replyBytes.Load(), queuedBytes)
 	}
 	return nil

@@ -22,13 +22,17 @@ func TestConcurrentCallsReturnTheirOwnBytes(t *testing.T) {
 		f := startLoopback(t, isTLS)
 		pool := f.newPool(t)
 		data := testutil.GenerateBytes(MaxPayloadBytes)
-		sizes := []int{0, 1, copiedPayloadBytes, copiedPayloadBytes + 1, recordBytes, 3*recordBytes - 1, readBufferBytes + 1, 1 << 20, MaxPayloadBytes - 100}
+		sizes := []int{
+			0, 1, copiedPayloadBytes, copiedPayloadBytes + 1, recordBytes, 3*recordBytes - 1, readBufferBytes + 1,
+			1 << 20, MaxPayloadBytes - 100,
+		}
 		var callers sync.WaitGroup
 		for callerIndex := range 6 {
 			callers.Go(func() {
 				for callIndex := range 2 * len(sizes) {
 					expected := data[callerIndex:][:sizes[(callerIndex+callIndex)%len(sizes)]]
-					message, response := &testMessage{KnownEpoch: uint64(callerIndex*1000 + callIndex)}, new(testMessage)
+					message := &testMessage{KnownEpoch: uint64(callerIndex*1000 + callIndex)}
+					response := new(testMessage)
 					third := len(expected) / 3
 					payload, err := pool.Call(t.Context(), f.address, Request{
 						Method: methodEcho, Message: message, Response: response, IsBulk: callIndex%3 == 0,
@@ -36,7 +40,9 @@ func TestConcurrentCallsReturnTheirOwnBytes(t *testing.T) {
 					})
 					assert.NoError(t, err)
 					assert.Equal(t, message.KnownEpoch, response.KnownEpoch)
-					assert.True(t, bytes.Equal(expected, payload.GetBytes()), "payload of %d bytes differs", len(expected))
+					assert.True(
+						t, bytes.Equal(expected, payload.GetBytes()), "payload of %d bytes differs", len(expected),
+					)
 					payload.Release()
 				}
 			})
@@ -51,13 +57,16 @@ func TestCancelReleasesPayloadWhileServerIsBlocked(t *testing.T) {
 		f := startLoopback(t, isTLS)
 		pool := f.newPool(t)
 		original := bytes.Repeat([]byte{1}, 2<<20)
-		isReceiving, resume := make(chan struct{}, callCount), make(chan struct{})
+		isReceiving := make(chan struct{}, callCount)
+		resume := make(chan struct{})
 		receivedCount := 0
 		HandleAsync(f.server, methodCustom, AccessKey, func(call *Call, _ *testMessage) {
 			isReceiving <- struct{}{}
 			<-resume
 			receivedCount++
-			assert.True(t, bytes.Equal(original, call.Payload().Bytes), "the server received bytes written after Cancel")
+			assert.True(
+				t, bytes.Equal(original, call.Payload().Bytes), "the server received bytes written after Cancel",
+			)
 			call.Reply(nil)
 		})
 		payload := bytes.Clone(original)
@@ -65,7 +74,8 @@ func TestCancelReleasesPayloadWhileServerIsBlocked(t *testing.T) {
 		var results []<-chan error
 		for range callCount {
 			pending, result := f.startCall(pool, Request{Method: methodCustom, Payload: [][]byte{payload}})
-			pendings, results = append(pendings, pending), append(results, result)
+			pendings = append(pendings, pending)
+			results = append(results, result)
 		}
 		<-isReceiving
 		uncertainCount := 0
@@ -91,16 +101,30 @@ func TestErrorsKeepCodeAndHint(t *testing.T) {
 		_, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom})
 		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
 		Handle(f.server, methodCustom, AccessKey, func(context.Context, *Call, *testMessage) (Message, error) {
-			return nil, fmt.Errorf("shard 3: %w", &protocol.Error{Code: protocol.Code_NOT_LEADER, Message: "not leader", LeaderNodeId: 7})
+			return nil, fmt.Errorf("shard 3: %w", &protocol.Error{
+				Code: protocol.Code_NOT_LEADER, Message: "not leader", LeaderNodeId: 7,
+			})
 		})
 		_, err = pool.Call(t.Context(), f.address, Request{Method: methodCustom})
-		require.True(t, err.(*protocol.Error).EqualVT(&protocol.Error{Code: protocol.Code_NOT_LEADER, Message: "shard 3: not leader", LeaderNodeId: 7})) //nolint:errorlint // The reply is not wrapped.
+		//nolint:errorlint // The reply is not wrapped.
+		require.True(
+			t,
+			err.(*protocol.Error).EqualVT(&protocol.Error{
+				Code: protocol.Code_NOT_LEADER, Message: "shard 3: not leader", LeaderNodeId: 7,
+			}),
+		)
 
-		_, err = pool.Call(t.Context(), f.address, Request{Method: methodEcho, Payload: [][]byte{make([]byte, MaxPayloadBytes+1)}})
+		_, err = pool.Call(t.Context(), f.address, Request{
+			Method: methodEcho, Payload: [][]byte{make([]byte, MaxPayloadBytes+1)},
+		})
 		testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
-		_, err = pool.Call(t.Context(), f.address, Request{Method: methodEcho, Message: &protocol.RevokeKeyRequest{Id: "wrong wire type"}})
+		_, err = pool.Call(t.Context(), f.address, Request{
+			Method: methodEcho, Message: &protocol.RevokeKeyRequest{Id: "wrong wire type"},
+		})
 		require.ErrorContains(t, err, "malformed WRITE_FRAGMENT request")
-		_, err = pool.Call(t.Context(), f.address, Request{Method: methodRead, Message: &testMessage{KnownEpoch: MaxPayloadBytes + 1}})
+		_, err = pool.Call(t.Context(), f.address, Request{
+			Method: methodRead, Message: &testMessage{KnownEpoch: MaxPayloadBytes + 1},
+		})
 		require.ErrorContains(t, err, "cannot send the reply")
 		require.NoError(t, f.callEcho(pool))
 		synctest.Wait()
@@ -110,7 +134,8 @@ func TestErrorsKeepCodeAndHint(t *testing.T) {
 
 func TestSendCopiesAndBoundsItsQueue(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, network *simnet.Network) {
-		calls, pool := f.holdCalls(methodCustom, AccessKey), f.newPool(t)
+		calls := f.holdCalls(methodCustom, AccessKey)
+		pool := f.newPool(t)
 		network.Stall("server")
 		payload := make([]byte, 1<<20)
 		for index := range 40 {

@@ -7,7 +7,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// An empty element takes 2 bytes on the wire and up to 200 once decoded, so a message's size alone does not bound its memory.
+// An empty element takes 2 bytes on the wire and up to 200 once decoded, so a message's size alone does not bound its
+// memory.
 const (
 	// uncheckedMessageBytes covers the requests of a small put or get.
 	uncheckedMessageBytes = 512
@@ -37,11 +38,15 @@ func checkExpansion(message Message, encoded []byte) error {
 		return nil
 	}
 	var contents messageContents
-	if err := contents.addMessage(reflected.ProtoReflect().Descriptor(), encoded); err != nil {
+	err := contents.addMessage(reflected.ProtoReflect().Descriptor(), encoded)
+	if err != nil {
 		return err
 	}
-	if limit := min(baseElementCount+len(encoded)/minElementBytes, maxElementCount); contents.elementCount > limit {
-		return fmt.Errorf("it has %d elements in %d bytes, the limit for that size is %d", contents.elementCount, len(encoded), limit)
+	limit := min(baseElementCount+len(encoded)/minElementBytes, maxElementCount)
+	if contents.elementCount > limit {
+		return fmt.Errorf(
+			"it has %d elements in %d bytes, the limit for that size is %d", contents.elementCount, len(encoded), limit,
+		)
 	}
 	if contents.unknownBytes > maxUnknownBytes {
 		return fmt.Errorf("it has %d bytes of unknown fields, the limit is %d", contents.unknownBytes, maxUnknownBytes)
@@ -57,7 +62,8 @@ func (c *messageContents) addMessage(schema protoreflect.MessageDescriptor, enco
 		if fieldBytes < 0 {
 			return protowire.ParseError(fieldBytes)
 		}
-		switch field := fields.ByNumber(number); {
+		field := fields.ByNumber(number)
+		switch {
 		case field == nil:
 			c.unknownBytes += fieldBytes
 		case wireType == protowire.BytesType:
@@ -65,7 +71,8 @@ func (c *messageContents) addMessage(schema protoreflect.MessageDescriptor, enco
 			if field.Message() != nil {
 				_, _, tagBytes := protowire.ConsumeTag(encoded)
 				nested, _ := protowire.ConsumeBytes(encoded[tagBytes:])
-				if err := c.addMessage(field.Message(), nested); err != nil {
+				err := c.addMessage(field.Message(), nested)
+				if err != nil {
 					return err
 				}
 			}

@@ -30,10 +30,18 @@ func TestRequestThatExpandsIsRefusedBeforeDecoding(t *testing.T) {
 		require.NoError(t, send(newCommitRequest(validPart, 10_000)))
 
 		unknownField := new(protocol.ProposeRequest)
-		require.NoError(t, unknownField.UnmarshalVT(protowire.AppendBytes(protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 2<<10))))
-		emptyIDs := &protocol.Command_AbortAttempts{AbortAttempts: &protocol.AbortAttempts{AttemptIds: make([][]byte, 1000)}}
+		require.NoError(
+			t,
+			unknownField.UnmarshalVT(protowire.AppendBytes(
+				protowire.AppendTag(nil, 999, protowire.BytesType), make([]byte, 2<<10),
+			)),
+		)
+		emptyIDs := &protocol.Command_AbortAttempts{
+			AbortAttempts: &protocol.AbortAttempts{AttemptIds: make([][]byte, 1000)},
+		}
 		for _, request := range []*protocol.ProposeRequest{
-			newCommitRequest(&protocol.Part{}, 1000), newCommitRequest(&protocol.Part{}, 2_000_000), newCommitRequest(validPart, 100_000),
+			newCommitRequest(&protocol.Part{}, 1000), newCommitRequest(&protocol.Part{}, 2_000_000),
+			newCommitRequest(validPart, 100_000),
 			{Command: &protocol.Command{Operation: emptyIDs}}, unknownField,
 		} {
 			err := send(request)
@@ -49,9 +57,12 @@ func FuzzExpansion(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(seed, uint8(40))
 	f.Fuzz(func(t *testing.T, unit []byte, repeatCount uint8) {
-		encoded, request := bytes.Repeat(unit, int(repeatCount)), new(protocol.ProposeRequest)
+		encoded := bytes.Repeat(unit, int(repeatCount))
+		request := new(protocol.ProposeRequest)
 		if checkExpansion(request, encoded) == nil && request.UnmarshalVT(encoded) == nil {
-			require.LessOrEqual(t, len(request.GetCommand().GetCommit().GetParts()), baseElementCount+len(encoded)/minElementBytes)
+			require.LessOrEqual(
+				t, len(request.GetCommand().GetCommit().GetParts()), baseElementCount+len(encoded)/minElementBytes,
+			)
 		}
 	})
 }

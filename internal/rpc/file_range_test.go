@@ -27,20 +27,26 @@ func (f *fixture) serveFile(t *testing.T, content []byte) (unreleased *sync.Wait
 	descriptor := int(file.Fd())
 	HandleAsync(f.server, methodCustom, AccessKey, func(call *Call, request *testMessage) {
 		unreleased.Add(1)
-		call.ReplyFile(request, &FileRange{Descriptor: descriptor, Offset: 1, Length: int64(request.KnownEpoch), Release: unreleased.Done})
+		call.ReplyFile(request, &FileRange{
+			Descriptor: descriptor, Offset: 1, Length: int64(request.KnownEpoch), Release: unreleased.Done,
+		})
 	})
 	return unreleased
 }
 
 func TestFileRepliesInterleaveWithOthers(t *testing.T) {
-	f, content := startLoopback(t, false), testutil.GenerateBytes(MaxPayloadBytes+1)
-	unreleased, pool := f.serveFile(t, content), f.newPool(t)
+	f := startLoopback(t, false)
+	content := testutil.GenerateBytes(MaxPayloadBytes + 1)
+	unreleased := f.serveFile(t, content)
+	pool := f.newPool(t)
 	var callers sync.WaitGroup
 	for _, size := range []int{1, copiedPayloadBytes, 1 << 20, 1<<20 + 1, MaxPayloadBytes, MaxPayloadBytes - 1} {
 		callers.Go(func() {
 			for range 8 {
 				response := new(testMessage)
-				payload, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom, Message: &testMessage{KnownEpoch: uint64(size)}, Response: response})
+				payload, err := pool.Call(t.Context(), f.address, Request{
+					Method: methodCustom, Message: &testMessage{KnownEpoch: uint64(size)}, Response: response,
+				})
 				assert.NoError(t, err)
 				assert.EqualValues(t, size, response.KnownEpoch)
 				assert.True(t, bytes.Equal(content[1:][:size], payload.GetBytes()), "payload of %d bytes differs", size)
@@ -55,8 +61,11 @@ func TestFileRepliesInterleaveWithOthers(t *testing.T) {
 
 func TestInvalidFileReplyFailsAndIsReleased(t *testing.T) {
 	f := startLoopback(t, false)
-	unreleased, pool := f.serveFile(t, make([]byte, 1000)), f.newPool(t)
-	_, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom, Message: &testMessage{KnownEpoch: MaxPayloadBytes + 1}})
+	unreleased := f.serveFile(t, make([]byte, 1000))
+	pool := f.newPool(t)
+	_, err := pool.Call(t.Context(), f.address, Request{
+		Method: methodCustom, Message: &testMessage{KnownEpoch: MaxPayloadBytes + 1},
+	})
 	testutil.RequireCode(t, protocol.Code_INTERNAL, err)
 	_, err = pool.Call(t.Context(), f.address, Request{Method: methodCustom, Message: &testMessage{KnownEpoch: 2000}})
 	testutil.RequireCode(t, protocol.Code_OUTCOME_UNKNOWN, err)
@@ -77,7 +86,8 @@ func TestOnlyPlainTCPCanSendFiles(t *testing.T) {
 
 func TestBulkConnectionsOpenOnlyWhenAllAreBusy(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
-		calls, pool := f.holdCalls(methodCustom, AccessKey), f.newPool(t)
+		calls := f.holdCalls(methodCustom, AccessKey)
+		pool := f.newPool(t)
 		connections := map[*serverConnection]bool{}
 		for callIndex := range 2 * busyCallCount * maxBulkConnections {
 			f.startCall(pool, Request{Method: methodCustom, IsBulk: true})

@@ -76,14 +76,19 @@ type fixture struct {
 }
 
 func startFixture(t testing.TB, network Network, address string, isTLS bool, options ServerOptions) *fixture {
-	f := &fixture{poolOptions: PoolOptions{ClusterID: testClusterID, Credential: newCredential("user"), Network: network}}
-	options.ClusterID, options.GetSecrets = testClusterID, getTestSecrets
+	f := &fixture{
+		poolOptions: PoolOptions{ClusterID: testClusterID, Credential: newCredential("user"), Network: network},
+	}
+	options.ClusterID = testClusterID
+	options.GetSecrets = getTestSecrets
 	options.IsAdmin = func(keyID string) bool { return keyID == "admin" }
 	if isTLS {
 		options.TLS, f.poolOptions.TLS = newTLSConfigs(t)
 	}
 	f.server = NewServer(options)
-	HandleAsync(f.server, methodEcho, AccessKey, func(call *Call, request *testMessage) { call.ReplyPayload(request, call.Payload()) })
+	HandleAsync(f.server, methodEcho, AccessKey, func(call *Call, request *testMessage) {
+		call.ReplyPayload(request, call.Payload())
+	})
 	HandleAsync(f.server, methodRead, AccessKey, func(call *Call, request *testMessage) {
 		call.ReplyPayload(nil, buffer.Get(int(min(request.KnownEpoch, 2*MaxPayloadBytes))))
 	})

@@ -83,9 +83,15 @@ func (p *prefix) validate() error {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"frame has a message of %d bytes, the limit is %d", p.messageBytes, messageLimit)
 	case uint(p.payloadBytes) > MaxPayloadBytes:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "frame has a payload of %d bytes, the limit is %d", p.payloadBytes, MaxPayloadBytes)
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "frame has a payload of %d bytes, the limit is %d", p.payloadBytes,
+			MaxPayloadBytes,
+		)
 	case (p.kind == kindPing || p.kind == kindPong) && p.getBodyBytes() > 0:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "ping or pong frame has a body of %d bytes, expected none", p.getBodyBytes())
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "ping or pong frame has a body of %d bytes, expected none",
+			p.getBodyBytes(),
+		)
 	}
 	return nil
 }
@@ -122,10 +128,11 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 	for _, piece := range payload {
 		p.payloadBytes += len(piece)
 	}
-	mustCopy = mustCopy || p.payloadBytes <= copiedPayloadBytes && f.file == nil
+	mustCopy = mustCopy || (p.payloadBytes <= copiedPayloadBytes && f.file == nil)
 	fileBytes := f.getFileBytes()
 	p.payloadBytes += fileBytes
-	if err := p.validate(); err != nil {
+	err := p.validate()
+	if err != nil {
 		return err
 	}
 	offset := prefixBytes + p.messageBytes
@@ -136,7 +143,8 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 	f.head = buffer.Get(headBytes)
 	p.encode(f.head.Bytes)
 	if protobufEnd > prefixBytes {
-		if _, err := message.MarshalToSizedBufferVT(f.head.Bytes[prefixBytes:protobufEnd]); err != nil {
+		_, err := message.MarshalToSizedBufferVT(f.head.Bytes[prefixBytes:protobufEnd])
+		if err != nil {
 			f.release()
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "encode %s message: %v", p.method, err)
 		}
@@ -156,7 +164,8 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 // newControlFrame returns a frame that belongs to no call.
 func newControlFrame(kind frameKind, message Message) *frame {
 	f := new(frame)
-	if err := f.encode(prefix{kind: kind}, message, nil, true); err != nil {
+	err := f.encode(prefix{kind: kind}, message, nil, true)
+	if err != nil {
 		panic(err)
 	}
 	return f
@@ -193,7 +202,8 @@ func (f *frame) copyRemainder() {
 		offset += copy(remainder.Bytes[offset:], piece)
 	}
 	f.release()
-	f.head, f.pieces = remainder, append(f.pieceStorage[:0], remainder.Bytes)
+	f.head = remainder
+	f.pieces = append(f.pieceStorage[:0], remainder.Bytes)
 }
 
 func (f *frame) release() {
@@ -203,5 +213,8 @@ func (f *frame) release() {
 		f.file.Release()
 		f.file = nil
 	}
-	f.head, f.ownedPayload, f.pieces, f.pieceStorage = nil, nil, nil, [3][]byte{}
+	f.head = nil
+	f.ownedPayload = nil
+	f.pieces = nil
+	f.pieceStorage = [3][]byte{}
 }

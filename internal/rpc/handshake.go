@@ -48,10 +48,12 @@ func writeHandshake(stream io.Writer, message *protocol.Handshake) error {
 // readHandshake returns the peer's next handshake message, or the error that it carries.
 func readHandshake(stream io.Reader) (*protocol.Handshake, error) {
 	var encoded [handshakePrefixBytes]byte
-	if _, err := io.ReadFull(stream, encoded[:]); err != nil {
+	_, err := io.ReadFull(stream, encoded[:])
+	if err != nil {
 		return nil, err
 	}
-	version, bodyBytes := binary.BigEndian.Uint16(encoded[4:]), binary.BigEndian.Uint16(encoded[6:])
+	version := binary.BigEndian.Uint16(encoded[4:])
+	bodyBytes := binary.BigEndian.Uint16(encoded[6:])
 	switch {
 	case !bytes.HasPrefix(encoded[:], []byte(handshakeMagic)):
 		return nil, newRefusal("peer does not use the cpstore wire protocol: it sent %q", encoded[:])
@@ -61,11 +63,13 @@ func readHandshake(stream io.Reader) (*protocol.Handshake, error) {
 		return nil, newRefusal("handshake message has %d bytes, the limit is %d", bodyBytes, maxHandshakeBytes)
 	}
 	body := make([]byte, bodyBytes)
-	if _, err := io.ReadFull(stream, body); err != nil {
+	_, err = io.ReadFull(stream, body)
+	if err != nil {
 		return nil, err
 	}
 	message := new(protocol.Handshake)
-	if err := message.UnmarshalVT(body); err != nil {
+	err = message.UnmarshalVT(body)
+	if err != nil {
 		return nil, newRefusal("malformed handshake message: %v", err)
 	}
 	if message.Error != nil {
@@ -75,7 +79,8 @@ func readHandshake(stream io.Reader) (*protocol.Handshake, error) {
 }
 
 func exchangeHandshake(stream io.ReadWriter, message *protocol.Handshake) (*protocol.Handshake, error) {
-	if err := writeHandshake(stream, message); err != nil {
+	err := writeHandshake(stream, message)
+	if err != nil {
 		return nil, err
 	}
 	return readHandshake(stream)
@@ -91,14 +96,18 @@ func newNonce() []byte {
 // the TLS session, so a proof cannot be relayed to another connection.
 func buildTranscript(stream io.ReadWriter, hello *protocol.Handshake, serverNonce []byte) ([]byte, error) {
 	var channelBinding, transcript []byte
-	if tlsConn, isTLS := stream.(*tls.Conn); isTLS {
+	tlsConn, isTLS := stream.(*tls.Conn)
+	if isTLS {
 		state := tlsConn.ConnectionState()
 		var err error
-		if channelBinding, err = state.ExportKeyingMaterial(channelBindingLabel, nil, sha256.Size); err != nil {
+		channelBinding, err = state.ExportKeyingMaterial(channelBindingLabel, nil, sha256.Size)
+		if err != nil {
 			return nil, err
 		}
 	}
-	for _, field := range [][]byte{[]byte(hello.ClusterId), []byte(hello.KeyId), hello.Nonce, serverNonce, channelBinding} {
+	for _, field := range [][]byte{
+		[]byte(hello.ClusterId), []byte(hello.KeyId), hello.Nonce, serverNonce, channelBinding,
+	} {
 		transcript = append(binary.BigEndian.AppendUint16(transcript, uint16(len(field))), field...)
 	}
 	return transcript, nil
@@ -118,9 +127,13 @@ func readHello(stream io.Reader, clusterID string) (*protocol.Handshake, error) 
 	case err != nil:
 		return nil, err
 	case hello.ClusterId != clusterID:
-		return nil, newRefusal("cluster ID mismatch: the client has %.64q, the server has %.64q", hello.ClusterId, clusterID)
+		return nil, newRefusal(
+			"cluster ID mismatch: the client has %.64q, the server has %.64q", hello.ClusterId, clusterID,
+		)
 	case hello.KeyId == "" || len(hello.Nonce) != nonceBytes:
-		return nil, newRefusal("missing credentials: the handshake requires a key ID and a nonce of %d bytes", nonceBytes)
+		return nil, newRefusal(
+			"missing credentials: the handshake requires a key ID and a nonce of %d bytes", nonceBytes,
+		)
 	}
 	return hello, nil
 }

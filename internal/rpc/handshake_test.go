@@ -65,12 +65,16 @@ func TestUnknownWireVersionIsRefused(t *testing.T) {
 
 func TestAccessClassesAndCloseConnections(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
-		for keyID, highestAccess := range map[string]Access{"user": AccessKey, "admin": AccessAdmin, protocol.NodeKeyID: AccessNode} {
+		for keyID, highestAccess := range map[string]Access{
+			"user": AccessKey, "admin": AccessAdmin, protocol.NodeKeyID: AccessNode,
+		} {
 			f.poolOptions.Credential = newCredential(keyID)
 			pool := f.newPool(t)
 			for access := range AccessNode + 1 {
 				HandleAsync(f.server, methodCustom, access, func(call *Call, _ *testMessage) { call.Reply(nil) })
-				_, err := pool.Call(t.Context(), f.address, Request{Method: methodCustom, Payload: [][]byte{make([]byte, 200<<10)}})
+				_, err := pool.Call(t.Context(), f.address, Request{
+					Method: methodCustom, Payload: [][]byte{make([]byte, 200<<10)},
+				})
 				if access <= highestAccess {
 					require.NoError(t, err)
 				} else {
@@ -86,7 +90,9 @@ func TestAccessClassesAndCloseConnections(t *testing.T) {
 
 func FuzzHandshake(f *testing.F) {
 	var valid bytes.Buffer
-	require.NoError(f, writeHandshake(&valid, &protocol.Handshake{ClusterId: testClusterID, KeyId: "user", Nonce: newNonce()}))
+	require.NoError(
+		f, writeHandshake(&valid, &protocol.Handshake{ClusterId: testClusterID, KeyId: "user", Nonce: newNonce()}),
+	)
 	require.NoError(f, writeHandshake(&valid, &protocol.Handshake{Proof: newNonce()}))
 	f.Add(valid.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -24,7 +24,9 @@ func TestClientThatNeverReadsHoldsBoundedMemory(t *testing.T) {
 		for _, method := range []protocol.Method{methodRead, methodCustom} {
 			socket := f.dialRaw(t)
 			for range callCount {
-				_, err := socket.Write(encodeFrame(t, prefix{kind: kindRequest, method: method}, &testMessage{KnownEpoch: replyBytes}, nil))
+				_, err := socket.Write(encodeFrame(
+					t, prefix{kind: kindRequest, method: method}, &testMessage{KnownEpoch: replyBytes}, nil,
+				))
 				require.NoError(t, err)
 			}
 		}
@@ -34,7 +36,9 @@ func TestClientThatNeverReadsHoldsBoundedMemory(t *testing.T) {
 		}
 		synctest.Wait()
 		require.Less(t, f.server.replyBytes.Load(), int64(testMemoryBytes/4+2*replyBytes))
-		_, err := f.newPool(t).Call(t.Context(), f.address, Request{Method: methodRead, Message: &testMessage{KnownEpoch: replyBytes}})
+		_, err := f.newPool(t).Call(t.Context(), f.address, Request{
+			Method: methodRead, Message: &testMessage{KnownEpoch: replyBytes},
+		})
 		require.NoError(t, err)
 		time.Sleep(writeTimeout + time.Second)
 		require.Zero(t, f.server.replyBytes.Load())
@@ -44,7 +48,8 @@ func TestClientThatNeverReadsHoldsBoundedMemory(t *testing.T) {
 
 func TestOverloadSparesNodeTrafficAndPings(t *testing.T) {
 	runSimulated(t, ServerOptions{MaxMemoryBytes: testMemoryBytes}, func(t *testing.T, f *fixture, _ *simnet.Network) {
-		calls, raftCalls := f.holdCalls(methodCustom, AccessKey), f.holdCalls(protocol.Method_RAFT_SNAPSHOT, AccessNode)
+		calls := f.holdCalls(methodCustom, AccessKey)
+		raftCalls := f.holdCalls(protocol.Method_RAFT_SNAPSHOT, AccessNode)
 		small := Request{Method: methodCustom, Payload: [][]byte{make([]byte, 128<<10)}}
 		large := Request{Method: methodCustom, Payload: [][]byte{make([]byte, 4<<20)}}
 		var pool *Pool
@@ -61,7 +66,9 @@ func TestOverloadSparesNodeTrafficAndPings(t *testing.T) {
 		require.NoError(t, f.callEcho(pool))
 
 		f.poolOptions.Credential = newCredential(protocol.NodeKeyID)
-		_, raftResult := f.startCall(f.newPool(t), Request{Method: protocol.Method_RAFT_SNAPSHOT, Payload: large.Payload})
+		_, raftResult := f.startCall(f.newPool(t), Request{
+			Method: protocol.Method_RAFT_SNAPSHOT, Payload: large.Payload,
+		})
 		(<-raftCalls).Reply(nil)
 		require.NoError(t, <-raftResult)
 
@@ -117,7 +124,8 @@ func TestMalformedFrameGetsClearError(t *testing.T) {
 		"ping or pong":            {kind: kindPing, payloadBytes: 1},
 	} {
 		runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
-			socket, encoded := f.dialRaw(t), make([]byte, prefixBytes)
+			socket := f.dialRaw(t)
+			encoded := make([]byte, prefixBytes)
 			invalid.encode(encoded)
 			_, err := socket.Write(encoded)
 			require.NoError(t, err)

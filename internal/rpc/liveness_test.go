@@ -53,7 +53,8 @@ func TestCancelledCallStillDetectsSilence(t *testing.T) {
 
 func TestPingsKeepLongCallAliveAndStopWhenIdle(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, _ *simnet.Network) {
-		calls, pool := f.holdCalls(methodCustom, AccessKey), f.newPool(t)
+		calls := f.holdCalls(methodCustom, AccessKey)
+		pool := f.newPool(t)
 		require.NoError(t, f.callEcho(pool))
 		receiveCount := &pool.getPeer(f.address).connections[0].Load().receiveCount
 		countPongsPerMinute := func() uint64 {
@@ -95,7 +96,8 @@ func TestSlowUploadReceivesPongs(t *testing.T) {
 
 func TestReconnectAfterReset(t *testing.T) {
 	runSimulated(t, ServerOptions{}, func(t *testing.T, f *fixture, network *simnet.Network) {
-		calls, pool := f.holdCalls(methodCustom, AccessKey), f.newPool(t)
+		calls := f.holdCalls(methodCustom, AccessKey)
+		pool := f.newPool(t)
 		_, result := f.startCall(pool, Request{Method: methodCustom})
 		call := <-calls
 		network.ResetConnections("server")

@@ -53,7 +53,8 @@ func (p *peer) submit(f *frame, pending *Pending, isBulk bool) error {
 			return newDialError(p.address, err)
 		}
 		// A connection leaves its slot before it refuses frames, so this loop does not spin.
-		if isOpen, err := c.submit(f, pending); isOpen {
+		isOpen, err := c.submit(f, pending)
+		if isOpen {
 			return err
 		}
 	}
@@ -78,23 +79,30 @@ func newDialError(address string, cause error) error {
 // newTransportError describes a request that got no reply.
 func newTransportError(address string, method protocol.Method, mayHaveArrived bool, cause error) error {
 	if mayHaveArrived {
-		return fmt.Errorf("%w: %w", protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "no reply to %s from %s", method, address), cause)
+		return fmt.Errorf(
+			"%w: %w", protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "no reply to %s from %s", method, address), cause,
+		)
 	}
-	return fmt.Errorf("%w: %w", protocol.Errorf(protocol.Code_UNAVAILABLE, "%s was not sent to %s", method, address), cause)
+	return fmt.Errorf(
+		"%w: %w", protocol.Errorf(protocol.Code_UNAVAILABLE, "%s was not sent to %s", method, address), cause,
+	)
 }
 
 // selectBulkSlot returns the bulk connection with the fewest open calls or, if all are busy, an empty slot.
 func (p *peer) selectBulkSlot() int {
-	bestIndex, minCallCount := 0, math.MaxInt
+	bestIndex := 0
+	minCallCount := math.MaxInt
 	for index := 1; index <= maxBulkConnections; index++ {
 		callCount := busyCallCount - 1
-		if c := p.connections[index].Load(); c != nil {
+		c := p.connections[index].Load()
+		if c != nil {
 			c.mutex.Lock()
 			callCount = len(c.calls)
 			c.mutex.Unlock()
 		}
 		if callCount < minCallCount {
-			bestIndex, minCallCount = index, callCount
+			bestIndex = index
+			minCallCount = callCount
 		}
 	}
 	return bestIndex
@@ -102,7 +110,8 @@ func (p *peer) selectBulkSlot() int {
 
 func (p *peer) getConnection(slotIndex int) (*clientConnection, error) {
 	slot := &p.connections[slotIndex]
-	if c := slot.Load(); c != nil {
+	c := slot.Load()
+	if c != nil {
 		return c, nil
 	}
 	isOpen := p.pool.starts.TryEnter()
@@ -112,13 +121,14 @@ func (p *peer) getConnection(slotIndex int) (*clientConnection, error) {
 	defer p.pool.starts.Done()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch c := slot.Load(); {
+	c = slot.Load()
+	switch {
 	case c != nil:
 		return c, nil
 	case time.Now().Before(p.nextDialTime):
 		return nil, p.dialError
 	}
-	c := newClientConnection(p, slot)
+	c = newClientConnection(p, slot)
 	slot.Store(c)
 	p.pool.dialCount.Add(1)
 	p.pool.goroutines.Go(c.connect)
@@ -155,7 +165,8 @@ func (p *peer) isResponsive() bool {
 		return false
 	}
 	for index := range p.connections {
-		if c := p.connections[index].Load(); c != nil && c.isSilent() {
+		c := p.connections[index].Load()
+		if c != nil && c.isSilent() {
 			return false
 		}
 	}

@@ -83,8 +83,11 @@ func (p *Pending) complete(answer prefix, message []byte, payload *buffer.Buffer
 			return decodeError(message)
 		}
 		if p.response != nil {
-			if err := p.response.UnmarshalVT(message); err != nil {
-				return protocol.Errorf(protocol.Code_INTERNAL, "malformed %s reply from %s: %v", p.method, p.connection.peer.address, err)
+			err := p.response.UnmarshalVT(message)
+			if err != nil {
+				return protocol.Errorf(
+					protocol.Code_INTERNAL, "malformed %s reply from %s: %v", p.method, p.connection.peer.address, err,
+				)
 			}
 		}
 		p.payload, payload = payload, nil
@@ -98,7 +101,8 @@ func (p *Pending) complete(answer prefix, message []byte, payload *buffer.Buffer
 
 func decodeError(message []byte) error {
 	result := new(protocol.Error)
-	if err := result.UnmarshalVT(message); err != nil {
+	err := result.UnmarshalVT(message)
+	if err != nil {
 		return protocol.Errorf(protocol.Code_INTERNAL, "malformed error reply: %v", err)
 	}
 	return result

@@ -51,6 +51,8 @@ func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 
 // Listen accepts connections whose infrequent keep-alive probes free those of unreachable clients.
 func (TCP) Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: disablePacing, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute}}
+	config := net.ListenConfig{
+		Control: disablePacing, KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 10 * time.Minute},
+	}
 	return config.Listen(context.Background(), "tcp", address)
 }

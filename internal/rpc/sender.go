@@ -109,7 +109,8 @@ func (s *sender) cork() {
 func (s *sender) uncork() {
 	s.mutex.Lock()
 	mustFlush := !s.isFlushing && s.head != nil
-	s.isCorked, s.isFlushing = false, s.isFlushing || mustFlush
+	s.isCorked = false
+	s.isFlushing = s.isFlushing || mustFlush
 	s.mutex.Unlock()
 	if mustFlush {
 		s.flush(flushInline)
@@ -119,7 +120,8 @@ func (s *sender) uncork() {
 // flush never blocks. The caller owns the write side and gives it up.
 func (s *sender) flush(mode flushMode) {
 	if mode == flushInline && s.socket.rawConn != nil {
-		if err := s.writeBatch(false); err != nil {
+		err := s.writeBatch(false)
+		if err != nil {
 			go s.onError(err)
 			return
 		}
@@ -135,7 +137,8 @@ func (s *sender) writeUntilIdle(mode flushMode) {
 		runtime.Gosched()
 	}
 	for {
-		if err := s.writeBatch(true); err != nil {
+		err := s.writeBatch(true)
+		if err != nil {
 			s.onError(err)
 			return
 		}
@@ -166,10 +169,12 @@ func (s *sender) writeBatch(mayBlock bool) error {
 		return err
 	}
 	if s.unsent == nil {
-		if err := s.stageBatch(); err != nil {
+		err := s.stageBatch()
+		if err != nil {
 			return err
 		}
-		if s.unsent = s.socket.takeStaged(); s.unsent == nil {
+		s.unsent = s.socket.takeStaged()
+		if s.unsent == nil {
 			return nil
 		}
 	}
@@ -185,7 +190,8 @@ func (s *sender) writeBatch(mayBlock bool) error {
 		if !mayBlock {
 			return nil
 		}
-		if err := s.socket.writeBlocking(s.unsent.Bytes); err != nil {
+		err := s.socket.writeBlocking(s.unsent.Bytes)
+		if err != nil {
 			return err
 		}
 	}
@@ -214,7 +220,9 @@ func (s *sender) visitBatchLocked(maxBytes int, visit func(piece []byte) (hasRoo
 func (s *sender) refillLocked() {
 	if s.active == nil {
 		s.mutex.Lock()
-		s.active, s.head, s.tail = s.head, nil, nil
+		s.active = s.head
+		s.head = nil
+		s.tail = nil
 		s.mutex.Unlock()
 	}
 }
@@ -232,7 +240,8 @@ func (s *sender) writeDirect() (isBlocked bool, err error) {
 		writeCount, err = s.socket.writeVectorsNow()
 	}
 	s.advanceLocked(writeCount)
-	if f := s.active; err == nil && f != nil && f.file != nil && len(f.pieces) == 0 {
+	f := s.active
+	if err == nil && f != nil && f.file != nil && len(f.pieces) == 0 {
 		err = s.socket.sendFileNow(f.file)
 		isBlocked = f.file.Length > 0
 		s.advanceLocked(0)
@@ -262,7 +271,8 @@ func (s *sender) stageBatch() (err error) {
 				continue
 			}
 			copyCount := min(len(piece), recordBytes-len(record))
-			record, piece = append(record, piece[:copyCount]...), piece[copyCount:]
+			record = append(record, piece[:copyCount]...)
+			piece = piece[copyCount:]
 			if len(record) == recordBytes {
 				_, err = s.stream.Write(record)
 				record = record[:0]
@@ -284,7 +294,8 @@ func (s *sender) advanceLocked(byteCount int) {
 			consumedCount := min(byteCount, len(f.pieces[0]))
 			byteCount -= consumedCount
 			f.isStarted = true
-			if f.pieces[0] = f.pieces[0][consumedCount:]; len(f.pieces[0]) == 0 {
+			f.pieces[0] = f.pieces[0][consumedCount:]
+			if len(f.pieces[0]) == 0 {
 				f.pieces = f.pieces[1:]
 			}
 		}
@@ -292,7 +303,8 @@ func (s *sender) advanceLocked(byteCount int) {
 			break
 		}
 		costBytes += f.costBytes
-		s.active, f.next = f.next, nil
+		s.active = f.next
+		f.next = nil
 		f.release()
 		f.isWritten.Store(f.isStarted)
 	}
@@ -330,7 +342,10 @@ func (s *sender) close() {
 	defer s.ioMutex.Unlock()
 	s.mutex.Lock()
 	lists := [...]*frame{s.active, s.head}
-	s.active, s.head, s.tail, s.isClosed = nil, nil, nil, true
+	s.active = nil
+	s.head = nil
+	s.tail = nil
+	s.isClosed = true
 	s.mutex.Unlock()
 	costBytes := 0
 	for _, f := range lists {

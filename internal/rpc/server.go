@@ -39,7 +39,8 @@ type ServerOptions struct {
 	// GetSecrets returns the valid secrets of a key. No secrets or an UNAUTHENTICATED
 	// error refuses the client; any other error tells it to try again.
 	GetSecrets func(ctx context.Context, keyID string) ([]string, error)
-	// IsAdmin decides AccessAdmin for each call of a key other than protocol.NodeKeyID. It must not block. Nil admits none.
+	// IsAdmin decides AccessAdmin for each call of a key other than protocol.NodeKeyID. It must not block. Nil admits
+	// none.
 	IsAdmin func(keyID string) bool
 	// MaxConnections limits the connections of nodes and, separately, those of other keys. The default is 32768.
 	MaxConnections int
@@ -178,7 +179,9 @@ func (s *Server) admitConnection(c *serverConnection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.admittedCounts[c.isNode()] >= s.options.MaxConnections {
-		return protocol.Errorf(protocol.Code_OVERLOADED, "the server has reached its limit of %d connections", s.options.MaxConnections)
+		return protocol.Errorf(
+			protocol.Code_OVERLOADED, "the server has reached its limit of %d connections", s.options.MaxConnections,
+		)
 	}
 	s.admittedCounts[c.isNode()]++
 	c.usage = cmp.Or(s.usageByKey[c.keyID], new(keyUsage))

@@ -98,7 +98,8 @@ func (c *serverConnection) runHandshake() error {
 		err = c.server.admitConnection(c)
 	}
 	if err != nil {
-		if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+		refusal, isRefusal := errors.AsType[*protocol.Error](err)
+		if isRefusal {
 			_ = writeHandshake(stream, &protocol.Handshake{Error: refusal})
 			if getTLSState(stream).DidResume {
 				c.discardInput()
@@ -106,7 +107,8 @@ func (c *serverConnection) runHandshake() error {
 		}
 		return err
 	}
-	if err := writeHandshake(stream, acceptance); err != nil {
+	err = writeHandshake(stream, acceptance)
+	if err != nil {
 		return err
 	}
 	c.reader = frameReader{stream: stream, onProgress: c.sendKeepAlive}
@@ -179,8 +181,11 @@ func (c *serverConnection) serveFrames() (err error) {
 
 // reportViolation tells the peer why its connection closes, if err is a violation of the protocol.
 func (c *serverConnection) reportViolation(err error) {
-	if violation, isViolation := errors.AsType[*protocol.Error](err); isViolation {
-		c.server.logWarning("closing connection", "remote_address", c.socket.RemoteAddr(), "key_id", c.keyID, "error", err)
+	violation, isViolation := errors.AsType[*protocol.Error](err)
+	if isViolation {
+		c.server.logWarning(
+			"closing connection", "remote_address", c.socket.RemoteAddr(), "key_id", c.keyID, "error", err,
+		)
 		c.send(newControlFrame(kindClose, violation), flushAsync)
 		c.discardInput()
 	}
@@ -195,7 +200,8 @@ func (c *serverConnection) discardInput() {
 
 // beginFrame reads a prefix, and answers a ping or begins the arrival of a request.
 func (c *serverConnection) beginFrame() error {
-	if err := c.waitForReplyRoom(); err != nil {
+	err := c.waitForReplyRoom()
+	if err != nil {
 		return err
 	}
 	p, err := c.readPrefix()
@@ -294,10 +300,11 @@ func (c *serverConnection) sendKeepAlive() {
 	}
 }
 
-// hasRoom reports whether a connection that uses usedBytes of a budget, whose total use is totalBytes, may add costBytes.
+// hasRoom reports whether a connection that uses usedBytes of a budget, whose total use is totalBytes, may add
+// costBytes.
 func (s *Server) hasRoom(usedBytes, totalBytes, costBytes int64) bool {
 	limit := s.options.MaxMemoryBytes
-	return usedBytes+costBytes <= guaranteedBytes || usedBytes < limit/4 && totalBytes < limit
+	return usedBytes+costBytes <= guaranteedBytes || (usedBytes < limit/4 && totalBytes < limit)
 }
 
 // hasRequestRoom is hasRoom for a request. Only a connection's guarantee is exempt from the limit of its key.
@@ -319,7 +326,8 @@ func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) err
 	for waitTime := time.Duration(0); !c.hasRequestRoom(budget, costBytes); waitTime += admissionInterval {
 		if p.getBodyBytes() < largeRequestBytes || waitTime >= admissionTimeout || c.ctx.Err() != nil {
 			c.server.overloadCount.Add(1)
-			return protocol.Errorf(protocol.Code_OVERLOADED, "server is overloaded: unanswered requests hold %d bytes, %d of them on this connection",
+			return protocol.Errorf(protocol.Code_OVERLOADED,
+				"server is overloaded: unanswered requests hold %d bytes, %d of them on this connection",
 				budget.Load(), c.requestBytes.Load())
 		}
 		c.uncork()
@@ -327,7 +335,8 @@ func (c *serverConnection) admitRequest(call *Call, p prefix, access Access) err
 		time.Sleep(admissionInterval)
 		call.RecordDequeue()
 	}
-	call.budget, call.costBytes = budget, costBytes
+	call.budget = budget
+	call.costBytes = costBytes
 	return nil
 }
 
@@ -353,6 +362,8 @@ func (c *serverConnection) waitForReplyRoom() error {
 }
 
 func (c *serverConnection) hasReplyBacklog() bool {
-	queuedBytes, limit := c.sender.queuedBytes.Load(), c.server.options.MaxMemoryBytes
-	return queuedBytes > guaranteedBytes && (queuedBytes > limit/32 || c.server.replyBytes.Load() > limit/2) && c.ctx.Err() == nil
+	queuedBytes := c.sender.queuedBytes.Load()
+	limit := c.server.options.MaxMemoryBytes
+	return queuedBytes > guaranteedBytes && (queuedBytes > limit/32 || c.server.replyBytes.Load() > limit/2) &&
+		c.ctx.Err() == nil
 }

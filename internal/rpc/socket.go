@@ -59,7 +59,8 @@ type socket struct {
 func newSocket(conn net.Conn, receiveCount *atomic.Uint64) *socket {
 	s := &socket{Conn: conn, receiveCount: receiveCount}
 	// A wrapper that embeds a TCPConn may rely on seeing every Read and Write, so only the concrete type qualifies.
-	if tcpConn, isTCP := conn.(*net.TCPConn); isTCP {
+	tcpConn, isTCP := conn.(*net.TCPConn)
+	if isTCP {
 		s.useDescriptor(tcpConn)
 	}
 	return s
@@ -71,7 +72,8 @@ func (s *socket) Read(target []byte) (int, error) {
 		if len(target) >= readBufferBytes/2 {
 			return s.receive(target)
 		}
-		if _, err := s.receive(nil); err != nil {
+		_, err := s.receive(nil)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -82,7 +84,8 @@ func (s *socket) Read(target []byte) (int, error) {
 
 func (s *socket) peekByte() (byte, error) {
 	if len(s.unread) == 0 {
-		if _, err := s.receive(nil); err != nil {
+		_, err := s.receive(nil)
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -141,7 +144,8 @@ func (s *socket) receiveFromDescriptor(target []byte) (readCount int, err error)
 
 func (s *socket) releaseReadBuffer() {
 	s.readBuffer.Release()
-	s.readBuffer, s.unread = nil, nil
+	s.readBuffer = nil
+	s.unread = nil
 }
 
 func (s *socket) writeBlocking(data []byte) error {
@@ -183,7 +187,8 @@ func (s *socket) reserveStaged(byteCount int) {
 }
 
 func (s *socket) reserveStagedLocked(byteCount int) {
-	if data := s.staged.GetBytes(); s.staged == nil || cap(data)-len(data) < byteCount {
+	data := s.staged.GetBytes()
+	if s.staged == nil || cap(data)-len(data) < byteCount {
 		grown := buffer.Get(len(data) + byteCount)
 		grown.Bytes = append(grown.Bytes[:0], data...)
 		s.staged.Release()

@@ -28,7 +28,9 @@ const (
 var (
 	getDefaultCongestionControl = sync.OnceValue(func() string { return readSysctl("net.ipv4.tcp_congestion_control") })
 	hasSlowStartAfterIdle       = sync.OnceValue(func() bool { return readSysctl(slowStartAfterIdleSysctl) != "0" })
-	getListenBacklog            = sync.OnceValues(func() (int, error) { return strconv.Atoi(readSysctl(backlogSysctl)) })
+	getListenBacklog            = sync.OnceValues(func() (int, error) {
+		return strconv.Atoi(readSysctl(backlogSysctl))
+	})
 	// hasSmallIdleWindow is set once avoidSlowStart has found an affected connection.
 	hasSmallIdleWindow atomic.Bool
 )

@@ -84,10 +84,12 @@ func startClientTLS(socket *socket, address string, config *tls.Config, tickets 
 	}
 	tlsConn := tls.Client(&recordReader{socket: socket}, config)
 	err := tlsConn.Handshake()
-	if _, isPlaintext := errors.AsType[tls.RecordHeaderError](err); isPlaintext {
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	if isPlaintext {
 		return nil, newRefusal("the client is configured for TLS, but the server does not use TLS")
 	}
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	if isUntrusted {
 		return nil, newRefusal("the server's certificate is not trusted: %v", err)
 	}
 	return tlsConn, err
@@ -110,7 +112,8 @@ func usesShortHandshake(stream io.ReadWriter) bool {
 // startServerTLS returns the stream for the rest of the handshake, or for its refusal.
 func startServerTLS(socket *socket, config *tls.Config) (io.ReadWriter, error) {
 	firstByte, err := socket.peekByte()
-	switch isTLS := firstByte == tlsHandshakeRecordType; {
+	isTLS := firstByte == tlsHandshakeRecordType
+	switch {
 	case err != nil:
 		return socket, err
 	case isTLS && config == nil:

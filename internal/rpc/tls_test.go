@@ -32,7 +32,8 @@ func runTLSCluster(t *testing.T, test func(t *testing.T, c *tlsCluster)) {
 		serverConfig, clientConfig := newTLSConfigs(t)
 		clientConfig.ServerName = "server"
 		pool := NewPool(PoolOptions{
-			ClusterID: testClusterID, Credential: newCredential("user"), TLS: clientConfig, Network: network.Host("client"),
+			ClusterID: testClusterID, Credential: newCredential("user"), TLS: clientConfig,
+			Network: network.Host("client"),
 		})
 		defer pool.Close()
 		test(t, &tlsCluster{t: t, network: network, serverConfig: serverConfig, pool: pool})

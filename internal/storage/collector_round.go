@@ -111,7 +111,9 @@ func (r *round) applyVerdicts(ctx context.Context, ids []protocol.FragmentID) (v
 	if currentDiskID != r.diskID {
 		return nil, fmt.Errorf("the disk's ID has changed from %d to %d", r.diskID, currentDiskID)
 	}
-	for batch := range slices.Chunk(verdicts.selectIDs(ids, protocol.Verdict_VERDICT_DEAD), protocol.MaxBatchFragments) {
+	for batch := range slices.Chunk(
+		verdicts.selectIDs(ids, protocol.Verdict_VERDICT_DEAD), protocol.MaxBatchFragments,
+	) {
 		err := r.store.Delete(batch)
 		if err != nil {
 			return nil, err

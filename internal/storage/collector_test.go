@@ -18,7 +18,10 @@ func TestCollectorFollowsVerdicts(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.startNode("storage", 1)
 		time.Sleep(verdictDelay)
-		kept, dead, late, orphan := n.write(1, 0, 100), n.write(1, 1, 100), n.write(1, 0, 100), n.write(1, 1, 1<<20)
+		kept := n.write(1, 0, 100)
+		dead := n.write(1, 1, 100)
+		late := n.write(1, 0, 100)
+		orphan := n.write(1, 1, 1<<20)
 		c.setVerdict(protocol.Verdict_VERDICT_KEEP, kept)
 		c.setVerdict(protocol.Verdict_VERDICT_DEAD, dead)
 		time.Sleep(verdictDelay)
@@ -27,7 +30,9 @@ func TestCollectorFollowsVerdicts(t *testing.T) {
 		time.Sleep(stageTimeout - verdictDelay - time.Second)
 		c.setVerdict(protocol.Verdict_VERDICT_KEEP, late)
 		n.requirePresent(orphan)
-		require.InDelta(t, stageTimeout.Seconds(), n.getMetric("oldest_unconfirmed_fragment_age_seconds"), verdictDelay.Seconds())
+		require.InDelta(
+			t, stageTimeout.Seconds(), n.getMetric("oldest_unconfirmed_fragment_age_seconds"), verdictDelay.Seconds(),
+		)
 		c.inspect(func() { require.EqualValues(t, 2, c.diskReports[1].UnconfirmedFragmentCount) })
 
 		time.Sleep(verdictDelay)
@@ -86,7 +91,8 @@ func TestUnreachableShardDoesNotDelayOthers(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *testCluster) {
 		n := c.startNode("storage", 1)
 		c.network.Isolate(metadataAddresses[1])
-		reachable, unreachable := n.write(1, 0, 100), n.write(1, 1, 100)
+		reachable := n.write(1, 0, 100)
+		unreachable := n.write(1, 1, 100)
 		c.setVerdict(protocol.Verdict_VERDICT_DEAD, unreachable)
 		time.Sleep(stageTimeout + 2*verdictDelay)
 		n.requireAbsent(reachable)
@@ -107,7 +113,8 @@ func TestRestartFindsUnconfirmedAndLeakedFragments(t *testing.T) {
 			c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.write(1, 0, 1))
 		}
 		time.Sleep(time.Millisecond)
-		leaked, unconfirmed := n.write(1, 0, 1), n.write(1, 0, 1)
+		leaked := n.write(1, 0, 1)
+		unconfirmed := n.write(1, 0, 1)
 		c.setVerdict(protocol.Verdict_VERDICT_KEEP, leaked)
 		time.Sleep(verdictDelay)
 		c.inspect(func() { require.Equal(t, 2, c.requestCount) })
@@ -123,9 +130,12 @@ func TestRestartFindsUnconfirmedAndLeakedFragments(t *testing.T) {
 		for page := (&protocol.CountOrphansResponse{}); fragmentCount == 0 || len(page.Cursor) > 0; {
 			request := &protocol.CountOrphansRequest{DiskId: 1, Cursor: page.Cursor}
 			page = &protocol.CountOrphansResponse{}
-			_, err := n.call("admin", rpc.Request{Method: protocol.Method_COUNT_ORPHANS, Message: request, Response: page})
+			_, err := n.call("admin", rpc.Request{
+				Method: protocol.Method_COUNT_ORPHANS, Message: request, Response: page,
+			})
 			require.NoError(t, err)
-			fragmentCount, orphanCount = fragmentCount+page.FragmentCount, orphanCount+page.OrphanFragmentCount
+			fragmentCount += page.FragmentCount
+			orphanCount += page.OrphanFragmentCount
 		}
 		require.Equal(t, []uint64{confirmedCount + 1, 1}, []uint64{fragmentCount, orphanCount})
 		time.Sleep(3 * maxRoundInterval)

@@ -15,7 +15,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
-func (n *testNode) copyFragment(stripe *protocol.Stripe, sourceDiskID, targetDiskID protocol.DiskID) (testFragment, error) {
+func (n *testNode) copyFragment(
+	stripe *protocol.Stripe, sourceDiskID, targetDiskID protocol.DiskID,
+) (testFragment, error) {
 	attemptID := protocol.NewAttemptID(testBucketID, 0, time.Now())
 	fragmentIndex := slices.Index(stripe.DiskIds, sourceDiskID)
 	copies := []*protocol.FragmentCopy{{Stripe: stripe, AttemptId: attemptID[:], FragmentIndex: uint32(fragmentIndex)}}

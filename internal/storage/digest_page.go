@@ -64,7 +64,9 @@ func (p *digestPage) fetchComparisons(
 	var mutex sync.Mutex
 	results := map[protocol.ShardID]*protocol.ShardComparison{}
 	router := r.disk.options.Router
-	fetchFromServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+	fetchFromServer := func(
+		ctx context.Context, address string, shardIDs []protocol.ShardID,
+	) ([]*protocol.Redirect, error) {
 		request := &protocol.CompareDigestsRequest{DiskId: r.diskID, FirstUnixMs: p.firstUnixMs, EndUnixMs: p.endUnixMs}
 		for _, shardID := range shardIDs {
 			request.Shards = append(request.Shards, p.buildDigest(shardID, listsFingerprints))

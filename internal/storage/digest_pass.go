@@ -135,7 +135,8 @@ func (p *digestPass) readPage(r *round, cursor []byte) (page *digestPage, nextCu
 	}
 	page = &digestPage{firstUnixMs: decodeIssueTime(cursor), shards: map[protocol.ShardID][]segment.ListedFragment{}}
 	page.endUnixMs = r.computeIssueTime(r.settings.ComputeDigestAge())
-	switch nextUnixMs := decodeIssueTime(nextCursor); {
+	nextUnixMs := decodeIssueTime(nextCursor)
+	switch {
 	case (len(nextCursor) == 0) || (nextUnixMs >= page.endUnixMs):
 		nextCursor = nil
 	case nextUnixMs == page.firstUnixMs:

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// The delay before a store is opened again doubles with each failure while it was open. So a dying disk soon
+	// The delay before a store is opened again doubles with each failure while it was open. So a failing disk soon
 	// stays offline for longer than repair_delay. maxReopenDelay without a failure resets the delay.
 	minReopenDelay = 10 * time.Second
 	maxReopenDelay = time.Hour
@@ -101,7 +101,7 @@ func (s *diskSlot) superviseDisks(ctx context.Context) error {
 				reopenDelay = minReopenDelay
 			}
 			delay = reopenDelay
-			// These failures are no sign of a dying device, so the first one has no delay.
+			// These failures are no sign of a failing device, so the first one has no delay.
 			if errors.Is(failure, segment.ErrIndexCorrupt) || filesystem.IsFileLost(failure) {
 				delay -= minReopenDelay
 			}

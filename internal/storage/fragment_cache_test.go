@@ -85,7 +85,9 @@ func TestHotObjectIsSpreadOverTheCluster(t *testing.T) {
 			h.runReads(readCount, clientCount)
 			var shares []float64
 			for _, node := range slices.Concat(h.holders, h.others) {
-				shares = append(shares, float64(c.network.Host(node.name).GetSentBytes())/float64(readCount*len(h.data)))
+				shares = append(
+					shares, float64(c.network.Host(node.name).GetSentBytes())/float64(readCount*len(h.data)),
+				)
 				require.LessOrEqual(t, node.getMetric("cache_fills_total"), 1.0)
 			}
 			t.Logf("%d clients: the busiest server sent %.3f of the bytes", clientCount, slices.Max(shares))

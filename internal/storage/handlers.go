@@ -123,7 +123,8 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 	}
 	// Even a read that does not wait may queue I/O, and the queue of a hung device fills up.
 	if (blocks.Count <= maxInlineBlockCount) && (d.readGate.getError() == nil) {
-		if table, data := d.store.ReadCached(id, blocks); data != nil {
+		table, data := d.store.ReadCached(id, blocks)
+		if data != nil {
 			response.ChecksumTable = table
 			call.ReplyPayload(response, data)
 			return
@@ -211,7 +212,8 @@ func (s *Server) checkFragments(
 	if err != nil {
 		return nil, err
 	}
-	store, checksums := d.store, make([]uint64, len(ids))
+	store := d.store
+	checksums := make([]uint64, len(ids))
 	for i, id := range ids {
 		if request.VerifyData {
 			err = d.reads.RunRequest(ctx, call, func(*admission.Slot) error {
@@ -252,5 +254,7 @@ func (s *Server) countOrphans(
 	if err != nil {
 		return nil, err
 	}
-	return &protocol.CountOrphansResponse{FragmentCount: uint64(len(ids)), OrphanFragmentCount: orphanCount.Load(), Cursor: cursor}, nil
+	return &protocol.CountOrphansResponse{
+		FragmentCount: uint64(len(ids)), OrphanFragmentCount: orphanCount.Load(), Cursor: cursor,
+	}, nil
 }

@@ -60,8 +60,9 @@ type testCluster struct {
 func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{
-			t: t, network: simnet.New(), clusterMap: newTestMap(), mapChanged: make(chan struct{}), verdictOnAbort: protocol.Verdict_VERDICT_DEAD,
-			verdicts: map[protocol.AttemptID]protocol.Verdict{}, queryCounts: map[protocol.FragmentID]int{},
+			t: t, network: simnet.New(), clusterMap: newTestMap(), mapChanged: make(chan struct{}),
+			verdictOnAbort: protocol.Verdict_VERDICT_DEAD,
+			verdicts:       map[protocol.AttemptID]protocol.Verdict{}, queryCounts: map[protocol.FragmentID]int{},
 			diskReports: map[protocol.DiskID]*protocol.DiskReport{},
 		}
 		for _, address := range metadataAddresses {
@@ -73,7 +74,10 @@ func runWithCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 
 func newTestMap() *protocol.ClusterMap {
 	newGroup := func(groupID protocol.GroupID, nodeID protocol.NodeID) *protocol.Group {
-		return &protocol.Group{Id: groupID, PreferredLeaderNodeId: nodeID, Replicas: []*protocol.Replica{{Id: protocol.NewReplicaID(nodeID, 1)}}}
+		return &protocol.Group{
+			Id: groupID, PreferredLeaderNodeId: nodeID,
+			Replicas: []*protocol.Replica{{Id: protocol.NewReplicaID(nodeID, 1)}},
+		}
 	}
 	return &protocol.ClusterMap{
 		Epoch: 1,
@@ -132,10 +136,11 @@ func (c *testCluster) startMetadataServer(address string) {
 		}
 		return nil
 	})
-	handleLocked(c, server, protocol.Method_REPORT_FRAGMENTS, func(request *protocol.ReportFragmentsRequest) rpc.Message {
-		c.reportedIDs = append(c.reportedIDs, protocol.FragmentID(request.FragmentIds))
-		return nil
-	})
+	handleLocked(c, server, protocol.Method_REPORT_FRAGMENTS,
+		func(request *protocol.ReportFragmentsRequest) rpc.Message {
+			c.reportedIDs = append(c.reportedIDs, protocol.FragmentID(request.FragmentIds))
+			return nil
+		})
 	handleLocked(c, server, protocol.Method_PROPOSE, func(request *protocol.ProposeRequest) rpc.Message {
 		for _, encoded := range request.Command.GetAbortAttempts().AttemptIds {
 			assert.Equal(c.t, request.ShardId, protocol.AttemptID(encoded).ShardID(2))
@@ -161,9 +166,12 @@ func (c *testCluster) startMetadataServer(address string) {
 	})
 }
 
-func (c *testCluster) watchMap(ctx context.Context, _ *rpc.Call, request *protocol.WatchMapRequest) (rpc.Message, error) {
+func (c *testCluster) watchMap(
+	ctx context.Context, _ *rpc.Call, request *protocol.WatchMapRequest,
+) (rpc.Message, error) {
 	c.mutex.Lock()
-	isCurrent, changed := request.KnownEpoch == c.clusterMap.Epoch, c.mapChanged
+	isCurrent := request.KnownEpoch == c.clusterMap.Epoch
+	changed := c.mapChanged
 	c.mutex.Unlock()
 	if isCurrent {
 		select {
@@ -186,15 +194,20 @@ func (c *testCluster) registerNodeLocked(request *protocol.RegisterNodeRequest) 
 	m := c.clusterMap
 	nodeIndex := slices.IndexFunc(m.Nodes, func(node *protocol.Node) bool { return node.Name == request.Node.Name })
 	if nodeIndex < 0 {
-		nodeIndex, m.Nodes = len(m.Nodes), append(m.Nodes, request.Node)
+		nodeIndex = len(m.Nodes)
+		m.Nodes = append(m.Nodes, request.Node)
 		request.Node.Id = protocol.NodeID(len(m.Nodes))
 	}
 	response := &protocol.RegisterNodeResponse{NodeId: protocol.NodeID(nodeIndex + 1), Epoch: m.Epoch + 1}
 	for _, record := range request.Disks {
-		diskIndex := slices.IndexFunc(m.Disks, func(known *protocol.Disk) bool { return known.StoreId == record.StoreId })
+		diskIndex := slices.IndexFunc(m.Disks, func(known *protocol.Disk) bool {
+			return known.StoreId == record.StoreId
+		})
 		if diskIndex < 0 && record.StoreId != 0 {
-			diskIndex, m.Disks = len(m.Disks), append(m.Disks, record)
-			record.Id, record.NodeId = protocol.DiskID(len(m.Disks)), response.NodeId
+			diskIndex = len(m.Disks)
+			m.Disks = append(m.Disks, record)
+			record.Id = protocol.DiskID(len(m.Disks))
+			record.NodeId = response.NodeId
 		}
 		response.DiskIds = append(response.DiskIds, protocol.DiskID(diskIndex+1))
 	}
@@ -236,7 +249,10 @@ func (c *testCluster) startNode(name string, diskCount int) *testNode {
 		n.disks = append(n.disks, DiskConfig{Path: fmt.Sprintf("/disk-%d", i+1)})
 	}
 	for _, keyID := range []string{protocol.NodeKeyID, "admin", "reader", "writer"} {
-		n.pools[keyID] = rpc.NewPool(rpc.PoolOptions{ClusterID: testClusterID, Credential: rpc.Credential{KeyID: keyID, Secret: testSecret}, Network: c.network.Host("client")})
+		n.pools[keyID] = rpc.NewPool(rpc.PoolOptions{
+			ClusterID: testClusterID, Credential: rpc.Credential{KeyID: keyID, Secret: testSecret},
+			Network: c.network.Host("client"),
+		})
 		c.t.Cleanup(n.pools[keyID].Close)
 	}
 	require.NoError(c.t, n.start())
@@ -259,11 +275,13 @@ func (n *testNode) start() error {
 		Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
-	n.router, n.registry = router, prometheus.NewRegistry()
+	n.router = router
+	n.registry = prometheus.NewRegistry()
 	server, err := Start(t.Context(), Options{
 		Node:  &protocol.Node{Name: n.name, Address: n.name, Machine: n.name, Role: protocol.Role_ROLE_STORAGE},
 		Disks: n.disks,
-		FS:    n.memory, ClusterID: testClusterID, Router: router, Server: rpcServer, Agent: nodeAgent, Registerer: n.registry,
+		FS:    n.memory, ClusterID: testClusterID, Router: router, Server: rpcServer, Agent: nodeAgent,
+		Registerer: n.registry,
 	})
 	n.server, n.stop = server, sync.OnceFunc(func() {
 		rpcServer.Close()
@@ -306,17 +324,26 @@ func newTestFragment(diskID protocol.DiskID, shardID protocol.ShardID, size int)
 }
 
 func (f testFragment) newWrite() rpc.Request {
-	message := &protocol.WriteFragmentRequest{DiskId: f.diskID, FragmentId: f.id[:], ChecksumSeed: 7, ChecksumTable: f.table}
+	message := &protocol.WriteFragmentRequest{
+		DiskId: f.diskID, FragmentId: f.id[:], ChecksumSeed: 7, ChecksumTable: f.table,
+	}
 	return rpc.Request{Method: protocol.Method_WRITE_FRAGMENT, Message: message, Payload: [][]byte{f.data}}
 }
 
 func (f testFragment) newRead() rpc.Request {
-	message := &protocol.ReadFragmentRequest{DiskId: f.diskID, FragmentId: f.id[:], BlockCount: uint32(checksum.CountBlocks(len(f.data)))}
-	return rpc.Request{Method: protocol.Method_READ_FRAGMENT, Message: message, Response: &protocol.ReadFragmentResponse{}}
+	message := &protocol.ReadFragmentRequest{
+		DiskId: f.diskID, FragmentId: f.id[:], BlockCount: uint32(checksum.CountBlocks(len(f.data))),
+	}
+	return rpc.Request{
+		Method: protocol.Method_READ_FRAGMENT, Message: message, Response: &protocol.ReadFragmentResponse{},
+	}
 }
 
 func (f testFragment) newDelete() rpc.Request {
-	return rpc.Request{Method: protocol.Method_DELETE_FRAGMENTS, Message: &protocol.DeleteFragmentsRequest{DiskId: f.diskID, FragmentIds: f.id[:]}}
+	return rpc.Request{
+		Method:  protocol.Method_DELETE_FRAGMENTS,
+		Message: &protocol.DeleteFragmentsRequest{DiskId: f.diskID, FragmentIds: f.id[:]},
+	}
 }
 
 func (n *testNode) write(diskID protocol.DiskID, shardID protocol.ShardID, size int) testFragment {
@@ -352,11 +379,14 @@ func (n *testNode) requireAbsent(fragment testFragment) {
 }
 
 func (n *testNode) checkFragments(shouldVerify bool, fragments ...testFragment) []uint64 {
-	message, response := &protocol.CheckFragmentsRequest{DiskId: fragments[0].diskID, VerifyData: shouldVerify}, &protocol.CheckFragmentsResponse{}
+	message := &protocol.CheckFragmentsRequest{DiskId: fragments[0].diskID, VerifyData: shouldVerify}
+	response := &protocol.CheckFragmentsResponse{}
 	for _, fragment := range fragments {
 		message.FragmentIds = append(message.FragmentIds, fragment.id[:]...)
 	}
-	_, err := n.call(protocol.NodeKeyID, rpc.Request{Method: protocol.Method_CHECK_FRAGMENTS, Message: message, Response: response})
+	_, err := n.call(protocol.NodeKeyID, rpc.Request{
+		Method: protocol.Method_CHECK_FRAGMENTS, Message: message, Response: response,
+	})
 	require.NoError(n.cluster.t, err)
 	return response.Checksums
 }

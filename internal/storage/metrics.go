@@ -19,7 +19,9 @@ func (s *diskSlot) newMetrics() prometheus.Collector {
 		factory.NewGaugeFunc(prometheus.GaugeOpts(newOptions(name, help)), getValue)
 	}
 	addCounter := func(name, help string, getValue func() uint64) {
-		factory.NewCounterFunc(prometheus.CounterOpts(newOptions(name, help)), func() float64 { return float64(getValue()) })
+		factory.NewCounterFunc(prometheus.CounterOpts(newOptions(name, help)), func() float64 {
+			return float64(getValue())
+		})
 	}
 	s.latencies = newLatencyMetrics(func(name, help string) prometheus.Histogram {
 		options := newOptions(name, help)

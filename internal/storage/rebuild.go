@@ -57,14 +57,18 @@ func newRebuilder(router *routing.Router, hasClientLoad func() bool) *rebuilder 
 func (r *rebuilder) rebuildFragments(
 	ctx context.Context, call *rpc.Call, request *protocol.RebuildFragmentsRequest,
 ) (rpc.Message, error) {
-	if err := request.Stripe.Validate(); err != nil {
+	err := request.Stripe.Validate()
+	if err != nil {
 		return nil, err
 	}
-	if _, err := protocol.ParseAttemptID(request.AttemptId); err != nil {
+	_, err = protocol.ParseAttemptID(request.AttemptId)
+	if err != nil {
 		return nil, err
 	}
-	if count := len(request.FragmentIndexes); count == 0 || count > len(request.Stripe.DiskIds) || count != len(request.DiskIds) {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "rebuild has %d fragment indexes and %d disks, expected equal counts from 1 to %d",
+	count := len(request.FragmentIndexes)
+	if count == 0 || count > len(request.Stripe.DiskIds) || count != len(request.DiskIds) {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"rebuild has %d fragment indexes and %d disks, expected equal counts from 1 to %d",
 			count, len(request.DiskIds), len(request.Stripe.DiskIds))
 	}
 	ctx, cancel := context.WithTimeout(ctx, rebuildTimeout)
@@ -133,12 +137,16 @@ func (r *rebuilder) finishRebuild() {
 
 func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragmentsRequest) error {
 	view := r.router.View()
-	indexes, addresses := make([]int, len(request.DiskIds)), make([]string, len(request.DiskIds))
+	indexes := make([]int, len(request.DiskIds))
+	addresses := make([]string, len(request.DiskIds))
 	for i, diskID := range request.DiskIds {
 		if view.Disk(diskID) == nil {
-			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the map at epoch %d", diskID, view.Epoch())
+			return protocol.Errorf(
+				protocol.Code_STALE_MAP, "disk %d is not in the map at epoch %d", diskID, view.Epoch(),
+			)
 		}
-		indexes[i], addresses[i] = int(request.FragmentIndexes[i]), view.NodeByDisk(diskID).GetAddress()
+		indexes[i] = int(request.FragmentIndexes[i])
+		addresses[i] = view.NodeByDisk(diskID).GetAddress()
 	}
 	fragments, err := r.transfer.ReadFragments(ctx, request.Stripe, indexes)
 	if err != nil {

@@ -43,7 +43,8 @@ func TestSmallRebuildsYieldToClientsUnlessUrgent(t *testing.T) {
 					replacementID := protocol.NewAttemptID(testBucketID, 0, time.Now())
 					request := &protocol.RebuildFragmentsRequest{
 						Stripe: stripe, AttemptId: replacementID[:],
-						FragmentIndexes: []uint32{0, 1}[:test.lostCount], DiskIds: []protocol.DiskID{4, 3}[:test.lostCount],
+						FragmentIndexes: []uint32{0, 1}[:test.lostCount],
+						DiskIds:         []protocol.DiskID{4, 3}[:test.lostCount],
 					}
 					call := rpc.Request{Method: protocol.Method_REBUILD_FRAGMENTS, Message: request}
 					_, err = target.call(protocol.NodeKeyID, call)

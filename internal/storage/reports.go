@@ -12,7 +12,9 @@ import (
 const minReportInterval = 15 * time.Second
 
 // reportFragment is a hint. If it is lost, the collector repeats it, and a digest finds the marked fragment.
-func (d *disk) reportFragment(ctx context.Context, diskID protocol.DiskID, shardID protocol.ShardID, id protocol.FragmentID) {
+func (d *disk) reportFragment(
+	ctx context.Context, diskID protocol.DiskID, shardID protocol.ShardID, id protocol.FragmentID,
+) {
 	d.reportedAt.Store(new(time.Now()))
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()

@@ -41,7 +41,8 @@ func (s *scrubber) run(ctx context.Context) {
 		if record == nil {
 			return
 		}
-		settings, cursor := view.Settings(), s.store.GetProgress().ScrubCursor
+		settings := view.Settings()
+		cursor := s.store.GetProgress().ScrubCursor
 		s.scrubFormatIfDue(settings.RepairDelay())
 		if len(cursor) > 0 || s.beginIfDue(scrubPeriodRepairDelays*settings.RepairDelay()) {
 			s.limiter.SetLimit(rate.Limit(settings.ScrubBytesPerSecond))
@@ -75,7 +76,8 @@ func (s *scrubber) beginIfDue(period time.Duration) bool {
 		return false
 	}
 	s.store.UpdateProgress(func(progress *segment.Progress) {
-		progress.ScrubStartUnixMs, progress.ScrubCursor = now.UnixMilli(), make([]byte, protocol.FragmentIDSize)
+		progress.ScrubStartUnixMs = now.UnixMilli()
+		progress.ScrubCursor = make([]byte, protocol.FragmentIDSize)
 	})
 	return true
 }
@@ -91,7 +93,8 @@ func (s *scrubber) scrubPage(ctx context.Context, diskID protocol.DiskID, shardC
 			size, err = s.store.Verify(id)
 			return err
 		})
-		if code := protocol.GetCode(err); code == protocol.Code_CORRUPT {
+		code := protocol.GetCode(err)
+		if code == protocol.Code_CORRUPT {
 			s.disk.corruptCount.Add(1)
 			s.disk.logger.Error("found a corrupt fragment", "error", err)
 			s.disk.reportFragment(ctx, diskID, id.AttemptID().ShardID(shardCount), id)
@@ -99,7 +102,8 @@ func (s *scrubber) scrubPage(ctx context.Context, diskID protocol.DiskID, shardC
 			return err
 		}
 		s.disk.scrubbedBytes.Add(uint64(size))
-		if err := s.limiter.WaitN(ctx, max(size, minScrubCostBytes)); err != nil {
+		err = s.limiter.WaitN(ctx, max(size, minScrubCostBytes))
+		if err != nil {
 			return err
 		}
 	}

@@ -247,7 +247,9 @@ func (s *Server) findDisk(view *clustermap.View, diskID protocol.DiskID) (*disk,
 	name := s.options.Node.Name
 	if view == nil || view.NodeByDisk(diskID).GetName() != name {
 		s.options.Router.PromptRefresh()
-		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "node %s has no disk %d at map epoch %d", name, diskID, view.Epoch())
+		return nil, protocol.Errorf(
+			protocol.Code_STALE_MAP, "node %s has no disk %d at map epoch %d", name, diskID, view.Epoch(),
+		)
 	}
 	record := view.Disk(diskID)
 	if record.State == protocol.State_STATE_REMOVED {

@@ -27,10 +27,13 @@ func corruptFiles(t *testing.T, memory *filesystem.Memory, directory string, pat
 	for _, name := range names {
 		contents, err := filesystem.ReadFile(memory, directory+"/"+name)
 		require.NoError(t, err)
-		if offset := bytes.Index(contents, pattern); offset >= 0 {
+		offset := bytes.Index(contents, pattern)
+		if offset >= 0 {
 			file, err := memory.OpenDataFile(directory + "/" + name)
 			require.NoError(t, err)
-			require.NoError(t, errors.Join(file.WriteVectorAt([][]byte{{pattern[0] ^ 1}}, int64(offset)), file.SyncData()))
+			require.NoError(
+				t, errors.Join(file.WriteVectorAt([][]byte{{pattern[0] ^ 1}}, int64(offset)), file.SyncData()),
+			)
 			corruptCount++
 		}
 	}
@@ -40,7 +43,9 @@ func corruptFiles(t *testing.T, memory *filesystem.Memory, directory string, pat
 func TestAcknowledgedChangesSurvivePowerLossWithoutControlGroup(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.startNode("storage", 2)
-		small, large, deleted := n.write(1, 0, 100), n.write(2, 0, 1<<20), n.write(1, 0, 100)
+		small := n.write(1, 0, 100)
+		large := n.write(2, 0, 1<<20)
+		deleted := n.write(1, 0, 100)
 		_, err := n.call(protocol.NodeKeyID, deleted.newDelete())
 		require.NoError(t, err)
 		n.crash()
@@ -59,12 +64,18 @@ func TestAcknowledgedChangesSurvivePowerLossWithoutControlGroup(t *testing.T) {
 func TestGrants(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *testCluster) {
 		n := c.startNode("storage", 1)
-		stored, foreign := n.write(1, 0, 100), newTestFragment(1, 0, 100)
+		stored := n.write(1, 0, 100)
+		foreign := newTestFragment(1, 0, 100)
 		foreign.id = protocol.NewFragmentID(protocol.NewAttemptID(otherBucketID, 0, time.Now()), 0)
 		for keyID, requests := range map[string][]rpc.Request{
-			"reader": {stored.newWrite(), foreign.newRead(), stored.newDelete(), {Method: protocol.Method_COUNT_ORPHANS}},
+			"reader": {
+				stored.newWrite(), foreign.newRead(), stored.newDelete(), {Method: protocol.Method_COUNT_ORPHANS},
+			},
 			"writer": {stored.newRead(), foreign.newWrite(), stored.newDelete()},
-			"admin":  {stored.newDelete(), {Method: protocol.Method_CHECK_FRAGMENTS}, {Method: protocol.Method_REBUILD_FRAGMENTS}},
+			"admin": {
+				stored.newDelete(), {Method: protocol.Method_CHECK_FRAGMENTS},
+				{Method: protocol.Method_REBUILD_FRAGMENTS},
+			},
 		} {
 			for _, request := range requests {
 				n.requireCode(protocol.Code_PERMISSION_DENIED, keyID, request)
@@ -88,9 +99,18 @@ func TestInvalidRequests(t *testing.T) {
 			{Method: protocol.Method_REBUILD_FRAGMENTS},
 			{Method: protocol.Method_COPY_FRAGMENTS, Message: &protocol.CopyFragmentsRequest{DiskId: 1}},
 			newTestFragment(1, 0, 0).newWrite(),
-			{Method: protocol.Method_DELETE_FRAGMENTS, Message: &protocol.DeleteFragmentsRequest{DiskId: 1, FragmentIds: []byte{1}}},
-			{Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: 1, FragmentIds: tooManyIDs}},
-			{Method: protocol.Method_COUNT_ORPHANS, Message: &protocol.CountOrphansRequest{DiskId: 1, Cursor: []byte{1}}},
+			{
+				Method:  protocol.Method_DELETE_FRAGMENTS,
+				Message: &protocol.DeleteFragmentsRequest{DiskId: 1, FragmentIds: []byte{1}},
+			},
+			{
+				Method:  protocol.Method_CHECK_FRAGMENTS,
+				Message: &protocol.CheckFragmentsRequest{DiskId: 1, FragmentIds: tooManyIDs},
+			},
+			{
+				Method:  protocol.Method_COUNT_ORPHANS,
+				Message: &protocol.CountOrphansRequest{DiskId: 1, Cursor: []byte{1}},
+			},
 		} {
 			n.requireCode(protocol.Code_INVALID_ARGUMENT, protocol.NodeKeyID, request)
 		}
@@ -132,7 +152,8 @@ func TestUnusableDisksDoNotStopOthers(t *testing.T) {
 			}
 			n.requireCode(protocol.Code_DISK_OFFLINE, "reader", fragment.newRead())
 			n.requireCode(protocol.Code_DISK_OFFLINE, protocol.NodeKeyID, rpc.Request{
-				Method: protocol.Method_CHECK_FRAGMENTS, Message: &protocol.CheckFragmentsRequest{DiskId: fragment.diskID, FragmentIds: fragment.id[:]},
+				Method:  protocol.Method_CHECK_FRAGMENTS,
+				Message: &protocol.CheckFragmentsRequest{DiskId: fragment.diskID, FragmentIds: fragment.id[:]},
 			})
 		}
 		n.requirePresent(fragments[4], n.write(6, 0, 200))
@@ -170,8 +191,10 @@ func TestCorruptIndexIsRebuiltWhileRunning(t *testing.T) {
 func TestColdReadDoesNotBlockConnection(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.startNode("storage", 2)
-		cold, other := n.write(1, 0, 100), n.write(2, 0, 100)
-		released, result := make(chan struct{}), make(chan error)
+		cold := n.write(1, 0, 100)
+		other := n.write(2, 0, 100)
+		released := make(chan struct{})
+		result := make(chan error)
 		n.memory.SetFaultHook(func(operation filesystem.Operation, path string) error {
 			if operation == filesystem.OperationRead && strings.HasPrefix(path, "/disk-1/segments") {
 				<-released
@@ -192,10 +215,15 @@ func TestColdReadDoesNotBlockConnection(t *testing.T) {
 func TestScrubberReportsCorruptFragment(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
 		n := c.startNode("storage", 1)
-		intact, corrupt, checked := n.write(1, 0, 1000), n.write(1, 1, 1001), n.write(1, 0, 1002)
+		intact := n.write(1, 0, 1000)
+		corrupt := n.write(1, 1, 1001)
+		checked := n.write(1, 0, 1002)
 		c.setVerdict(protocol.Verdict_VERDICT_KEEP, intact, corrupt, checked)
 		corruptFiles(t, n.memory, "/disk-1/segments", checked.data)
-		require.Equal(t, []uint64{0, checksum.HashTable(intact.table), 0}, n.checkFragments(true, checked, intact, newTestFragment(1, 0, 1)))
+		require.Equal(
+			t, []uint64{0, checksum.HashTable(intact.table), 0},
+			n.checkFragments(true, checked, intact, newTestFragment(1, 0, 1)),
+		)
 		_, err := n.call(protocol.NodeKeyID, checked.newDelete())
 		require.NoError(t, err)
 
@@ -230,7 +258,9 @@ func TestScrubIsRateLimitedAndResumes(t *testing.T) {
 		time.Sleep(scrubPeriodRepairDelays * repairDelay)
 		require.NoError(t, n.start())
 		time.Sleep(3 * time.Second)
-		require.InDelta(t, protocol.MaxFragmentBytes+5*scrubRateBytes, n.getMetric("scrubbed_bytes_total"), 2*minScrubCostBytes)
+		require.InDelta(
+			t, protocol.MaxFragmentBytes+5*scrubRateBytes, n.getMetric("scrubbed_bytes_total"), 2*minScrubCostBytes,
+		)
 		n.stop()
 		require.NoError(t, n.start())
 		time.Sleep(time.Minute)
@@ -250,10 +280,18 @@ func TestRebuildReproducesLostFragment(t *testing.T) {
 		start := time.Now()
 		for range 8 {
 			replacementID := protocol.NewAttemptID(testBucketID, 0, time.Now())
-			request := &protocol.RebuildFragmentsRequest{Stripe: stripe, AttemptId: replacementID[:], FragmentIndexes: []uint32{1}, DiskIds: []protocol.DiskID{4}}
-			_, err = target.call(protocol.NodeKeyID, rpc.Request{Method: protocol.Method_REBUILD_FRAGMENTS, Message: request})
+			request := &protocol.RebuildFragmentsRequest{
+				Stripe: stripe, AttemptId: replacementID[:], FragmentIndexes: []uint32{1},
+				DiskIds: []protocol.DiskID{4},
+			}
+			_, err = target.call(protocol.NodeKeyID, rpc.Request{
+				Method: protocol.Method_REBUILD_FRAGMENTS, Message: request,
+			})
 			require.NoError(t, err)
-			require.Equal(t, stripe.Checksums[1:2], target.checkFragments(true, testFragment{diskID: 4, id: protocol.NewFragmentID(replacementID, 1)}))
+			require.Equal(
+				t, stripe.Checksums[1:2],
+				target.checkFragments(true, testFragment{diskID: 4, id: protocol.NewFragmentID(replacementID, 1)}),
+			)
 		}
 		require.GreaterOrEqual(t, time.Since(start), 4*time.Second, "8 MiB at 1 MiB/s, after a burst of 4 MiB")
 	})

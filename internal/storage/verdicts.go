@@ -43,7 +43,10 @@ func fetchVerdicts(
 	if len(ids) == 0 {
 		return nil
 	}
-	query := verdictQuery{router: router, diskID: diskID, storeID: storeID, shardCount: router.View().Settings().ShardCount, deliver: deliver}
+	query := verdictQuery{
+		router: router, diskID: diskID, storeID: storeID, shardCount: router.View().Settings().ShardCount,
+		deliver: deliver,
+	}
 	query.unanswered = groupByShard(ids, query.shardCount)
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
@@ -69,7 +72,8 @@ func (q *verdictQuery) fetchFromServer(
 		var ids []protocol.FragmentID
 		q.mutex.Lock()
 		for _, shardID := range shardIDs {
-			if remaining := q.unanswered[shardID]; !isRedirected[shardID] {
+			remaining := q.unanswered[shardID]
+			if !isRedirected[shardID] {
 				ids = append(ids, remaining[:min(len(remaining), protocol.MaxBatchFragments-len(ids))]...)
 			}
 		}
@@ -79,8 +83,10 @@ func (q *verdictQuery) fetchFromServer(
 		}
 		var response protocol.GetVerdictsResponse
 		_, err := q.router.Pool().Call(ctx, address, rpc.Request{
-			Method:   protocol.Method_GET_VERDICTS,
-			Message:  &protocol.GetVerdictsRequest{DiskId: q.diskID, DiskStoreId: q.storeID, FragmentIds: protocol.EncodeFragmentIDs(ids)},
+			Method: protocol.Method_GET_VERDICTS,
+			Message: &protocol.GetVerdictsRequest{
+				DiskId: q.diskID, DiskStoreId: q.storeID, FragmentIds: protocol.EncodeFragmentIDs(ids),
+			},
 			Response: &response,
 		})
 		if err == nil {
@@ -90,7 +96,10 @@ func (q *verdictQuery) fetchFromServer(
 			return nil, err
 		}
 		if len(response.Verdicts) != len(ids) {
-			return nil, protocol.Errorf(protocol.Code_INTERNAL, "%s returned %d verdicts for %d fragments", address, len(response.Verdicts), len(ids))
+			return nil, protocol.Errorf(
+				protocol.Code_INTERNAL, "%s returned %d verdicts for %d fragments", address, len(response.Verdicts),
+				len(ids),
+			)
 		}
 		redirects = append(redirects, response.Redirects...)
 		for _, redirect := range response.Redirects {
@@ -99,7 +108,8 @@ func (q *verdictQuery) fetchFromServer(
 		answers := make([]answer, 0, len(ids))
 		q.mutex.Lock()
 		for i, id := range ids {
-			if shardID := id.AttemptID().ShardID(q.shardCount); !isRedirected[shardID] {
+			shardID := id.AttemptID().ShardID(q.shardCount)
+			if !isRedirected[shardID] {
 				q.unanswered[shardID] = q.unanswered[shardID][1:]
 				answers = append(answers, answer{id, protocol.Verdict(response.Verdicts[i])})
 			}

@@ -44,7 +44,9 @@ func runWithAndWithoutTLS(t *testing.T, test func(*fixture)) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				cluster := simcluster.Start(t, func(options *simcluster.Options) {
-					options.StorageCount, options.GatewayCount, options.TLS = 6, 1, isTLS
+					options.StorageCount = 6
+					options.GatewayCount = 1
+					options.TLS = isTLS
 					options.ConfigureServer = func(server *config.Server) { server.HTTPAddress = server.Name + ":7401" }
 				})
 				f := &fixture{T: t, cluster: cluster, clientConfig: cluster.NewClientConfig("user")}
@@ -76,7 +78,8 @@ func (f *fixture) revokeKey(credential rpc.Credential) {
 func listBadCredentials(valid rpc.Credential) []rpc.Credential {
 	return []rpc.Credential{
 		{}, {KeyID: valid.KeyID}, {KeyID: "UNKNOWN", Secret: valid.Secret}, {KeyID: valid.KeyID, Secret: "wrong"},
-		{KeyID: valid.Secret, Secret: valid.KeyID}, {KeyID: protocol.NodeKeyID}, {KeyID: protocol.NodeKeyID, Secret: valid.Secret},
+		{KeyID: valid.Secret, Secret: valid.KeyID}, {KeyID: protocol.NodeKeyID},
+		{KeyID: protocol.NodeKeyID, Secret: valid.Secret},
 	}
 }
 
@@ -85,7 +88,10 @@ func (f *fixture) listRPCNodes() []*simcluster.Node {
 }
 
 func (f *fixture) newPool(credential rpc.Credential, tlsConfig *tls.Config) *rpc.Pool {
-	pool := rpc.NewPool(rpc.PoolOptions{ClusterID: f.clientConfig.ClusterID, Credential: credential, TLS: tlsConfig, Network: f.cluster.Network.Host("user")})
+	pool := rpc.NewPool(rpc.PoolOptions{
+		ClusterID: f.clientConfig.ClusterID, Credential: credential, TLS: tlsConfig,
+		Network: f.cluster.Network.Host("user"),
+	})
 	f.Cleanup(pool.Close)
 	return pool
 }
@@ -110,7 +116,9 @@ func (f *fixture) requireCode(expected protocol.Code, err error) {
 }
 
 // newHTTPGetter returns a function that sends GET requests over persistent connections, and returns their status.
-func (f *fixture) newHTTPGetter(authenticate func(*http.Request, rpc.Credential)) func(target string, credential rpc.Credential) int {
+func (f *fixture) newHTTPGetter(
+	authenticate func(*http.Request, rpc.Credential),
+) func(target string, credential rpc.Credential) int {
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return f.clientConfig.Dial(ctx, address)
@@ -170,7 +178,8 @@ func TestRPCListenersRefuseBadCredentials(t *testing.T) {
 // A new method fails this test until it is refused to access keys or is listed here.
 func TestAccessKeyReachesOnlyListedMethods(t *testing.T) {
 	expected := []string{
-		"WRITE_FRAGMENT", "READ_FRAGMENT", "PROPOSE", "LOOKUP", "LIST_OBJECTS", "LIST_UPLOADS", "LIST_PARTS", "GET_OUTCOME",
+		"WRITE_FRAGMENT", "READ_FRAGMENT", "PROPOSE", "LOOKUP", "LIST_OBJECTS", "LIST_UPLOADS", "LIST_PARTS",
+		"GET_OUTCOME",
 		"WATCH_OBJECTS", "REPORT_FRAGMENTS", "WATCH_MAP", "GET_MAP", "CREATE_BUCKET", "UPDATE_BUCKET", "DELETE_BUCKET",
 		"REPORT_ACTIVITY",
 		"LIST_VERSIONS", "GET_BUCKET_USAGE",
@@ -180,7 +189,8 @@ func TestAccessKeyReachesOnlyListedMethods(t *testing.T) {
 		for _, node := range f.listRPCNodes() {
 			for number, name := range protocol.Method_name {
 				err := f.callMethod(pool, node, protocol.Method(number))
-				if code := protocol.GetCode(err); err == nil || code != protocol.Code_PERMISSION_DENIED && code != protocol.Code_UNAVAILABLE {
+				code := protocol.GetCode(err)
+				if err == nil || (code != protocol.Code_PERMISSION_DENIED && code != protocol.Code_UNAVAILABLE) {
 					require.Contains(f, expected, name, "%s answered: %v", node.Config.Name, err)
 				}
 			}
@@ -191,11 +201,15 @@ func TestAccessKeyReachesOnlyListedMethods(t *testing.T) {
 func TestClusterMapOfAccessKeyHoldsNoSecret(t *testing.T) {
 	runWithAndWithoutTLS(t, func(f *fixture) {
 		for _, credential := range []rpc.Credential{f.user, f.administrator} {
-			pool, answerCount := f.newPool(credential, f.tlsConfig), 0
+			pool := f.newPool(credential, f.tlsConfig)
+			answerCount := 0
 			for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
 				for _, method := range []protocol.Method{protocol.Method_WATCH_MAP, protocol.Method_GET_MAP} {
 					clusterMap := new(protocol.ClusterMap)
-					if _, err := pool.Call(f.Context(), node.Config.Address, rpc.Request{Method: method, Response: clusterMap}); err == nil {
+					_, err := pool.Call(
+						f.Context(), node.Config.Address, rpc.Request{Method: method, Response: clusterMap},
+					)
+					if err == nil {
 						answerCount++
 					}
 					for _, key := range clusterMap.Keys {
@@ -209,7 +223,9 @@ func TestClusterMapOfAccessKeyHoldsNoSecret(t *testing.T) {
 }
 
 func signRequest(request *http.Request, credential rpc.Credential) {
-	sigv4.NewSigner(credential.KeyID, credential.Secret, gateway.DefaultRegion).Sign(request, sigv4.UnsignedPayload, time.Now())
+	sigv4.NewSigner(
+		credential.KeyID, credential.Secret, gateway.DefaultRegion,
+	).Sign(request, sigv4.UnsignedPayload, time.Now())
 }
 
 func TestS3ListenerRefusesBadCredentials(t *testing.T) {
@@ -237,8 +253,13 @@ func TestHTTPListenersRefuseBadCredentials(t *testing.T) {
 		})
 		requireRefusal := func(expected int, credential rpc.Credential) {
 			for _, node := range f.cluster.ListNodes("") {
-				for _, path := range []string{"/", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/profile", "/debug/pprof/trace"} {
-					require.Equal(f, expected, getHTTPStatus(node.Config.HTTPAddress+path, credential), "%s%s", node.Config.Name, path)
+				for _, path := range []string{
+					"/", "/debug/pprof/", "/debug/pprof/heap", "/debug/pprof/profile", "/debug/pprof/trace",
+				} {
+					require.Equal(
+						f, expected, getHTTPStatus(node.Config.HTTPAddress+path, credential), "%s%s", node.Config.Name,
+						path,
+					)
 				}
 			}
 		}

@@ -109,14 +109,18 @@ func TestPrefixGrantsLimitNativeOperations(t *testing.T) {
 				f.requireAccess(mayCreate, getError(store.GetUpload(ctx, "runs", key, upload.UploadID)))
 				f.requireAccess(mayCreate, store.AbortUpload(ctx, "runs", key, upload.UploadID))
 				for _, condition := range []client.Condition{{IfVersion: existing.Version}, {IfExists: true}, {}} {
-					f.requireAccess(mayWrite, getError(f.putObject(store, key, client.PutOptions{Condition: condition})))
+					f.requireAccess(
+						mayWrite, getError(f.putObject(store, key, client.PutOptions{Condition: condition})),
+					)
 				}
 				f.requireAccess(mayWrite, getError(store.Delete(ctx, "runs", key, client.DeleteOptions{})))
 				current, _ := owner.Stat(ctx, "runs", key)
 				require.Equal(f, !mayWrite, current.Version == existing.Version)
 			}
 		}
-		for _, grant := range []admin.Grant{{Bucket: "*", CanCreate: true}, {Bucket: "*", Prefix: "a", CanWrite: true}} {
+		for _, grant := range []admin.Grant{
+			{Bucket: "*", CanCreate: true}, {Bucket: "*", Prefix: "a", CanWrite: true},
+		} {
 			f.requireAccess(false, f.newClientWithGrants(grant).CreateBucket(ctx, "other", client.BucketOptions{}))
 		}
 	})

@@ -83,7 +83,9 @@ func TestCreateGrantOnlyReadsRetainedVersionsOfItsPrefix(t *testing.T) {
 		require.ErrorIs(f, err, client.ErrPermissionDenied)
 		_, err = instrument.Undelete(ctx, "runs", "own/key", client.UndeleteOptions{})
 		require.ErrorIs(f, err, client.ErrPermissionDenied)
-		_, err = instrument.DeleteVersion(ctx, "runs", "own/key", page.Entries[0].VersionID, client.DeleteVersionOptions{})
+		_, err = instrument.DeleteVersion(
+			ctx, "runs", "own/key", page.Entries[0].VersionID, client.DeleteVersionOptions{},
+		)
 		require.ErrorIs(f, err, client.ErrPermissionDenied)
 	})
 }

@@ -48,7 +48,10 @@ func TestClients(t *testing.T) {
 	}
 	for _, scheme := range []string{"http", "https"} {
 		t.Run(scheme, func(t *testing.T) {
-			cluster := testcluster.Start(t, func(options *devcluster.Options) { options.TLS, options.GatewayCount = scheme == "https", 2 })
+			cluster := testcluster.Start(t, func(options *devcluster.Options) {
+				options.TLS = scheme == "https"
+				options.GatewayCount = 2
+			})
 			store := cluster.NewClient()
 			for name, test := range tests {
 				t.Run(name, func(t *testing.T) {
@@ -72,8 +75,9 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, cluster *testcluster.Cluster, store *client.Client, scheme, bucket string) *fixture {
-	f := &fixture{T: t, cluster: cluster, store: store, scheme: scheme, endpoint: scheme + "://" + cluster.S3Endpoints[0],
-		bucket: "test-" + bucket, directory: t.TempDir()}
+	f := &fixture{T: t, cluster: cluster, store: store, scheme: scheme,
+		endpoint: scheme + "://" + cluster.S3Endpoints[0],
+		bucket:   "test-" + bucket, directory: t.TempDir()}
 	require.NoError(t, store.CreateBucket(t.Context(), f.bucket, client.BucketOptions{}))
 	f.environment = []string{
 		"PATH=/usr/bin:/bin", "HOME=" + f.directory, "LC_ALL=C.UTF-8", "PYTHONDONTWRITEBYTECODE=1",
@@ -113,7 +117,8 @@ func (f *fixture) newTool(prefix ...string) tool { return tool{f, prefix} }
 func (t tool) execute(arguments []string) testcluster.Output {
 	command := exec.CommandContext(t.fixture.Context(), t.prefix[0], t.prefix[1:]...)
 	command.Args = append(command.Args, arguments...)
-	command.Dir, command.Env = t.fixture.directory, t.fixture.environment
+	command.Dir = t.fixture.directory
+	command.Env = t.fixture.environment
 	return testcluster.RunCommand(t.fixture, command)
 }
 
@@ -148,15 +153,18 @@ type files map[string][]byte
 // writeRun writes the directory "run": an empty file, names that need escaping, and a file of several parts.
 func (f *fixture) writeRun() files {
 	run := files{
-		"_SUCCESS": {}, "ACGT+TGCA.fastq": testutil.GenerateBytes(100), "b%az": testutil.GenerateBytes(5000), "lane 1/échantillon <a&b>.idx": testutil.GenerateBytes(64 << 10),
-		"reads.bam": testutil.GenerateBytes(21<<20 + 13),
+		"_SUCCESS": {}, "ACGT+TGCA.fastq": testutil.GenerateBytes(100), "b%az": testutil.GenerateBytes(5000),
+		"lane 1/échantillon <a&b>.idx": testutil.GenerateBytes(64 << 10),
+		"reads.bam":                    testutil.GenerateBytes(21<<20 + 13),
 	}
 	for index := range 20 {
 		run[fmt.Sprintf("index/%02d.idx", index)] = testutil.GenerateBytes(64 << 10)
 	}
 	for path, content := range run {
 		// LastModified has whole seconds, so a file from the second of its upload would look newer than its object.
-		require.NoError(f, os.Chtimes(f.writeFile(filepath.Join("run", path), content), time.Time{}, time.Now().Add(-time.Minute)))
+		require.NoError(
+			f, os.Chtimes(f.writeFile(filepath.Join("run", path), content), time.Time{}, time.Now().Add(-time.Minute)),
+		)
 	}
 	return run
 }
@@ -174,7 +182,8 @@ func (f *fixture) requireEqualFiles(expected, actual files) {
 // requireDirectory compares a directory of the working directory with expected.
 func (f *fixture) requireDirectory(name string, expected files) {
 	f.Helper()
-	root, actual := os.DirFS(filepath.Join(f.directory, name)), files{}
+	root := os.DirFS(filepath.Join(f.directory, name))
+	actual := files{}
 	require.NoError(f, fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			actual[path], err = fs.ReadFile(root, path)

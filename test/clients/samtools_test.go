@@ -19,14 +19,24 @@ const (
 // generateSAM returns sorted alignments with random bases and qualities, so that the BAM needs several parts.
 func generateSAM() (header string, alignments []string) {
 	random := rand.New(rand.NewPCG(1, 2))
-	bases, qualities := make([]byte, readLength), make([]byte, readLength)
+	bases := make([]byte, readLength)
+	qualities := make([]byte, readLength)
 	for index := range readCount {
 		for offset := range readLength {
-			bases[offset], qualities[offset] = "ACGT"[random.IntN(4)], byte('#'+random.IntN(40))
+			bases[offset] = "ACGT"[random.IntN(4)]
+			qualities[offset] = byte('#' + random.IntN(40))
 		}
-		alignments = append(alignments, fmt.Sprintf("read%d\t0\tchr1\t%d\t60\t%dM\t*\t0\t0\t%s\t%s\n", index, 1+index*readSpacing, readLength, bases, qualities))
+		alignments = append(
+			alignments,
+			fmt.Sprintf(
+				"read%d\t0\tchr1\t%d\t60\t%dM\t*\t0\t0\t%s\t%s\n", index, 1+index*readSpacing, readLength, bases,
+				qualities,
+			),
+		)
 	}
-	return fmt.Sprintf("@HD\tVN:1.6\tSO:coordinate\n@SQ\tSN:chr1\tLN:%d\n", readCount*readSpacing+readLength), alignments
+	return fmt.Sprintf(
+		"@HD\tVN:1.6\tSO:coordinate\n@SQ\tSN:chr1\tLN:%d\n", readCount*readSpacing+readLength,
+	), alignments
 }
 
 func testSamtools(f *fixture) {

@@ -24,14 +24,19 @@ func testAWSCLI(f *fixture, executable string) {
 
 	// The large file is copied with UploadPartCopy.
 	aws.run("s3", "cp", "--recursive", f.getURL("run/"), f.getURL("copy/"))
-	aws.run("s3api", "put-object-tagging", "--bucket", f.bucket, "--key", "copy/b%az", "--tagging", "TagSet=[{Key=qc,Value=pass}]")
+	aws.run(
+		"s3api", "put-object-tagging", "--bucket", f.bucket, "--key", "copy/b%az", "--tagging",
+		"TagSet=[{Key=qc,Value=pass}]",
+	)
 	f.requireStored("copy/", run)
 	for _, key := range []string{"copy/b%az", "copy/reads.bam"} {
 		info, err := f.store.Stat(f.Context(), f.bucket, key)
 		require.NoError(f, err)
 		require.Equal(f, map[string]string{"lane": "1"}, info.UserMetadata)
 	}
-	require.Contains(f, aws.run("s3api", "get-object-tagging", "--bucket", f.bucket, "--key", "copy/b%az"), `"Value": "pass"`)
+	require.Contains(
+		f, aws.run("s3api", "get-object-tagging", "--bucket", f.bucket, "--key", "copy/b%az"), `"Value": "pass"`,
+	)
 
 	f.putNatively("native/", run)
 	for _, prefix := range []string{"run", "native"} {
@@ -49,7 +54,10 @@ func testAWSCLI(f *fixture, executable string) {
 
 	aws.run("s3api", "put-object", "--bucket", f.bucket, "--key", "b%az", "--body", "run/b%az")
 	require.Equal(f, run["b%az"], f.readObject("b%az"))
-	aws.requireFailure("InvalidRange", "s3api", "get-object", "--bucket", f.bucket, "--key", "b%az", "--range", "bytes=5000-", "range.out")
+	aws.requireFailure(
+		"InvalidRange", "s3api", "get-object", "--bucket", f.bucket, "--key", "b%az", "--range", "bytes=5000-",
+		"range.out",
+	)
 	aws.requireFailure("NotImplemented", "s3", "cp", "--sse", "AES256", "run/b%az", f.getURL("encrypted"))
 	f.requireRefusedOverwrites(aws)
 	aws.requireFailure("BucketNotEmpty", "s3", "rb", f.getURL(""))
@@ -76,10 +84,13 @@ func testRclone(f *fixture) {
 		"access_key = %q\nsecret_key = %q", &accessKey, &secretKey)
 	require.NoError(f, err)
 	configPath := f.writeFile("rclone.conf", fmt.Appendf(nil,
-		"[store]\ntype = s3\nprovider = Other\nendpoint = %s\naccess_key_id = %s\nsecret_access_key = %s\nupload_cutoff = 8M\n", f.endpoint, accessKey, secretKey))
+		"[store]\ntype = s3\nprovider = Other\nendpoint = %s\naccess_key_id = %s\nsecret_access_key = "+
+			"%s\nupload_cutoff = 8M\n", f.endpoint, accessKey, secretKey))
 	// rclone takes its CA from SSL_CERT_FILE; the SDK inside it cannot apply AWS_CA_BUNDLE to rclone's transport.
 	f.environment = append(f.environment, "AWS_CA_BUNDLE=")
-	rclone := f.newTool(f.findTool("clients/bin/rclone"), "--config", configPath, "--retries", "1", "--low-level-retries", "1")
+	rclone := f.newTool(
+		f.findTool("clients/bin/rclone"), "--config", configPath, "--retries", "1", "--low-level-retries", "1",
+	)
 	remote := "store:" + f.bucket
 
 	run := f.writeRun()

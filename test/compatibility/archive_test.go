@@ -36,12 +36,16 @@ func packPath(t *testing.T, writer *tar.Writer, fileSystem *filesystem.Memory, p
 	if !info.IsDir() {
 		contents, err := filesystem.ReadFile(fileSystem, filePath)
 		require.NoError(t, err)
-		require.NoError(t, writer.WriteHeader(&tar.Header{Name: prefix + filePath, Mode: 0o600, Size: int64(len(contents))}))
+		require.NoError(t, writer.WriteHeader(&tar.Header{
+			Name: prefix + filePath, Mode: 0o600, Size: int64(len(contents)),
+		}))
 		_, err = writer.Write(contents)
 		require.NoError(t, err)
 		return
 	}
-	require.NoError(t, writer.WriteHeader(&tar.Header{Name: path.Clean(prefix+filePath) + "/", Mode: 0o700, Typeflag: tar.TypeDir}))
+	require.NoError(t, writer.WriteHeader(&tar.Header{
+		Name: path.Clean(prefix+filePath) + "/", Mode: 0o700, Typeflag: tar.TypeDir,
+	}))
 	names, err := fileSystem.List(filePath)
 	require.NoError(t, err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
@@ -53,7 +57,8 @@ func packPath(t *testing.T, writer *tar.Writer, fileSystem *filesystem.Memory, p
 func unpackFiles(t *testing.T, archive []byte) map[string]*filesystem.Memory {
 	decompressor, err := gzip.NewReader(bytes.NewReader(archive))
 	require.NoError(t, err)
-	fileSystems, reader := map[string]*filesystem.Memory{}, tar.NewReader(decompressor)
+	fileSystems := map[string]*filesystem.Memory{}
+	reader := tar.NewReader(decompressor)
 	for {
 		header, err := reader.Next()
 		if errors.Is(err, io.EOF) {

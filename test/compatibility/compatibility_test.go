@@ -57,7 +57,10 @@ type object struct {
 }
 
 func describeObject(info client.ObjectInfo) object {
-	return object{info.Bucket, info.Key, info.ETag, info.Version, info.Size, info.ModifiedAt.UnixMilli(), info.Checksum, info.WriteID, info.UserMetadata, info.Tags}
+	return object{
+		info.Bucket, info.Key, info.ETag, info.Version, info.Size, info.ModifiedAt.UnixMilli(), info.Checksum,
+		info.WriteID, info.UserMetadata, info.Tags,
+	}
 }
 
 // generateContent returns compressible bytes that differ for each key and each 1,000-byte range.
@@ -72,11 +75,17 @@ func generateContent(key string, size int) []byte {
 // startCluster starts all roles on fileSystems, or on empty disks if that is nil.
 func startCluster(t *testing.T, fileSystems map[string]*filesystem.Memory) *simcluster.Cluster {
 	return simcluster.Start(t, func(options *simcluster.Options) {
-		options.StorageCount, options.GatewayCount, options.FileSystems = 4, 1, fileSystems
-		options.Settings.ShardCount, options.Settings.DataFragments, options.Settings.ParityFragments = 2, 2, 1
+		options.StorageCount = 4
+		options.GatewayCount = 1
+		options.FileSystems = fileSystems
+		options.Settings.ShardCount = 2
+		options.Settings.DataFragments = 2
+		options.Settings.ParityFragments = 1
 		options.Settings.ReadLease.Duration = readLease
 		options.ConfigureSecrets = func(secrets *inventory.Secrets) {
-			secrets.ClusterID, secrets.Genesis.AdminAccessKey, secrets.Genesis.AdminSecretKey = "fixture", "fixture-admin", "fixture-secret"
+			secrets.ClusterID = "fixture"
+			secrets.Genesis.AdminAccessKey = "fixture-admin"
+			secrets.Genesis.AdminSecretKey = "fixture-secret"
 		}
 	})
 }
@@ -184,7 +193,8 @@ func waitUntilIndexed(t *testing.T, cluster *simcluster.Cluster) {
 }
 
 func verifyPhase(t *testing.T, cluster *simcluster.Cluster, expected phase) {
-	ctx, store := t.Context(), cluster.NewClient("reader")
+	ctx := t.Context()
+	store := cluster.NewClient("reader")
 	for _, stored := range expected.Objects {
 		require.Equal(t, stored, describeObject(verifyContent(t, store, stored.Bucket, stored.Key)))
 		outcome, err := store.Resolve(ctx, stored.Bucket, stored.Key, stored.WriteID)
@@ -201,11 +211,14 @@ func verifyPhase(t *testing.T, cluster *simcluster.Cluster, expected phase) {
 
 	_, parts, err := store.ListAllParts(ctx, expected.Bucket, openUploadKey, expected.OpenUploadID)
 	require.NoError(t, err)
-	_, err = store.CompleteUpload(ctx, expected.Bucket, openUploadKey, expected.OpenUploadID, parts, client.CompleteOptions{})
+	_, err = store.CompleteUpload(
+		ctx, expected.Bucket, openUploadKey, expected.OpenUploadID, parts, client.CompleteOptions{},
+	)
 	require.NoError(t, err)
 
 	readerConfig := cluster.NewClientConfig("reader")
-	readerConfig.AccessKey, readerConfig.SecretKey = expected.AccessKey, expected.SecretKey
+	readerConfig.AccessKey = expected.AccessKey
+	readerConfig.SecretKey = expected.SecretKey
 	reader, err := client.New(readerConfig)
 	require.NoError(t, err)
 	defer reader.Close()
@@ -220,6 +233,8 @@ func verifyContent(t *testing.T, store *client.Client, bucket, key string) clien
 	defer reader.Close()
 	content, err := io.ReadAll(reader)
 	require.NoError(t, err)
-	require.True(t, bytes.Equal(generateContent(key, int(reader.Info().Size)), content), "%s/%s has other content", bucket, key)
+	require.True(
+		t, bytes.Equal(generateContent(key, int(reader.Info().Size)), content), "%s/%s has other content", bucket, key,
+	)
 	return reader.Info()
 }

@@ -46,12 +46,17 @@ type phaseWriter struct {
 
 func writePhase(t *testing.T, cluster *simcluster.Cluster, name string) phase {
 	ctx := t.Context()
-	w := &phaseWriter{phase: phase{Bucket: name, WriteOnceBucket: name + "-once"}, t: t, store: cluster.NewClient("writer")}
+	w := &phaseWriter{
+		phase: phase{Bucket: name, WriteOnceBucket: name + "-once"}, t: t, store: cluster.NewClient("writer"),
+	}
 	require.NoError(t, w.store.CreateBucket(ctx, w.Bucket, client.BucketOptions{}))
 	require.NoError(t, w.store.CreateBucket(ctx, w.WriteOnceBucket, client.BucketOptions{IsWriteOnce: true}))
-	key, err := admin.CreateKey(ctx, cluster.NewRouter("writer"), name, false, []admin.Grant{{Bucket: w.Bucket, CanRead: true}})
+	key, err := admin.CreateKey(
+		ctx, cluster.NewRouter("writer"), name, false, []admin.Grant{{Bucket: w.Bucket, CanRead: true}},
+	)
 	require.NoError(t, err)
-	w.AccessKey, w.SecretKey = key.ID, key.Secret
+	w.AccessKey = key.ID
+	w.SecretKey = key.Secret
 
 	for _, size := range []int{0, 100, 5_000, 150_000} {
 		w.putObject(w.Bucket, fmt.Sprint("size-", size), size)
@@ -74,7 +79,9 @@ func writePhase(t *testing.T, cluster *simcluster.Cluster, name string) phase {
 	w.OpenUploadID, _ = w.uploadParts(openUploadKey)
 
 	w.FailedWriteID = w.store.NewWriteID()
-	options := client.PutOptions{Identity: client.Identity{WriteID: w.FailedWriteID}, Condition: client.Condition{IfExists: true}}
+	options := client.PutOptions{
+		Identity: client.Identity{WriteID: w.FailedWriteID}, Condition: client.Condition{IfExists: true},
+	}
 	_, err = w.store.Put(ctx, w.Bucket, deletedKey, bytes.NewReader([]byte("refused")), options)
 	require.Error(t, err)
 
@@ -101,11 +108,14 @@ func (w *phaseWriter) recordObject(bucket, key string) {
 
 // uploadParts stages the content of key, of uploadSize bytes, as two parts of a new upload.
 func (w *phaseWriter) uploadParts(key string) (uploadID string, parts []client.PartInfo) {
-	ctx, content := w.t.Context(), generateContent(key, uploadSize)
+	ctx := w.t.Context()
+	content := generateContent(key, uploadSize)
 	upload, err := w.store.CreateUpload(ctx, w.Bucket, key, client.UploadOptions{})
 	require.NoError(w.t, err)
 	for index, data := range [][]byte{content[:uploadSize-1000], content[uploadSize-1000:]} {
-		staged, err := w.store.StagePart(ctx, w.Bucket, key, upload.UploadID, index+1, bytes.NewReader(data), client.PartOptions{})
+		staged, err := w.store.StagePart(
+			ctx, w.Bucket, key, upload.UploadID, index+1, bytes.NewReader(data), client.PartOptions{},
+		)
 		require.NoError(w.t, err)
 		part, err := staged.Finish(ctx, client.CommitOptions{})
 		require.NoError(w.t, err)

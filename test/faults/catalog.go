@@ -56,21 +56,23 @@ var plansByKind = map[string]func(*fault){
 	"old-disk-failover":   func(f *fault) { f.planSwapDuringFailover(true) },
 	"drain-disk":          (*fault).planDrain,
 	"flipped-bits":        (*fault).planFlippedBits,
-	"misplaced-writes":    func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.MisplacedWriteProbability = 0.1 }) },
-	"torn-writes":         func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.TornWriteProbability = 0.1 }) },
-	"failed-fsync":        func(f *fault) { f.planDiskErrors(func(r *rules) { r.Disk.IsSyncFailing = true }) },
-	"full-disk":           (*fault).planFullDisk,
-	"unwritable-disks":    (*fault).planUnwritableDisks,
-	"maintenance":         (*fault).planMaintenance,
-	"lost-segments":       func(f *fault) { f.planLostFiles(config.RoleStorage, true) },
-	"lost-files":          func(f *fault) { f.planLostFiles(f.pickDiskRole(), false) },
-	"copied-files":        (*fault).planCopiedFiles,
-	"read-only-disks":     (*fault).planReadOnlyDisks,
-	"blocked-log":         (*fault).planBlockedLog,
-	"flash-failure":       (*fault).planFlashFailure,
-	"cancelled-drain":     (*fault).planCancelledDrain,
-	"returned-disks":      (*fault).planReturnedDisks,
-	"slow-disk":           (*fault).planSlowDisk,
+	"misplaced-writes": func(f *fault) {
+		f.planBadWrites(func(r *rules) { r.Disk.MisplacedWriteProbability = 0.1 })
+	},
+	"torn-writes":      func(f *fault) { f.planBadWrites(func(r *rules) { r.Disk.TornWriteProbability = 0.1 }) },
+	"failed-fsync":     func(f *fault) { f.planDiskErrors(func(r *rules) { r.Disk.IsSyncFailing = true }) },
+	"full-disk":        (*fault).planFullDisk,
+	"unwritable-disks": (*fault).planUnwritableDisks,
+	"maintenance":      (*fault).planMaintenance,
+	"lost-segments":    func(f *fault) { f.planLostFiles(config.RoleStorage, true) },
+	"lost-files":       func(f *fault) { f.planLostFiles(f.pickDiskRole(), false) },
+	"copied-files":     (*fault).planCopiedFiles,
+	"read-only-disks":  (*fault).planReadOnlyDisks,
+	"blocked-log":      (*fault).planBlockedLog,
+	"flash-failure":    (*fault).planFlashFailure,
+	"cancelled-drain":  (*fault).planCancelledDrain,
+	"returned-disks":   (*fault).planReturnedDisks,
+	"slow-disk":        (*fault).planSlowDisk,
 }
 
 // Repeating a role raises its probability.
@@ -119,7 +121,8 @@ func (f *fault) planPowerLoss(targets []*host) {
 	const syncDelay = 20 * time.Millisecond
 	survivalProbability := pickElement(f.random, 0, 0, 0.5, 0.95)
 	f.inject = func() error {
-		if err := f.addRules(targets, func(r *rules) { r.Disk.SyncDelay = max(r.Disk.SyncDelay, syncDelay) }); err != nil {
+		err := f.addRules(targets, func(r *rules) { r.Disk.SyncDelay = max(r.Disk.SyncDelay, syncDelay) })
+		if err != nil {
 			return err
 		}
 		time.Sleep(3 * syncDelay)
@@ -133,24 +136,30 @@ func (f *fault) listOthers(hosts []*host) []*host {
 
 func blockSend(rule *netfault.Rule)    { rule.IsSendBlocked = true }
 func blockReceive(rule *netfault.Rule) { rule.IsReceiveBlocked = true }
-func blockBoth(rule *netfault.Rule)    { rule.IsSendBlocked, rule.IsReceiveBlocked = true, true }
+func blockBoth(rule *netfault.Rule) {
+	rule.IsSendBlocked = true
+	rule.IsReceiveBlocked = true
+}
 
 // planPartition separates some hosts from all others, or from a random part of them.
 func (f *fault) planPartition(isOneWay bool) {
 	for range 1 + f.random.IntN(3) {
 		f.pickHosts(pickElement(f.random, allRoles...), 1)
 	}
-	side, otherSide := f.targets, f.listOthers(f.targets)
+	side := f.targets
+	otherSide := f.listOthers(f.targets)
 	if f.random.IntN(3) == 0 {
 		otherSide = slices.DeleteFunc(otherSide, func(*host) bool { return f.random.IntN(2) == 0 })
 	}
 	if f.random.IntN(2) == 0 {
 		side, otherSide = otherSide, side
 	}
-	forward, backward := blockBoth, blockBoth
+	forward := blockBoth
+	backward := blockBoth
 	if isOneWay {
 		// Either no packet passes in one direction, or no connection that one side opens.
-		if forward, backward = blockSend, blockReceive; f.random.IntN(2) == 0 {
+		forward, backward = blockSend, blockReceive
+		if f.random.IntN(2) == 0 {
 			backward = func(*netfault.Rule) {}
 		}
 	}
@@ -169,7 +178,9 @@ func (f *fault) planLeaderIsolation() {
 	f.duration = max(f.duration, stepCount*stepDelay)
 	f.inject = func() (err error) {
 		for range stepCount {
-			err = errors.Join(err, f.addLinkRules(peers, leader, func(rule *netfault.Rule) { rule.SendDelay += stepDelay }))
+			err = errors.Join(err, f.addLinkRules(peers, leader, func(rule *netfault.Rule) {
+				rule.SendDelay += stepDelay
+			}))
 			time.Sleep(stepDelay)
 		}
 		f.workload.StartBurst(10 * burstCallCount)
@@ -218,7 +229,10 @@ func (f *fault) planDuplicates() {
 	f.inject = func() error {
 		return f.addRules(f.hosts, func(changed *rules) {
 			for _, listener := range f.hosts {
-				changed.modifyLink(listener.Address, func(rule *netfault.Rule) { rule.DuplicateProbability, rule.MaxDuplicateDelay = 0.1, maxDelay })
+				changed.modifyLink(listener.Address, func(rule *netfault.Rule) {
+					rule.DuplicateProbability = 0.1
+					rule.MaxDuplicateDelay = maxDelay
+				})
 			}
 		})
 	}
@@ -252,13 +266,17 @@ func (f *fault) planDiskSwap(role string, isRollback bool) *host {
 // two that have them, one is killed and the other returns at once with an empty or an old disk.
 func (f *fault) planSwapDuringFailover(isRollback bool) {
 	const lagTime = 1500 * time.Millisecond
-	duration, target := f.duration, f.planDiskSwap(config.RoleMetadata, isRollback)
+	duration := f.duration
+	target := f.planDiskSwap(config.RoleMetadata, isRollback)
 	if target == nil {
 		return
 	}
 	peers := slices.DeleteFunc(f.pickHosts(config.RoleMetadata, 3), func(peer *host) bool { return peer == target })
-	lagging, killed, swapDisk := peers[:1], peers[1:2], f.inject
-	f.targets, f.duration = slices.Concat([]*host{target}, lagging, killed), max(duration, 2*lagTime)
+	lagging := peers[:1]
+	killed := peers[1:2]
+	swapDisk := f.inject
+	f.targets = slices.Concat([]*host{target}, lagging, killed)
+	f.duration = max(duration, 2*lagTime)
 	f.inject = func() error {
 		err := lagging[0].runExclusively(lagging[0].stopServer)
 		time.Sleep(lagTime)
@@ -272,7 +290,8 @@ func (f *fault) planSwapDuringFailover(isRollback bool) {
 // planDrain is an operator's action. The disk is replaced once the cluster has removed it.
 func (f *fault) planDrain() {
 	settings := f.cluster.settings
-	if len(f.listHosts(config.RoleStorage))-int(settings.ParityFragments) < int(settings.DataFragments+settings.ParityFragments) {
+	if len(f.listHosts(config.RoleStorage))-int(settings.ParityFragments) <
+		int(settings.DataFragments+settings.ParityFragments) {
 		return
 	}
 	target := f.pickDamageTarget(config.RoleStorage, false)
@@ -297,7 +316,8 @@ func (f *fault) planDrain() {
 }
 
 func (f *fault) planFlippedBits() {
-	target, bytesPerFlip := f.pickDamageTarget(f.pickDiskRole(), true), pickElement[int64](f.random, 16<<10, 128<<10, 1<<20)
+	target := f.pickDamageTarget(f.pickDiskRole(), true)
+	bytesPerFlip := pickElement[int64](f.random, 16<<10, 128<<10, 1<<20)
 	if target == nil {
 		return
 	}
@@ -317,7 +337,8 @@ func (f *fault) planBadWrites(change func(*rules)) {
 
 // planDiskErrors restarts the servers afterwards, as an operator would: they may exit, or take the disk offline.
 func (f *fault) planDiskErrors(change func(*rules)) {
-	targets, isPowerCut := f.pickTargets(diskRoles...), f.random.IntN(2) == 0
+	targets := f.pickTargets(diskRoles...)
+	isPowerCut := f.random.IntN(2) == 0
 	var errorDirectory string
 	if len(targets) == 1 {
 		errorDirectory = f.pickDirectory(targets[0])
@@ -344,7 +365,10 @@ func (f *fault) planDiskErrors(change func(*rules)) {
 
 func (f *fault) planFullDisk() {
 	if f.random.IntN(2) == 0 {
-		f.planDiskErrors(func(r *rules) { r.Disk.IsFull, r.Disk.IsWriteRefused = true, true })
+		f.planDiskErrors(func(r *rules) {
+			r.Disk.IsFull = true
+			r.Disk.IsWriteRefused = true
+		})
 		// An election that is already under way needs a quorum that can write.
 		if (len(f.targets) <= int(f.settings.ReplicaCount/2)) && !slices.ContainsFunc(f.hosts, (*host).isDamaged) {
 			f.requireLookups()
@@ -373,7 +397,8 @@ func (f *fault) requireLookups() {
 }
 
 func (f *fault) planSlowDisk() {
-	targets, delay := f.pickTargets(diskRoles...), drawLogUniform(f.random, 5*time.Millisecond, 2*time.Second)
+	targets := f.pickTargets(diskRoles...)
+	delay := drawLogUniform(f.random, 5*time.Millisecond, 2*time.Second)
 	f.inject = func() error {
 		f.markImpaired(targets...)
 		return f.addRules(targets, func(r *rules) { r.Disk.SyncDelay = delay })

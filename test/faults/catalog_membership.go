@@ -87,7 +87,8 @@ func (n *nemesis) requestDrain(drained *host) {
 	ctx, cancel := context.WithTimeout(context.Background(), drainRequestTimeout)
 	defer cancel()
 	for ctx.Err() == nil {
-		if err := admin.DrainNode(ctx, n.router, drained.Name); err == nil {
+		err := admin.DrainNode(ctx, n.router, drained.Name)
+		if err == nil {
 			return
 		}
 		_ = async.Sleep(ctx, retryInterval) // The loop's condition checks ctx.
@@ -129,12 +130,14 @@ func (f *fault) planReplicaMoves(losesServer bool) {
 		f.duration = 0 // inject lasts as long as the moves.
 	}
 	f.inject = func() error {
-		if err := f.addStepOutages(outageStepName); err != nil {
+		err := f.addStepOutages(outageStepName)
+		if err != nil {
 			return err
 		}
 		stopLoad := f.prober.startLoad(max(shardInterval, minLoadInterval*time.Duration(f.settings.ShardCount)))
 		defer stopLoad()
-		if err := changeServers(); err != nil {
+		err = changeServers()
+		if err != nil {
 			return err
 		}
 		if lost != nil {

@@ -76,7 +76,8 @@ func (c *processCluster) startMachines(ctx context.Context) (machines []machine,
 	for range c.servers.shape.storageCount {
 		c.servers.addServer(config.RoleStorage)
 	}
-	if err := c.applyInventory(); err != nil {
+	err = c.applyInventory()
+	if err != nil {
 		return nil, err
 	}
 	for _, server := range c.servers.servers {
@@ -84,7 +85,8 @@ func (c *processCluster) startMachines(ctx context.Context) (machines []machine,
 		if err != nil {
 			return nil, err
 		}
-		if err := created.start(); err != nil {
+		err = created.start()
+		if err != nil {
 			return nil, err
 		}
 		machines = append(machines, created)
@@ -95,7 +97,8 @@ func (c *processCluster) startMachines(ctx context.Context) (machines []machine,
 // applyInventory writes every configuration file, as `cpstore init` does.
 func (c *processCluster) applyInventory() error {
 	listed := inventory.Inventory{TLS: &c.servers.shape.isTLS, Settings: c.settings, Servers: c.servers.servers}
-	if err := listed.Validate(); err != nil {
+	err := listed.Validate()
+	if err != nil {
 		return err
 	}
 	deployment, err := inventory.Write(listed, c.Directory, "")
@@ -119,7 +122,8 @@ func (c *processCluster) createMachine(server config.Server) (machine, error) {
 
 func (c *processCluster) addMachine(role string) (machine, error) {
 	server := c.servers.addServer(role)
-	if err := c.applyInventory(); err != nil {
+	err := c.applyInventory()
+	if err != nil {
 		return nil, err
 	}
 	return c.createMachine(server)

@@ -49,7 +49,9 @@ func RunExternal(ctx context.Context, options ExternalOptions) (Report, error) {
 	defer cancel()
 	r.workload, err = workload.Start(workload.Options{
 		Seed: options.Seed, Bucket: bucketName, Prefix: rand.Text()[:10] + "/", Settings: r.settings,
-		ClientNames: listClientNames(clientCount), NewClientConfig: func(string) client.Config { return options.Config },
+		ClientNames: listClientNames(clientCount), NewClientConfig: func(string) client.Config {
+			return options.Config
+		},
 		S3Endpoints: listEndpoints(options.Config, options.S3Addresses),
 		WorkerCount: options.WorkerCount, ThinkTime: options.ThinkTime, ColdGroupCount: 4 * options.WorkerCount,
 		MayHaveDrainedDisk: r.mayHaveDrainedDisk,
@@ -76,13 +78,15 @@ func RunExternal(ctx context.Context, options ExternalOptions) (Report, error) {
 // watchProgress logs the counts and kills a client every few seconds, until ctx ends or a promise is broken.
 func (r *run) watchProgress(ctx context.Context, maxStall time.Duration) {
 	const tickInterval, ticksPerKill = 100 * time.Millisecond, 100
-	ticker, start := time.NewTicker(tickInterval), time.Now()
+	ticker := time.NewTicker(tickInterval)
+	start := time.Now()
 	defer ticker.Stop()
 	r.faultCounts = map[string]int{}
 	for tickCount := 1; ctx.Err() == nil && !r.workload.HasViolation(); tickCount++ {
 		<-ticker.C
 		stall := min(time.Since(r.workload.GetLastCommitTime()), time.Since(start))
-		if r.maxRecoveryTime = max(r.maxRecoveryTime, stall); stall > maxStall {
+		r.maxRecoveryTime = max(r.maxRecoveryTime, stall)
+		if stall > maxStall {
 			r.workload.AddViolation(history.Progress, "no write has committed for %s", stall)
 		}
 		if tickCount%ticksPerKill != 0 {
@@ -91,7 +95,8 @@ func (r *run) watchProgress(ctx context.Context, maxStall time.Duration) {
 		report := r.workload.GetReport()
 		r.logger.Info("progress", "call_count", report.CallCount, "checked_count", report.CheckedCount)
 		r.countFault("kill-client")
-		if err := r.workload.KillClient(tickCount / ticksPerKill % clientCount); err != nil {
+		err := r.workload.KillClient(tickCount / ticksPerKill % clientCount)
+		if err != nil {
 			r.workload.AddViolation(history.Contract, "replace a client: %v", err)
 		}
 	}

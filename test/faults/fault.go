@@ -65,7 +65,10 @@ func (f *fault) markImpaired(hosts ...*host) {
 	for _, impaired := range hosts {
 		impaired.updateState(func() { impaired.impairmentCount++ })
 		f.addUndo(func() error {
-			impaired.updateState(func() { impaired.impairmentCount, impaired.impairmentEnd = impaired.impairmentCount-1, time.Now() })
+			impaired.updateState(func() {
+				impaired.impairmentCount--
+				impaired.impairmentEnd = time.Now()
+			})
 			return nil
 		})
 	}
@@ -75,7 +78,8 @@ func (f *fault) markImpaired(hosts ...*host) {
 func (f *fault) addRules(hosts []*host, change func(*rules)) error {
 	for _, changed := range hosts {
 		remove, err := changed.addRule(change)
-		if f.addUndo(remove); err != nil {
+		f.addUndo(remove)
+		if err != nil {
 			return err
 		}
 	}
@@ -84,7 +88,9 @@ func (f *fault) addRules(hosts []*host, change func(*rules)) error {
 
 // addLinkRules changes the connections that dialers open to listeners.
 func (f *fault) addLinkRules(dialers, listeners []*host, modify func(*netfault.Rule)) error {
-	if slices.ContainsFunc(dialers, func(dialer *host) bool { return dialer.Role == roleClient || dialer.Role == config.RoleGateway }) {
+	if slices.ContainsFunc(dialers, func(dialer *host) bool {
+		return dialer.Role == roleClient || dialer.Role == config.RoleGateway
+	}) {
 		f.markImpaired(listeners...)
 	}
 	return f.addRules(dialers, func(changed *rules) {

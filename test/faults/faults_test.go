@@ -26,12 +26,15 @@ var (
 	shardCount      = flag.Uint("shards", 0, "number of shards; by default that of the seed's topology")
 	faultKinds      = flag.String("faults", "", "comma-separated kinds of fault; all by default")
 	stopPromises    = flag.String("stop-after", "", "comma-separated promises whose violation skips the final checks")
-	outputDirectory = flag.String("output-dir", "", "directory for each simulated run's report, and the histories that have a violation")
+	outputDirectory = flag.String(
+		"output-dir", "", "directory for each simulated run's report, and the histories that have a violation",
+	)
 )
 
 func TestMain(m *testing.M) {
 	if len(os.Args) == 4 && os.Args[1] == "node" {
-		if err := RunNode(os.Args[3]); err != nil {
+		err := RunNode(os.Args[3])
+		if err != nil {
 			fmt.Fprintln(os.Stderr, err)
 			os.Exit(1)
 		}
@@ -49,7 +52,10 @@ func newOptions(t *testing.T, seed uint64) Options {
 }
 
 func requireNoViolation(t *testing.T, report Report) {
-	t.Logf("%s: %d calls, %d checked, %d faults", report.Topology, report.CallCount, report.CheckedCount, report.FaultCount)
+	t.Logf(
+		"%s: %d calls, %d checked, %d faults", report.Topology, report.CallCount, report.CheckedCount,
+		report.FaultCount,
+	)
 	for _, violation := range report.Violations {
 		t.Error(violation)
 	}
@@ -83,7 +89,9 @@ func TestTieredCluster(t *testing.T) {
 
 func runSimulation(t *testing.T, seed uint64) {
 	options := newOptions(t, seed)
-	options.Duration, options.WorkerCount, options.ThinkTime = *faultDuration, 8, 4*time.Second
+	options.Duration = *faultDuration
+	options.WorkerCount = 8
+	options.ThinkTime = 4 * time.Second
 	if *outputDirectory != "" {
 		options.Directory = filepath.Join(*outputDirectory, fmt.Sprintf("simulated-%d", seed))
 		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
@@ -109,7 +117,10 @@ func TestProcessCluster(t *testing.T) {
 		t.Skip("it starts 13 processes")
 	}
 	options := LocalOptions{Options: newOptions(t, 0), BasePort: testcluster.ReservePorts(t), Lease: 2 * time.Second}
-	options.Duration, options.WorkerCount, options.ThinkTime, options.Directory = 30*time.Second, 8, 10*time.Millisecond, t.TempDir()
+	options.Duration = 30 * time.Second
+	options.WorkerCount = 8
+	options.ThinkTime = 10 * time.Millisecond
+	options.Directory = t.TempDir()
 	if len(options.FaultKinds) == 0 {
 		options.FaultKinds = ListFaultKinds() // The default repeats the replica moves, which take up to 25 s each.
 	}

@@ -58,7 +58,8 @@ func (h *host) runExclusively(actions ...func() error) error {
 	h.turn <- struct{}{}
 	defer func() { <-h.turn }()
 	for _, action := range actions {
-		if err := action(); err != nil {
+		err := action()
+		if err != nil {
 			return err
 		}
 	}
@@ -127,10 +128,12 @@ func (h *host) tryStart() error {
 // emptyDirectory replaces a directory of the stopped server with an empty one.
 func (h *host) emptyDirectory(path string) error {
 	fileSystem := h.machine.getFileSystem()
-	if err := fileSystem.RemoveAll(path); err != nil {
+	err := fileSystem.RemoveAll(path)
+	if err != nil {
 		return err
 	}
-	if err := filesystem.CreateDirectory(fileSystem, path); err != nil {
+	err = filesystem.CreateDirectory(fileSystem, path)
+	if err != nil {
 		return err
 	}
 	return createDirectories(fileSystem, h.Server)

@@ -45,7 +45,8 @@ type LocalOptions struct {
 
 // RunLocal starts a cluster of processes in an empty directory and runs the harness on it.
 func RunLocal(ctx context.Context, options LocalOptions) (Report, error) {
-	if entries, _ := os.ReadDir(options.Directory); len(entries) > 0 { // Starting the cluster reports other errors.
+	entries, _ := os.ReadDir(options.Directory)
+	if len(entries) > 0 { // Starting the cluster reports other errors.
 		return Report{}, fmt.Errorf("directory %s is not empty", options.Directory)
 	}
 	started, stop, err := startProcessCluster(ctx, options)
@@ -53,17 +54,22 @@ func RunLocal(ctx context.Context, options LocalOptions) (Report, error) {
 		return Report{}, err
 	}
 	report, err := runWithFaults(ctx, started, options.Options, options.Lease)
-	if stop(); err == nil && report.ViolationCount == 0 {
+	stop()
+	if err == nil && report.ViolationCount == 0 {
 		err = os.RemoveAll(filepath.Join(options.Directory, "data"))
 	}
 	return report, err
 }
 
-// runWithFaults injects faults under load, lets the cluster heal, verifies and deletes every object, and waits for the space.
-func runWithFaults(ctx context.Context, target cluster, options Options, maxShortDuration time.Duration) (Report, error) {
+// runWithFaults injects faults under load, lets the cluster heal, verifies and deletes every object, and waits for the
+// space.
+func runWithFaults(
+	ctx context.Context, target cluster, options Options, maxShortDuration time.Duration,
+) (Report, error) {
 	n := &nemesis{
 		run:     &run{logger: options.Logger, settings: target.settings, faultCounts: map[string]int{}},
-		cluster: target, random: rand.New(rand.NewPCG(options.Seed, 0)), kinds: options.FaultKinds, maxShortDuration: maxShortDuration,
+		cluster: target, random: rand.New(rand.NewPCG(options.Seed, 0)), kinds: options.FaultKinds,
+		maxShortDuration: maxShortDuration,
 	}
 	if len(n.kinds) == 0 {
 		n.kinds = listDefaultKinds()
@@ -84,7 +90,8 @@ func runWithFaults(ctx context.Context, target cluster, options Options, maxShor
 		return Report{}, err
 	}
 	defer n.prober.store.Close()
-	if err := n.startWorkload(ctx, options); err != nil {
+	err = n.startWorkload(ctx, options)
+	if err != nil {
 		return Report{}, err
 	}
 	defer n.workload.Close()
@@ -143,7 +150,8 @@ func (n *nemesis) startWorkload(ctx context.Context, options Options) (err error
 				clientConfig.SecretKey = secondKey.Secret
 				return clientConfig
 			}
-			clientConfig.Dial, clientConfig.WallClock = injectors[name].links.Wrap(n.cluster.getNetwork(name)).Dial, injectors[name].readWallClock
+			clientConfig.Dial = injectors[name].links.Wrap(n.cluster.getNetwork(name)).Dial
+			clientConfig.WallClock = injectors[name].readWallClock
 			return clientConfig
 		},
 		S3Endpoints: listEndpoints(n.cluster.newClientConfig("admin"), gatewayAddresses),

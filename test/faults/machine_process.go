@@ -78,7 +78,8 @@ func (m *processMachine) powerOff(survivalProbability float64) error {
 		return nil
 	}
 	const timeout = time.Minute
-	m.control.IsPowerCut, m.control.SurvivalProbability = true, survivalProbability
+	m.control.IsPowerCut = true
+	m.control.SurvivalProbability = survivalProbability
 	err := m.writeControl()
 	m.setPaused(false)
 	select {
@@ -132,7 +133,8 @@ func (m *processMachine) getExit() error {
 func (m *processMachine) getSavedPath() string { return getRootDirectory(m.server) + ".saved" }
 
 func (m *processMachine) saveDisk() error {
-	if err := os.RemoveAll(m.getSavedPath()); err != nil {
+	err := os.RemoveAll(m.getSavedPath())
+	if err != nil {
 		return err
 	}
 	command := exec.Command("cp", "--archive", "--sparse=auto", getRootDirectory(m.server), m.getSavedPath())
@@ -144,7 +146,8 @@ func (m *processMachine) saveDisk() error {
 }
 
 func (m *processMachine) restoreDisk() error {
-	if err := os.RemoveAll(getRootDirectory(m.server)); err != nil {
+	err := os.RemoveAll(getRootDirectory(m.server))
+	if err != nil {
 		return err
 	}
 	return os.Rename(m.getSavedPath(), getRootDirectory(m.server))

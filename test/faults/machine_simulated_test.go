@@ -140,7 +140,8 @@ func (m *simulatedMachine) setPaused(isPaused bool) {
 }
 
 func (m *simulatedMachine) getExit() error {
-	if running := m.node.GetRunning(); running != nil {
+	running := m.node.GetRunning()
+	if running != nil {
 		select {
 		case <-running.Done():
 			return errors.Join(errors.New("the node has failed"), running.Err())

@@ -27,7 +27,8 @@ func listDefaultKinds() []string {
 	return append(ListFaultKinds(), "replica-move", "replica-move", "replica-move-loss", "replica-move-loss")
 }
 
-// nemesis injects faults in rounds. A round has one to three overlapping faults, and ends once the cluster commits writes again.
+// nemesis injects faults in rounds. A round has one to three overlapping faults, and ends once the cluster commits
+// writes again.
 type nemesis struct {
 	*run
 	cluster cluster
@@ -60,7 +61,8 @@ func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 	const minRoundCount = 10
 	deadline := time.Now().Add(duration)
 	var lastingClock lastingClockFault
-	for roundCount := 0; (time.Now().Before(deadline) || roundCount < minRoundCount) && ctx.Err() == nil && !n.workload.HasViolation(); roundCount++ {
+	for roundCount := 0; (time.Now().Before(deadline) || roundCount < minRoundCount) && ctx.Err() == nil &&
+		!n.workload.HasViolation(); roundCount++ {
 		n.advanceLastingClockFault(&lastingClock, duration)
 		// One round in eight outlasts the read lease and the stage timeout, and half of those the repair delay.
 		n.runRound(n.random.IntN(8) == 0 && time.Now().Before(deadline))
@@ -77,15 +79,19 @@ func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 }
 
 func (n *nemesis) runRound(isLong bool) {
-	n.roundFaultCount, n.roundDamageTargets = 1+n.random.IntN(3), nil
+	n.roundFaultCount = 1 + n.random.IntN(3)
+	n.roundDamageTargets = nil
 	n.roundHasMoves = false
 	settings := n.cluster.settings
 	longDuration := pickElement(n.random, settings.ReadLease.Duration*5/3, settings.RepairDelay.Duration*4/3)
 	var faults []*fault
 	for index := range n.roundFaultCount {
-		planned := &fault{nemesis: n, kind: pickElement(n.random, n.kinds...), random: rand.New(rand.NewPCG(n.random.Uint64(), 0))}
+		planned := &fault{
+			nemesis: n, kind: pickElement(n.random, n.kinds...), random: rand.New(rand.NewPCG(n.random.Uint64(), 0)),
+		}
 		planned.delay = drawLogUniform(n.random, time.Millisecond, n.maxShortDuration/2)
-		if planned.duration = drawLogUniform(n.random, n.maxShortDuration/30, n.maxShortDuration); isLong && index == 0 {
+		planned.duration = drawLogUniform(n.random, n.maxShortDuration/30, n.maxShortDuration)
+		if isLong && index == 0 {
 			planned.duration = longDuration
 		}
 		plansByKind[planned.kind](planned)
@@ -119,7 +125,10 @@ func (n *nemesis) runFault(f *fault) {
 		time.Sleep([]time.Duration{f.delay, f.duration}[index])
 		n.workload.StartBurst(burstCallCount)
 		time.Sleep(drawLogUniform(f.random, time.Millisecond, 10*time.Millisecond))
-		n.logger.Info([]string{"inject", "undo"}[index], "fault", f.kind, "targets", names, "duration", f.duration.Round(time.Millisecond))
+		n.logger.Info(
+			[]string{"inject", "undo"}[index], "fault", f.kind, "targets", names, "duration",
+			f.duration.Round(time.Millisecond),
+		)
 		n.reportFaultError(f, step())
 	}
 }
@@ -140,7 +149,8 @@ func (n *nemesis) recoverCluster() {
 			n.workload.StartBurst(burstCallCount / 4)
 			return errors.New("no write has committed since the faults ended")
 		}
-		if err := n.probeWrites(ctx); err != nil {
+		err := n.probeWrites(ctx)
+		if err != nil {
 			return err
 		}
 		status, err := admin.GetStatus(ctx, n.router)
@@ -159,7 +169,8 @@ func (n *nemesis) recoverCluster() {
 func (n *nemesis) probeWrites(ctx context.Context) error {
 	usable := filterHosts(n.hosts, func(listed *host) bool { return !listed.isDamaged() && !listed.isDraining })
 	if n.countFragments(usable) >= n.settings.DataFragments+n.settings.ParityFragments {
-		if err := n.prober.writeStripe(ctx); err != nil {
+		err := n.prober.writeStripe(ctx)
+		if err != nil {
 			return fmt.Errorf("write a stripe: %w", err)
 		}
 	}
@@ -170,14 +181,14 @@ func (n *nemesis) probeWrites(ctx context.Context) error {
 // That must wait for the held commits and slow reads that began before the damage, which fsck cannot see.
 func (n *nemesis) healDamage() {
 	settings := n.cluster.settings
-	settleTime := workload.MaxHoldFactor * max(settings.ReadLease.Duration, settings.StageTimeout.Duration)
-	settled := slices.DeleteFunc(filterHosts(n.hosts, (*host).isDamaged), func(damaged *host) bool {
-		return damaged.Role == config.RoleStorage && time.Since(damaged.damageTime) < settleTime
+	minDamageAge := workload.MaxHoldFactor * max(settings.ReadLease.Duration, settings.StageTimeout.Duration)
+	healable := slices.DeleteFunc(filterHosts(n.hosts, (*host).isDamaged), func(damaged *host) bool {
+		return damaged.Role == config.RoleStorage && time.Since(damaged.damageTime) < minDamageAge
 	})
-	if len(settled) == 0 {
+	if len(healable) == 0 {
 		return
 	}
-	for _, damaged := range settled {
+	for _, damaged := range healable {
 		// Corruption may lie unread in a metadata store for any time, so only a new store is known to be sound.
 		if damaged.Role == config.RoleMetadata && damaged.isCorrupted {
 			n.replaceDisk(damaged, getRootDirectory(damaged.Server))
@@ -185,7 +196,7 @@ func (n *nemesis) healDamage() {
 	}
 	time.Sleep(maxStatusAge)
 	if n.waitUntilHealthy(n.operateCluster) {
-		for _, healed := range settled {
+		for _, healed := range healable {
 			healed.markHealed()
 		}
 	}

@@ -73,13 +73,15 @@ func RunNode(configPath string) error {
 		return slog.NewTextHandler(destination, nil)
 	})
 	defer closeLog()
-	if err := controlled.applyControlFile(); err != nil {
+	err = controlled.applyControlFile()
+	if err != nil {
 		return err
 	}
 	nodeConfig.Machine = controlled.getMachineLabel()
 	go func() {
 		for range time.Tick(controlPollInterval) {
-			if err := controlled.applyControlFile(); err != nil {
+			err := controlled.applyControlFile()
+			if err != nil {
 				panic(err)
 			}
 		}
@@ -93,14 +95,16 @@ func RunNode(configPath string) error {
 
 func (n *controlledNode) applyControlFile() error {
 	contents, err := os.ReadFile(n.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && bytes.Equal(contents, n.contents) {
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && bytes.Equal(contents, n.contents)) {
 		return nil
 	}
 	var next control
-	if err := errors.Join(err, json.Unmarshal(contents, &next)); err != nil {
+	err = errors.Join(err, json.Unmarshal(contents, &next))
+	if err != nil {
 		return err
 	}
-	if n.contents = contents; !next.IsPowerCut {
+	n.contents = contents
+	if !next.IsPowerCut {
 		return n.setRules(next.Rules)
 	}
 	writeCount, err := n.journal.CutPower(next.SurvivalProbability)

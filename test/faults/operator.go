@@ -74,7 +74,8 @@ func (n *nemesis) superviseServers() {
 		if server.isLost {
 			continue
 		}
-		if err := server.runExclusively(func() error { return n.superviseServer(server) }); err != nil {
+		err := server.runExclusively(func() error { return n.superviseServer(server) })
+		if err != nil {
 			n.workload.AddViolation(history.Contract, "node %s: %v", server.Name, err)
 		}
 	}
@@ -90,7 +91,8 @@ func (n *nemesis) superviseServer(server *host) error {
 	server.machine.kill()
 	if server.isCorrupted && n.random.IntN(3) == 0 {
 		n.countAction("disk replaced after an exit")
-		if err := server.emptyDisks(); err != nil {
+		err := server.emptyDisks()
+		if err != nil {
 			return err
 		}
 	}
@@ -145,7 +147,8 @@ func (n *nemesis) replaceFailedDisks(server *host, reported []admin.DiskStatus) 
 func (n *nemesis) replaceDisk(server *host, path string) {
 	n.logger.Info("replace disk", "node", server.Name, "path", path)
 	emptyDisk := func() error { return server.emptyDirectory(path) }
-	if err := server.runExclusively(server.stopServer, emptyDisk, server.machine.start); err != nil {
+	err := server.runExclusively(server.stopServer, emptyDisk, server.machine.start)
+	if err != nil {
 		n.workload.AddViolation(history.Contract, "replace the disk of %s: %v", server.Name, err)
 	}
 	server.updateState(func() {

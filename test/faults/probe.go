@@ -47,14 +47,16 @@ func startProber(ctx context.Context, r *run, clientConfig client.Config) (*prob
 		return nil, err
 	}
 	p := &prober{run: r, store: store, probes: make([]*probe, r.settings.ShardCount)}
-	if err := p.createKeys(ctx); err != nil {
+	err = p.createKeys(ctx)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("create the probe keys: %w", err), store.Close())
 	}
 	return p, nil
 }
 
 func (p *prober) createKeys(ctx context.Context) error {
-	if err := p.store.CreateBucket(ctx, probeBucketName, client.BucketOptions{}); err != nil {
+	err := p.store.CreateBucket(ctx, probeBucketName, client.BucketOptions{})
+	if err != nil {
 		return err
 	}
 	view, err := p.router.Refresh(ctx)
@@ -115,7 +117,8 @@ func (p *prober) runForEachShard(action func(shardID int) error) error {
 	var running sync.WaitGroup
 	for shardID := range p.probes {
 		running.Go(func() {
-			if err := action(shardID); err != nil {
+			err := action(shardID)
+			if err != nil {
 				shardErrors[shardID] = fmt.Errorf("shard %d: %w", shardID, err)
 			}
 		})

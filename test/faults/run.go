@@ -78,7 +78,8 @@ func (r *run) countFault(kind string) {
 // countAction counts an event that the report lists beside the faults, in parentheses.
 func (r *run) countAction(description string) { r.countFault("(" + description + ")") }
 
-// waitUntil calls check at growing intervals until it returns nil, or another promise is broken. A timeout breaks promise.
+// waitUntil calls check at growing intervals until it returns nil, or another promise is broken. A timeout breaks
+// promise.
 func (r *run) waitUntil(promise history.Promise, timeout time.Duration, check func(context.Context) error) {
 	r.waitWithVariableTimeout(promise, func() time.Duration { return timeout }, check)
 }
@@ -119,15 +120,19 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 	}
 	return r.waitWithVariableTimeout(history.Healing, getTimeout, func(ctx context.Context) error {
 		status, err := admin.GetStatus(ctx, r.router)
-		if operate(status); err != nil {
+		operate(status)
+		if err != nil {
 			return err
 		}
 		firstEpoch = cmp.Or(firstEpoch, status.Epoch)
 		moveCount = countReplicasAddedAfter(firstEpoch, status.Details.Map)
 		r.recordDiskTimes(status.Details.Map)
-		if status.UnderReplicatedShardCount > 0 || status.DownNodeCount > 0 || status.Capacity.OfflineDiskCount > 0 || status.Repair.DrainingDiskCount > 0 {
-			return fmt.Errorf("%d groups are under-replicated, %d nodes are down, %d disks are offline and %d are draining",
-				status.UnderReplicatedShardCount, status.DownNodeCount, status.Capacity.OfflineDiskCount, status.Repair.DrainingDiskCount)
+		if status.UnderReplicatedShardCount > 0 || status.DownNodeCount > 0 || status.Capacity.OfflineDiskCount > 0 ||
+			status.Repair.DrainingDiskCount > 0 {
+			return fmt.Errorf("%d groups are under-replicated, %d nodes are down, %d disks are offline and %d "+
+				"are draining",
+				status.UnderReplicatedShardCount, status.DownNodeCount, status.Capacity.OfflineDiskCount,
+				status.Repair.DrainingDiskCount)
 		}
 		if len(status.Divergences) > 0 {
 			r.workload.AddViolation(history.Contract, "status reports diverged replicas: %+v", status.Divergences)
@@ -147,7 +152,8 @@ func (r *run) waitUntilHealthy(operate func(*admin.Status)) bool {
 		if (err == nil) && (result.IndexMismatchCount > 0) {
 			r.workload.AddViolation(history.Healing, "the index by disk differs from the stripes: %+v", *result)
 		}
-		if err == nil && (result.DegradedStripeCount > 0 || result.UnreadableObjectCount > 0 || len(result.UnreachableDisks) > 0) {
+		if err == nil &&
+			(result.DegradedStripeCount > 0 || result.UnreadableObjectCount > 0 || len(result.UnreachableDisks) > 0) {
 			err = fmt.Errorf("fsck found %+v", *result)
 		}
 		return err
@@ -192,7 +198,10 @@ func (r *run) watchOrphans() (wait func()) {
 
 // requireCoverage fails a run in which a basic kind of call never succeeded.
 func (r *run) requireCoverage(hasGateways bool) {
-	names := []string{"put: committed", "conditional put: committed", "delete: committed", "get: found", "range get: found", "stat: found", "list: found"}
+	names := []string{
+		"put: committed", "conditional put: committed", "delete: committed", "get: found", "range get: found",
+		"stat: found", "list: found",
+	}
 	names = append(names, "watch event")
 	if hasGateways {
 		names = append(names, "s3 put: committed", "s3 get: found")

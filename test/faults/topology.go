@@ -171,7 +171,8 @@ func getRootDirectory(server config.Server) string { return filepath.Dir(server.
 // createDirectories creates the directories that a server needs for its first start.
 func createDirectories(fileSystem filesystem.FS, server config.Server) error {
 	for _, path := range append([]string{server.DataDirectory}, server.Disks...) {
-		if err := filesystem.CreateDirectory(fileSystem, path); err != nil {
+		err := filesystem.CreateDirectory(fileSystem, path)
+		if err != nil {
 			return err
 		}
 	}

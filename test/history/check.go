@@ -39,7 +39,9 @@ func CheckKey(operations []Operation, timeout time.Duration) *Violation {
 			continue
 		}
 		if !isFailureJustified(write, commits) {
-			return NewViolation(OneWinner, "write ID %s failed a condition that version %d meets", write.WriteID, write.PreviousVersion)
+			return NewViolation(
+				OneWinner, "write ID %s failed a condition that version %d meets", write.WriteID, write.PreviousVersion,
+			)
 		}
 		write.Version = write.PreviousVersion
 		observations = append(observations, observation{Operation: write})
@@ -50,7 +52,8 @@ func CheckKey(operations []Operation, timeout time.Duration) *Violation {
 		}
 	}
 	for index := range observations {
-		if violation := observations[index].findCommit(commits); violation != nil {
+		violation := observations[index].findCommit(commits)
+		if violation != nil {
 			return violation
 		}
 	}
@@ -59,20 +62,30 @@ func CheckKey(operations []Operation, timeout time.Duration) *Violation {
 
 // findCommit sets commitIndex, and checks that the reply describes that put.
 func (o *observation) findCommit(commits []Operation) *Violation {
-	if o.commitIndex = absentIndex; o.Result != Found && o.Version == 0 {
+	o.commitIndex = absentIndex
+	if o.Result != Found && o.Version == 0 {
 		return nil
 	}
 	o.commitIndex = slices.IndexFunc(commits, func(commit Operation) bool {
-		return commit.Kind == Put && (commit.Version == o.Version || o.Version == 0 && commit.Size == o.Size)
+		return commit.Kind == Put && (commit.Version == o.Version || (o.Version == 0 && commit.Size == o.Size))
 	})
 	if o.commitIndex < 0 {
-		return NewViolation(Integrity, "%s saw version %d (write ID %s, %d bytes), which no put committed", o.Kind, o.Version, o.WriteID, o.Size)
+		return NewViolation(
+			Integrity, "%s saw version %d (write ID %s, %d bytes), which no put committed", o.Kind, o.Version,
+			o.WriteID, o.Size,
+		)
 	}
-	switch commit := commits[o.commitIndex]; {
-	case o.Result == Found && (o.Size != commit.Size || !o.WriteID.IsZero() && o.WriteID != commit.WriteID):
-		return NewViolation(Integrity, "%s saw version %d with write ID %s and %d bytes, expected %s and %d", o.Kind, o.Version, o.WriteID, o.Size, commit.WriteID, commit.Size)
+	commit := commits[o.commitIndex]
+	switch {
+	case o.Result == Found && (o.Size != commit.Size || (!o.WriteID.IsZero() && o.WriteID != commit.WriteID)):
+		return NewViolation(
+			Integrity, "%s saw version %d with write ID %s and %d bytes, expected %s and %d", o.Kind, o.Version,
+			o.WriteID, o.Size, commit.WriteID, commit.Size,
+		)
 	case commit.Version <= o.AfterVersion:
-		return NewViolation(Linearizability, "a wait for a version above %d returned version %d", o.AfterVersion, commit.Version)
+		return NewViolation(
+			Linearizability, "a wait for a version above %d returned version %d", o.AfterVersion, commit.Version,
+		)
 	}
 	return nil
 }
@@ -117,21 +130,26 @@ func checkOrder(commits []Operation, observations []observation, timeout time.Du
 		observationCounts[observed.commitIndex]++
 	}
 	for index, commit := range commits {
-		steps = append(steps, porcupine.Operation{Input: registerStep{isCommit: true, commitIndex: index}, Call: commit.Call, Return: commit.Return})
+		steps = append(steps, porcupine.Operation{
+			Input: registerStep{isCommit: true, commitIndex: index}, Call: commit.Call, Return: commit.Return,
+		})
 	}
 	requiredAbsenceCounts := countRequiredAbsences(commits, observations)
 	var reachedVersion uint64
 	model := porcupine.Model{
 		Init: func() any { return registerState{} },
 		Step: func(current, input, _ any) (bool, any) {
-			state, step := current.(registerState), input.(registerStep)
+			state := current.(registerState)
+			step := input.(registerStep)
 			lastIndex := state.commitCount - 1
 			isAbsent := lastIndex < 0 || commits[lastIndex].Kind == Delete
 			switch {
 			case step.isCommit && (state.absentCount < requiredAbsenceCounts[step.commitIndex]):
 				return false, nil
-			case step.isCommit && step.commitIndex == state.commitCount && (isAbsent || state.foundCount == observationCounts[lastIndex]):
-				state.commitCount, state.foundCount = state.commitCount+1, 0
+			case step.isCommit && step.commitIndex == state.commitCount &&
+				(isAbsent || state.foundCount == observationCounts[lastIndex]):
+				state.commitCount++
+				state.foundCount = 0
 				reachedVersion = max(reachedVersion, commits[step.commitIndex].Version)
 			case !step.isCommit && isAbsent && step.commitIndex == absentIndex && step.rank == state.absentCount:
 				state.absentCount++
@@ -145,9 +163,14 @@ func checkOrder(commits []Operation, observations []observation, timeout time.Du
 	}
 	switch porcupine.CheckOperationsTimeout(model, steps, timeout) {
 	case porcupine.Illegal:
-		return NewViolation(Linearizability, "no order of the %d operations explains their replies; the longest ends at version %d", len(steps), reachedVersion)
+		return NewViolation(
+			Linearizability, "no order of the %d operations explains their replies; the longest ends at version %d",
+			len(steps), reachedVersion,
+		)
 	case porcupine.Unknown:
-		return NewViolation(Undecided, "the linearizability check of %d operations exceeded its timeout of %s", len(steps), timeout)
+		return NewViolation(
+			Undecided, "the linearizability check of %d operations exceeded its timeout of %s", len(steps), timeout,
+		)
 	}
 	return nil
 }

@@ -14,7 +14,10 @@ import (
 
 // newOperation describes a call about write number id, whose size is also id.
 func newOperation(kind Kind, result Result, id byte, version uint64, call, end int64) Operation {
-	return Operation{Kind: kind, Result: result, WriteID: client.WriteID{id}, Size: int64(id), Version: version, Call: call, Return: end}
+	return Operation{
+		Kind: kind, Result: result, WriteID: client.WriteID{id}, Size: int64(id), Version: version, Call: call,
+		Return: end,
+	}
 }
 
 func modifyOperation(operation Operation, modify func(*Operation)) Operation {
@@ -23,36 +26,62 @@ func modifyOperation(operation Operation, modify func(*Operation)) Operation {
 }
 
 func TestCheckKeyNamesTheBrokenPromise(t *testing.T) {
-	first, second := newOperation(Put, Committed, 1, 10, 1, 2), newOperation(Put, Committed, 2, 20, 3, 4)
-	unknown, resolved := newOperation(Put, Unknown, 2, 0, 3, 4), newOperation(Resolve, Committed, 2, 20, 20, 21)
+	first := newOperation(Put, Committed, 1, 10, 1, 2)
+	second := newOperation(Put, Committed, 2, 20, 3, 4)
+	unknown := newOperation(Put, Unknown, 2, 0, 3, 4)
+	resolved := newOperation(Resolve, Committed, 2, 20, 20, 21)
 	setIfAbsent := func(o *Operation) { o.IfAbsent = true }
 	failed := modifyOperation(newOperation(Put, PreconditionFailed, 3, 0, 5, 6), func(o *Operation) {
-		o.IfAbsent, o.PreviousVersion, o.HasPreviousVersion = true, 10, true
+		o.IfAbsent = true
+		o.PreviousVersion = 10
+		o.HasPreviousVersion = true
 	})
 	for name, test := range map[string]struct {
 		expected   Promise
 		operations []Operation
 	}{
-		"late commit":            {"", []Operation{first, unknown, newOperation(Get, Found, 1, 10, 5, 6), newOperation(Get, Found, 2, 20, 7, 8), resolved}},
+		"late commit": {
+			"",
+			[]Operation{
+				first, unknown, newOperation(Get, Found, 1, 10, 5, 6), newOperation(Get, Found, 2, 20, 7, 8), resolved,
+			},
+		},
 		"failed condition":       {"", []Operation{first, failed}},
 		"listing by size":        {"", []Operation{first, {Kind: List, Result: Found, Size: 1, Call: 5, Return: 6}}},
 		"stale read":             {Linearizability, []Operation{first, second, newOperation(Get, Found, 1, 10, 5, 6)}},
 		"stale failed condition": {Linearizability, []Operation{first, second, failed}},
-		"reads go back":          {Linearizability, []Operation{first, unknown, newOperation(Get, Found, 2, 20, 5, 6), newOperation(Get, Found, 1, 10, 7, 8), resolved}},
-		"listing omits a key":    {Linearizability, []Operation{first, newOperation(List, Absent, 0, 0, 5, 6)}},
-		"version decreases":      {Linearizability, []Operation{first, newOperation(Put, Committed, 2, 5, 3, 4)}},
-		"version repeats":        {Linearizability, []Operation{first, newOperation(Put, Committed, 2, 10, 3, 4)}},
-		"wrong previous version": {Linearizability, []Operation{first, modifyOperation(second, func(o *Operation) { o.HasPreviousVersion = true })}},
-		"early wait":             {Linearizability, []Operation{first, modifyOperation(newOperation(Wait, Found, 1, 10, 5, 6), func(o *Operation) { o.AfterVersion = 10 })}},
-		"two winners":            {OneWinner, []Operation{modifyOperation(first, setIfAbsent), modifyOperation(second, setIfAbsent)}},
-		"no winner":              {OneWinner, []Operation{modifyOperation(failed, func(o *Operation) { o.PreviousVersion = 0 })}},
-		"two commits":            {ExactlyOnce, []Operation{first, newOperation(Put, Committed, 1, 20, 3, 4)}},
-		"commit after abort":     {ExactlyOnce, []Operation{newOperation(Resolve, Aborted, 2, 0, 1, 2), second}},
-		"abort without resolve":  {ExactlyOnce, []Operation{newOperation(Put, Aborted, 1, 0, 1, 2)}},
-		"refused but committed":  {Refusal, []Operation{newOperation(Put, Refused, 2, 0, 3, 4), resolved}},
-		"aborted but visible":    {Integrity, []Operation{unknown, newOperation(Resolve, Aborted, 2, 0, 5, 6), newOperation(Get, Found, 2, 20, 7, 8)}},
-		"another put's content":  {Integrity, []Operation{first, second, newOperation(Get, Found, 1, 20, 5, 6)}},
-		"unresolved write":       {Undecided, []Operation{unknown}},
+		"reads go back": {
+			Linearizability,
+			[]Operation{
+				first, unknown, newOperation(Get, Found, 2, 20, 5, 6), newOperation(Get, Found, 1, 10, 7, 8), resolved,
+			},
+		},
+		"listing omits a key": {Linearizability, []Operation{first, newOperation(List, Absent, 0, 0, 5, 6)}},
+		"version decreases":   {Linearizability, []Operation{first, newOperation(Put, Committed, 2, 5, 3, 4)}},
+		"version repeats":     {Linearizability, []Operation{first, newOperation(Put, Committed, 2, 10, 3, 4)}},
+		"wrong previous version": {Linearizability, []Operation{first, modifyOperation(second, func(o *Operation) {
+			o.HasPreviousVersion = true
+		})}},
+		"early wait": {Linearizability,
+			[]Operation{first, modifyOperation(newOperation(Wait, Found, 1, 10, 5, 6), func(o *Operation) {
+				o.AfterVersion = 10
+			})}},
+		"two winners": {
+			OneWinner, []Operation{modifyOperation(first, setIfAbsent), modifyOperation(second, setIfAbsent)},
+		},
+		"no winner": {OneWinner, []Operation{modifyOperation(failed, func(o *Operation) {
+			o.PreviousVersion = 0
+		})}},
+		"two commits":           {ExactlyOnce, []Operation{first, newOperation(Put, Committed, 1, 20, 3, 4)}},
+		"commit after abort":    {ExactlyOnce, []Operation{newOperation(Resolve, Aborted, 2, 0, 1, 2), second}},
+		"abort without resolve": {ExactlyOnce, []Operation{newOperation(Put, Aborted, 1, 0, 1, 2)}},
+		"refused but committed": {Refusal, []Operation{newOperation(Put, Refused, 2, 0, 3, 4), resolved}},
+		"aborted but visible": {
+			Integrity,
+			[]Operation{unknown, newOperation(Resolve, Aborted, 2, 0, 5, 6), newOperation(Get, Found, 2, 20, 7, 8)},
+		},
+		"another put's content": {Integrity, []Operation{first, second, newOperation(Get, Found, 1, 20, 5, 6)}},
+		"unresolved write":      {Undecided, []Operation{unknown}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			violation := CheckKey(test.operations, 0)
@@ -70,7 +99,8 @@ func TestCheckKeyNamesTheBrokenPromise(t *testing.T) {
 var plainRegister = porcupine.Model{
 	Init: func() any { return [2]uint64{} },
 	Step: func(current, input, _ any) (bool, any) {
-		state, operation := current.([2]uint64), input.(Operation)
+		state := current.([2]uint64)
+		operation := input.(Operation)
 		switch operation.Kind {
 		case Put:
 			return operation.Version > state[0], [2]uint64{operation.Version, operation.Version}
@@ -91,16 +121,23 @@ func TestCheckKeyAgreesWithPlainRegister(t *testing.T) {
 			for id := range byte(rapid.IntRange(1, 12).Draw(t, "count")) {
 				call := int64(id)*4 + rapid.Int64Range(0, 12).Draw(t, "call")
 				kind := rapid.SampledFrom([]Kind{Put, Delete, Get, Get}).Draw(t, "kind")
-				operation := newOperation(kind, Committed, id+1, uint64(id+1), call, call+rapid.Int64Range(1, 30).Draw(t, "duration"))
+				operation := newOperation(
+					kind, Committed, id+1, uint64(id+1), call, call+rapid.Int64Range(1, 30).Draw(t, "duration"),
+				)
 				switch kind {
 				case Put:
 					putIDs = append(putIDs, id+1)
 				case Get:
 					seenID := rapid.SampledFrom(append([]byte{0}, putIDs[max(len(putIDs)-2, 0):]...)).Draw(t, "seen")
-					operation = newOperation(Get, map[bool]Result{true: Absent, false: Found}[seenID == 0], seenID, uint64(seenID), call, operation.Return)
+					operation = newOperation(
+						Get, map[bool]Result{true: Absent, false: Found}[seenID == 0], seenID, uint64(seenID), call,
+						operation.Return,
+					)
 				}
 				operations = append(operations, operation)
-				steps = append(steps, porcupine.Operation{Input: operation, Call: operation.Call, Return: operation.Return})
+				steps = append(steps, porcupine.Operation{
+					Input: operation, Call: operation.Call, Return: operation.Return,
+				})
 			}
 			isLinearizable := porcupine.CheckOperations(plainRegister, steps)
 			require.Equal(t, isLinearizable, CheckKey(operations, 0) == nil)
@@ -113,8 +150,10 @@ func TestCheckKeyAgreesWithPlainRegister(t *testing.T) {
 func TestCheckKeyDecidesHighlyConcurrentHistories(t *testing.T) {
 	var operations []Operation
 	for id := range byte(200) {
-		operations = append(operations, newOperation([]Kind{Put, Delete}[id%2], Committed, id+1, uint64(id+1), int64(200-id), 1000),
-			newOperation(Get, Found, id&^1+1, uint64(id&^1+1), int64(id), 1000), newOperation(Stat, Absent, 0, 0, int64(id), 1000))
+		operations = append(operations,
+			newOperation([]Kind{Put, Delete}[id%2], Committed, id+1, uint64(id+1), int64(200-id), 1000),
+			newOperation(Get, Found, id&^1+1, uint64(id&^1+1), int64(id), 1000),
+			newOperation(Stat, Absent, 0, 0, int64(id), 1000))
 	}
 	require.Nil(t, CheckKey(operations, time.Minute))
 	stale := append(slices.Clone(operations), newOperation(Get, Found, 199, 199, 1001, 1002))

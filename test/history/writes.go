@@ -40,7 +40,10 @@ func mergeCalls(calls []Operation) (Operation, *Violation) {
 	write := Operation{WriteID: calls[0].WriteID, Result: Unknown, Call: math.MaxInt64, Return: math.MaxInt64}
 	for _, call := range calls {
 		if call.Kind != Resolve && call.Result != Refused {
-			write.Kind, write.Size, write.IfAbsent, write.IfVersion = call.Kind, call.Size, call.IfAbsent, call.IfVersion
+			write.Kind = call.Kind
+			write.Size = call.Size
+			write.IfAbsent = call.IfAbsent
+			write.IfVersion = call.IfVersion
 			write.IsWriteOnce = call.IsWriteOnce
 			write.IsImmutable = call.IsImmutable
 			write.ContentID = call.ContentID
@@ -50,22 +53,32 @@ func mergeCalls(calls []Operation) (Operation, *Violation) {
 			continue
 		}
 		if write.Result != Unknown && (write.Result != call.Result || write.Version != call.Version ||
-			write.HasPreviousVersion && call.HasPreviousVersion && write.PreviousVersion != call.PreviousVersion) {
-			return write, NewViolation(ExactlyOnce, "write ID %s has two outcomes: %s (version %d, previous %d) and %s (version %d, previous %d)",
-				write.WriteID, write.Result, write.Version, write.PreviousVersion, call.Result, call.Version, call.PreviousVersion)
+			(write.HasPreviousVersion && call.HasPreviousVersion && write.PreviousVersion != call.PreviousVersion)) {
+			return write, NewViolation(ExactlyOnce,
+				"write ID %s has two outcomes: %s (version %d, previous %d) and %s (version %d, previous %d)",
+				write.WriteID, write.Result, write.Version, write.PreviousVersion, call.Result, call.Version,
+				call.PreviousVersion)
 		}
-		write.Result, write.Version, write.Return = call.Result, call.Version, min(write.Return, call.Return)
+		write.Result = call.Result
+		write.Version = call.Version
+		write.Return = min(write.Return, call.Return)
 		if call.HasPreviousVersion {
-			write.PreviousVersion, write.HasPreviousVersion = call.PreviousVersion, true
+			write.PreviousVersion = call.PreviousVersion
+			write.HasPreviousVersion = true
 		}
 	}
 	switch {
-	case write.Result == Unknown || write.Result == PreconditionFailed && !write.HasPreviousVersion:
+	case write.Result == Unknown || (write.Result == PreconditionFailed && !write.HasPreviousVersion):
 		return write, NewViolation(Undecided, "write ID %s was never resolved", write.WriteID)
-	case write.Result == Aborted && !slices.ContainsFunc(calls, func(call Operation) bool { return call.Kind == Resolve && call.Call < write.Return }):
+	case write.Result == Aborted && !slices.ContainsFunc(calls, func(call Operation) bool {
+		return call.Kind == Resolve && call.Call < write.Return
+	}):
 		return write, NewViolation(ExactlyOnce, "write ID %s was aborted without a resolve", write.WriteID)
 	case write.Result != Aborted && write.Call > write.Return:
-		return write, NewViolation(Refusal, "write ID %s has the outcome %s, but every try until then was refused", write.WriteID, write.Result)
+		return write, NewViolation(
+			Refusal, "write ID %s has the outcome %s, but every try until then was refused", write.WriteID,
+			write.Result,
+		)
 	}
 	return write, nil
 }
@@ -87,14 +100,21 @@ func orderCommits(writes []Operation) ([]Operation, *Violation) {
 	for _, commit := range commits {
 		switch {
 		case commit.Version == lastVersion:
-			return nil, NewViolation(Linearizability, "write ID %s got version %d, which is not unique", commit.WriteID, commit.Version)
+			return nil, NewViolation(
+				Linearizability, "write ID %s got version %d, which is not unique", commit.WriteID, commit.Version,
+			)
 		case !isConditionMet(commit, currentVersion):
-			return nil, NewViolation(OneWinner, "write ID %s (if_absent %t, if_version %d) committed version %d over version %d",
+			return nil, NewViolation(OneWinner,
+				"write ID %s (if_absent %t, if_version %d) committed version %d over version %d",
 				commit.WriteID, commit.IfAbsent, commit.IfVersion, commit.Version, currentVersion)
 		case commit.HasPreviousVersion && commit.PreviousVersion != currentVersion:
-			return nil, NewViolation(Linearizability, "version %d replaced version %d, expected %d", commit.Version, commit.PreviousVersion, currentVersion)
+			return nil, NewViolation(
+				Linearizability, "version %d replaced version %d, expected %d", commit.Version, commit.PreviousVersion,
+				currentVersion,
+			)
 		}
-		if lastVersion, currentVersion = commit.Version, commit.Version; commit.Kind == Delete {
+		lastVersion, currentVersion = commit.Version, commit.Version
+		if commit.Kind == Delete {
 			currentVersion = 0
 		}
 	}

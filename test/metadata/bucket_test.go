@@ -152,7 +152,8 @@ func TestRefusedBucketDeletionAffectsNoOtherShard(t *testing.T) {
 		}
 		findKey := func(shardID protocol.ShardID) string {
 			for keyIndex := 0; ; keyIndex++ {
-				if key := fmt.Sprint("key-", keyIndex); protocol.ComputeShardID(1, key, 5) == shardID {
+				key := fmt.Sprint("key-", keyIndex)
+				if protocol.ComputeShardID(1, key, 5) == shardID {
 					return key
 				}
 			}

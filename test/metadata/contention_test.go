@@ -68,7 +68,9 @@ func TestDeferredSwapObeysCorrectedRack(t *testing.T) {
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		stageSwap := func(store *client.Client, version uint64, size int) *client.StagedObject {
 			options := client.PutOptions{Condition: client.Condition{IfVersion: version}}
-			staged, err := store.Stage(t.Context(), bucketName, "key", bytes.NewReader(testutil.GenerateBytes(size)), options)
+			staged, err := store.Stage(
+				t.Context(), bucketName, "key", bytes.NewReader(testutil.GenerateBytes(size)), options,
+			)
 			require.NoError(t, err)
 			return staged
 		}

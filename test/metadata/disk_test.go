@@ -44,7 +44,12 @@ var damageCases = map[string]func(t *testing.T, node *simcluster.Node) func() *f
 	"corrupt record": func(t *testing.T, node *simcluster.Node) func() *filesystem.Memory {
 		return func() *filesystem.Memory {
 			fileSystem := node.GetFileSystem().Clone()
-			require.NoError(t, filesystem.ReplaceFile(fileSystem, simcluster.DataDirectory+"/store/membership.json", []byte("damaged contents")))
+			require.NoError(
+				t,
+				filesystem.ReplaceFile(
+					fileSystem, simcluster.DataDirectory+"/store/membership.json", []byte("damaged contents"),
+				),
+			)
 			return fileSystem
 		}
 	},
@@ -63,8 +68,11 @@ func TestDamagedServerRejoinsUnderNewStore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, nil, func(t *testing.T, f *fixture) {
 				first := f.GetLeader(protocol.ControlGroupID)
-				for _, node := range append([]*simcluster.Node{first}, append(f.listOtherMetadataNodes(first), first)...) {
-					storeID, applyDamage := f.getStoreID(node), prepareDamage(t, node)
+				for _, node := range append(
+					[]*simcluster.Node{first}, append(f.listOtherMetadataNodes(first), first)...,
+				) {
+					storeID := f.getStoreID(node)
+					applyDamage := prepareDamage(t, node)
 					f.putObjects()
 					node.ReplaceDisk(applyDamage())
 					f.startNodes(node)
@@ -85,9 +93,11 @@ func TestDamagedServerDoesNotVote(t *testing.T) {
 				runSimulation(t, nil, func(t *testing.T, f *fixture) {
 					damaged := f.listMetadataNodes()[damagedIndex]
 					others := f.listOtherMetadataNodes(damaged)
-					lagging, upToDate := others[0], others[1]
+					lagging := others[0]
+					upToDate := others[1]
 					f.putObjects()
-					storeID, applyDamage := f.getStoreID(damaged), prepareDamage(t, damaged)
+					storeID := f.getStoreID(damaged)
+					applyDamage := prepareDamage(t, damaged)
 					f.Network.Isolate(lagging.Config.Name)
 					f.putObjects()
 					time.Sleep(5 * time.Second) // Heartbeats carry the sync count to the storage servers.
@@ -128,7 +138,8 @@ func TestEmptiedMajorityFormsNoSecondCluster(t *testing.T) {
 func TestRollbackIsDetectedAfterCoVotersWereEmptied(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		node := f.listMetadataNodes()[0]
-		storeID, oldDisk := f.getStoreID(node), node.GetFileSystem().Clone()
+		storeID := f.getStoreID(node)
+		oldDisk := node.GetFileSystem().Clone()
 		for _, other := range f.listOtherMetadataNodes(node) {
 			otherStoreID := f.getStoreID(other)
 			other.ReplaceDisk(filesystem.NewMemory())
@@ -145,10 +156,15 @@ func TestRollbackIsDetectedAfterCoVotersWereEmptied(t *testing.T) {
 }
 
 func TestFiveReplicasSurviveTwoDamagedServers(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ReplicaCount = 5, 5 }
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 5
+		options.Settings.ReplicaCount = 5
+	}
 	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
 		nodes := f.listMetadataNodes()
-		emptiedStoreID, oldStoreID, oldDisk := f.getStoreID(nodes[0]), f.getStoreID(nodes[1]), nodes[1].GetFileSystem().Clone()
+		emptiedStoreID := f.getStoreID(nodes[0])
+		oldStoreID := f.getStoreID(nodes[1])
+		oldDisk := nodes[1].GetFileSystem().Clone()
 		f.putObjects()
 		nodes[0].ReplaceDisk(filesystem.NewMemory())
 		nodes[1].ReplaceDisk(oldDisk)

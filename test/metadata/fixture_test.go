@@ -47,7 +47,10 @@ func runSimulation(t *testing.T, configure func(*simcluster.Options), test func(
 				configure(options)
 			}
 		})
-		f := &fixture{Cluster: cluster, t: t, store: cluster.NewClient("client"), router: cluster.NewRouter("client"), contents: map[string][]byte{}}
+		f := &fixture{
+			Cluster: cluster, t: t, store: cluster.NewClient("client"), router: cluster.NewRouter("client"),
+			contents: map[string][]byte{},
+		}
 		require.NoError(t, f.store.CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
 		f.bucketID = f.refreshView().BucketByName(bucketName).Id
 		test(t, f)
@@ -131,9 +134,13 @@ func (f *fixture) requireContents() {
 
 // proposeCommand sends a command to the leader of its key's shard.
 func (f *fixture) proposeCommand(router *routing.Router, command *protocol.Command) (*protocol.CommandResult, error) {
-	shardID, result := f.computeShardID(command.Key), new(protocol.CommandResult)
+	shardID := f.computeShardID(command.Key)
+	result := new(protocol.CommandResult)
 	request := &protocol.ProposeRequest{ShardId: shardID, Command: command}
-	return result, router.CallGroup(f.newContext(10*time.Second), shardID, rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result})
+	return result, router.CallGroup(
+		f.newContext(10*time.Second), shardID,
+		rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result},
+	)
 }
 
 // readMetric returns the value of a node's gauge or counter.

@@ -13,7 +13,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// A copy of a running storage server registers at another address and then dies. No request reaches the original any more.
+// A copy of a running storage server registers at another address and then dies. No request reaches the original any
+// more.
 func TestSupersededProcessDoesNotHideALostNode(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.putObjects()
@@ -21,7 +22,8 @@ func TestSupersededProcessDoesNotHideALostNode(t *testing.T) {
 		copiedConfig := original.Config
 		copiedConfig.Address = "copy:7400"
 		copied, err := node.Start(copiedConfig, node.Environment{
-			FS: original.GetFileSystem().Clone(), Network: f.Network.Host("copy"), WallClock: time.Now, Logger: slog.New(slog.DiscardHandler),
+			FS: original.GetFileSystem().Clone(), Network: f.Network.Host("copy"), WallClock: time.Now,
+			Logger: slog.New(slog.DiscardHandler),
 		})
 		require.NoError(t, err)
 		time.Sleep(10 * time.Second)

@@ -26,7 +26,8 @@ func generateKey(random *rand.Rand, minLength, maxLength int) (key string) {
 func listModel(contents map[string][]byte, options client.ListOptions) (entries []string) {
 	for _, key := range slices.Sorted(maps.Keys(contents)) {
 		suffix, hasPrefix := strings.CutPrefix(key, options.Prefix)
-		if name, _, hasDelimiter := strings.Cut(suffix, options.Delimiter); hasDelimiter && options.Delimiter != "" {
+		name, _, hasDelimiter := strings.Cut(suffix, options.Delimiter)
+		if hasDelimiter && options.Delimiter != "" {
 			key = options.Prefix + name + options.Delimiter
 		}
 		if hasPrefix && key > options.StartAfter {
@@ -37,7 +38,9 @@ func listModel(contents map[string][]byte, options client.ListOptions) (entries 
 }
 
 func TestListingMatchesModel(t *testing.T) {
-	runSimulation(t, func(options *simcluster.Options) { options.Settings.ShardCount = 16 }, func(t *testing.T, f *fixture) {
+	runSimulation(t, func(options *simcluster.Options) {
+		options.Settings.ShardCount = 16
+	}, func(t *testing.T, f *fixture) {
 		random := rand.New(rand.NewPCG(1, 2))
 		for round := range 150 {
 			for range 3 {
@@ -52,7 +55,8 @@ func TestListingMatchesModel(t *testing.T) {
 			}
 
 			options := client.ListOptions{
-				Prefix: generateKey(random, 0, 1), Delimiter: generateKey(random, 0, 2), StartAfter: generateKey(random, 0, 2), Limit: 1 + random.IntN(40),
+				Prefix: generateKey(random, 0, 1), Delimiter: generateKey(random, 0, 2),
+				StartAfter: generateKey(random, 0, 2), Limit: 1 + random.IntN(40),
 			}
 			var keys []string
 			for entry, err := range f.store.List(t.Context(), bucketName, options) {
@@ -96,7 +100,8 @@ func TestUploadsAreListedInOrderAcrossShards(t *testing.T) {
 			require.NoError(t, err)
 			for _, upload := range page.Uploads {
 				listed = append(listed, upload.Key+upload.UploadID)
-				options.AfterKey, options.AfterUploadID = upload.Key, upload.UploadID
+				options.AfterKey = upload.Key
+				options.AfterUploadID = upload.UploadID
 			}
 			isTruncated = page.IsTruncated
 		}

@@ -48,7 +48,9 @@ func TestWritesResumeAfterDataDirectoriesAreMountedAgain(t *testing.T) {
 		duration    time.Duration
 	}{{3, 10 * time.Second}, {3, 20 * time.Minute}, {2, 10*time.Minute + 5*time.Second}, {2, 20 * time.Minute}} {
 		t.Run(fmt.Sprint(absence.serverCount, " servers for ", absence.duration), func(t *testing.T) {
-			runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(_ *testing.T, f *fixture) {
+			runSimulation(t, func(options *simcluster.Options) {
+				options.StorageCount = 8
+			}, func(_ *testing.T, f *fixture) {
 				f.putFullStripes("before-", 20)
 				f.runWithEmptyDirectories(absence.serverCount, 0, func() { time.Sleep(absence.duration) })
 				time.Sleep(30 * time.Second)
@@ -105,7 +107,8 @@ func TestRemountHidesAtMostTheParityOfAStripe(t *testing.T) {
 func TestSwappedMetadataDirectoriesLoseNothing(t *testing.T) {
 	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
 		f.putFullStripes("key-", 20)
-		first, second := f.GetNode("metadata-1"), f.GetNode("metadata-2")
+		first := f.GetNode("metadata-1")
+		second := f.GetNode("metadata-2")
 		for range 2 {
 			first.Kill()
 			second.Kill()
@@ -124,7 +127,8 @@ func TestSwappedMetadataDirectoriesLoseNothing(t *testing.T) {
 func TestCorrectedRackSurvivesItsLoss(t *testing.T) {
 	racks := map[string]string{
 		"storage-1": "rack-1", "storage-2": "rack-1", "storage-3": "rack-2", "storage-4": "rack-2",
-		"storage-5": "rack-3", "storage-6": "rack-3", "storage-7": "rack-4", "storage-8": "rack-4", "storage-9": "rakc-1",
+		"storage-5": "rack-3", "storage-6": "rack-3", "storage-7": "rack-4", "storage-8": "rack-4",
+		"storage-9": "rakc-1",
 	}
 	configure := func(options *simcluster.Options) {
 		options.StorageCount = len(racks)

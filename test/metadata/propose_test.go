@@ -20,11 +20,17 @@ import (
 
 // newCommit returns a commit of a stripe on diskIDs, or of an inline object if there are none.
 func (f *fixture) newCommit(key string, diskIDs ...protocol.DiskID) *protocol.Command {
-	writeID, attemptID := protocol.NewUUIDv7(time.Now()), protocol.NewAttemptID(f.bucketID, protocol.HashKey(f.bucketID, key), time.Now())
-	commit := &protocol.Commit{Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: 100}, InlineData: make([]byte, 100)}
+	writeID := protocol.NewUUIDv7(time.Now())
+	attemptID := protocol.NewAttemptID(f.bucketID, protocol.HashKey(f.bucketID, key), time.Now())
+	commit := &protocol.Commit{
+		Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: 100}, InlineData: make([]byte, 100),
+	}
 	if len(diskIDs) > 0 {
 		commit.InlineData = nil
-		commit.Stripe = &protocol.Stripe{AttemptId: attemptID[:], Size: 100, DataFragmentCount: 1, DiskIds: diskIDs, Checksums: make([]uint64, len(diskIDs))}
+		commit.Stripe = &protocol.Stripe{
+			AttemptId: attemptID[:], Size: 100, DataFragmentCount: 1, DiskIds: diskIDs,
+			Checksums: make([]uint64, len(diskIDs)),
+		}
 	}
 	return &protocol.Command{BucketId: f.bucketID, Key: key, Operation: &protocol.Command_Commit{Commit: commit}}
 }
@@ -33,7 +39,8 @@ func (f *fixture) newRouterWithGrant(grant admin.Grant) *routing.Router {
 	key, err := admin.CreateKey(f.t.Context(), f.router, "pipeline", false, []admin.Grant{grant})
 	require.NoError(f.t, err)
 	clientConfig := f.NewClientConfig("pipeline")
-	clientConfig.AccessKey, clientConfig.SecretKey = key.ID, key.Secret
+	clientConfig.AccessKey = key.ID
+	clientConfig.SecretKey = key.Secret
 	router, err := config.Client(clientConfig).NewRouter(nil)
 	require.NoError(f.t, err)
 	f.t.Cleanup(router.Close)
@@ -45,9 +52,13 @@ func TestClientKeysCannotActAsNodes(t *testing.T) {
 		writer := f.newRouterWithGrant(admin.Grant{Bucket: "*", CanRead: true, CanWrite: true})
 		for _, router := range []*routing.Router{writer, f.router} {
 			for _, method := range []protocol.Method{
-				protocol.Method_RAFT_MESSAGES, protocol.Method_RAFT_SNAPSHOT, protocol.Method_GET_GENESIS, protocol.Method_GET_WITNESS, protocol.Method_GET_VERDICTS,
+				protocol.Method_RAFT_MESSAGES, protocol.Method_RAFT_SNAPSHOT, protocol.Method_GET_GENESIS,
+				protocol.Method_GET_WITNESS, protocol.Method_GET_VERDICTS,
 			} {
-				testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, router.CallGroup(f.newContext(10*time.Second), 0, rpc.Request{Method: method}))
+				testutil.RequireCode(
+					t, protocol.Code_PERMISSION_DENIED,
+					router.CallGroup(f.newContext(10*time.Second), 0, rpc.Request{Method: method}),
+				)
 			}
 			for _, command := range []*protocol.Command{
 				{Operation: &protocol.Command_AbortAttempts{AbortAttempts: &protocol.AbortAttempts{}}},
@@ -58,7 +69,8 @@ func TestClientKeysCannotActAsNodes(t *testing.T) {
 				{Operation: &protocol.Command_FenceDisks{FenceDisks: &protocol.FenceDisks{}}},
 				{Operation: &protocol.Command_AcknowledgeDeletes{AcknowledgeDeletes: &protocol.AcknowledgeDeletes{}}},
 			} {
-				command.BucketId, command.Key = f.bucketID, "key"
+				command.BucketId = f.bucketID
+				command.Key = "key"
 				_, err := f.proposeCommand(router, command)
 				testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 			}
@@ -68,30 +80,50 @@ func TestClientKeysCannotActAsNodes(t *testing.T) {
 
 func TestGrantsLimitEachRequest(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		version, shardID := f.putObject("key", 10).Version, f.computeShardID("key")
+		version := f.putObject("key", 10).Version
+		shardID := f.computeShardID("key")
 		upload, err := f.store.CreateUpload(t.Context(), bucketName, "key", client.UploadOptions{})
 		require.NoError(t, err)
-		extend := &protocol.Command{BucketId: f.bucketID, Key: "key", Operation: &protocol.Command_ExtendRead{ExtendRead: &protocol.ExtendRead{Version: version}}}
+		extend := &protocol.Command{
+			BucketId: f.bucketID, Key: "key",
+			Operation: &protocol.Command_ExtendRead{ExtendRead: &protocol.ExtendRead{Version: version}},
+		}
 		commit := f.newCommit("key")
 		commit.GetCommit().Condition = &protocol.Condition{IfAbsent: true}
 		readRequests := []rpc.Request{
 			{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: f.bucketID, Key: "key"}},
-			{Method: protocol.Method_LIST_OBJECTS, Message: &protocol.ListObjectsRequest{BucketId: f.bucketID, Limit: 1}},
-			{Method: protocol.Method_LIST_UPLOADS, Message: &protocol.ListUploadsRequest{BucketId: f.bucketID, Limit: 1}},
+			{
+				Method:  protocol.Method_LIST_OBJECTS,
+				Message: &protocol.ListObjectsRequest{BucketId: f.bucketID, Limit: 1},
+			},
+			{
+				Method:  protocol.Method_LIST_UPLOADS,
+				Message: &protocol.ListUploadsRequest{BucketId: f.bucketID, Limit: 1},
+			},
 			{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: extend}},
 		}
 		writeRequests := []rpc.Request{
 			{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: commit}},
-			{Method: protocol.Method_GET_OUTCOME, Message: &protocol.GetOutcomeRequest{BucketId: f.bucketID, Key: "key", Write: commit.GetCommit().Write}},
-			{Method: protocol.Method_LIST_PARTS, Message: &protocol.ListPartsRequest{BucketId: f.bucketID, Key: "key", UploadId: decodeUploadID(t, upload.UploadID)}},
+			{
+				Method:  protocol.Method_GET_OUTCOME,
+				Message: &protocol.GetOutcomeRequest{BucketId: f.bucketID, Key: "key", Write: commit.GetCommit().Write},
+			},
+			{
+				Method: protocol.Method_LIST_PARTS,
+				Message: &protocol.ListPartsRequest{
+					BucketId: f.bucketID, Key: "key", UploadId: decodeUploadID(t, upload.UploadID),
+				},
+			},
 		}
 		for _, grant := range []admin.Grant{
-			{Bucket: "other", CanRead: true, CanWrite: true}, {Bucket: bucketName, CanRead: true}, {Bucket: bucketName, CanWrite: true},
+			{Bucket: "other", CanRead: true, CanWrite: true}, {Bucket: bucketName, CanRead: true},
+			{Bucket: bucketName, CanWrite: true},
 		} {
 			router := f.newRouterWithGrant(grant)
 			checkRequests := func(requests []rpc.Request, isGranted bool) {
 				for _, request := range requests {
-					if err := router.CallGroup(f.newContext(10*time.Second), shardID, request); isGranted && grant.Bucket == bucketName {
+					err := router.CallGroup(f.newContext(10*time.Second), shardID, request)
+					if isGranted && grant.Bucket == bucketName {
 						require.NoError(t, err, "%s with %+v", request.Method, grant)
 					} else {
 						testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
@@ -120,12 +152,15 @@ func TestInvalidCommitsAreRefused(t *testing.T) {
 		options.StorageCount = 7
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
-		view, diskIDs := f.refreshView(), map[string]protocol.DiskID{}
+		view := f.refreshView()
+		diskIDs := map[string]protocol.DiskID{}
 		for _, disk := range view.Disks() {
 			diskIDs[view.Node(disk.NodeId).Name] = disk.Id
 		}
-		tooLarge, padded := f.newCommit("key"), f.newCommit("key")
-		tooLarge.GetCommit().InlineData, tooLarge.GetCommit().Object.Size = make([]byte, stripedSize), stripedSize
+		tooLarge := f.newCommit("key")
+		padded := f.newCommit("key")
+		tooLarge.GetCommit().InlineData = make([]byte, stripedSize)
+		tooLarge.GetCommit().Object.Size = stripedSize
 		unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1<<20))
 		require.NoError(t, padded.GetCommit().Object.UnmarshalVT(unknownField))
 		for expectedMessage, command := range map[string]*protocol.Command{
@@ -141,11 +176,19 @@ func TestInvalidCommitsAreRefused(t *testing.T) {
 			require.ErrorContains(t, err, expectedMessage)
 		}
 		for _, shardID := range []protocol.ShardID{(f.computeShardID("key") + 1) % 4, 4, protocol.ControlGroupID} {
-			request := rpc.Request{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: f.newCommit("key")}}
+			request := rpc.Request{
+				Method:  protocol.Method_PROPOSE,
+				Message: &protocol.ProposeRequest{ShardId: shardID, Command: f.newCommit("key")},
+			}
 			testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.router.CallGroup(t.Context(), 0, request))
 		}
-		listing := &protocol.ListObjectsRequest{BucketId: f.bucketID, Limit: 1, ShardIds: []protocol.ShardID{protocol.ControlGroupID}}
-		testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.router.CallGroup(t.Context(), 0, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: listing}))
+		listing := &protocol.ListObjectsRequest{
+			BucketId: f.bucketID, Limit: 1, ShardIds: []protocol.ShardID{protocol.ControlGroupID},
+		}
+		testutil.RequireCode(
+			t, protocol.Code_INVALID_ARGUMENT,
+			f.router.CallGroup(t.Context(), 0, rpc.Request{Method: protocol.Method_LIST_OBJECTS, Message: listing}),
+		)
 		_, err := f.store.Stat(t.Context(), bucketName, "key")
 		require.ErrorIs(t, err, client.ErrNotFound)
 	})
@@ -153,14 +196,17 @@ func TestInvalidCommitsAreRefused(t *testing.T) {
 
 func TestRetriedCommitGetsItsOutcomeAfterTheMapChanged(t *testing.T) {
 	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(t *testing.T, f *fixture) {
-		commands, outcomes := []*protocol.Command{f.newCommit("inline"), f.newCommit("striped", 1, 2, 3)}, []*protocol.Outcome{}
+		commands := []*protocol.Command{f.newCommit("inline"), f.newCommit("striped", 1, 2, 3)}
+		outcomes := []*protocol.Outcome{}
 		for _, command := range commands {
 			result, err := f.proposeCommand(f.router, command)
 			require.NoError(t, err)
 			require.Equal(t, protocol.OutcomeKind_OUTCOME_KIND_COMMITTED, result.Outcome.Kind)
 			outcomes = append(outcomes, result.Outcome)
 		}
-		_, err := admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) { settings.InlineLimitBytes = 0 })
+		_, err := admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) {
+			settings.InlineLimitBytes = 0
+		})
 		require.NoError(t, err)
 		require.NoError(t, admin.DrainDisk(t.Context(), f.router, 1))
 		time.Sleep(10 * time.Second)
@@ -178,13 +224,18 @@ func TestRetriedCommitGetsItsOutcomeAfterTheMapChanged(t *testing.T) {
 func TestNodesCannotProposeLeaderOperations(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		clientConfig := f.NewClientConfig("other-node")
-		clientConfig.AccessKey, clientConfig.SecretKey = protocol.NodeKeyID, f.listMetadataNodes()[0].Config.NodeSecrets[0]
+		clientConfig.AccessKey = protocol.NodeKeyID
+		clientConfig.SecretKey = f.listMetadataNodes()[0].Config.NodeSecrets[0]
 		router, err := config.Client(clientConfig).NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
-		_, err = f.proposeCommand(router, &protocol.Command{Operation: &protocol.Command_AbortAttempts{AbortAttempts: &protocol.AbortAttempts{}}})
+		_, err = f.proposeCommand(router, &protocol.Command{
+			Operation: &protocol.Command_AbortAttempts{AbortAttempts: &protocol.AbortAttempts{}},
+		})
 		require.NoError(t, err)
-		tick := &protocol.Tick{ElapsedMs: 1000, ReadLeaseMs: 1, StageTimeoutMs: 1, MultipartTimeoutMs: 1, WriteIdRetentionMs: 1}
+		tick := &protocol.Tick{
+			ElapsedMs: 1000, ReadLeaseMs: 1, StageTimeoutMs: 1, MultipartTimeoutMs: 1, WriteIdRetentionMs: 1,
+		}
 		_, err = f.proposeCommand(router, &protocol.Command{Operation: &protocol.Command_Tick{Tick: tick}})
 		testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 	})

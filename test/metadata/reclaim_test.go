@@ -46,7 +46,8 @@ func TestDeadStorageServerDelaysNoOtherDelete(t *testing.T) {
 		f.GetLeader(0).PowerOff()
 		f.startNodes(dead)
 		f.WaitUntil(20*time.Second, func() error {
-			if queuedCount, ledCount := f.sumMetric(queuedMetric), f.sumMetric("cpstore_metadata_led_shards"); queuedCount > 0 || ledCount < 4 {
+			queuedCount, ledCount := f.sumMetric(queuedMetric), f.sumMetric("cpstore_metadata_led_shards")
+			if queuedCount > 0 || ledCount < 4 {
 				return fmt.Errorf("%d deletes are queued in %d led shards", queuedCount, ledCount)
 			}
 			return nil

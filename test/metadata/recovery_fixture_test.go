@@ -46,7 +46,9 @@ func (f *fixture) planRecovery(source *backup.Reader) *recovery.Plan {
 
 // updateBackup runs `cpstore backup` on a directory in fileSystem.
 func (f *fixture) updateBackup(fileSystem *filesystem.Memory) *backup.Reader {
-	require.NoError(f.t, backup.Run(f.t.Context(), backup.Options{Router: f.router, FS: fileSystem, Directory: "/backup"}))
+	require.NoError(
+		f.t, backup.Run(f.t.Context(), backup.Options{Router: f.router, FS: fileSystem, Directory: "/backup"}),
+	)
 	reader, err := backup.Open(fileSystem, "/backup")
 	require.NoError(f.t, err)
 	return reader

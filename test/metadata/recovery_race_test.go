@@ -138,7 +138,10 @@ func TestRecoveryNeedsAMajorityOfWitnesses(t *testing.T) {
 
 // A server with a longer log returns after the lagging survivor was assigned, but before its activation.
 func TestRecoveryPrefersABetterReplicaThatReturnsMidway(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 7, 7 }
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 7
+		options.Settings.ShardCount = 7
+	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		shardID, lostNodes, survivor := f.chooseShardWithoutControlMajority()
 		key := f.makeKeyInShard("key-", shardID)

@@ -24,7 +24,8 @@ func TestRecoveryFromLaggingSurvivor(t *testing.T) {
 		f.putObject("replaced", 100)
 		survivingContent := f.contents["replaced"]
 		time.Sleep(5 * time.Second)
-		survivor, lostNodes := f.listMetadataNodes()[2], f.listMetadataNodes()[:2]
+		survivor := f.listMetadataNodes()[2]
+		lostNodes := f.listMetadataNodes()[:2]
 		survivor.PowerOff()
 
 		// The survivor misses these changes, and the reclamation that follows them.
@@ -94,7 +95,10 @@ func TestLostWriteResolvesAsUnknown(t *testing.T) {
 
 // Each lost shard takes the later of its survivor and the backup. The other groups do not change.
 func TestRecoveryChangesOnlyTheLostGroups(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 7, 14 }
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 7
+		options.Settings.ShardCount = 14
+	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		f.putObjects()
 		source := f.copyMetadata()
@@ -104,7 +108,9 @@ func TestRecoveryChangesOnlyTheLostGroups(t *testing.T) {
 			isLost := func(node *simcluster.Node) bool { return slices.Contains(lostNodes, node) }
 			survivorCount := len(slices.DeleteFunc(f.listReplicaNodes(group.Id), isLost))
 			if survivorCount < 2 {
-				expectedSources[group.Id] = []recovery.Source{recovery.SourceBackup, recovery.SourceReplica}[survivorCount]
+				expectedSources[group.Id] = []recovery.Source{
+					recovery.SourceBackup, recovery.SourceReplica,
+				}[survivorCount]
 			}
 			if (survivorCount > 0) && (group.Id != protocol.ControlGroupID) {
 				f.putObject(f.makeKeyInShard("after-backup-", group.Id), stripedSize)
@@ -186,7 +192,10 @@ func TestRecoveryIgnoresTheWrongClockOfItsServer(t *testing.T) {
 }
 
 func TestRecoveryTakesTheLaterOfTwoSurvivors(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ReplicaCount = 5, 5 }
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 5
+		options.Settings.ReplicaCount = 5
+	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		nodes := f.listMetadataNodes()
 		nodes[0].PowerOff()

@@ -15,7 +15,9 @@ import (
 )
 
 func TestWholeClusterRestartKeepsDataAndStores(t *testing.T) {
-	for name, stop := range map[string]func(*simcluster.Node){"kill": (*simcluster.Node).Kill, "power loss": (*simcluster.Node).PowerOff} {
+	for name, stop := range map[string]func(*simcluster.Node){
+		"kill": (*simcluster.Node).Kill, "power loss": (*simcluster.Node).PowerOff,
+	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, nil, func(t *testing.T, f *fixture) {
 				for range 3 {
@@ -52,7 +54,10 @@ func TestRestartWithoutOneCoVoterUsesMajorityOfNodes(t *testing.T) {
 }
 
 func TestSingleMetadataServerRestarts(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ReplicaCount = 1, 1 }
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 1
+		options.Settings.ReplicaCount = 1
+	}
 	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
 		f.putObjects()
 		f.listMetadataNodes()[0].PowerOff()
@@ -82,8 +87,11 @@ func (f *fixture) waitForPreferredLeaders() {
 	f.WaitUntil(time.Minute, func() error {
 		view := f.refreshView()
 		for _, group := range view.Groups() {
-			if leader, preferred := f.GetLeader(group.Id).Config.Name, view.Node(group.PreferredLeaderNodeId).Name; leader != preferred {
-				return protocol.Errorf(protocol.Code_NOT_LEADER, "%s leads group %d, expected %s", leader, group.Id, preferred)
+			leader, preferred := f.GetLeader(group.Id).Config.Name, view.Node(group.PreferredLeaderNodeId).Name
+			if leader != preferred {
+				return protocol.Errorf(
+					protocol.Code_NOT_LEADER, "%s leads group %d, expected %s", leader, group.Id, preferred,
+				)
 			}
 		}
 		return nil
@@ -106,7 +114,8 @@ func (f *fixture) countReplicas(node *simcluster.Node) (count int) {
 func (f *fixture) waitForNoReplicas(node *simcluster.Node, timeout time.Duration) {
 	f.t.Helper()
 	f.WaitUntil(timeout, func() error {
-		if count := f.countReplicas(node); count > 0 {
+		count := f.countReplicas(node)
+		if count > 0 {
 			return protocol.Errorf(protocol.Code_INTERNAL, "%s still has %d replicas", node.Config.Name, count)
 		}
 		return nil
@@ -164,7 +173,10 @@ func TestServerIsAddedAndAnotherDrained(t *testing.T) {
 }
 
 func TestDataPathWorksWhileControlGroupIsDown(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 6, 1 }
+	configure := func(options *simcluster.Options) {
+		options.MetadataCount = 6
+		options.Settings.ShardCount = 1
+	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		f.putObjects()
 		view := f.refreshView()
@@ -184,7 +196,10 @@ func TestDataPathWorksWhileControlGroupIsDown(t *testing.T) {
 		f.requireContents()
 		f.putObjects()
 		f.requireContents()
-		_, err := f.store.Put(t.Context(), bucketName, "key-0", bytes.NewReader(nil), client.PutOptions{Condition: client.Condition{IfAbsent: true}})
+		_, err := f.store.Put(
+			t.Context(), bucketName, "key-0", bytes.NewReader(nil),
+			client.PutOptions{Condition: client.Condition{IfAbsent: true}},
+		)
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 	})
 }

@@ -19,7 +19,8 @@ type waitResult struct {
 }
 
 func (f *fixture) startWaiters(count int, key string, afterVersion uint64) <-chan waitResult {
-	results, ctx := make(chan waitResult, count), f.newContext(10*time.Minute)
+	results := make(chan waitResult, count)
+	ctx := f.newContext(10 * time.Minute)
 	for range count {
 		go func() {
 			info, err := f.store.Wait(ctx, bucketName, key, afterVersion)
@@ -43,7 +44,8 @@ func (f *fixture) requireWakeUp(results <-chan waitResult, key string, maxDelay 
 func TestWaitersWakeAtTheCommit(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		version := f.putObject("latest", 10).Version
-		absent, present := f.startWaiters(3000, "manifest", 0), f.startWaiters(10, "latest", version)
+		absent := f.startWaiters(3000, "manifest", 0)
+		present := f.startWaiters(10, "latest", version)
 		time.Sleep(2*time.Minute + time.Second) // Longer than one request waits.
 		f.putObjects()
 		f.requireWakeUp(absent, "manifest", time.Millisecond)
@@ -76,8 +78,12 @@ func TestWaitersFollowTheLeader(t *testing.T) {
 
 func TestWaiterIsFreedWithItsConnection(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		router, results := f.NewRouter("pipeline"), make(chan error)
-		request := rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: f.bucketID, Key: "manifest", WaitMs: 50_000}}
+		router := f.NewRouter("pipeline")
+		results := make(chan error)
+		request := rpc.Request{
+			Method:  protocol.Method_LOOKUP,
+			Message: &protocol.LookupRequest{BucketId: f.bucketID, Key: "manifest", WaitMs: 50_000},
+		}
 		go func() { results <- router.CallGroup(t.Context(), f.computeShardID("manifest"), request) }()
 		time.Sleep(10 * time.Second)
 		require.Equal(t, 1, f.sumMetric(waiterMetric))

@@ -21,13 +21,17 @@ func TestDeployWithOneCommandPerMachine(t *testing.T) {
 	d.getServer(d.addServer(config.RoleGateway, 1)).Machine = "storage-1"
 	d.runInit()
 	for _, machine := range append(d.listNames(config.RoleMetadata), d.listNames(config.RoleStorage)...) {
-		d.launchProcess("start-"+machine, "start", d.joinPath("cluster"), "--machine", machine, "--log-dir", d.joinPath("logs"))
+		d.launchProcess(
+			"start-"+machine, "start", d.joinPath("cluster"), "--machine", machine, "--log-dir", d.joinPath("logs"),
+		)
 	}
 	d.waitUntilReady(d.listNames("")...)
 	require.Len(t, d.waitUntilHealthy().Nodes, 8)
 	load := d.startLoad()
 
-	for name, metricPrefix := range map[string]string{"metadata-1": "cpstore_metadata_", "storage-1": "cpstore_storage_", "gateway-1": "cpstore_"} {
+	for name, metricPrefix := range map[string]string{
+		"metadata-1": "cpstore_metadata_", "storage-1": "cpstore_storage_", "gateway-1": "cpstore_",
+	} {
 		address := d.getServer(name).HTTPAddress
 		statusCode, _ := d.fetchURL(address, "/healthz")
 		require.Equal(t, http.StatusOK, statusCode, name)
@@ -45,14 +49,18 @@ func TestGatewayLogsTheWriteIDOfAFailedPut(t *testing.T) {
 	d.launchProcess(name, "node", "--config", d.getNodePath(name), "--log-level", "debug")
 	d.waitUntilReady(name)
 
-	request, err := http.NewRequest(http.MethodPut, "https://"+d.getServer(name).Address+"/"+bucketName+"/key-0", strings.NewReader("refused"))
+	request, err := http.NewRequest(
+		http.MethodPut, "https://"+d.getServer(name).Address+"/"+bucketName+"/key-0", strings.NewReader("refused"),
+	)
 	require.NoError(t, err)
 	writeID := client.NewWriteID().String()
 	request.Header.Set("If-None-Match", "*")
 	request.Header.Set("X-Cpstore-Write-Id", writeID)
 	credential, err := config.LoadClient(d.getClientPath())
 	require.NoError(t, err)
-	sigv4.NewSigner(credential.AccessKey, credential.SecretKey, "us-east-1").Sign(request, sigv4.UnsignedPayload, time.Now())
+	sigv4.NewSigner(
+		credential.AccessKey, credential.SecretKey, "us-east-1",
+	).Sign(request, sigv4.UnsignedPayload, time.Now())
 	response, err := d.newHTTPClient().Do(request)
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
@@ -63,7 +71,9 @@ func TestGatewayLogsTheWriteIDOfAFailedPut(t *testing.T) {
 
 func TestGrow(t *testing.T) {
 	d, load := deploy(t)
-	names := []string{d.addServer(config.RoleStorage, 5), d.addServer(config.RoleMetadata, 4), d.addServer(config.RoleGateway, 1)}
+	names := []string{
+		d.addServer(config.RoleStorage, 5), d.addServer(config.RoleMetadata, 4), d.addServer(config.RoleGateway, 1),
+	}
 	d.addDisk("storage-1")
 	d.runInit()
 	d.startNodes(names...)
@@ -113,7 +123,8 @@ func TestRollingRestart(t *testing.T) {
 
 func TestRotateAccessKeys(t *testing.T) {
 	d, load := deploy(t)
-	oldPath, newPath := d.joinPath("old.toml"), d.joinPath("new.toml")
+	oldPath := d.joinPath("old.toml")
+	newPath := d.joinPath("new.toml")
 	oldKey := decodeOutput[admin.Key](d, "key", "create", "pipeline", "--read", bucketName, "--output", oldPath)
 	d.runSuccessfully("ls", bucketName, "--config", oldPath)
 	d.runSuccessfully("key", "create", "pipeline", "--read", bucketName, "--output", newPath)
@@ -129,7 +140,8 @@ func TestRotateAccessKeys(t *testing.T) {
 	load.resume()
 	d.runSuccessfully("key", "revoke", firstAdmin.AccessKey)
 
-	// The genesis in the metadata servers' files still holds the first key; neither init nor an empty server restores it.
+	// The genesis in the metadata servers' files still holds the first key; neither init nor an empty server restores
+	// it.
 	d.runInit()
 	d.destroyNodes("metadata-1")
 	d.startNodes("metadata-1")
@@ -158,7 +170,8 @@ func TestRotateNodeSecretAndAuthority(t *testing.T) {
 
 	oldSecretConfig, err := config.LoadClient(d.getClientPath())
 	require.NoError(t, err)
-	oldSecretConfig.AccessKey, oldSecretConfig.SecretKey = oldNode.GetClientConfig().AccessKey, oldNode.NodeSecrets[0]
+	oldSecretConfig.AccessKey = oldNode.GetClientConfig().AccessKey
+	oldSecretConfig.SecretKey = oldNode.NodeSecrets[0]
 	require.NoError(t, config.WriteFile(oldClientPath, oldSecretConfig))
 	d.requireRefused(oldClientPath)
 	load.finish()

@@ -51,7 +51,9 @@ func newDeploymentOf(t *testing.T, executable string) *deployment {
 	}
 	t.Parallel()
 	settings := config.NewDevSettings()
-	settings.ShardCount, settings.DataFragments, settings.ParityFragments = 4, 2, 1
+	settings.ShardCount = 4
+	settings.DataFragments = 2
+	settings.ParityFragments = 1
 	// A drained disk is removed one lease after its last fragment has moved.
 	settings.ReadLease.Duration = 2 * time.Second
 	d := &deployment{
@@ -106,7 +108,8 @@ func (d *deployment) allocateAddress() string {
 func (d *deployment) addServer(role string, number int) string {
 	name := fmt.Sprintf("%s-%d", role, number)
 	d.inventory.Servers = append(d.inventory.Servers, config.Server{
-		Name: name, Role: role, Address: d.allocateAddress(), HTTPAddress: d.allocateAddress(), DataDirectory: d.joinPath("data", name),
+		Name: name, Role: role, Address: d.allocateAddress(), HTTPAddress: d.allocateAddress(),
+		DataDirectory: d.joinPath("data", name),
 	})
 	if role == config.RoleStorage {
 		d.addDisk(name)
@@ -123,7 +126,9 @@ func (d *deployment) addDisk(name string) {
 }
 
 func (d *deployment) getServer(name string) *config.Server {
-	return &d.inventory.Servers[slices.IndexFunc(d.inventory.Servers, func(server config.Server) bool { return server.Name == name })]
+	return &d.inventory.Servers[slices.IndexFunc(d.inventory.Servers, func(server config.Server) bool {
+		return server.Name == name
+	})]
 }
 
 // listNames returns the servers of a role, or all for "".
@@ -201,7 +206,9 @@ func (d *deployment) retireNode(name string) {
 		require.NotEqual(d.t, name, node.Name)
 	}
 	d.processes[name].Stop()
-	d.inventory.Servers = slices.DeleteFunc(d.inventory.Servers, func(server config.Server) bool { return server.Name == name })
+	d.inventory.Servers = slices.DeleteFunc(d.inventory.Servers, func(server config.Server) bool {
+		return server.Name == name
+	})
 	d.runInit()
 	require.NoFileExists(d.t, d.getNodePath(name))
 }
@@ -211,7 +218,10 @@ func (d *deployment) newHTTPClient() *http.Client {
 	certificates, _ := os.ReadFile(d.joinPath("cluster", inventory.CAFileName)) // Without them the request fails.
 	roots := x509.NewCertPool()
 	roots.AppendCertsFromPEM(certificates)
-	return &http.Client{Timeout: waitTimeout, Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}}
+	return &http.Client{
+		Timeout:   waitTimeout,
+		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true},
+	}
 }
 
 // fetchURL returns the status code and the body of a response, or 0 and the error.

@@ -85,7 +85,8 @@ func (l *load) putObject(index int) error {
 	if err == nil && info.Version <= l.versions[index] {
 		err = fmt.Errorf("%s got version %d after version %d", info.Key, info.Version, l.versions[index])
 	}
-	l.values[index], l.versions[index] = value, info.Version
+	l.values[index] = value
+	l.versions[index] = info.Version
 	return err
 }
 

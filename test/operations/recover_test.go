@@ -110,7 +110,9 @@ func partitionLoadKeys(view *clustermap.View, lostNames []string) (servedIndexes
 		return slices.Contains(lostNames, view.Node(replica.NodeID()).Name)
 	}
 	for index := range loadKeyCount {
-		shardID := protocol.ComputeShardID(view.BucketByName(bucketName).Id, formatKey(index), view.Settings().ShardCount)
+		shardID := protocol.ComputeShardID(
+			view.BucketByName(bucketName).Id, formatKey(index), view.Settings().ShardCount,
+		)
 		if len(slices.DeleteFunc(slices.Clone(view.Group(shardID).Replicas), isLost)) >= 2 {
 			servedIndexes = append(servedIndexes, index)
 		} else {

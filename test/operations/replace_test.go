@@ -13,7 +13,8 @@ import (
 
 func TestReplaceFailedDisk(t *testing.T) {
 	d, load := deploy(t)
-	oldDiskID, path := d.getNodeStatus("storage-1").Disks[0].ID, d.getServer("storage-1").Disks[0]
+	oldDiskID := d.getNodeStatus("storage-1").Disks[0].ID
+	path := d.getServer("storage-1").Disks[0]
 	d.processes["storage-1"].Stop()
 	require.NoError(t, os.RemoveAll(path))
 	require.NoError(t, os.Mkdir(path, 0o700))
@@ -61,7 +62,10 @@ func TestUnmountedDiskStaysOfflineAndCanBeDrained(t *testing.T) {
 
 func TestReplaceServersUnderNewNames(t *testing.T) {
 	d, load := deploy(t)
-	names := []string{d.addServer(config.RoleStorage, 5), d.addServer(config.RoleStorage, 6), d.addServer(config.RoleMetadata, 4), d.addServer(config.RoleGateway, 1)}
+	names := []string{
+		d.addServer(config.RoleStorage, 5), d.addServer(config.RoleStorage, 6), d.addServer(config.RoleMetadata, 4),
+		d.addServer(config.RoleGateway, 1),
+	}
 	d.runInit()
 	d.startNodes(names...)
 	for _, name := range []string{"storage-1", "metadata-1", "gateway-1"} {

@@ -49,7 +49,9 @@ func TestRestoreDeletedRunAfterDrainAndRepair(t *testing.T) {
 		if index == 0 {
 			size = 9 << 20 // Two stripes.
 		}
-		require.NoError(t, os.WriteFile(filepath.Join(source, strconv.Itoa(index)), testutil.GenerateBytes(size), 0o600))
+		require.NoError(
+			t, os.WriteFile(filepath.Join(source, strconv.Itoa(index)), testutil.GenerateBytes(size), 0o600),
+		)
 	}
 	d.runSuccessfully("bucket", "create", "archive", "--retain", "30d")
 	d.runSuccessfully("publish", source, "archive/42")

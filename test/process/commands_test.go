@@ -22,14 +22,17 @@ import (
 func TestObjectCommands(t *testing.T) {
 	cluster := startCluster(t, nil)
 	directory := t.TempDir()
-	inputPath, outputPath := filepath.Join(directory, "input"), filepath.Join(directory, "output")
+	inputPath := filepath.Join(directory, "input")
+	outputPath := filepath.Join(directory, "output")
 
 	t.Run("round trip", func(t *testing.T) {
 		for _, size := range []int64{0, 1, 4097, 64 << 10, 16<<20 + 1} {
 			content := writeRandomFile(t, inputPath, 1, size)
 			written := decodeLastLine[objectLine](t, cluster.RunSuccessfully("put", inputPath, "runs/a/file", "--json"))
 			require.Equal(t, size, written.Size)
-			require.Equal(t, written, decodeLastLine[objectLine](t, cluster.RunSuccessfully("stat", "runs/a/file", "--json")))
+			require.Equal(
+				t, written, decodeLastLine[objectLine](t, cluster.RunSuccessfully("stat", "runs/a/file", "--json")),
+			)
 			cluster.RunSuccessfully("get", "runs/a/file", outputPath)
 			downloaded, err := os.ReadFile(outputPath)
 			require.NoError(t, err)
@@ -39,7 +42,9 @@ func TestObjectCommands(t *testing.T) {
 
 	t.Run("ranges", func(t *testing.T) {
 		require.Zero(t, cluster.Run(strings.NewReader("0123456789"), "put", "-", "runs/digits").ExitCode)
-		for byteRange, expected := range map[string]string{"0-0": "0", "2-4": "234", "7-": "789", "-2": "89", "8-100": "89"} {
+		for byteRange, expected := range map[string]string{
+			"0-0": "0", "2-4": "234", "7-": "789", "-2": "89", "8-100": "89",
+		} {
 			assert.Equal(t, expected, cluster.RunSuccessfully("get", "runs/digits", "-", "--range", byteRange))
 		}
 	})
@@ -47,17 +52,28 @@ func TestObjectCommands(t *testing.T) {
 	t.Run("write IDs and conditions", func(t *testing.T) {
 		writeID := strings.TrimSpace(cluster.RunSuccessfully("write-id"))
 		put := func() objectLine {
-			return decodeLastLine[objectLine](t, cluster.RunSuccessfully("put", inputPath, "runs/once", "--if-absent", "--write-id", writeID, "--json"))
+			return decodeLastLine[objectLine](
+				t,
+				cluster.RunSuccessfully("put", inputPath, "runs/once", "--if-absent", "--write-id", writeID, "--json"),
+			)
 		}
 		first := put()
 		require.Equal(t, first, put())
 		resolved := decodeLastLine[objectLine](t, cluster.RunSuccessfully("resolve", "runs/once", writeID, "--json"))
-		require.Equal(t, objectLine{Key: "once", Outcome: "committed", Version: first.Version, WriteID: writeID}, resolved)
+		require.Equal(
+			t, objectLine{Key: "once", Outcome: "committed", Version: first.Version, WriteID: writeID}, resolved,
+		)
 
 		unusedID := strings.TrimSpace(cluster.RunSuccessfully("write-id"))
-		require.Equal(t, "aborted", decodeLastLine[objectLine](t, cluster.RunSuccessfully("resolve", "runs/once", unusedID, "--json")).Outcome)
+		require.Equal(
+			t, "aborted",
+			decodeLastLine[objectLine](t, cluster.RunSuccessfully("resolve", "runs/once", unusedID, "--json")).Outcome,
+		)
 		require.Equal(t, 1, cluster.Run(nil, "put", inputPath, "runs/once", "--write-id", unusedID).ExitCode)
-		require.Equal(t, first.Version, decodeLastLine[objectLine](t, cluster.RunSuccessfully("wait", "runs/once", "--json")).Version)
+		require.Equal(
+			t, first.Version,
+			decodeLastLine[objectLine](t, cluster.RunSuccessfully("wait", "runs/once", "--json")).Version,
+		)
 		cluster.RunSuccessfully("rm", "runs/once", "--if-version", strconv.FormatUint(first.Version, 10))
 	})
 
@@ -65,7 +81,10 @@ func TestObjectCommands(t *testing.T) {
 		require.Zero(t, cluster.Run(strings.NewReader(""), "put", "-", "runs/a/b/\x1b[2J\n").ExitCode)
 		assert.Regexp(t, `PREFIX  a/b/\n.*  a/file\n$`, cluster.RunSuccessfully("ls", "runs/a/"))
 		assert.Contains(t, cluster.RunSuccessfully("ls", "runs/a/", "--recursive"), `"a/b/\x1b[2J\n"`)
-		assert.Equal(t, "a/b/\x1b[2J\n", decodeLastLine[objectLine](t, cluster.RunSuccessfully("ls", "runs/a/b", "-r", "--json")).Key)
+		assert.Equal(
+			t, "a/b/\x1b[2J\n",
+			decodeLastLine[objectLine](t, cluster.RunSuccessfully("ls", "runs/a/b", "-r", "--json")).Key,
+		)
 	})
 
 	t.Run("errors", func(t *testing.T) {
@@ -122,7 +141,9 @@ func TestAccessKeys(t *testing.T) {
 	cluster := startCluster(t, func(options *devcluster.Options) { options.TLS = true })
 	cluster.RunSuccessfully("bucket", "create", "private")
 	readerConfig := filepath.Join(t.TempDir(), "reader.toml")
-	key := decodeLastLine[admin.Key](t, cluster.RunSuccessfully("key", "create", "pipeline", "--read", "runs", "--output", readerConfig, "--json"))
+	key := decodeLastLine[admin.Key](
+		t, cluster.RunSuccessfully("key", "create", "pipeline", "--read", "runs", "--output", readerConfig, "--json"),
+	)
 	require.Empty(t, key.Secret)
 	for _, path := range []string{"runs/key", "private/key"} {
 		require.Zero(t, cluster.Run(newRandomReader(1, 64<<10), "put", "-", path).ExitCode)
@@ -130,8 +151,10 @@ func TestAccessKeys(t *testing.T) {
 
 	require.Len(t, cluster.RunSuccessfully("--config", readerConfig, "get", "runs/key", "-"), 64<<10)
 	for _, arguments := range [][]string{
-		{"get", "private/key", "-"}, {"put", "-", "runs/key"}, {"rm", "runs/key"}, {"bucket", "create", "more"}, {"status"}, {"fsck"},
-		{"key", "list"}, {"key", "create", "root", "--admin"}, {"drain", "node", "storage-1"}, {"settings", "--repair-delay", "1h"},
+		{"get", "private/key", "-"}, {"put", "-", "runs/key"}, {"rm", "runs/key"}, {"bucket", "create", "more"},
+		{"status"}, {"fsck"},
+		{"key", "list"}, {"key", "create", "root", "--admin"}, {"drain", "node", "storage-1"},
+		{"settings", "--repair-delay", "1h"},
 	} {
 		output := cluster.Run(strings.NewReader("content"), append(arguments, "--config", readerConfig)...)
 		assert.Contains(t, []int{1, 3}, output.ExitCode, "%q: %s", arguments, output.Stderr)
@@ -159,7 +182,8 @@ func TestAccessKeys(t *testing.T) {
 func TestBenchWorkloads(t *testing.T) {
 	cluster := startCluster(t, nil)
 	workloadFlags := map[string]string{
-		"peak":        "--keys 1200 --size 8KiB --rate 300 --duration 2s --processes 2 --mix put=4,get=15,stat=1,absent=1,list=1,delete=1",
+		"peak": "--keys 1200 --size 8KiB --rate 300 --duration 2s --processes 2 --mix " +
+			"put=4,get=15,stat=1,absent=1,list=1,delete=1",
 		"peak-cold":   "--keys 100 --size 8KiB --concurrency 8",
 		"peak-static": "--keys 100 --size 8KiB --concurrency 8",
 		"mixed-size":  "--keys 100 --size 4KiB --concurrency 8",
@@ -169,10 +193,13 @@ func TestBenchWorkloads(t *testing.T) {
 		// The concurrency exceeds the number of arrivals, about 40, so no latency can leave one unsent.
 		"publish": "--concurrency 100 --rate 20 --duration 2s --clients 3",
 	}
-	for protocolName, protocolFlags := range map[string]string{"native": "", "s3": "--s3-endpoints " + cluster.S3Endpoints[0]} {
+	for protocolName, protocolFlags := range map[string]string{
+		"native": "", "s3": "--s3-endpoints " + cluster.S3Endpoints[0],
+	} {
 		for _, workload := range bench.ListWorkloads() {
 			t.Run(protocolName+"/"+workload, func(t *testing.T) {
-				arguments := strings.Fields("bench --json --duration 1s --warmup 0s --workload " + workload + " " + workloadFlags[workload] + " " + protocolFlags)
+				arguments := strings.Fields("bench --json --duration 1s --warmup 0s --workload " + workload + " " +
+					workloadFlags[workload] + " " + protocolFlags)
 				result := decodeLastLine[bench.Result](t, cluster.RunSuccessfully(arguments...))
 				assert.Positive(t, result.OpsPerSecond)
 				assert.Zero(t, result.ErrorCount, result.Errors)

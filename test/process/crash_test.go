@@ -57,10 +57,13 @@ func startWriteLoad(t *testing.T, store *client.Client) *writeLoad {
 			for sequence := 0; ctx.Err() == nil && sequence < 2000; sequence++ {
 				write := recordedWrite{key: fmt.Sprintf("%d/%d", writerIndex, sequence), id: client.NewWriteID()}
 				putContext, cancelPut := context.WithTimeout(ctx, timeout)
-				options := client.PutOptions{Identity: client.Identity{WriteID: write.id}, Condition: client.Condition{IfAbsent: true}}
+				options := client.PutOptions{
+					Identity: client.Identity{WriteID: write.id}, Condition: client.Condition{IfAbsent: true},
+				}
 				info, err := store.Put(putContext, "runs", write.key, bytes.NewReader(getContent(write.key)), options)
 				cancelPut()
-				if write.version, write.err = info.Version, err; err == nil {
+				write.version, write.err = info.Version, err
+				if err == nil {
 					load.successCount.Add(1)
 				}
 				load.mutex.Lock()
@@ -88,7 +91,9 @@ func (l *writeLoad) stopAndVerify(t *testing.T, cluster *testcluster.Cluster) {
 		require.NotErrorIs(t, write.err, client.ErrPreconditionFailed, "a retry lost to its own commit")
 		expectedVersion := write.version
 		if write.err != nil || index%20 == 0 {
-			resolved := decodeLastLine[objectLine](t, cluster.RunSuccessfully("resolve", "runs/"+write.key, write.id.String(), "--json"))
+			resolved := decodeLastLine[objectLine](
+				t, cluster.RunSuccessfully("resolve", "runs/"+write.key, write.id.String(), "--json"),
+			)
 			if errors.Is(write.err, client.ErrOutcomeUnknown) {
 				expectedVersion = resolved.Version
 			}
@@ -135,7 +140,9 @@ func TestEveryProcessKilledUnderLoad(t *testing.T) {
 func TestRollingRestartFailsNoOperation(t *testing.T) {
 	cluster := startCluster(t, func(options *devcluster.Options) { options.GatewayCount = 0 })
 	var output bytes.Buffer
-	load := cluster.NewCommand("bench", "--workload", "peak", "--keys", "200", "--rate", "300", "--duration", "25s", "--json")
+	load := cluster.NewCommand(
+		"bench", "--workload", "peak", "--keys", "200", "--rate", "300", "--duration", "25s", "--json",
+	)
 	load.Stdout = &output
 	require.NoError(t, load.Start())
 	waitUntil(t, func(t *assert.CollectT) { assert.GreaterOrEqual(t, cluster.GetStatus().ObjectCount, uint64(200)) })
@@ -153,14 +160,18 @@ func TestRollingRestartFailsNoOperation(t *testing.T) {
 
 func TestKilledWriterSpaceIsReturned(t *testing.T) {
 	const stagedBytes, idleBytes = 256 << 20, 8 * 16 << 20
-	cluster := startCluster(t, func(options *devcluster.Options) { options.Settings.StageTimeout.Duration = 5 * time.Second })
+	cluster := startCluster(t, func(options *devcluster.Options) {
+		options.Settings.StageTimeout.Duration = 5 * time.Second
+	})
 	put := cluster.NewCommand("put", "-", "runs/killed")
 	input, err := put.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, put.Start())
 	_, err = io.Copy(input, newRandomReader(1, stagedBytes))
 	require.NoError(t, err)
-	waitUntil(t, func(t *assert.CollectT) { assert.Greater(t, cluster.MeasureDiskBytes("storage"), int64(stagedBytes)) })
+	waitUntil(t, func(t *assert.CollectT) {
+		assert.Greater(t, cluster.MeasureDiskBytes("storage"), int64(stagedBytes))
+	})
 	require.NoError(t, put.Process.Kill())
 	require.Error(t, put.Wait())
 
@@ -174,9 +185,12 @@ func TestKilledWriterSpaceIsReturned(t *testing.T) {
 func TestStreamThroughPipes(t *testing.T) {
 	const maxResidentKiB = 384 << 10
 	cluster := startCluster(t, nil)
-	sent, received := xxh3.New(), xxh3.New()
-	put, get := cluster.NewCommand("put", "-", "runs/stream"), cluster.NewCommand("get", "runs/stream", "-")
-	put.Stdin, get.Stdout = io.TeeReader(newRandomReader(1, *streamBytes), sent), received
+	sent := xxh3.New()
+	received := xxh3.New()
+	put := cluster.NewCommand("put", "-", "runs/stream")
+	get := cluster.NewCommand("get", "runs/stream", "-")
+	put.Stdin = io.TeeReader(newRandomReader(1, *streamBytes), sent)
+	get.Stdout = received
 	for _, command := range []*exec.Cmd{put, get} {
 		command.Stderr = os.Stderr
 		require.NoError(t, command.Run())

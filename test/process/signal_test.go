@@ -34,7 +34,8 @@ func TestSignalsAndClosedPipes(t *testing.T) {
 		"signal: broken pipe": func(_ *os.Process, stdout io.Closer) error { return stdout.Close() },
 	} {
 		t.Run("get is blocked on its output, "+expected, func(t *testing.T) {
-			get, stderr := cluster.NewCommand("get", "runs/large", "-"), new(bytes.Buffer)
+			get := cluster.NewCommand("get", "runs/large", "-")
+			stderr := new(bytes.Buffer)
 			get.Stderr = stderr
 			stdout, err := get.StdoutPipe()
 			require.NoError(t, err)
@@ -50,7 +51,8 @@ func TestSignalsAndClosedPipes(t *testing.T) {
 	t.Run("put of a file is interrupted", func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "fifo")
 		require.NoError(t, syscall.Mkfifo(path, 0o600))
-		put, stderr := cluster.NewCommand("put", path, "runs/interrupted"), new(bytes.Buffer)
+		put := cluster.NewCommand("put", path, "runs/interrupted")
+		stderr := new(bytes.Buffer)
 		put.Stderr = stderr
 		require.NoError(t, put.Start())
 		fifo, err := os.OpenFile(path, os.O_WRONLY, 0)

@@ -44,7 +44,8 @@ func interruptPut(cluster *testcluster.Cluster, source, key string, stopSignal o
 	}
 	defer readEnd.Close()
 	put.Stdin = readEnd
-	if err := put.Start(); err != nil {
+	err = put.Start()
+	if err != nil {
 		return err
 	}
 	// An inline object is committed soonest after the end of the input.

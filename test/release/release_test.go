@@ -42,7 +42,8 @@ func newWorkspace(t *testing.T) *workspace {
 
 func (w *workspace) newCommand(name string, arguments ...string) *exec.Cmd {
 	command := exec.Command(name, arguments...)
-	command.Dir, command.Env = w.directory, w.environment
+	command.Dir = w.directory
+	command.Env = w.environment
 	return command
 }
 
@@ -63,8 +64,11 @@ func (w *workspace) unpackArchive(architecture string) string {
 // runMainJob starts a cluster, which runs until the test ends, and publishes and downloads a run.
 func (w *workspace) runMainJob(executable string) {
 	t := w.t
-	cluster := w.newCommand(executable, "dev", "--dir", "cluster", "--base-port", fmt.Sprint(testcluster.ReservePorts(t)))
-	cluster.Stderr, cluster.SysProcAttr = t.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cluster := w.newCommand(
+		executable, "dev", "--dir", "cluster", "--base-port", fmt.Sprint(testcluster.ReservePorts(t)),
+	)
+	cluster.Stderr = t.Output()
+	cluster.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	stdout, err := cluster.StdoutPipe()
 	require.NoError(t, err)
 	require.NoError(t, cluster.Start())
@@ -118,7 +122,9 @@ func TestDeploymentFilesAreValid(t *testing.T) {
 	w := newWorkspace(t)
 	directory := w.unpackArchive(runtime.GOARCH)
 	executable := filepath.Join(directory, "cpstore")
-	require.Contains(t, w.run(executable, "init", filepath.Join(directory, "deploy", "inventory.toml"), "example"), "tls=true")
+	require.Contains(
+		t, w.run(executable, "init", filepath.Join(directory, "deploy", "inventory.toml"), "example"), "tls=true",
+	)
 
 	// systemd-analyze requires that the command exists, and exits with 0 after warnings.
 	for _, name := range []string{"cpstore@.service", "cpstore-backup.service"} {
@@ -132,8 +138,10 @@ func TestDeploymentFilesAreValid(t *testing.T) {
 		require.NotContains(t, output.Stderr, strings.TrimSuffix(name, ".service"))
 	}
 
-	completions := w.run("bash", "-c", `source /usr/share/bash-completion/bash_completion; PATH=$0:$PATH; source <(cpstore completion bash)
-		COMP_LINE='cpstore drain n' COMP_WORDS=(cpstore drain n) COMP_CWORD=2 COMP_POINT=15; __start_cpstore; echo "${COMPREPLY[@]}"`, directory)
+	completions := w.run("bash", "-c",
+		`source /usr/share/bash-completion/bash_completion; PATH=$0:$PATH; source <(cpstore completion bash)
+		COMP_LINE='cpstore drain n' COMP_WORDS=(cpstore drain n) COMP_CWORD=2 COMP_POINT=15
+		__start_cpstore; echo "${COMPREPLY[@]}"`, directory)
 	require.Equal(t, "node\n", completions)
 }
 
@@ -150,7 +158,10 @@ func (w *workspace) publishModule() {
 		"GOMODCACHE="+filepath.Join(w.directory, "modules"), "GOBIN="+filepath.Join(w.directory, "bin"))
 	w.run("git", "init", "--bare", "--initial-branch", "main", repository)
 	for _, arguments := range [][]string{{"add", "--all"}, {"commit", "--message", "Release"}, {"tag", releaseTag}} {
-		options := []string{"--git-dir", repository, "--work-tree", w.checkout, "-c", "user.name=test", "-c", "user.email=test@example.com"}
+		options := []string{
+			"--git-dir", repository, "--work-tree", w.checkout, "-c", "user.name=test", "-c",
+			"user.email=test@example.com",
+		}
 		w.run("git", append(options, arguments...)...)
 	}
 }

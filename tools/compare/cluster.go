@@ -52,10 +52,12 @@ func (c *cluster) start(ctx context.Context) (err error) {
 	if c.directory != "" {
 		return nil
 	}
-	if c.directory, err = os.MkdirTemp(c.dataDirectory, "compare-"); err != nil {
+	c.directory, err = os.MkdirTemp(c.dataDirectory, "compare-")
+	if err != nil {
 		return err
 	}
-	c.accessKey, c.secretKey = "compare", rand.Text()
+	c.accessKey = "compare"
+	c.secretKey = rand.Text()
 	switch {
 	case (c.storeName == storeNative) && (c.remoteConfigPath != ""):
 		c.configPath = c.remoteConfigPath
@@ -76,7 +78,8 @@ func (c *cluster) start(ctx context.Context) (err error) {
 
 // waitUntilReady starts the store if necessary, and returns once a short benchmark succeeds on it.
 func (c *cluster) waitUntilReady(ctx context.Context) error {
-	if err := c.start(ctx); err != nil {
+	err := c.start(ctx)
+	if err != nil {
 		return err
 	}
 	return c.waitUntil(ctx, func() error {
@@ -90,7 +93,9 @@ func (c *cluster) waitUntilReady(ctx context.Context) error {
 
 func (c *cluster) startCpstore(ctx context.Context, usesGateways bool) error {
 	settings := devcluster.NewOptions()
-	settings.BasePort, settings.StorageNodeCount, settings.GatewayCount = c.getPort(0), storageServerCount, 0
+	settings.BasePort = c.getPort(0)
+	settings.StorageNodeCount = storageServerCount
+	settings.GatewayCount = 0
 	if usesGateways {
 		settings.GatewayCount = c.gatewayCount
 	}
@@ -101,8 +106,10 @@ func (c *cluster) startCpstore(ctx context.Context, usesGateways bool) error {
 		return err
 	}
 	c.processes = started.ListProcesses()
-	c.configPath, c.s3Endpoints = filepath.Join(c.directory, inventory.ClientFileName), started.S3Endpoints
-	c.accessKey, c.secretKey = started.AccessKey, started.SecretKey
+	c.configPath = filepath.Join(c.directory, inventory.ClientFileName)
+	c.s3Endpoints = started.S3Endpoints
+	c.accessKey = started.AccessKey
+	c.secretKey = started.SecretKey
 	return nil
 }
 
@@ -110,7 +117,8 @@ func (c *cluster) startCpstore(ctx context.Context, usesGateways bool) error {
 func (c *cluster) getClientEnvironment() []string {
 	return []string{
 		"HOME=" + c.directory, "CPSTORE_CONFIG=" + c.configPath,
-		"AWS_ACCESS_KEY_ID=" + c.accessKey, "AWS_SECRET_ACCESS_KEY=" + c.secretKey, "AWS_REGION=us-east-1", "AWS_EC2_METADATA_DISABLED=true",
+		"AWS_ACCESS_KEY_ID=" + c.accessKey, "AWS_SECRET_ACCESS_KEY=" + c.secretKey, "AWS_REGION=us-east-1",
+		"AWS_EC2_METADATA_DISABLED=true",
 	}
 }
 
@@ -127,7 +135,9 @@ func (c *cluster) prepareBucket(ctx context.Context) (string, error) {
 // so that it reads none of the user's configuration files, credentials or proxy settings.
 // The supervisor gives it the same timer slack as cpstore's nodes.
 func (c *cluster) startPeerProcess(name string, environment []string, command ...string) error {
-	arguments := slices.Concat([]string{"env", "--ignore-environment", "--chdir", c.directory, "HOME=" + c.directory}, environment, command)
+	arguments := slices.Concat(
+		[]string{"env", "--ignore-environment", "--chdir", c.directory, "HOME=" + c.directory}, environment, command,
+	)
 	process, err := supervisor.Start(name, arguments, filepath.Join(c.directory, "logs"))
 	if err == nil {
 		c.processes = append(c.processes, process)
@@ -149,7 +159,8 @@ func (c *cluster) waitUntil(ctx context.Context, probe func() error) error {
 	defer cancel()
 	for {
 		probeErr := probe()
-		if err := c.checkProcesses(); err != nil || probeErr == nil {
+		err := c.checkProcesses()
+		if err != nil || probeErr == nil {
 			return err
 		}
 		if async.Sleep(ctx, 100*time.Millisecond) != nil {
@@ -173,6 +184,7 @@ func (c *cluster) remove() error {
 		process.Kill()
 	}
 	err := os.RemoveAll(c.directory)
-	c.processes, c.directory = nil, ""
+	c.processes = nil
+	c.directory = ""
 	return errors.Join(err, syncFileSystem(c.dataDirectory))
 }

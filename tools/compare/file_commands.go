@@ -49,7 +49,8 @@ func (j *copyJob) readObjectLines(ctx context.Context, nativeArguments, s3Argume
 	if err != nil {
 		return err
 	}
-	if err := command.Start(); err != nil {
+	err = command.Start()
+	if err != nil {
 		return err
 	}
 	scanner := bufio.NewScanner(stdout)
@@ -85,7 +86,8 @@ func (j *copyJob) downloadFiles(ctx context.Context, firstIndex int) error {
 		nativeArguments = append(nativeArguments, "--include", name)
 		s3Arguments = []string{"cp", j.getRunURL() + name, filepath.Join(destination, name)}
 	}
-	if err := j.runCommand(ctx, nativeArguments, s3Arguments); err != nil {
+	err := j.runCommand(ctx, nativeArguments, s3Arguments)
+	if err != nil {
 		return err
 	}
 	// cpstore syncs the downloaded files and s5cmd does not, so the time of both includes a sync.

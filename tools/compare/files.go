@@ -52,11 +52,13 @@ func (c *cluster) copyFiles(ctx context.Context, files fileSet) (*bench.Result, 
 	job := &copyJob{cluster: c, fileSet: files, parent: parent, bucket: bucket}
 	for _, step := range job.listSteps() {
 		// A step must not pay for the dirty pages of earlier ones.
-		if err := syncFileSystem(parent); err != nil {
+		err := syncFileSystem(parent)
+		if err != nil {
 			return nil, err
 		}
 		startTime := time.Now()
-		if err := step.run(ctx); err != nil {
+		err = step.run(ctx)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", step.name, errors.Join(err, context.Cause(ctx)))
 		}
 		seconds := time.Since(startTime).Seconds()
@@ -116,7 +118,8 @@ func (j *copyJob) listSteps() []fileStep {
 
 func (j *copyJob) createSource(context.Context) error {
 	for index := range j.fileCount {
-		if err := j.createFile(index); err != nil {
+		err := j.createFile(index)
+		if err != nil {
 			return err
 		}
 	}
@@ -125,7 +128,8 @@ func (j *copyJob) createSource(context.Context) error {
 
 func (j *copyJob) createFile(index int) error {
 	path := filepath.Join(j.getSourcePath(), getFileName(index))
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+	err := os.MkdirAll(filepath.Dir(path), 0o700)
+	if err != nil {
 		return err
 	}
 	if j.savesSpace && (index > 0) {

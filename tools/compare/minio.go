@@ -11,14 +11,17 @@ import (
 
 // startMinIO starts six servers with one drive each, as one 4+2 erasure set.
 func (c *cluster) startMinIO() error {
-	command, root := []string{filepath.Join(c.peerDirectory, "minio")}, c.directory
+	command := []string{filepath.Join(c.peerDirectory, "minio")}
+	root := c.directory
 	// In a container, MinIO waits forever for loopback endpoints to resolve to another address.
-	if _, err := os.Stat("/.dockerenv"); err == nil {
+	_, err := os.Stat("/.dockerenv")
+	if err == nil {
 		chroot, err := c.prepareChroot(command[0])
 		if err != nil {
 			return fmt.Errorf("prepare MinIO's chroot: %w", err)
 		}
-		command, root = []string{chroot, c.directory, "/minio"}, "/"
+		command = []string{chroot, c.directory, "/minio"}
+		root = "/"
 	}
 	var endpoints, drives []string
 	for index := range storageServerCount {
@@ -33,8 +36,12 @@ func (c *cluster) startMinIO() error {
 		"MINIO_UPDATE=off", "MINIO_CALLHOME_ENABLE=off", "MINIO_BROWSER=off",
 	}, c.minioEnvironment)
 	for index, address := range endpoints {
-		arguments := slices.Concat(command, []string{"server", "--quiet", "--certs-dir", filepath.Join(root, "certs"), "--address", address}, drives)
-		if err := c.startPeerProcess(fmt.Sprint("minio-", index), environment, arguments...); err != nil {
+		arguments := slices.Concat(
+			command, []string{"server", "--quiet", "--certs-dir", filepath.Join(root, "certs"), "--address", address},
+			drives,
+		)
+		err := c.startPeerProcess(fmt.Sprint("minio-", index), environment, arguments...)
+		if err != nil {
 			return err
 		}
 	}
@@ -46,13 +53,17 @@ func (c *cluster) startMinIO() error {
 // needs to run with it as its root, and returns the path of chroot(1).
 func (c *cluster) prepareChroot(executable string) (string, error) {
 	for _, path := range []string{"proc", "tmp"} {
-		if err := os.Mkdir(filepath.Join(c.directory, path), 0o700); err != nil {
+		err := os.Mkdir(filepath.Join(c.directory, path), 0o700)
+		if err != nil {
 			return "", err
 		}
 	}
-	for source, destination := range map[string]string{executable: "minio", "/proc/meminfo": "proc/meminfo", os.DevNull: "proc/mounts"} {
+	for source, destination := range map[string]string{
+		executable: "minio", "/proc/meminfo": "proc/meminfo", os.DevNull: "proc/mounts",
+	} {
 		content, err := os.ReadFile(source)
-		if err := errors.Join(err, os.WriteFile(filepath.Join(c.directory, destination), content, 0o700)); err != nil {
+		err = errors.Join(err, os.WriteFile(filepath.Join(c.directory, destination), content, 0o700))
+		if err != nil {
 			return "", err
 		}
 	}

@@ -18,7 +18,9 @@ const namespaceVariable = "CPSTORE_COMPARE_NAMESPACE"
 // loopback, so the peers can reach nothing else, and all stores get the same TCP settings.
 func repeatInNamespace(ctx context.Context) error {
 	command := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
-	command.Env, command.Stdout, command.Stderr = append(os.Environ(), namespaceVariable+"=1"), os.Stdout, os.Stderr
+	command.Env = append(os.Environ(), namespaceVariable+"=1")
+	command.Stdout = os.Stdout
+	command.Stderr = os.Stderr
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.SysProcAttr = &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWNET, Pdeathsig: syscall.SIGTERM}
 	if os.Geteuid() != 0 {
@@ -26,7 +28,8 @@ func repeatInNamespace(ctx context.Context) error {
 		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
 		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}
-	if err := command.Start(); err != nil {
+	err := command.Start()
+	if err != nil {
 		return fmt.Errorf("create a network namespace (--namespace=false runs without one): %w", err)
 	}
 	return command.Wait()
@@ -38,7 +41,8 @@ func repeatInNamespace(ctx context.Context) error {
 // namespace can have. So the route selects Cubic, and its lock keeps every store from changing that.
 func configureNamespace(ctx context.Context) error {
 	for name, value := range map[string]string{"tcp_congestion_control": "reno", "tcp_slow_start_after_idle": "0"} {
-		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
+		err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0)
+		if err != nil {
 			return err
 		}
 	}

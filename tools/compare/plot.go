@@ -22,9 +22,11 @@ func writePlot(records []record, path string) error {
 	figure.Title.Text = "peak with puts to new keys, open loop, " + records[0].Machine
 	figure.X.Label.Text, figure.Y.Label.Text = "completed operations per second", "p99 latency (ms)"
 	for _, axis := range []*plot.Axis{&figure.X, &figure.Y} {
-		axis.Scale, axis.Tick.Marker = plot.LogScale{}, plot.TickerFunc(listTicks)
+		axis.Scale = plot.LogScale{}
+		axis.Tick.Marker = plot.TickerFunc(listTicks)
 	}
-	figure.Legend.Top, figure.Legend.Padding = true, vg.Points(3)
+	figure.Legend.Top = true
+	figure.Legend.Padding = vg.Points(3)
 	figure.Add(plotter.NewGrid())
 	hasPoints := false
 	for storeIndex, storeName := range storeNames {
@@ -34,25 +36,34 @@ func writePlot(records []record, path string) error {
 				if err != nil {
 					return err
 				}
-				line.Color, line.Width, markers.Color, markers.Shape = storeColors[storeIndex], vg.Points(1.5), storeColors[storeIndex], draw.CircleGlyph{}
+				line.Color = storeColors[storeIndex]
+				line.Width = vg.Points(1.5)
+				markers.Color = line.Color
+				markers.Shape = draw.CircleGlyph{}
 				if latencyIndex == 1 {
-					line.Dashes, markers.Shape = []vg.Length{4, 3}, draw.TriangleGlyph{}
+					line.Dashes = []vg.Length{4, 3}
+					markers.Shape = draw.TriangleGlyph{}
 				}
 				figure.Add(line, markers)
-				if hasPoints = true; roundIndex == 0 {
+				hasPoints = true
+				if roundIndex == 0 {
 					figure.Legend.Add(storeName+" "+latency.label[:3], line, markers)
 				}
 			}
 		}
 	}
 	if !hasPoints {
-		if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		err := os.Remove(path)
+		if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		return nil
 	}
 	// The margin on the right holds the legend.
-	figure.X.Min, figure.X.Max, figure.Y.Min, figure.Y.Max = figure.X.Min/1.2, figure.X.Max*3.5, figure.Y.Min/1.2, figure.Y.Max*1.2
+	figure.X.Min /= 1.2
+	figure.X.Max *= 3.5
+	figure.Y.Min /= 1.2
+	figure.Y.Max *= 1.2
 	return figure.Save(9*vg.Inch, 5*vg.Inch, path)
 }
 
@@ -61,13 +72,17 @@ func listSweepLines(records []record, latency measure) []plotter.XYs {
 	var lines []plotter.XYs
 	lastRound := 0
 	for _, next := range records {
-		if next.OfferedRate == 0 || next.Result == nil || min(next.Result.OpsPerSecond, latency.getValue(next.Result)) <= 0 {
+		if next.OfferedRate == 0 || next.Result == nil ||
+			min(next.Result.OpsPerSecond, latency.getValue(next.Result)) <= 0 {
 			continue
 		}
 		if next.Round != lastRound {
-			lines, lastRound = append(lines, nil), next.Round
+			lines = append(lines, nil)
+			lastRound = next.Round
 		}
-		lines[len(lines)-1] = append(lines[len(lines)-1], plotter.XY{X: next.Result.OpsPerSecond, Y: latency.getValue(next.Result)})
+		lines[len(lines)-1] = append(lines[len(lines)-1], plotter.XY{
+			X: next.Result.OpsPerSecond, Y: latency.getValue(next.Result),
+		})
 	}
 	return lines
 }

@@ -21,7 +21,8 @@ func writeReport(output io.Writer, directory string) error {
 	}
 	table := formatTable(records)
 	fmt.Fprint(output, table)
-	if err := os.WriteFile(filepath.Join(directory, tableFileName), []byte(table), 0o644); err != nil {
+	err = os.WriteFile(filepath.Join(directory, tableFileName), []byte(table), 0o644)
+	if err != nil {
 		return err
 	}
 	return writePlot(records, filepath.Join(directory, plotFileName))
@@ -36,7 +37,8 @@ func readRecords(path string) ([]record, error) {
 	var records []record
 	for decoder := json.NewDecoder(file); decoder.More(); {
 		var next record
-		if err := decoder.Decode(&next); err != nil {
+		err := decoder.Decode(&next)
+		if err != nil {
 			return nil, fmt.Errorf("read record %d of %s: %w", len(records)+1, path, err)
 		}
 		records = append(records, next)
@@ -48,13 +50,19 @@ func readRecords(path string) ([]record, error) {
 }
 
 func selectRecords(records []record, rowName, storeName string) []record {
-	return slices.DeleteFunc(slices.Clone(records), func(r record) bool { return r.Row != rowName || r.Store != storeName })
+	return slices.DeleteFunc(slices.Clone(records), func(r record) bool {
+		return r.Row != rowName || r.Store != storeName
+	})
 }
 
 func formatTable(records []record) string {
 	var text strings.Builder
 	writeLine := func(cells ...string) { fmt.Fprintf(&text, "| %s |\n", strings.Join(cells, " | ")) }
-	fmt.Fprintf(&text, "%s. Median (range); a ratio above 1 is better than the best peer. CPU covers the whole machine, generators included.\n\n", records[0].Machine)
+	fmt.Fprintf(
+		&text,
+		"%s. Median (range); a ratio above 1 is better than the best peer. CPU covers the whole machine, "+
+			"generators included.\n\n", records[0].Machine,
+	)
 	header := slices.Concat([]string{"Row", "Measure"}, storeNames, []string{"Native ratio", "S3 ratio"})
 	writeLine(header...)
 	writeLine(slices.Repeat([]string{"---"}, len(header))...)
@@ -63,7 +71,9 @@ func formatTable(records []record) string {
 			continue
 		}
 		for _, figure := range reported.measures {
-			writeLine(slices.Concat([]string{reported.name, figure.label}, formatMeasure(records, reported.name, figure))...)
+			writeLine(slices.Concat(
+				[]string{reported.name, figure.label}, formatMeasure(records, reported.name, figure),
+			)...)
 		}
 		cells := []string{reported.name, "runs; failures; violations"}
 		for _, storeName := range storeNames {
@@ -73,7 +83,10 @@ func formatTable(records []record) string {
 	}
 	for _, failed := range records {
 		if failed.Result == nil {
-			fmt.Fprintf(&text, "\nNo result for %s on %s in round %d: `%s`\n", failed.Row, failed.Store, failed.Round, failed.Failure)
+			fmt.Fprintf(
+				&text, "\nNo result for %s on %s in round %d: `%s`\n", failed.Row, failed.Store, failed.Round,
+				failed.Failure,
+			)
 		}
 	}
 	return text.String()
@@ -96,8 +109,14 @@ func formatMeasure(records []record, rowName string, figure measure) []string {
 			continue
 		}
 		median := computeMedian(values)
-		cells = append(cells, fmt.Sprintf("%s (%s–%s)", formatNumber(median), formatNumber(slices.Min(values)), formatNumber(slices.Max(values))))
-		if scores[storeName] = median; figure.isLowerBetter && median > 0 {
+		cells = append(
+			cells,
+			fmt.Sprintf(
+				"%s (%s–%s)", formatNumber(median), formatNumber(slices.Min(values)), formatNumber(slices.Max(values)),
+			),
+		)
+		scores[storeName] = median
+		if figure.isLowerBetter && median > 0 {
 			scores[storeName] = 1 / median
 		}
 	}

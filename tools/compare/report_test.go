@@ -21,7 +21,8 @@ func TestReportComparesMediansWithTheBestPeerOfEachMeasure(t *testing.T) {
 	}
 	var results strings.Builder
 	for _, next := range []record{
-		newRecord("peak", storeNative, 9000, 100), newRecord("peak", storeNative, 1000, 100), newRecord("peak", storeNative, 8000, 100),
+		newRecord("peak", storeNative, 9000, 100), newRecord("peak", storeNative, 1000, 100),
+		newRecord("peak", storeNative, 8000, 100),
 		newRecord("peak", storeMinIO, 1000, 300), newRecord("peak", storeSeaweed, 2000, 900),
 		{Row: "peak", Store: storeGateway, Round: 2, Failure: "no result within 5m"},
 		newRecord(sweepRowName, storeMinIO, 500, 1), newRecord(sweepRowName, storeMinIO, 900, 1),
@@ -33,7 +34,10 @@ func TestReportComparesMediansWithTheBestPeerOfEachMeasure(t *testing.T) {
 
 	var table strings.Builder
 	require.NoError(t, writeReport(&table, directory))
-	require.Contains(t, table.String(), "| peak | ops/s | 8,000 (1,000–9,000) |  | 1,000 (1,000–1,000) | 2,000 (2,000–2,000) | 4× |  |\n")
+	require.Contains(
+		t, table.String(),
+		"| peak | ops/s | 8,000 (1,000–9,000) |  | 1,000 (1,000–1,000) | 2,000 (2,000–2,000) | 4× |  |\n",
+	)
 	require.Contains(t, table.String(), "| 900 (900–900) | 3× |  |\n")
 	require.Contains(t, table.String(), "| peak | runs; failures; violations | 3; 0; 3 |  | 1; 0; 1 |")
 	require.Contains(t, table.String(), "No result for peak on cpstore-s3 in round 2")

@@ -42,7 +42,9 @@ func measureMedianLatency(kind string) measure {
 }
 
 func measureBandwidth(kind string) measure {
-	return measure{kind + " GiB/s", false, func(r *bench.Result) float64 { return r.Operations[kind].MiBPerSecond / 1024 }}
+	return measure{kind + " GiB/s", false, func(r *bench.Result) float64 {
+		return r.Operations[kind].MiBPerSecond / 1024
+	}}
 }
 
 func measureDuration(kind, label string) measure {

@@ -45,8 +45,11 @@ func (o *options) runRounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	machine := fmt.Sprintf("%d cores, data on %s", runtime.NumCPU(), map[bool]string{true: "tmpfs", false: "disk"}[isTmpfs])
-	if err := os.MkdirAll(o.outputDirectory, 0o755); err != nil {
+	machine := fmt.Sprintf(
+		"%d cores, data on %s", runtime.NumCPU(), map[bool]string{true: "tmpfs", false: "disk"}[isTmpfs],
+	)
+	err = os.MkdirAll(o.outputDirectory, 0o755)
+	if err != nil {
 		return err
 	}
 	file, err := os.Create(filepath.Join(o.outputDirectory, resultsFileName))
@@ -56,12 +59,17 @@ func (o *options) runRounds(ctx context.Context) error {
 	defer file.Close()
 	for round := 1; round <= o.roundCount; round++ {
 		for _, selected := range rows {
-			if !slices.Contains(o.rowNames, selected.name) || selected.name == sweepRowName && round > o.sweepRoundCount {
+			if !slices.Contains(o.rowNames, selected.name) ||
+				(selected.name == sweepRowName && round > o.sweepRoundCount) {
 				continue
 			}
 			err := o.runRow(ctx, selected, func(next record) error {
-				next.Round, next.Machine = round, machine
-				fmt.Fprintf(os.Stderr, "%s round %d, %s, %s: %s\n", time.Now().Format(time.TimeOnly), round, next.Row, next.Store, next.describe())
+				next.Round = round
+				next.Machine = machine
+				fmt.Fprintf(
+					os.Stderr, "%s round %d, %s, %s: %s\n", time.Now().Format(time.TimeOnly), round, next.Row,
+					next.Store, next.describe(),
+				)
 				return json.NewEncoder(file).Encode(next)
 			})
 			if err != nil {
@@ -95,25 +103,31 @@ func (o *options) runRow(ctx context.Context, selected row, saveRecord func(reco
 		clusters = append(clusters, &cluster{options: o, storeName: storeName})
 		// A new SeaweedFS master creates no volume for about 15 s, so it spends them idle while the others run.
 		if storeName == storeSeaweed {
-			if err := clusters[len(clusters)-1].start(ctx); err != nil {
+			err := clusters[len(clusters)-1].start(ctx)
+			if err != nil {
 				return fmt.Errorf("start %s: %w", storeName, err)
 			}
 		}
 	}
 	for _, running := range clusters {
-		if err := running.waitUntilReady(ctx); err != nil {
+		err := running.waitUntilReady(ctx)
+		if err != nil {
 			return fmt.Errorf("start %s: %w", running.storeName, err)
 		}
 		for _, next := range running.measureRow(ctx, selected) {
-			next.Row, next.Store = selected.name, running.storeName
-			if err := ctx.Err(); err != nil {
+			next.Row = selected.name
+			next.Store = running.storeName
+			err := ctx.Err()
+			if err != nil {
 				return err
 			}
-			if err := saveRecord(next); err != nil {
+			err = saveRecord(next)
+			if err != nil {
 				return err
 			}
 		}
-		if err := running.remove(); err != nil {
+		err = running.remove()
+		if err != nil {
 			return err
 		}
 	}
@@ -163,7 +177,13 @@ func (c *cluster) runBench(ctx context.Context, flags string) record {
 	output, err := command.Output()
 	result := new(bench.Result)
 	if json.NewDecoder(bytes.NewReader(output)).Decode(result) != nil || result.Workload == "" {
-		return record{Flags: flags, Failure: fmt.Sprintf("%v: %s", cmp.Or(context.Cause(ctx), err), strings.Join(strings.Fields(stderr.String()+string(output)), " "))}
+		return record{
+			Flags: flags,
+			Failure: fmt.Sprintf(
+				"%v: %s", cmp.Or(context.Cause(ctx), err),
+				strings.Join(strings.Fields(stderr.String()+string(output)), " "),
+			),
+		}
 	}
 	return record{Flags: flags, Result: result}
 }
@@ -179,10 +199,12 @@ func (c *cluster) guardResources(ctx context.Context, cancel context.CancelCause
 		case <-expired:
 			cancel(fmt.Errorf("no result within %s", timeout))
 		case <-time.After(250 * time.Millisecond):
-			if _, freeBytes, err := inspectFileSystem(c.directory); err == nil && freeBytes < minFreeBytes {
+			_, freeBytes, err := inspectFileSystem(c.directory)
+			if err == nil && freeBytes < minFreeBytes {
 				cancel(fmt.Errorf("only %d bytes are free in %s", freeBytes, c.dataDirectory))
 			}
-			if err := c.checkProcesses(); err != nil {
+			err = c.checkProcesses()
+			if err != nil {
 				cancel(err)
 			}
 		}
@@ -191,7 +213,8 @@ func (c *cluster) guardResources(ctx context.Context, cancel context.CancelCause
 
 func inspectFileSystem(directory string) (isTmpfs bool, freeBytes uint64, err error) {
 	var statistics unix.Statfs_t
-	if err := unix.Statfs(directory, &statistics); err != nil {
+	err = unix.Statfs(directory, &statistics)
+	if err != nil {
 		return false, 0, fmt.Errorf("statfs %s: %w", directory, err)
 	}
 	return statistics.Type == unix.TMPFS_MAGIC, statistics.Bavail * uint64(statistics.Bsize), nil

@@ -32,15 +32,18 @@ func (c *cluster) startSeaweed(ctx context.Context) error {
 		return err
 	}
 	// Everything created in the data directory inherits the attribute. The logs are elsewhere.
-	if err := os.Mkdir(filepath.Join(c.directory, "data"), 0o700); err != nil {
+	err = os.Mkdir(filepath.Join(c.directory, "data"), 0o700)
+	if err != nil {
 		return err
 	}
 	if c.syncsSeaweed && !isTmpfs {
-		if output, err := exec.CommandContext(ctx, "chattr", "+S", filepath.Join(c.directory, "data")).CombinedOutput(); err != nil {
+		output, err := exec.CommandContext(ctx, "chattr", "+S", filepath.Join(c.directory, "data")).CombinedOutput()
+		if err != nil {
 			return fmt.Errorf("chattr +S: %w: %s", err, output)
 		}
 	}
-	master, filer := c.getSeaweedAddress(masterPortOffset), c.getSeaweedAddress(filerPortOffset)
+	master := c.getSeaweedAddress(masterPortOffset)
+	filer := c.getSeaweedAddress(filerPortOffset)
 	var endpoints []string
 	for _, role := range []struct {
 		name                     string
@@ -48,19 +51,27 @@ func (c *cluster) startSeaweed(ctx context.Context) error {
 		flags                    string
 	}{
 		{"master", masterPortOffset, 1, "-ip=127.0.0.1 -mdir=DIR -peers=none -telemetry=false -defaultReplication=002"},
-		{"volume", volumePortOffset, storageServerCount, "-ip=127.0.0.1 -dir=DIR -max=1000 -minFreeSpace=1GiB -master=" + master},
-		{"filer", filerPortOffset, 1, "-ip=127.0.0.1 -defaultStoreDir=DIR -localSocket=DIR/socket -defaultReplicaPlacement=002 -master=" + master},
+		{
+			"volume", volumePortOffset, storageServerCount,
+			"-ip=127.0.0.1 -dir=DIR -max=1000 -minFreeSpace=1GiB -master=" + master,
+		},
+		{
+			"filer", filerPortOffset, 1,
+			"-ip=127.0.0.1 -defaultStoreDir=DIR -localSocket=DIR/socket -defaultReplicaPlacement=002 -master=" + master,
+		},
 		{"s3", gatewayPortOffset, c.seaweedGatewayCount, "-localSocket=DIR/socket -port.iceberg=0 -filer=" + filer},
 	} {
 		endpoints = nil
 		for index := range role.processCount {
 			endpoints = append(endpoints, c.getAddress(role.portOffset+index))
-			if err := c.startSeaweedProcess(role.name, role.portOffset+index, role.flags); err != nil {
+			err := c.startSeaweedProcess(role.name, role.portOffset+index, role.flags)
+			if err != nil {
 				return err
 			}
 		}
 		// The next role needs this one, and would retry only after seconds.
-		if err := c.waitUntil(ctx, func() error { return probeListener(endpoints[0]) }); err != nil {
+		err := c.waitUntil(ctx, func() error { return probeListener(endpoints[0]) })
+		if err != nil {
 			return err
 		}
 	}
@@ -72,7 +83,8 @@ func (c *cluster) startSeaweed(ctx context.Context) error {
 func (c *cluster) startSeaweedProcess(role string, portOffset int, flags string) error {
 	name := fmt.Sprint(role, "-", portOffset)
 	directory := filepath.Join("data", name)
-	if err := os.Mkdir(filepath.Join(c.directory, directory), 0o700); err != nil {
+	err := os.Mkdir(filepath.Join(c.directory, directory), 0o700)
+	if err != nil {
 		return err
 	}
 	environment := slices.Concat([]string{
@@ -86,7 +98,10 @@ func (c *cluster) startSeaweedProcess(role string, portOffset int, flags string)
 
 // growSeaweedVolumes creates a bucket's volumes in advance. Otherwise its first puts wait seconds for them.
 func (c *cluster) growSeaweedVolumes(ctx context.Context, bucket string) error {
-	target := fmt.Sprintf("http://%s/vol/grow?replication=002&collection=%s&count=%d", c.getAddress(masterPortOffset), bucket, volumesPerBucket)
+	target := fmt.Sprintf(
+		"http://%s/vol/grow?replication=002&collection=%s&count=%d", c.getAddress(masterPortOffset), bucket,
+		volumesPerBucket,
+	)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
 	if err != nil {
 		return err

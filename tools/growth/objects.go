@@ -89,7 +89,9 @@ func (f *filler) putObjects(ctx context.Context, clientConfig client.Config) err
 		}
 		key := formatKey(index)
 		for {
-			_, err := store.Put(ctx, bucketName, key, payload.NewValue(key, objectBytes).NewReader(), client.PutOptions{})
+			_, err := store.Put(
+				ctx, bucketName, key, payload.NewValue(key, objectBytes).NewReader(), client.PutOptions{},
+			)
 			if !errors.Is(err, client.ErrOverloaded) {
 				return err
 			}
@@ -167,7 +169,9 @@ func (r *reader) listPage(ctx context.Context) error {
 		isExpected = isExpected && (entry.Key == r.formatSortedKey(rank+1+offset))
 	}
 	if !isExpected {
-		return fmt.Errorf("the %d keys listed after %s are not the expected ones", len(page.Entries), options.StartAfter)
+		return fmt.Errorf(
+			"the %d keys listed after %s are not the expected ones", len(page.Entries), options.StartAfter,
+		)
 	}
 	return nil
 }

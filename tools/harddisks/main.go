@@ -26,12 +26,12 @@ import (
 
 // experiment holds the flags and the volumes of one run.
 type experiment struct {
-	executable, parentDirectory           string
-	cluster                               devcluster.Options
-	hardDiskCount                         int
-	hardDiskSize, flashSize, flashBallast config.ByteCount
-	evictionInterval                      time.Duration
-	hasNoFlashClass, runsFio              bool
+	executable, parentDirectory            string
+	cluster                                devcluster.Options
+	hardDiskCount                          int
+	hardDiskSize, flashSize, flashUsedSize config.ByteCount
+	evictionInterval                       time.Duration
+	hasNoFlashClass, runsFio               bool
 
 	hardDisks, flashDisks []*modeldisk.Volume
 	// volumesByServer is indexed by server name. A server's flash comes first.
@@ -53,7 +53,7 @@ func main() {
 	pflag.IntVar(&e.hardDiskCount, "hard-disks", 12, "hard disks per server")
 	pflag.Var(&e.hardDiskSize, "hard-disk-size", "size of a hard disk")
 	pflag.Var(&e.flashSize, "flash-size", "size of a server's flash, or 0")
-	pflag.Var(&e.flashBallast, "flash-ballast", "space that an empty file occupies on each flash disk")
+	pflag.Var(&e.flashUsedSize, "flash-used", "space that an empty file occupies on each flash disk")
 	pflag.BoolVar(&e.hasNoFlashClass, "no-flash-class", false, "declare the flash to be a hard disk")
 	pflag.DurationVar(&e.evictionInterval, "evict", 2*time.Second, "interval of page cache evictions, or 0")
 	pflag.BoolVar(&e.runsFio, "fio", false, "pass the arguments to fio, which runs on one hard disk")
@@ -102,7 +102,9 @@ func (e *experiment) planVolumes(directory string) {
 	for serverIndex := range e.cluster.StorageNodeCount {
 		name := fmt.Sprintf("%s-%d", config.RoleStorage, serverIndex+1)
 		addVolume := func(diskName string, size config.ByteCount, model *modeldisk.Model) *modeldisk.Volume {
-			added := &modeldisk.Volume{Directory: filepath.Join(directory, name, diskName), SizeBytes: int64(size), Model: model}
+			added := &modeldisk.Volume{
+				Directory: filepath.Join(directory, name, diskName), SizeBytes: int64(size), Model: model,
+			}
 			e.volumesByServer[name] = append(e.volumesByServer[name], added)
 			return added
 		}
@@ -110,7 +112,9 @@ func (e *experiment) planVolumes(directory string) {
 			e.flashDisks = append(e.flashDisks, addVolume("flash", e.flashSize, nil))
 		}
 		for diskIndex := range e.hardDiskCount {
-			e.hardDisks = append(e.hardDisks, addVolume(fmt.Sprint("hdd-", diskIndex+1), e.hardDiskSize, modeldisk.NewHardDisk()))
+			e.hardDisks = append(
+				e.hardDisks, addVolume(fmt.Sprint("hdd-", diskIndex+1), e.hardDiskSize, modeldisk.NewHardDisk()),
+			)
 		}
 	}
 }
@@ -132,8 +136,8 @@ func (e *experiment) configureServer(server *config.Server) {
 	}
 }
 
-func (e *experiment) allocateBallast(v *modeldisk.Volume) error {
-	if (v.Model != nil) || (e.flashBallast == 0) {
+func (e *experiment) allocateUsedSpace(v *modeldisk.Volume) error {
+	if (v.Model != nil) || (e.flashUsedSize == 0) {
 		return nil
 	}
 	file, err := os.Create(filepath.Join(v.GetMountPoint(), "occupied"))
@@ -141,11 +145,11 @@ func (e *experiment) allocateBallast(v *modeldisk.Volume) error {
 		return err
 	}
 	defer file.Close()
-	return os.NewSyscallError("fallocate", syscall.Fallocate(int(file.Fd()), 0, 0, int64(e.flashBallast)))
+	return os.NewSyscallError("fallocate", syscall.Fallocate(int(file.Fd()), 0, 0, int64(e.flashUsedSize)))
 }
 
 func (e *experiment) runBenchmark(ctx context.Context, directory string, arguments []string) error {
-	err := e.forEachVolume(e.allocateBallast)
+	err := e.forEachVolume(e.allocateUsedSpace)
 	if err != nil {
 		return err
 	}

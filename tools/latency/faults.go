@@ -125,7 +125,8 @@ func (c *cluster) evictSegments() {
 	require.NotEmpty(c.b, paths)
 	for _, path := range paths {
 		// A segment may have been unlinked.
-		if file, err := os.Open(path); err == nil {
+		file, err := os.Open(path)
+		if err == nil {
 			require.NoError(c.b, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 			file.Close()
 		}

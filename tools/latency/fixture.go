@@ -146,7 +146,8 @@ func (c *cluster) getElectionCounts() map[string]int {
 	return counts
 }
 
-// findControlLeader returns the metadata server that leads the control group, and like the others a third of the shards.
+// findControlLeader returns the metadata server that leads the control group, and like the others a third of the
+// shards.
 func (c *cluster) findControlLeader() *devcluster.Node {
 	name := c.GetStatus().ControlLeader
 	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *devcluster.Node) bool { return node.Name == name })]

@@ -60,21 +60,31 @@ func formatKey(index int) string {
 	return fmt.Sprintf("run-%07d/file-%02d", index/filesPerRun, index%filesPerRun)
 }
 
-func (l *load) callShard(ctx context.Context, index int, key string, newRequest func(shardID protocol.ShardID) rpc.Request) error {
+func (l *load) callShard(
+	ctx context.Context, index int, key string, newRequest func(shardID protocol.ShardID) rpc.Request,
+) error {
 	shardID := protocol.ComputeShardID(l.bucketID, key, uint32(*shardCount))
 	return l.routers[index%routerCount].CallGroup(ctx, shardID, newRequest(shardID))
 }
 
 // commitKey stores the key as its own content, so that lookups can be checked.
 func (l *load) commitKey(ctx context.Context, index int) error {
-	key, writeID, result := formatKey(index), protocol.NewUUIDv7(time.Now()), new(protocol.CommandResult)
-	commit := &protocol.Commit{Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: inlineBytes}, InlineData: make([]byte, inlineBytes)}
+	key := formatKey(index)
+	writeID := protocol.NewUUIDv7(time.Now())
+	result := new(protocol.CommandResult)
+	commit := &protocol.Commit{
+		Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: inlineBytes},
+		InlineData: make([]byte, inlineBytes),
+	}
 	for offset := copy(commit.InlineData, key); offset < inlineBytes; offset++ {
 		commit.InlineData[offset] = byte(rand.Uint32())
 	}
 	command := &protocol.Command{BucketId: l.bucketID, Key: key, Operation: &protocol.Command_Commit{Commit: commit}}
 	err := l.callShard(ctx, index, key, func(shardID protocol.ShardID) rpc.Request {
-		return rpc.Request{Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: command}, Response: result}
+		return rpc.Request{
+			Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{ShardId: shardID, Command: command},
+			Response: result,
+		}
 	})
 	if err == nil && result.Outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_COMMITTED {
 		return fmt.Errorf("commit of %s has outcome %s", key, result.Outcome.Kind)
@@ -83,9 +93,13 @@ func (l *load) commitKey(ctx context.Context, index int) error {
 }
 
 func (l *load) lookUpKey(ctx context.Context, index int) error {
-	key, response := formatKey(index), new(protocol.LookupResponse)
+	key := formatKey(index)
+	response := new(protocol.LookupResponse)
 	err := l.callShard(ctx, index, key, func(protocol.ShardID) rpc.Request {
-		return rpc.Request{Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: l.bucketID, Key: key, Length: 1}, Response: response}
+		return rpc.Request{
+			Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: l.bucketID, Key: key, Length: 1},
+			Response: response,
+		}
 	})
 	if err == nil && !bytes.HasPrefix(response.InlineData, []byte(key)) {
 		return fmt.Errorf("lookup of %s returned %q", key, response.InlineData)
@@ -93,8 +107,11 @@ func (l *load) lookUpKey(ctx context.Context, index int) error {
 	return err
 }
 
-// runClosedLoop calls operate with 0, 1, 2, ... on concurrency goroutines while shouldContinue holds, and returns the rate.
-func runClosedLoop(concurrency int, shouldContinue func(index int) bool, operate func(ctx context.Context, index int) error) (perSecond float64, err error) {
+// runClosedLoop calls operate with 0, 1, 2, ... on concurrency goroutines while shouldContinue holds, and returns the
+// rate.
+func runClosedLoop(
+	concurrency int, shouldContinue func(index int) bool, operate func(ctx context.Context, index int) error,
+) (perSecond float64, err error) {
 	var workers errgroup.Group
 	var nextIndex atomic.Int64
 	startTime := time.Now()
@@ -103,7 +120,8 @@ func runClosedLoop(concurrency int, shouldContinue func(index int) bool, operate
 			// A context shared by all workers would serialize them on its channel.
 			ctx, cancel := context.WithTimeout(context.Background(), time.Hour)
 			defer cancel()
-			for index := int(nextIndex.Add(1) - 1); err == nil && shouldContinue(index); index = int(nextIndex.Add(1) - 1) {
+			for index := int(nextIndex.Add(1) - 1); err == nil &&
+				shouldContinue(index); index = int(nextIndex.Add(1) - 1) {
 				err = operate(ctx, index)
 			}
 			return err
@@ -149,7 +167,9 @@ func newZipfPicker() keyPicker {
 }
 
 // run returns the achieved rate and a sample of the latencies.
-func (s stream) run(pickKey keyPicker, operate func(ctx context.Context, index int) error) (perSecond float64, latencies []time.Duration, err error) {
+func (s stream) run(
+	pickKey keyPicker, operate func(ctx context.Context, index int) error,
+) (perSecond float64, latencies []time.Duration, err error) {
 	const sampleInterval = 16
 	var mutex sync.Mutex
 	startTime := time.Now()
@@ -207,11 +227,15 @@ func (l *load) measureListing(b *testing.B, delimiter string, keysPerEntry int) 
 	for range 200 {
 		firstIndex := rand.IntN(*keyCount/keysPerEntry-client.MaxPageSize-1) * keysPerEntry
 		startTime := time.Now()
-		page, err := l.store.ListPage(b.Context(), bucketName, client.ListOptions{Delimiter: delimiter, StartAfter: formatKey(firstIndex)})
+		page, err := l.store.ListPage(
+			b.Context(), bucketName, client.ListOptions{Delimiter: delimiter, StartAfter: formatKey(firstIndex)},
+		)
 		latencies = append(latencies, time.Since(startTime))
 		require.NoError(b, err)
 		require.Len(b, page.Entries, client.MaxPageSize)
-		require.Contains(b, formatKey(firstIndex+client.MaxPageSize*keysPerEntry), page.Entries[client.MaxPageSize-1].Key)
+		require.Contains(
+			b, formatKey(firstIndex+client.MaxPageSize*keysPerEntry), page.Entries[client.MaxPageSize-1].Key,
+		)
 	}
 	reportLatencies(b, "", latencies)
 }
@@ -222,7 +246,8 @@ func (l *load) measureWakeUp(b *testing.B) {
 	firstIndex := *keyCount + l.awaitedKeyCount
 	l.awaitedKeyCount += waiterCount
 	var waiters errgroup.Group
-	commitTimes, wakeTimes := make([]time.Time, waiterCount), make([]time.Time, waiterCount)
+	commitTimes := make([]time.Time, waiterCount)
+	wakeTimes := make([]time.Time, waiterCount)
 	for index := range waiterCount {
 		waiters.Go(func() error {
 			_, err := l.store.Wait(b.Context(), bucketName, formatKey(firstIndex+index), 0)
@@ -231,7 +256,9 @@ func (l *load) measureWakeUp(b *testing.B) {
 		})
 	}
 	time.Sleep(time.Second)
-	_, err := runClosedLoop(4, func(index int) bool { return index < waiterCount }, func(ctx context.Context, index int) error {
+	_, err := runClosedLoop(4, func(index int) bool {
+		return index < waiterCount
+	}, func(ctx context.Context, index int) error {
 		commitTimes[index] = time.Now()
 		return l.commitKey(ctx, firstIndex+index)
 	})
@@ -257,7 +284,9 @@ func benchmarkMetadata(b *testing.B) {
 	}
 	startTime := time.Now()
 	l := &load{cluster: testcluster.Start(b, func(options *devcluster.Options) {
-		options.GatewayCount, options.StorageNodeCount, options.Settings.ShardCount = 0, 6, uint32(*shardCount)
+		options.GatewayCount = 0
+		options.StorageNodeCount = 6
+		options.Settings.ShardCount = uint32(*shardCount)
 		options.BasePort = cmp.Or(*basePort, options.BasePort)
 	})}
 	fmt.Printf("the cluster was ready after %s\n", time.Since(startTime))
@@ -269,9 +298,14 @@ func benchmarkMetadata(b *testing.B) {
 		b.Cleanup(router.Close)
 		view, err := router.Refresh(b.Context())
 		require.NoError(b, err)
-		l.routers, l.bucketID = append(l.routers, router), view.BucketByName(bucketName).Id
+		l.routers = append(l.routers, router)
+		l.bucketID = view.BucketByName(bucketName).Id
 	}
-	rate, err := runClosedLoop(4096, func(index int) bool { return index < *keyCount }, func(ctx context.Context, index int) error { return l.commitKey(ctx, index) })
+	rate, err := runClosedLoop(4096, func(index int) bool {
+		return index < *keyCount
+	}, func(ctx context.Context, index int) error {
+		return l.commitKey(ctx, index)
+	})
 	require.NoError(b, err)
 	fmt.Printf("loaded %d keys at %.0f commits/s\n", *keyCount, rate)
 
@@ -280,7 +314,9 @@ func benchmarkMetadata(b *testing.B) {
 		name string
 		pick keyPicker
 	}{{"zipf", newZipfPicker()}, {"uniform", pickUniformKey}} {
-		runCase(keys.name+"-target", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{4096, 80_000}, stream{4096, 300_000}) })
+		runCase(keys.name+"-target", func(b *testing.B) {
+			l.runTimedLoad(b, keys.pick, stream{4096, 80_000}, stream{4096, 300_000})
+		})
 		runCase(keys.name+"-mixed", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, saturating) })
 		runCase(keys.name+"-lookups", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{}, saturating) })
 		runCase(keys.name+"-commits", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, stream{}) })

@@ -66,17 +66,24 @@ func benchmarkSoak(b *testing.B) {
 	require.GreaterOrEqual(b, *duration, promisedDelay)
 	cluster := testcluster.Start(b, nil)
 	cluster.RunSuccessfully("bucket", "create", bucket)
-	run := &soakRun{b: b, cluster: cluster, client: cluster.NewClient(), usages: map[string][]int64{}, tracker: pageTracker{
-		segmentPattern: filepath.Join(cluster.Directory, "data", "storage-*", "*", "segments", "*"),
-		segments:       map[string]*segmentState{}, writes: map[int]pageHistory{},
-	}}
+	run := &soakRun{b: b, cluster: cluster, client: cluster.NewClient(), usages: map[string][]int64{},
+		tracker: pageTracker{
+			segmentPattern: filepath.Join(cluster.Directory, "data", "storage-*", "*", "segments", "*"),
+			segments:       map[string]*segmentState{}, writes: map[int]pageHistory{},
+		}}
 	var output bytes.Buffer
-	load := cluster.NewCommand("bench", "--json", "--keep", "--workload", "peak", "--rate", fmt.Sprint(*rate), "--duration", duration.String())
+	load := cluster.NewCommand(
+		"bench", "--json", "--keep", "--workload", "peak", "--rate", fmt.Sprint(*rate), "--duration", duration.String(),
+	)
 	load.Stdout = &output
 	require.NoError(b, load.Start())
 
-	fmt.Println("| Minute | Storage disks, MiB | Tracked aborted, MiB | Metadata disks, MiB | Largest RSS, MiB: metadata | storage | gateway |")
-	start, minute := time.Now(), 0
+	fmt.Println(
+		"| Minute | Storage disks, MiB | Tracked aborted, MiB | Metadata disks, MiB | Largest RSS, MiB: " +
+			"metadata | storage | gateway |",
+	)
+	start := time.Now()
+	minute := 0
 	for ticks := time.Tick(pollInterval); time.Since(start) < *duration; <-ticks {
 		// Every write has targetDelay of load after it.
 		isAborting := time.Since(start) < *duration-targetDelay
@@ -92,14 +99,17 @@ func benchmarkSoak(b *testing.B) {
 			minute++
 		}
 	}
-	for ; run.tracker.getAllocatedBytes() > 0 && time.Since(start) < *duration-targetDelay+promisedDelay; time.Sleep(pollInterval) {
+	for ; run.tracker.getAllocatedBytes() > 0 &&
+		time.Since(start) < *duration-targetDelay+promisedDelay; time.Sleep(pollInterval) {
 		require.NoError(b, run.tracker.poll())
 	}
 	require.NoError(b, load.Wait(), output.String())
 	var result bench.Result
 	require.NoError(b, json.Unmarshal(output.Bytes(), &result))
-	fmt.Printf("load: %.0f ops/s, put p99 %.1f ms, get p99 %.1f ms, %d abandoned puts, %d errors, %d violations\n", result.OpsPerSecond,
-		result.PutP99Ms, result.GetP99Ms, result.Operations["abandoned_put"].Count, result.ErrorCount, result.ViolationCount)
+	fmt.Printf("load: %.0f ops/s, put p99 %.1f ms, get p99 %.1f ms, %d abandoned puts, %d errors, %d violations\n",
+		result.OpsPerSecond,
+		result.PutP99Ms, result.GetP99Ms, result.Operations["abandoned_put"].Count, result.ErrorCount,
+		result.ViolationCount)
 	assert.Empty(b, result.Errors)
 	assert.Empty(b, result.Refusals)
 	run.checkDelays("abandoned 64 KiB puts", false)
@@ -114,7 +124,9 @@ func (r *soakRun) abandonSmallWrite() {
 	// The object is coded 2+2.
 	r.writes = append(r.writes, abortedWrite{startedAt: time.Now(), minStoredBytes: 2 * smallWriteBytes})
 	content := bytes.NewReader(newMarkedContent(writeIndex, smallWriteBytes))
-	_, err := r.client.Stage(r.b.Context(), bucket, fmt.Sprint(writeIndex), content, client.PutOptions{Size: smallWriteBytes})
+	_, err := r.client.Stage(
+		r.b.Context(), bucket, fmt.Sprint(writeIndex), content, client.PutOptions{Size: smallWriteBytes},
+	)
 	require.NoError(r.b, err)
 }
 
@@ -129,7 +141,8 @@ func (r *soakRun) killStreamWrite() {
 	_, err = stdin.Write(newMarkedContent(writeIndex, streamWriteBytes))
 	require.NoError(r.b, err)
 	require.Eventually(r.b, func() bool {
-		return assert.NoError(r.b, r.tracker.poll()) && r.tracker.writes[writeIndex].foundCount*pageBytes >= streamWriteBytes
+		return assert.NoError(r.b, r.tracker.poll()) &&
+			r.tracker.writes[writeIndex].foundCount*pageBytes >= streamWriteBytes
 	}, time.Minute, 100*time.Millisecond)
 	require.NoError(r.b, put.Process.Kill())
 	require.Error(r.b, put.Wait())
@@ -154,15 +167,22 @@ func (r *soakRun) sampleUsage(minute int) {
 func (r *soakRun) checkDelays(name string, isStream bool) {
 	var delays []time.Duration
 	for writeIndex, write := range r.writes {
-		if history := r.tracker.writes[writeIndex]; write.isStream == isStream {
-			assert.GreaterOrEqual(r.b, history.foundCount*pageBytes, write.minStoredBytes, "bytes found of write %d", writeIndex)
+		history := r.tracker.writes[writeIndex]
+		if write.isStream == isStream {
+			assert.GreaterOrEqual(
+				r.b, history.foundCount*pageBytes, write.minStoredBytes, "bytes found of write %d", writeIndex,
+			)
 			assert.Zero(r.b, history.allocatedCount, "allocated pages of write %d", writeIndex)
 			delays = append(delays, history.lastFreedAt.Sub(write.startedAt).Round(time.Second))
 		}
 	}
 	slices.Sort(delays)
-	p99, longest := delays[len(delays)*99/100], slices.Max(delays)
-	fmt.Printf("%d %s were freed after: min %v, p50 %v, p99 %v, max %v\n", len(delays), name, delays[0], delays[len(delays)/2], p99, longest)
+	p99 := delays[len(delays)*99/100]
+	longest := slices.Max(delays)
+	fmt.Printf(
+		"%d %s were freed after: min %v, p50 %v, p99 %v, max %v\n", len(delays), name, delays[0], delays[len(delays)/2],
+		p99, longest,
+	)
 	assert.LessOrEqual(r.b, p99, targetDelay, name)
 	assert.LessOrEqual(r.b, longest, promisedDelay, name)
 }
@@ -171,7 +191,8 @@ func (r *soakRun) checkDelays(name string, isStream bool) {
 func (r *soakRun) checkGrowth() {
 	getGrowth := func(name string) float64 {
 		samples := r.usages[name]
-		return float64(slices.Max(samples[len(samples)*3/4:])) / float64(slices.Max(samples[len(samples)/2:len(samples)*3/4]))
+		return float64(slices.Max(samples[len(samples)*3/4:])) /
+			float64(slices.Max(samples[len(samples)/2:len(samples)*3/4]))
 	}
 	assert.LessOrEqual(r.b, getGrowth("storage disks"), maxDiskGrowth, "growth of the storage disks")
 	for _, role := range roles {

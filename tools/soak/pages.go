@@ -78,12 +78,13 @@ func (p *pageTracker) pollSegment(path string, segment *segmentState) error {
 	defer file.Close()
 	p.removeFreedPages(segment, func(offset int64) bool {
 		dataOffset, err := file.Seek(offset, unix.SEEK_DATA)
-		return errors.Is(err, unix.ENXIO) || err == nil && dataOffset > offset
+		return errors.Is(err, unix.ENXIO) || (err == nil && dataOffset > offset)
 	})
 	for chunk := make([]byte, 256*pageBytes); ; {
 		byteCount, err := file.ReadAt(chunk, segment.scannedBytes)
 		for page := range slices.Chunk(chunk[:byteCount-byteCount%pageBytes], pageBytes) {
-			if suffix, isMarked := bytes.CutPrefix(page, []byte(marker)); isMarked {
+			suffix, isMarked := bytes.CutPrefix(page, []byte(marker))
+			if isMarked {
 				writeIndex := int(binary.BigEndian.Uint64(suffix))
 				segment.pages = append(segment.pages, markedPage{segment.scannedBytes, writeIndex})
 				history := p.writes[writeIndex]

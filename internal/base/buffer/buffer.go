@@ -30,7 +30,8 @@ func Get(size int) *Buffer {
 	if b == nil {
 		b = &Buffer{storage: make([]byte, capacity)}
 	}
-	b.Bytes, b.isReleased = b.storage[:size], false
+	b.Bytes = b.storage[:size]
+	b.isReleased = false
 	return b
 }
 
@@ -53,7 +54,8 @@ func (b *Buffer) Release() {
 	if b.isReleased {
 		panic("buffer: released twice")
 	}
-	b.Bytes, b.isReleased = nil, true
+	b.Bytes = nil
+	b.isReleased = true
 	if b.storage != nil {
 		selectPool(findClass(len(b.storage))).Put(b)
 	}

@@ -37,7 +37,8 @@ func (p *sharedPool) Get() any {
 	defer p.mutex.Unlock()
 	for len(p.idle) > 0 {
 		b := p.idle[len(p.idle)-1].Value()
-		if p.idle = p.idle[:len(p.idle)-1]; b != nil {
+		p.idle = p.idle[:len(p.idle)-1]
+		if b != nil {
 			return b
 		}
 	}

@@ -95,7 +95,8 @@ type contextKey struct{}
 // ConnContext is an http.Server's ConnContext. The context ends when the connection is displaced.
 // conn is a Listener's connection, or wraps one behind NetConn methods as tls.Conn does.
 func ConnContext(ctx context.Context, conn net.Conn) context.Context {
-	if wrapper, isWrapper := conn.(interface{ NetConn() net.Conn }); isWrapper {
+	wrapper, isWrapper := conn.(interface{ NetConn() net.Conn })
+	if isWrapper {
 		return ConnContext(ctx, wrapper.NetConn())
 	}
 	return conn.(*connection).ctx
@@ -134,7 +135,8 @@ func (c *connection) Read(data []byte) (int, error) {
 
 // CloseWrite lets net/http end a response before it resets a connection with unread input.
 func (c *connection) CloseWrite() error {
-	if socket, canHalfClose := c.Conn.(interface{ CloseWrite() error }); canHalfClose {
+	socket, canHalfClose := c.Conn.(interface{ CloseWrite() error })
+	if canHalfClose {
 		return socket.CloseWrite()
 	}
 	return nil

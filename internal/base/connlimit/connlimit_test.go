@@ -38,7 +38,8 @@ func startListener(t *testing.T, maxAuthenticatedCount int64) func(host string) 
 
 func TestLargestPeerLosesItsOldestAnonymousConnection(t *testing.T) {
 	connect := startListener(t, 1)
-	authenticated, other := connect("noisy"), connect("quiet")
+	authenticated := connect("noisy")
+	other := connect("quiet")
 	require.True(t, connlimit.Authenticate(authenticated.ctx, "key"))
 	var anonymous []connectionPair
 	for range 10 {
@@ -53,7 +54,8 @@ func TestLargestPeerLosesItsOldestAnonymousConnection(t *testing.T) {
 
 func TestReceivedBytesAreCharged(t *testing.T) {
 	connect := startListener(t, 1)
-	idle, sending := connect("quiet"), connect("noisy")
+	idle := connect("quiet")
+	sending := connect("noisy")
 	data := make([]byte, 8<<10)
 	_, err := sending.client.Write(data)
 	require.NoError(t, err)
@@ -64,7 +66,9 @@ func TestReceivedBytesAreCharged(t *testing.T) {
 
 func TestAuthenticatedConnectionsAreLimited(t *testing.T) {
 	connect := startListener(t, 1)
-	first, second, third := connect("client"), connect("client"), connect("client")
+	first := connect("client")
+	second := connect("client")
+	third := connect("client")
 	require.True(t, connlimit.Authenticate(first.ctx, "key"))
 	require.True(t, connlimit.Authenticate(first.ctx, "key"))
 	require.False(t, connlimit.Authenticate(second.ctx, "key"))

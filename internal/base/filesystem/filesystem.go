@@ -94,12 +94,15 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 // CreateDirectory creates path and its missing parents durably.
 func CreateDirectory(fileSystem vfs.FS, path string) error {
 	parent := fileSystem.PathDir(path)
-	if _, err := fileSystem.Stat(parent); err != nil && parent != path {
-		if err := CreateDirectory(fileSystem, parent); err != nil {
+	_, err := fileSystem.Stat(parent)
+	if err != nil && parent != path {
+		err := CreateDirectory(fileSystem, parent)
+		if err != nil {
 			return err
 		}
 	}
-	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+	err = fileSystem.MkdirAll(path, 0o700)
+	if err != nil {
 		return err
 	}
 	return SyncDirectory(fileSystem, parent)
@@ -128,10 +131,12 @@ func ReplaceFile(fileSystem vfs.FS, path string, contents []byte) error {
 	if err == nil {
 		err = file.Sync()
 	}
-	if err := errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return err
 	}
-	if err := fileSystem.Rename(temporaryPath, path); err != nil {
+	err = fileSystem.Rename(temporaryPath, path)
+	if err != nil {
 		return err
 	}
 	return SyncDirectory(fileSystem, fileSystem.PathDir(path))

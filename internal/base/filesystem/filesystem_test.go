@@ -38,15 +38,21 @@ func TestDataFileMatchesModel(t *testing.T) {
 			file, err := fileSystem.CreateDataFile(path)
 			require.NoError(t, err)
 			defer file.Close()
-			model, offsets := []byte{}, rapid.IntRange(0, 5*PageSize)
+			model := []byte{}
+			offsets := rapid.IntRange(0, 5*PageSize)
 			resize := func(size int) {
 				model = append(model[:min(size, len(model))], make([]byte, max(size-len(model), 0))...)
 			}
 			t.Repeat(map[string]func(*rapid.T){
 				"write": func(t *rapid.T) {
-					piece := bytes.Repeat([]byte{rapid.Byte().Draw(t, "value")}, rapid.IntRange(1, 9).Draw(t, "piece size"))
-					buffers := slices.Repeat([][]byte{nil, piece}, rapid.IntRange(1, 2*maxVectorLength).Draw(t, "piece count"))
-					offset, data := offsets.Draw(t, "offset"), bytes.Join(buffers, nil)
+					piece := bytes.Repeat(
+						[]byte{rapid.Byte().Draw(t, "value")}, rapid.IntRange(1, 9).Draw(t, "piece size"),
+					)
+					buffers := slices.Repeat(
+						[][]byte{nil, piece}, rapid.IntRange(1, 2*maxVectorLength).Draw(t, "piece count"),
+					)
+					offset := offsets.Draw(t, "offset")
+					data := bytes.Join(buffers, nil)
 					require.NoError(t, file.WriteVectorAt(buffers, int64(offset)))
 					resize(max(len(model), offset+len(data)))
 					copy(model[offset:], data)
@@ -70,7 +76,8 @@ func TestDataFileMatchesModel(t *testing.T) {
 					require.ErrorIs(t, err, io.EOF)
 					require.True(t, bytes.Equal(model, actual[:count]))
 					// The kernel may decline a cached read.
-					if clear(actual); file.ReadCachedAt(actual[:size/2], size/3) {
+					clear(actual)
+					if file.ReadCachedAt(actual[:size/2], size/3) {
 						require.True(t, bytes.Equal(model[size/3:][:size/2], actual[:size/2]))
 					}
 				},
@@ -88,7 +95,9 @@ func TestNamespace(t *testing.T) {
 		require.NoError(t, ReplaceFile(fileSystem, path, []byte("old")))
 		require.NoError(t, fileSystem.Link(path, directory+"/link"))
 		require.NoError(t, ReplaceFile(fileSystem, path, []byte("new")))
-		require.Equal(t, "new old", string(readAll(t, fileSystem, path))+" "+string(readAll(t, fileSystem, directory+"/link")))
+		require.Equal(
+			t, "new old", string(readAll(t, fileSystem, path))+" "+string(readAll(t, fileSystem, directory+"/link")),
+		)
 		_, err = fileSystem.CreateDataFile(path)
 		require.ErrorIs(t, err, fs.ErrExist)
 		require.ErrorIs(t, fileSystem.Remove(directory), syscall.ENOTEMPTY)
@@ -106,7 +115,8 @@ func TestNamespace(t *testing.T) {
 
 func TestCrashCloneDropsUnsyncedChanges(t *testing.T) {
 	memory := NewMemory()
-	synced, unsynced := bytes.Repeat([]byte{1}, 16*PageSize), bytes.Repeat([]byte{2}, 32*PageSize)
+	synced := bytes.Repeat([]byte{1}, 16*PageSize)
+	unsynced := bytes.Repeat([]byte{2}, 32*PageSize)
 	require.NoError(t, ReplaceFile(memory, "file", synced))
 	file, err := memory.OpenDataFile("file")
 	require.NoError(t, err)

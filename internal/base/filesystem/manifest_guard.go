@@ -83,7 +83,7 @@ func (f manifestFile) Write(data []byte) (int, error) {
 }
 
 func (f manifestFile) Sync() error {
-	f.guard.runChange(func() error { return f.File.Sync() }) //nolint:gocritic // File may be nil.
+	f.guard.runChange(func() error { return f.File.Sync() })
 	return nil
 }
 

@@ -109,7 +109,8 @@ func (m *Memory) SetFaultHook(hook FaultHook) { m.faultHook.Store(&hook) }
 func (m *Memory) GetAllocatedBytes(name string) int64 {
 	m.mutex.RLock()
 	defer m.mutex.RUnlock()
-	if node := m.findLocked(name); node != nil {
+	node := m.findLocked(name)
+	if node != nil {
 		return node.countAllocatedBytes()
 	}
 	return 0
@@ -118,7 +119,8 @@ func (m *Memory) GetAllocatedBytes(name string) int64 {
 // run calls the fault hook and then action, under the lock.
 func (m *Memory) run(operation Operation, name string, action func() error) error {
 	var err error
-	if hook := m.faultHook.Load(); hook != nil && *hook != nil {
+	hook := m.faultHook.Load()
+	if hook != nil && *hook != nil {
 		err = (*hook)(operation, name)
 	}
 	if err == nil {
@@ -143,7 +145,8 @@ func splitPath(name string) []string {
 func (m *Memory) findLocked(name string) *inode {
 	node := m.root
 	for _, element := range splitPath(name) {
-		if node = node.entries[element]; node == nil {
+		node = node.entries[element]
+		if node == nil {
 			return nil
 		}
 	}
@@ -171,7 +174,8 @@ func (m *Memory) changeEntriesLocked(directory *inode, change entryChange) {
 		}
 	}
 	for name := range change {
-		if previous := directory.entries[name]; previous != nil {
+		previous := directory.entries[name]
+		if previous != nil {
 			m.unlinkLocked(previous)
 		}
 	}
@@ -180,7 +184,8 @@ func (m *Memory) changeEntriesLocked(directory *inode, change entryChange) {
 }
 
 func (m *Memory) unlinkLocked(node *inode) {
-	if node.linkCount--; node.linkCount == 0 {
+	node.linkCount--
+	if node.linkCount == 0 {
 		m.allocatedBytes -= int64(len(node.pages)) * PageSize
 		for _, child := range node.entries {
 			m.unlinkLocked(child)
@@ -195,7 +200,8 @@ func (m *Memory) createFile(name string, isExclusive bool) (*memoryFile, error) 
 		if err != nil {
 			return err
 		}
-		if existing := parent.entries[base]; existing != nil && (isExclusive || existing.isDirectory()) {
+		existing := parent.entries[base]
+		if existing != nil && (isExclusive || existing.isDirectory()) {
 			return syscall.EEXIST
 		}
 		m.changeEntriesLocked(parent, entryChange{base: file.node})
@@ -246,7 +252,8 @@ func (m *Memory) OpenDir(name string) (vfs.File, error) { return m.Open(name) }
 
 // OpenReadWrite implements vfs.FS.
 func (m *Memory) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	if file, err := m.Open(name); err == nil {
+	file, err := m.Open(name)
+	if err == nil {
 		return file, nil
 	}
 	return m.Create(name, category)
@@ -254,7 +261,8 @@ func (m *Memory) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ..
 
 // ReuseForWrite implements vfs.FS.
 func (m *Memory) ReuseForWrite(oldName, newName string, _ vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := m.Rename(oldName, newName); err != nil {
+	err := m.Rename(oldName, newName)
+	if err != nil {
 		return nil, err
 	}
 	return m.Open(newName)
@@ -310,7 +318,8 @@ func (m *Memory) RemoveAll(name string) error { return m.remove(name, true) }
 
 func (m *Memory) remove(name string, isRecursive bool) error {
 	return m.run(OperationRemove, name, func() error {
-		switch node := m.findLocked(name); {
+		node := m.findLocked(name)
+		switch {
 		case node == nil && isRecursive:
 			return nil
 		case node == nil:
@@ -334,7 +343,8 @@ func (m *Memory) MkdirAll(name string, _ os.FileMode) error {
 			if node.entries[element] == nil {
 				m.changeEntriesLocked(node, entryChange{element: newDirectory()})
 			}
-			if node = node.entries[element]; !node.isDirectory() {
+			node = node.entries[element]
+			if !node.isDirectory() {
 				return syscall.ENOTDIR
 			}
 		}
@@ -344,7 +354,8 @@ func (m *Memory) MkdirAll(name string, _ os.FileMode) error {
 
 // Lock implements vfs.FS.
 func (m *Memory) Lock(name string) (io.Closer, error) {
-	if _, err := m.OpenReadWrite(name, vfs.WriteCategoryUnspecified); err != nil {
+	_, err := m.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return nil, err
 	}
 	lock := memoryLock{m, path.Clean("/" + name)}

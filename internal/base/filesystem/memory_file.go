@@ -66,7 +66,8 @@ func (f *memoryFile) ReadAt(data []byte, offset int64) (int, error) {
 			} else {
 				clear(chunk)
 			}
-			remaining, offset = remaining[len(chunk):], offset+int64(len(chunk))
+			remaining = remaining[len(chunk):]
+			offset += int64(len(chunk))
 		}
 		return nil
 	})
@@ -88,7 +89,8 @@ func (f *memoryFile) Write(data []byte) (int, error) {
 }
 
 func (f *memoryFile) WriteAt(data []byte, offset int64) (int, error) {
-	if err := f.WriteVectorAt([][]byte{data}, offset); err != nil {
+	err := f.WriteVectorAt([][]byte{data}, offset)
+	if err != nil {
 		return 0, err
 	}
 	return len(data), nil
@@ -100,14 +102,16 @@ func (f *memoryFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 		for _, data := range buffers {
 			for len(data) > 0 {
 				contents := new(page)
-				if previous := f.node.pages[offset/PageSize]; previous != nil {
+				previous := f.node.pages[offset/PageSize]
+				if previous != nil {
 					*contents = *previous
 				} else if f.memory.allocatedBytes+PageSize > f.memory.capacityBytes {
 					return syscall.ENOSPC
 				}
 				count := copy(contents[offset%PageSize:], data)
 				f.setPageLocked(offset/PageSize, contents)
-				data, offset = data[count:], offset+int64(count)
+				data = data[count:]
+				offset += int64(count)
 				f.node.size = max(f.node.size, offset)
 			}
 		}
@@ -118,7 +122,8 @@ func (f *memoryFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 // setPageLocked replaces a page; nil contents deallocate it.
 func (f *memoryFile) setPageLocked(pageIndex int64, contents *page) {
 	node := f.node
-	if _, isChanged := node.syncedPages[pageIndex]; !isChanged {
+	_, isChanged := node.syncedPages[pageIndex]
+	if !isChanged {
 		node.syncedPages[pageIndex] = node.pages[pageIndex]
 	}
 	delete(node.failedPages, pageIndex)

@@ -134,7 +134,8 @@ func (c *cloner) cloneDirectory(directory *inode) *inode {
 
 func (c *cloner) cloneFile(file *inode) *inode {
 	clone := newFile()
-	clone.pages, clone.size = maps.Clone(file.pages), file.syncedSize
+	clone.pages = maps.Clone(file.pages)
+	clone.size = file.syncedSize
 	if c.isPersisted() {
 		clone.size = file.size
 	}
@@ -146,7 +147,8 @@ func (c *cloner) cloneFile(file *inode) *inode {
 	maps.DeleteFunc(clone.pages, func(pageIndex int64, contents *page) bool {
 		return contents == nil || pageIndex*PageSize >= clone.size
 	})
-	if last := clone.pages[clone.size/PageSize]; last != nil {
+	last := clone.pages[clone.size/PageSize]
+	if last != nil {
 		clone.pages[clone.size/PageSize] = truncatePage(last, clone.size%PageSize)
 	}
 	clone.syncedSize = clone.size

@@ -102,7 +102,9 @@ func (f *osFile) GetID() FileID { return f.id }
 func (f *osFile) GetDescriptor() int { return f.descriptor }
 
 // openNullDevice returns a descriptor that stays open for the life of the process.
-var openNullDevice = sync.OnceValues(func() (int, error) { return unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0) })
+var openNullDevice = sync.OnceValues(func() (int, error) {
+	return unix.Open(os.DevNull, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+})
 
 func (f *osFile) StartReadAhead(offset, length int64) {
 	// The kernel truncates an advice to a limit of the device, which is at least stepBytes by default. So each
@@ -200,7 +202,8 @@ func (f *osFile) GetSize() (int64, error) { return f.Seek(0, io.SeekEnd) }
 // retry repeats systemCall while a signal interrupts it.
 func (f *osFile) retry(operation string, systemCall func() error) error {
 	for {
-		switch err := systemCall(); {
+		err := systemCall()
+		switch {
 		case err == nil:
 			return nil
 		case errors.Is(err, unix.EBADF) && (f.writeErr != nil):

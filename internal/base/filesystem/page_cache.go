@@ -30,7 +30,8 @@ func evictCleanPages(file vfs.File) error {
 	if isMonitored {
 		file = monitored.File
 	}
-	if simulated, isSimulated := file.(interface{ EvictCleanPages() }); isSimulated {
+	simulated, isSimulated := file.(interface{ EvictCleanPages() })
+	if isSimulated {
 		simulated.EvictCleanPages()
 	}
 	if file.Fd() == vfs.InvalidFd {

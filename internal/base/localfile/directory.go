@@ -36,7 +36,8 @@ func listUserNames(directory string, ignoresMarker bool) ([]string, error) {
 	entries, err := os.ReadDir(directory)
 	var names []string
 	for _, entry := range entries {
-		switch name := entry.Name(); {
+		name := entry.Name()
+		switch {
 		case strings.HasPrefix(name, stagingPrefix):
 		case name == RecoveryDirectoryName && entry.IsDir():
 		case name == markerName && ignoresMarker:
@@ -76,10 +77,12 @@ type Content struct {
 // An absent directory appears by one rename. An existing one is filled and never replaced, since its
 // permissions, ACL, encryption policy and mounts, and the processes that work in it, refer to its inode.
 func WriteDirectory(ctx context.Context, path string, content Content) error {
-	if err := createParents(path); err != nil {
+	err := createParents(path)
+	if err != nil {
 		return err
 	}
-	if err := CheckEmpty(path); err != nil {
+	err = CheckEmpty(path)
+	if err != nil {
 		return err
 	}
 	directory, err := filepath.EvalSymlinks(path)
@@ -103,11 +106,13 @@ func writeAbsentDirectory(ctx context.Context, path string, content Content) (er
 		return err
 	}
 	defer func() { staging.release(err, content) }()
-	if err := staging.buildTree(ctx, content, false); err != nil {
+	err = staging.buildTree(ctx, content, false)
+	if err != nil {
 		return err
 	}
 	// os.Rename refuses a directory that was created meanwhile.
-	if err := os.Rename(staging.path, directory); err != nil {
+	err = os.Rename(staging.path, directory)
+	if err != nil {
 		return err
 	}
 	return syncDirectory(parent)
@@ -122,17 +127,21 @@ func writeExistingDirectory(ctx context.Context, directory string, content Conte
 	staging.destinationPrefix = stagingPrefix
 	defer func() { staging.release(err, content) }()
 	if staging.isResumed && hasInterruptedMoves(directory) {
-		if err := reverseMoves(directory, staging.path, content.Layout); err != nil {
+		err := reverseMoves(directory, staging.path, content.Layout)
+		if err != nil {
 			return err
 		}
 	}
-	if err := checkNoUserEntries(directory, false); err != nil {
+	err = checkNoUserEntries(directory, false)
+	if err != nil {
 		return err
 	}
-	if err := vacateRecoveryDirectory(directory, content.Layout); err != nil {
+	err = vacateRecoveryDirectory(directory, content.Layout)
+	if err != nil {
 		return err
 	}
-	if err := staging.buildTree(ctx, content, true); err != nil {
+	err = staging.buildTree(ctx, content, true)
+	if err != nil {
 		return err
 	}
 	return fillDirectory(directory, staging.path, content.Layout)
@@ -158,7 +167,8 @@ func createParents(path string) error {
 	if !errors.Is(err, fs.ErrNotExist) || parent == path {
 		return err
 	}
-	if err := createParents(parent); err != nil {
+	err = createParents(parent)
+	if err != nil {
 		return err
 	}
 	err = os.Mkdir(parent, 0o777)

@@ -30,7 +30,8 @@ func fillDirectory(directory, stagingPath string, layout Layout) error {
 	movedNames, moveErr := moveEntries(stagingPath, directory, layout)
 	if moveErr != nil {
 		for _, name := range movedNames {
-			if err := removeTree(filepath.Join(directory, name)); err != nil {
+			err := removeTree(filepath.Join(directory, name))
+			if err != nil {
 				return errors.Join(moveErr, err)
 			}
 		}
@@ -47,13 +48,15 @@ func moveEntries(source, destination string, layout Layout) (movedNames []string
 	for _, entry := range entries {
 		name := entry.Name()
 		movedPath := filepath.Join(destination, name)
-		if err := os.Rename(filepath.Join(source, name), movedPath); err != nil {
+		err := os.Rename(filepath.Join(source, name), movedPath)
+		if err != nil {
 			return movedNames, err
 		}
 		movedNames = append(movedNames, name)
 		attributes := layout.Directories[name]
 		if attributes.HasPermissions && (attributes.Permissions&0o200 == 0) {
-			if err := setDirectoryWritable(movedPath, false); err != nil {
+			err := setDirectoryWritable(movedPath, false)
+			if err != nil {
 				return movedNames, err
 			}
 		}
@@ -67,17 +70,20 @@ func setDirectoryWritable(path string, isWritable bool) error {
 	if err != nil || !info.IsDir() || (info.Mode()&0o200 != 0) == isWritable {
 		return err
 	}
-	if err := ignoreFixedAttributes(os.Chmod(path, info.Mode()^0o200)); err != nil {
+	err = ignoreFixedAttributes(os.Chmod(path, info.Mode()^0o200))
+	if err != nil {
 		return err
 	}
 	return syncDirectory(path)
 }
 
 func removeMarker(directory string) error {
-	if err := syncDirectory(directory); err != nil {
+	err := syncDirectory(directory)
+	if err != nil {
 		return err
 	}
-	if err := os.Remove(filepath.Join(directory, markerName)); err != nil {
+	err = os.Remove(filepath.Join(directory, markerName))
+	if err != nil {
 		return err
 	}
 	return syncDirectory(directory)
@@ -110,16 +116,19 @@ func reverseMoves(directory, stagingPath string, layout Layout) error {
 		names = append(names, RecoveryDirectoryName)
 	}
 	for _, name := range names {
-		if err := checkWithinLayout(directory, name, layout); err != nil {
+		err := checkWithinLayout(directory, name, layout)
+		if err != nil {
 			return err
 		}
 	}
 	for _, name := range names {
 		movedPath := filepath.Join(directory, name)
-		if err := setDirectoryWritable(movedPath, true); err != nil {
+		err := setDirectoryWritable(movedPath, true)
+		if err != nil {
 			return err
 		}
-		if err := os.Rename(movedPath, filepath.Join(stagingPath, name)); err != nil {
+		err = os.Rename(movedPath, filepath.Join(stagingPath, name))
+		if err != nil {
 			return err
 		}
 	}

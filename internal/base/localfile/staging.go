@@ -51,7 +51,8 @@ func openStagingDirectory(parent, destinationName string) (*stagingDirectory, er
 		}
 	}
 	s.path = filepath.Join(parent, hostPrefix+rand.Text())
-	if err := os.Mkdir(s.path, 0o777); err != nil {
+	err = os.Mkdir(s.path, 0o777)
+	if err != nil {
 		return nil, err
 	}
 	s.lock, err = lockDirectory(s.path)
@@ -95,13 +96,16 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 		partialPaths: map[string]bool{}, directoryPaths: map[string]bool{".": true},
 		defersSyncs: len(content.Layout.Files) >= minSyncfsFileCount && hasReliableSyncfs(directory),
 	}
-	if err := tree.pruneDirectory("."); err != nil {
+	err = tree.pruneDirectory(".")
+	if err != nil {
 		return err
 	}
-	if err := content.WriteFiles(tree); err != nil {
+	err = content.WriteFiles(tree)
+	if err != nil {
 		return err
 	}
-	if err := tree.createRemainingEntries(ctx); err != nil {
+	err = tree.createRemainingEntries(ctx)
+	if err != nil {
 		return err
 	}
 	err = tree.finishDirectories(keepsMovable)
@@ -119,11 +123,13 @@ func (t *Tree) pruneDirectory(directoryPath string) error {
 		return err
 	}
 	entries, err := directory.Readdir(0)
-	if err := errors.Join(err, directory.Close()); err != nil {
+	err = errors.Join(err, directory.Close())
+	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if err := t.pruneEntry(path.Join(directoryPath, entry.Name()), entry.Mode()); err != nil {
+		err := t.pruneEntry(path.Join(directoryPath, entry.Name()), entry.Mode())
+		if err != nil {
 			return err
 		}
 	}
@@ -137,11 +143,12 @@ func (t *Tree) pruneEntry(entryPath string, mode fs.FileMode) error {
 		return ignoreFixedAttributes(t.root.Chmod(entryPath, mode|0o600))
 	}
 	if mode.IsDir() {
-		if err := ignoreFixedAttributes(t.root.Chmod(entryPath, mode|0o700)); err != nil {
+		err := ignoreFixedAttributes(t.root.Chmod(entryPath, mode|0o700))
+		if err != nil {
 			return err
 		}
 		earlierCount := len(t.partialPaths)
-		err := t.pruneDirectory(entryPath)
+		err = t.pruneDirectory(entryPath)
 		if err != nil || len(t.partialPaths) > earlierCount {
 			return err
 		}

@@ -59,10 +59,12 @@ func openDescriptor(path string) (*os.File, error) {
 
 // copyAccessRights gives file the owner, group, ACL, extended attributes and permissions of the file at path.
 func copyAccessRights(file *os.File, path string, existing fs.FileInfo) error {
-	if err := copyOwnership(file, existing); err != nil {
+	err := copyOwnership(file, existing)
+	if err != nil {
 		return fmt.Errorf("keep the group of %s: %w", path, err)
 	}
-	if err := copyExtendedAttributes(int(file.Fd()), path); err != nil {
+	err = copyExtendedAttributes(int(file.Fd()), path)
+	if err != nil {
 		return fmt.Errorf("keep the ACL of %s: %w", path, err)
 	}
 	created, err := file.Stat()
@@ -102,7 +104,8 @@ func copyExtendedAttributes(descriptor int, path string) error {
 	// The new file may have inherited an ACL that the existing one lacks.
 	_, err := unix.Fgetxattr(descriptor, posixACLName, nil)
 	if err == nil {
-		if err := unix.Fremovexattr(descriptor, posixACLName); err != nil {
+		err := unix.Fremovexattr(descriptor, posixACLName)
+		if err != nil {
 			return err
 		}
 	}

@@ -86,16 +86,19 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 	isPartial := t.partialPaths[filePath]
 	if isPartial {
 		// After a failed writeback, the page cache may hold content that the device lacks.
-		if err := syncFile(file); err != nil {
+		err := syncFile(file)
+		if err != nil {
 			return err
 		}
 		regularFile{file}.evictCleanPages()
 	}
-	if err := write(file, isPartial); err != nil {
+	err = write(file, isPartial)
+	if err != nil {
 		return err
 	}
 	attributes := t.layout.Files[filePath]
-	if err := t.setAttributes(filePath, file, attributes); err != nil {
+	err = t.setAttributes(filePath, file, attributes)
+	if err != nil {
 		return err
 	}
 	if t.defersSyncs {
@@ -111,7 +114,8 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 }
 
 func (t *Tree) openFile(filePath string) (*os.File, error) {
-	if err := t.createDirectory(path.Dir(filePath)); err != nil {
+	err := t.createDirectory(path.Dir(filePath))
+	if err != nil {
 		return nil, err
 	}
 	if t.partialPaths[filePath] {
@@ -133,10 +137,11 @@ func (t *Tree) createDirectoryLocked(directoryPath string) error {
 	if t.directoryPaths[directoryPath] {
 		return nil
 	}
-	if err := t.createDirectoryLocked(path.Dir(directoryPath)); err != nil {
+	err := t.createDirectoryLocked(path.Dir(directoryPath))
+	if err != nil {
 		return err
 	}
-	err := t.root.Mkdir(directoryPath, t.layout.Directories[directoryPath].getInitialPermissions(0o777))
+	err = t.root.Mkdir(directoryPath, t.layout.Directories[directoryPath].getInitialPermissions(0o777))
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
@@ -183,15 +188,18 @@ func ignoreFixedAttributes(err error) error {
 // createRemainingEntries creates the directories without files, and then the links.
 func (t *Tree) createRemainingEntries(ctx context.Context) error {
 	for directoryPath := range t.layout.Directories {
-		if err := cmp.Or(ctx.Err(), t.createDirectory(directoryPath)); err != nil {
+		err := cmp.Or(ctx.Err(), t.createDirectory(directoryPath))
+		if err != nil {
 			return err
 		}
 	}
 	for linkPath, target := range t.layout.LinkTargets {
-		if err := cmp.Or(ctx.Err(), t.createDirectory(path.Dir(linkPath))); err != nil {
+		err := cmp.Or(ctx.Err(), t.createDirectory(path.Dir(linkPath)))
+		if err != nil {
 			return err
 		}
-		if err := t.root.Symlink(filepath.FromSlash(target), linkPath); err != nil {
+		err = t.root.Symlink(filepath.FromSlash(target), linkPath)
+		if err != nil {
 			return err
 		}
 	}

@@ -68,7 +68,8 @@ func replaceKeepingRights(path string, existing fs.FileInfo, write func(*os.File
 	}
 	// Whoever opened the file before copyAccessRights could read all that is written later.
 	return replaceFile(path, 0o600, func(file *os.File) error {
-		if err := copyAccessRights(file, path, existing); err != nil {
+		err := copyAccessRights(file, path, existing)
+		if err != nil {
 			return err
 		}
 		return write(file)
@@ -90,19 +91,23 @@ func replaceFile(path string, mode fs.FileMode, write func(*os.File) error) erro
 	}
 	defer os.Remove(temporaryPath)
 	defer file.Close()
-	if err := write(file); err != nil {
+	err = write(file)
+	if err != nil {
 		return err
 	}
 	if isUnlinked {
-		if err := flushAndLinkFile(file); err != nil {
+		err := flushAndLinkFile(file)
+		if err != nil {
 			return err
 		}
 	}
 	// This sync follows the link, so that the inode's link count is durable too.
-	if err := syncAndClose(file, nil); err != nil {
+	err = syncAndClose(file, nil)
+	if err != nil {
 		return err
 	}
-	if err := os.Rename(temporaryPath, path); err != nil {
+	err = os.Rename(temporaryPath, path)
+	if err != nil {
 		return err
 	}
 	return syncDirectory(directory)

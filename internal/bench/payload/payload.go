@@ -53,7 +53,8 @@ func (v Value) fill(data []byte, offset int64) {
 		position := offset + int64(done)
 		mixed := mixBits(v.Seed + uint64(position/pageSize)*0x9e3779b97f4a7c15)
 		inPage := int(position % pageSize)
-		first, second := int(mixed%patternSpan)+inPage, patternSpan+int(mixed>>32%patternSpan)+inPage
+		first := int(mixed%patternSpan) + inPage
+		second := patternSpan + int(mixed>>32%patternSpan) + inPage
 		length := min(pageSize-inPage, len(data)-done)
 		done += subtle.XORBytes(data[done:], pattern[first:first+length], pattern[second:second+length])
 	}
@@ -108,7 +109,8 @@ func (v *Verifier) Write(data []byte) (int, error) {
 	if !v.hasValue {
 		copied := copy(v.header[v.offset:], remaining)
 		remaining = remaining[copied:]
-		if v.offset += int64(copied); v.offset < HeaderSize {
+		v.offset += int64(copied)
+		if v.offset < HeaderSize {
 			return len(data), nil
 		}
 		v.hasValue = true
@@ -125,7 +127,8 @@ func (v *Verifier) Write(data []byte) (int, error) {
 		if !bytes.Equal(expected[:length], remaining[:length]) {
 			return 0, fmt.Errorf("%w in the page at offset %d", ErrWrongContent, v.offset)
 		}
-		remaining, v.offset = remaining[length:], v.offset+int64(length)
+		remaining = remaining[length:]
+		v.offset += int64(length)
 	}
 	return len(data), nil
 }

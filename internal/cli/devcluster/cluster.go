@@ -63,7 +63,8 @@ func Start(ctx context.Context, executable, directory string, options Options) (
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	err = os.MkdirAll(directory, 0o700)
+	if err != nil {
 		return nil, err
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(directory, "LOCK"))
@@ -71,7 +72,8 @@ func Start(ctx context.Context, executable, directory string, options Options) (
 		return nil, fmt.Errorf("directory %s is locked by a running cluster: %w", directory, err)
 	}
 	cluster := &Cluster{Directory: directory, lock: lock}
-	if err := cluster.start(ctx, executable, options, nodes); err != nil {
+	err = cluster.start(ctx, executable, options, nodes)
+	if err != nil {
 		cluster.Stop()
 		return nil, err
 	}
@@ -80,27 +82,34 @@ func Start(ctx context.Context, executable, directory string, options Options) (
 
 func (c *Cluster) start(ctx context.Context, executable string, options Options, nodes inventory.Inventory) error {
 	previous := options
-	if err := config.ReadFile(GetOptionsPath(c.Directory), &previous); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	err := config.ReadFile(GetOptionsPath(c.Directory), &previous)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := options.checkChange(previous); err != nil {
+	err = options.checkChange(previous)
+	if err != nil {
 		return err
 	}
 	deployment, err := inventory.Write(nodes, c.Directory, "")
 	if err != nil {
 		return err
 	}
-	if err := config.WriteFile(GetOptionsPath(c.Directory), options); err != nil {
+	err = config.WriteFile(GetOptionsPath(c.Directory), options)
+	if err != nil {
 		return err
 	}
 	c.ClientConfig = client.Config(deployment.Client)
-	c.Description = Description{S3Endpoints: []string{}, AccessKey: deployment.Client.AccessKey, SecretKey: deployment.Client.SecretKey}
+	c.Description = Description{
+		S3Endpoints: []string{}, AccessKey: deployment.Client.AccessKey, SecretKey: deployment.Client.SecretKey,
+	}
 	for _, server := range nodes.Servers {
 		node := &Node{
-			Name: server.Name, Role: server.Role, Address: server.Address, HTTPAddress: server.HTTPAddress, DataDirectory: server.DataDirectory,
-			Command: []string{executable, "node", "--config", inventory.GetNodePath(c.Directory, server.Name)},
+			Name: server.Name, Role: server.Role, Address: server.Address, HTTPAddress: server.HTTPAddress,
+			DataDirectory: server.DataDirectory,
+			Command:       []string{executable, "node", "--config", inventory.GetNodePath(c.Directory, server.Name)},
 		}
-		if err := c.StartNode(node); err != nil {
+		err := c.StartNode(node)
+		if err != nil {
 			return err
 		}
 		c.Nodes = append(c.Nodes, node)
@@ -112,10 +121,12 @@ func (c *Cluster) start(ctx context.Context, executable string, options Options,
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(c.Directory, DescriptionFileName), append(description, '\n'), 0o600); err != nil {
+	err = renameio.WriteFile(filepath.Join(c.Directory, DescriptionFileName), append(description, '\n'), 0o600)
+	if err != nil {
 		return err
 	}
-	if err := c.WaitUntilReady(ctx); err != nil {
+	err = c.WaitUntilReady(ctx)
+	if err != nil {
 		return err
 	}
 	if options.Settings != previous.Settings {
@@ -130,7 +141,8 @@ func (c *Cluster) StartNode(node *Node) error {
 	if err != nil {
 		return err
 	}
-	node.Process, node.PID = process, process.PID()
+	node.Process = process
+	node.PID = process.PID()
 	return nil
 }
 

@@ -24,7 +24,9 @@ type Options struct {
 
 // NewOptions returns the defaults.
 func NewOptions() Options {
-	return Options{StorageNodeCount: 8, MetadataNodeCount: 3, GatewayCount: 1, BasePort: 7400, Settings: config.NewDevSettings()}
+	return Options{
+		StorageNodeCount: 8, MetadataNodeCount: 3, GatewayCount: 1, BasePort: 7400, Settings: config.NewDevSettings(),
+	}
 }
 
 // GetOptionsPath returns the file in which Start records a cluster's options.
@@ -43,11 +45,17 @@ func (o Options) checkChange(previous Options) error {
 	}
 	for _, value := range fixedValues {
 		if value.current != value.previous {
-			return fmt.Errorf("--%s is %v, but the cluster was created with %v and it cannot change", value.flag, value.current, value.previous)
+			return fmt.Errorf(
+				"--%s is %v, but the cluster was created with %v and it cannot change", value.flag, value.current,
+				value.previous,
+			)
 		}
 	}
 	if o.StorageNodeCount < previous.StorageNodeCount {
-		return fmt.Errorf("--storage-nodes is %d, but the cluster has %d; a storage node must be drained, not omitted", o.StorageNodeCount, previous.StorageNodeCount)
+		return fmt.Errorf(
+			"--storage-nodes is %d, but the cluster has %d; a storage node must be drained, not omitted",
+			o.StorageNodeCount, previous.StorageNodeCount,
+		)
 	}
 	return nil
 }
@@ -57,7 +65,8 @@ func (o Options) checkChange(previous Options) error {
 func (o Options) buildInventory(directory string) (inventory.Inventory, error) {
 	nodeCount := o.MetadataNodeCount + o.GatewayCount + o.StorageNodeCount
 	if min(o.MetadataNodeCount, o.StorageNodeCount) < 1 || o.GatewayCount < 0 || nodeCount > maxPortCount {
-		return inventory.Inventory{}, fmt.Errorf("a local cluster has at least one metadata and one storage node, and at most %d nodes; the options have %d metadata, %d storage and %d gateways",
+		return inventory.Inventory{}, fmt.Errorf("a local cluster has at least one metadata and one storage "+
+			"node, and at most %d nodes; the options have %d metadata, %d storage and %d gateways",
 			maxPortCount, o.MetadataNodeCount, o.StorageNodeCount, o.GatewayCount)
 	}
 	result := inventory.Inventory{TLS: &o.TLS, Settings: o.Settings}
@@ -66,9 +75,14 @@ func (o Options) buildInventory(directory string) (inventory.Inventory, error) {
 	}
 	addServers := func(role string, count int) {
 		for number := 1; number <= count; number++ {
-			name, index := fmt.Sprintf("%s-%d", role, number), len(result.Servers)
-			server := config.Server{Name: name, Role: role, Address: o.getAddress(index), DataDirectory: filepath.Join(directory, "data", name)}
-			if httpIndex := maxPortCount - 1 - index; httpIndex >= nodeCount {
+			name := fmt.Sprintf("%s-%d", role, number)
+			index := len(result.Servers)
+			server := config.Server{
+				Name: name, Role: role, Address: o.getAddress(index),
+				DataDirectory: filepath.Join(directory, "data", name),
+			}
+			httpIndex := maxPortCount - 1 - index
+			if httpIndex >= nodeCount {
 				server.HTTPAddress = o.getAddress(httpIndex)
 			}
 			if o.ConfigureServer != nil {

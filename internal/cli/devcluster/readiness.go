@@ -91,7 +91,11 @@ func (c *Cluster) probeCluster(ctx context.Context, router *routing.Router) erro
 	ctx, cancel := context.WithTimeout(ctx, readinessProbeTimeout)
 	defer cancel()
 	status := new(protocol.ClusterStatus)
-	if err := router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_STATUS, Message: &protocol.Empty{}, Response: status}); err != nil {
+	err := router.CallGroup(
+		ctx, protocol.ControlGroupID,
+		rpc.Request{Method: protocol.Method_GET_STATUS, Message: &protocol.Empty{}, Response: status},
+	)
+	if err != nil {
 		return err
 	}
 	upNodeNames := map[string]bool{}

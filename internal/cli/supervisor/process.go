@@ -15,7 +15,7 @@ import (
 // stopTimeout is how long a node may take to shut down before it is killed.
 const stopTimeout = 15 * time.Second
 
-// Process is a started node. It is killed if this process dies.
+// Process is a started node. It is killed if this process exits.
 type Process struct {
 	Name    string
 	command *exec.Cmd
@@ -25,7 +25,8 @@ type Process struct {
 
 // Start runs arguments, appending the output to NAME.log in logDirectory.
 func Start(name string, arguments []string, logDirectory string) (*Process, error) {
-	if err := os.MkdirAll(logDirectory, 0o700); err != nil {
+	err := os.MkdirAll(logDirectory, 0o700)
+	if err != nil {
 		return nil, err
 	}
 	logPath := filepath.Join(logDirectory, name+".log")
@@ -35,10 +36,12 @@ func Start(name string, arguments []string, logDirectory string) (*Process, erro
 	}
 	defer logFile.Close()
 	command := exec.Command(arguments[0], arguments[1:]...)
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout = logFile
+	command.Stderr = logFile
 	// A process group of its own keeps the terminal's SIGINT from reaching the node twice.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if err := startWithTimerSlack(command); err != nil {
+	err = startWithTimerSlack(command)
+	if err != nil {
 		return nil, fmt.Errorf("start node %s: %w", name, err)
 	}
 	process := &Process{Name: name, command: command, logPath: logPath, exited: make(chan struct{})}
@@ -69,7 +72,10 @@ func (p *Process) HasExited() bool {
 func (p *Process) DescribeExit() string {
 	log, _ := os.ReadFile(p.logPath) // The status alone is still useful.
 	log = bytes.TrimSpace(log)
-	return fmt.Sprintf("node %s exited (%s); last line of %s: %s", p.Name, p.command.ProcessState, p.logPath, log[bytes.LastIndexByte(log, '\n')+1:])
+	return fmt.Sprintf(
+		"node %s exited (%s); last line of %s: %s", p.Name, p.command.ProcessState, p.logPath,
+		log[bytes.LastIndexByte(log, '\n')+1:],
+	)
 }
 
 // Signal sends a signal; it has no effect on an exited process.

@@ -91,7 +91,9 @@ func ListKeys(ctx context.Context, router *routing.Router) ([]Key, error) {
 	}
 	// A map always has an administrator key, so one without keys was redacted.
 	if len(view.Keys()) == 0 {
-		return nil, protocol.Errorf(protocol.Code_PERMISSION_DENIED, "listing access keys requires an administrator key")
+		return nil, protocol.Errorf(
+			protocol.Code_PERMISSION_DENIED, "listing access keys requires an administrator key",
+		)
 	}
 	var keys []Key
 	for _, record := range view.Keys() {
@@ -102,7 +104,9 @@ func ListKeys(ctx context.Context, router *routing.Router) ([]Key, error) {
 
 // ConvertKey returns a map record without its secret.
 func ConvertKey(record *protocol.AccessKey) Key {
-	key := Key{ID: record.Id, Name: record.Name, IsAdmin: record.IsAdmin, IsRevoked: record.IsRevoked, Grants: []Grant{}}
+	key := Key{
+		ID: record.Id, Name: record.Name, IsAdmin: record.IsAdmin, IsRevoked: record.IsRevoked, Grants: []Grant{},
+	}
 	if record.CreatedUnixMs != 0 {
 		key.CreatedAt = time.UnixMilli(record.CreatedUnixMs).UTC()
 	}
@@ -112,8 +116,8 @@ func ConvertKey(record *protocol.AccessKey) Key {
 	return key
 }
 
-// RevokeKey returns once the revocation is in the map. Each node closes the key's connections when it receives that map.
-// A caller that revokes its own key may lose its connection before the reply.
+// RevokeKey returns once the revocation is in the map. Each node closes the key's connections when it receives that
+// map. A caller that revokes its own key may lose its connection before the reply.
 func RevokeKey(ctx context.Context, router *routing.Router, id string) error {
 	_, err := changeMap(ctx, router, protocol.Method_REVOKE_KEY, &protocol.RevokeKeyRequest{Id: id})
 	return err
@@ -162,7 +166,9 @@ func changeMap(
 	ctx context.Context, router *routing.Router, method protocol.Method, request rpc.Message,
 ) (epoch uint64, err error) {
 	change := new(protocol.MapChange)
-	err = router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: method, Message: request, Response: change})
+	err = router.CallGroup(
+		ctx, protocol.ControlGroupID, rpc.Request{Method: method, Message: request, Response: change},
+	)
 	if err != nil && routing.MayHaveTakenEffect(err) {
 		return 0, fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}

@@ -78,7 +78,8 @@ func CheckCluster(ctx context.Context, router *routing.Router, options CheckOpti
 	refreshCtx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	view, err := router.Refresh(refreshCtx)
-	if view = cmp.Or(view, router.View()); view == nil {
+	view = cmp.Or(view, router.View())
+	if view == nil {
 		return nil, err
 	}
 	disks := slices.DeleteFunc(slices.Clone(view.Disks()), func(disk *protocol.Disk) bool {
@@ -86,7 +87,8 @@ func CheckCluster(ctx context.Context, router *routing.Router, options CheckOpti
 		return disk.State == protocol.State_STATE_REMOVED || (disk.IsReplaced && disk.IsOffline)
 	})
 	c := &checker{router: router, options: options, totalCount: int(view.Settings().ShardCount) + len(disks)}
-	c.result.UnreadableObjects, c.result.UnreachableDisks = []string{}, []UnreachableDisk{}
+	c.result.UnreadableObjects = []string{}
+	c.result.UnreachableDisks = []UnreachableDisk{}
 
 	checks, ctx := errgroup.WithContext(ctx)
 	checks.SetLimit(maxConcurrentChecks)
@@ -96,7 +98,8 @@ func CheckCluster(ctx context.Context, router *routing.Router, options CheckOpti
 	for _, disk := range disks {
 		checks.Go(func() error { return c.checkDisk(ctx, view.Node(disk.NodeId), disk) })
 	}
-	if err := checks.Wait(); err != nil {
+	err = checks.Wait()
+	if err != nil {
 		return nil, err
 	}
 	slices.Sort(c.result.UnreadableObjects)
@@ -113,12 +116,15 @@ func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) erro
 		request := &protocol.CheckShardRequest{ShardId: shardID, Cursor: cursor, VerifyData: c.options.VerifyData}
 		page := new(protocol.CheckShardResponse)
 		pageCtx, cancel := context.WithTimeout(ctx, timeout)
-		err := c.router.CallGroup(pageCtx, shardID, rpc.Request{Method: protocol.Method_CHECK_SHARD, Message: request, Response: page})
+		err := c.router.CallGroup(pageCtx, shardID, rpc.Request{
+			Method: protocol.Method_CHECK_SHARD, Message: request, Response: page,
+		})
 		cancel()
 		if err != nil {
 			return fmt.Errorf("check shard %d: %w", shardID, err)
 		}
-		cursor, isLast = page.Cursor, len(page.Cursor) == 0
+		cursor = page.Cursor
+		isLast = len(page.Cursor) == 0
 		c.record(isLast, func(result *CheckResult) {
 			result.ObjectCount += page.ObjectCount
 			result.RetainedObjectCount += page.RetainedObjectCount
@@ -140,15 +146,21 @@ func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) erro
 func (c *checker) checkDisk(ctx context.Context, node *protocol.Node, disk *protocol.Disk) error {
 	for cursor, isLast := []byte(nil), false; !isLast; {
 		page, err := c.countOrphans(ctx, node, &protocol.CountOrphansRequest{DiskId: disk.Id, Cursor: cursor})
-		if code := protocol.GetCode(err); err != nil && (ctx.Err() != nil || code == protocol.Code_PERMISSION_DENIED || code == protocol.Code_UNAUTHENTICATED) {
+		code := protocol.GetCode(err)
+		if err != nil &&
+			(ctx.Err() != nil || code == protocol.Code_PERMISSION_DENIED || code == protocol.Code_UNAUTHENTICATED) {
 			return fmt.Errorf("count orphans on disk %d: %w", disk.Id, err)
 		}
-		cursor, isLast = page.GetCursor(), len(page.GetCursor()) == 0
+		cursor = page.GetCursor()
+		isLast = len(page.GetCursor()) == 0
 		c.record(isLast, func(result *CheckResult) {
 			result.FragmentCount += page.GetFragmentCount()
 			result.OrphanFragmentCount += page.GetOrphanFragmentCount()
 			if err != nil {
-				unreachable := UnreachableDisk{ID: disk.Id, Node: node.Name, Path: disk.Path, State: formatEnum(disk.State.String()), Error: err.Error()}
+				unreachable := UnreachableDisk{
+					ID: disk.Id, Node: node.Name, Path: disk.Path, State: formatEnum(disk.State.String()),
+					Error: err.Error(),
+				}
 				result.UnreachableDisks = append(result.UnreachableDisks, unreachable)
 			}
 		})
@@ -157,12 +169,16 @@ func (c *checker) checkDisk(ctx context.Context, node *protocol.Node, disk *prot
 }
 
 // countOrphans reads one page. It retries unless the map already shows the disk as unavailable.
-func (c *checker) countOrphans(ctx context.Context, node *protocol.Node, request *protocol.CountOrphansRequest) (*protocol.CountOrphansResponse, error) {
+func (c *checker) countOrphans(
+	ctx context.Context, node *protocol.Node, request *protocol.CountOrphansRequest,
+) (*protocol.CountOrphansResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 	defer cancel()
 	for tryCount := 1; ; tryCount++ {
 		page := new(protocol.CountOrphansResponse)
-		_, err := c.router.Pool().Call(ctx, node.Address, rpc.Request{Method: protocol.Method_COUNT_ORPHANS, Message: request, Response: page})
+		_, err := c.router.Pool().Call(ctx, node.Address, rpc.Request{
+			Method: protocol.Method_COUNT_ORPHANS, Message: request, Response: page,
+		})
 		if err == nil {
 			return page, nil
 		}

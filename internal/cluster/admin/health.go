@@ -41,7 +41,8 @@ func WaitUntilHealthy(ctx context.Context, router *routing.Router) (*Status, err
 		case err != nil:
 			return lastStatus, fmt.Errorf("the cluster is not healthy: %s", strings.Join(lastProblems, ", "))
 		}
-		if lastStatus, lastProblems = status, status.listProblems(); len(lastProblems) > 0 {
+		lastStatus, lastProblems = status, status.listProblems()
+		if len(lastProblems) > 0 {
 			healthyTime = time.Now()
 		} else if time.Since(healthyTime) >= healthyPeriod {
 			return status, nil
@@ -73,10 +74,13 @@ func (s *Status) listProblems() (problems []string) {
 	}
 	for _, node := range s.Details.GetMap().GetNodes() {
 		if node.IsRelabeling {
-			problems = append(problems, fmt.Sprintf("stripes do not yet obey the new machine or rack of node %q", node.Name))
+			problems = append(
+				problems, fmt.Sprintf("stripes do not yet obey the new machine or rack of node %q", node.Name),
+			)
 		}
 	}
-	if refusal := s.DescribePutRefusal(); refusal != "" {
+	refusal := s.DescribePutRefusal()
+	if refusal != "" {
 		problems = append(problems, refusal)
 	}
 	for _, divergence := range s.Divergences {

@@ -52,7 +52,10 @@ func (s *Status) LocateObject(ctx context.Context, router *routing.Router, bucke
 	}
 	response := new(protocol.LookupResponse)
 	request := &protocol.LookupRequest{BucketId: bucket.Id, Key: key, Length: protocol.MaxObjectBytes}
-	if err := router.CallGroup(ctx, location.ShardID, rpc.Request{Method: protocol.Method_LOOKUP, Message: request, Response: response}); err != nil {
+	err := router.CallGroup(ctx, location.ShardID, rpc.Request{
+		Method: protocol.Method_LOOKUP, Message: request, Response: response,
+	})
+	if err != nil {
 		return nil, err
 	}
 	for _, stripe := range response.Stripes {

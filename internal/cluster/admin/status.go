@@ -101,8 +101,8 @@ type Repair struct {
 type Reclamation struct {
 	QueuedDeleteCount        uint64 `json:"queued_delete_count"`
 	UnconfirmedFragmentCount uint64 `json:"unconfirmed_fragment_count"`
-	// OldestUnconfirmedAgeSeconds bounds the age of the oldest unreclaimed aborted write, whose fragments stay unconfirmed
-	// until they are deleted. Stripes that were attached to an upload count in QueuedDeleteCount instead.
+	// OldestUnconfirmedAgeSeconds bounds the age of the oldest unreclaimed aborted write, whose fragments stay
+	// unconfirmed until they are deleted. Stripes that were attached to an upload count in QueuedDeleteCount instead.
 	OldestUnconfirmedAgeSeconds float64 `json:"oldest_unconfirmed_age_seconds"`
 	// UnreclaimedBytes is the data of deleted fragments whose space is still allocated.
 	UnreclaimedBytes uint64 `json:"unreclaimed_bytes"`
@@ -179,7 +179,11 @@ type DiskStatus struct {
 // GetStatus asks the control leader for the cluster's state.
 func GetStatus(ctx context.Context, router *routing.Router) (*Status, error) {
 	details := new(protocol.ClusterStatus)
-	if err := router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_STATUS, Message: new(protocol.Empty), Response: details}); err != nil {
+	err := router.CallGroup(
+		ctx, protocol.ControlGroupID,
+		rpc.Request{Method: protocol.Method_GET_STATUS, Message: new(protocol.Empty), Response: details},
+	)
+	if err != nil {
 		return nil, err
 	}
 	return Summarize(details), nil
@@ -188,8 +192,13 @@ func GetStatus(ctx context.Context, router *routing.Router) (*Status, error) {
 // Summarize computes a Status from the control leader's reply.
 func Summarize(details *protocol.ClusterStatus) *Status {
 	view := clustermap.New(details.Map)
-	status := &Status{Epoch: view.Epoch(), ShardCount: view.Settings().GetShardCount(), UnderReplicatedShardCount: details.UnderReplicatedShardCount, Details: details}
-	replicaCounts, leaderCounts, drainedShardCounts := map[protocol.NodeID]int{}, map[protocol.NodeID]int{}, map[protocol.DiskID]int{}
+	status := &Status{
+		Epoch: view.Epoch(), ShardCount: view.Settings().GetShardCount(),
+		UnderReplicatedShardCount: details.UnderReplicatedShardCount, Details: details,
+	}
+	replicaCounts := map[protocol.NodeID]int{}
+	leaderCounts := map[protocol.NodeID]int{}
+	drainedShardCounts := map[protocol.DiskID]int{}
 	unreachableDisksHash := view.HashUnreachableDisks()
 	for _, group := range details.Groups {
 		status.addGroup(view, group, unreachableDisksHash)
@@ -227,7 +236,8 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		}
 		status.MaxClockSkewMs = max(status.MaxClockSkewMs, reported.ClockSkewMs, -reported.ClockSkewMs)
 		status.Nodes = append(status.Nodes, NodeStatus{
-			ID: node.Id, Name: node.Name, Role: formatEnum(node.Role.String()), Address: node.Address, Machine: node.Machine, Rack: node.Rack,
+			ID: node.Id, Name: node.Name, Role: formatEnum(node.Role.String()), Address: node.Address,
+			Machine: node.Machine, Rack: node.Rack,
 			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
 			ClockSkewMs: reported.ClockSkewMs, RecommendedSysctls: reported.RecommendedSysctls,
 			IsSlow: node.IsSlow, Version: reported.Version, MaintenanceEnd: maintenanceEnd,
@@ -235,10 +245,14 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})
 	}
-	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int { return cmp.Or(cmp.Compare(a.Role, b.Role), CompareNames(a.Name, b.Name)) })
-	if sampleCount := len(details.History); sampleCount > 0 {
+	slices.SortFunc(status.Nodes, func(a, b NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), CompareNames(a.Name, b.Name))
+	})
+	sampleCount := len(details.History)
+	if sampleCount > 0 {
 		latest := details.History[sampleCount-1]
-		status.Repair.BytesPerSecond, status.Reclamation.BytesPerSecond = latest.RepairedBytesPerSecond, latest.ReclaimedBytesPerSecond
+		status.Repair.BytesPerSecond = latest.RepairedBytesPerSecond
+		status.Reclamation.BytesPerSecond = latest.ReclaimedBytesPerSecond
 	}
 	status.Clients = summarizeClients(details.History)
 	status.Drains = status.listDrains(view)
@@ -260,7 +274,8 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 	if group.LeaderNodeId == 0 {
 		s.LeaderlessShardIDs = append(s.LeaderlessShardIDs, group.GroupId)
 	}
-	report, repair := group.Report, group.Report.GetRepair()
+	report := group.Report
+	repair := group.Report.GetRepair()
 	s.ObjectCount += report.GetObjectCount()
 	s.ObjectBytes += report.GetObjectBytes()
 	s.Reclamation.QueuedDeleteCount += report.GetQueuedDeleteCount()
@@ -284,7 +299,9 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 }
 
 // addDisks adds every disk to the totals, and returns their statuses by node ID.
-func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[protocol.DiskID]int) map[protocol.NodeID][]DiskStatus {
+func (s *Status) addDisks(
+	view *clustermap.View, drainedShardCounts map[protocol.DiskID]int,
+) map[protocol.NodeID][]DiskStatus {
 	s.fileSystems = FileSystemSet{}
 	disks := map[protocol.NodeID][]DiskStatus{}
 	reports := map[protocol.DiskID]*protocol.DiskReport{}
@@ -320,20 +337,26 @@ func (s *Status) addDisks(view *clustermap.View, drainedShardCounts map[protocol
 // addDisk adds a disk to the totals and returns its own status. report may be nil.
 func (s *Status) addDisk(node *protocol.Node, disk *protocol.Disk, report *protocol.DiskReport) DiskStatus {
 	status := DiskStatus{
-		ID: disk.Id, Path: disk.Path, State: formatEnum(disk.State.String()), IsOffline: disk.IsOffline || report.GetIsOffline(),
-		CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, StoredBytes: disk.StoredBytes, FragmentCount: report.GetFragmentCount(),
-		Class: disk.Class.FormatName(),
+		ID: disk.Id, Path: disk.Path, State: formatEnum(disk.State.String()),
+		IsOffline:     disk.IsOffline || report.GetIsOffline(),
+		CapacityBytes: disk.CapacityBytes, FreeBytes: disk.FreeBytes, StoredBytes: disk.StoredBytes,
+		FragmentCount: report.GetFragmentCount(),
+		Class:         disk.Class.FormatName(),
 	}
 	status.OfflineReason = report.GetOfflineReason()
 	status.fileSystem = newFileSystemKey(node, disk)
 	status.IsReturned = disk.IsReturned
 	if report != nil && !report.IsOffline {
-		status.CapacityBytes, status.FreeBytes, status.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes
+		status.CapacityBytes = report.CapacityBytes
+		status.FreeBytes = report.FreeBytes
+		status.StoredBytes = report.StoredBytes
 	}
 	s.Reclamation.UnconfirmedFragmentCount += report.GetUnconfirmedFragmentCount()
 	s.Reclamation.UnreclaimedBytes += report.GetUnreclaimedBytes()
 	s.Reclamation.ReclaimedBytes += report.GetReclaimedBytes()
-	s.Reclamation.OldestUnconfirmedAgeSeconds = max(s.Reclamation.OldestUnconfirmedAgeSeconds, float64(report.GetOldestUnconfirmedAgeMs())/1000)
+	s.Reclamation.OldestUnconfirmedAgeSeconds = max(
+		s.Reclamation.OldestUnconfirmedAgeSeconds, float64(report.GetOldestUnconfirmedAgeMs())/1000,
+	)
 	// Its successor is in service, and its stripes count as degraded until they are rebuilt.
 	if disk.IsReplaced && status.IsOffline {
 		status.State = stateReplaced
@@ -357,7 +380,9 @@ func (s *Status) addDisk(node *protocol.Node, disk *protocol.Disk, report *proto
 			s.Capacity.FlashFreeBytes += status.FreeBytes
 		}
 		s.Capacity.StoredBytes += status.StoredBytes
-		s.Capacity.MaxDiskUsedRatio = max(s.Capacity.MaxDiskUsedRatio, ComputeUsedRatio(status.CapacityBytes, status.FreeBytes))
+		s.Capacity.MaxDiskUsedRatio = max(
+			s.Capacity.MaxDiskUsedRatio, ComputeUsedRatio(status.CapacityBytes, status.FreeBytes),
+		)
 	case protocol.State_STATE_LOST:
 		s.Repair.LostDiskCount++
 		if status.IsOffline {

@@ -79,7 +79,8 @@ type Agent struct {
 func Open(options Options) (*Agent, error) {
 	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
 	a := &Agent{options: options}
-	if err := a.loadState(); err != nil {
+	err := a.loadState()
+	if err != nil {
 		return nil, err
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
@@ -104,10 +105,13 @@ func Open(options Options) (*Agent, error) {
 	return a, nil
 }
 
-func (a *Agent) handleGetWitness(_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest) (rpc.Message, error) {
+func (a *Agent) handleGetWitness(
+	_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest,
+) (rpc.Message, error) {
 	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId), NodeName: a.options.NodeName}
 	response.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
-	if view := a.options.Router.View(); request.KnownEpoch > 0 && view.Epoch() > request.KnownEpoch {
+	view := a.options.Router.View()
+	if request.KnownEpoch > 0 && view.Epoch() > request.KnownEpoch {
 		response.Changes = view.Delta(request.KnownEpoch)
 	}
 	return response, nil
@@ -138,10 +142,12 @@ func (a *Agent) saveWithTimeout(save func() error) {
 }
 
 func (a *Agent) loadState() error {
-	if err := filesystem.CreateDirectory(a.options.FS, a.options.Directory); err != nil {
+	err := filesystem.CreateDirectory(a.options.FS, a.options.Directory)
+	if err != nil {
 		return err
 	}
-	counts, clusterMap := new(protocol.HeartbeatResponse), new(protocol.ClusterMap)
+	counts := new(protocol.HeartbeatResponse)
+	clusterMap := new(protocol.ClusterMap)
 	hasCounts, err := a.loadFile(witnessFileName, counts)
 	if err != nil {
 		return err
@@ -166,8 +172,10 @@ func (a *Agent) loadState() error {
 func (a *Agent) saveMap() error {
 	a.saveMutex.Lock()
 	defer a.saveMutex.Unlock()
-	if view := a.options.Router.View(); view.Epoch() > a.savedEpoch {
-		if err := a.saveFile(mapFileName, view.Delta(0)); err != nil {
+	view := a.options.Router.View()
+	if view.Epoch() > a.savedEpoch {
+		err := a.saveFile(mapFileName, view.Delta(0))
+		if err != nil {
 			return err
 		}
 		a.savedEpoch = view.Epoch()
@@ -178,8 +186,10 @@ func (a *Agent) saveMap() error {
 func (a *Agent) saveWitness() error {
 	a.saveMutex.Lock()
 	defer a.saveMutex.Unlock()
-	if counts, revision := a.witness.listCounts(); revision > a.savedWitnessRevision {
-		if err := a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts}); err != nil {
+	counts, revision := a.witness.listCounts()
+	if revision > a.savedWitnessRevision {
+		err := a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts})
+		if err != nil {
 			return err
 		}
 		a.savedWitnessRevision = revision
@@ -199,7 +209,8 @@ func (a *Agent) followMap(handle func(*clustermap.View)) {
 	changed, unsubscribe := a.options.Router.Subscribe()
 	defer unsubscribe()
 	for a.ctx.Err() == nil {
-		if view := a.options.Router.View(); view != nil {
+		view := a.options.Router.View()
+		if view != nil {
 			handle(view)
 		}
 		select {

@@ -30,7 +30,10 @@ const (
 var testLogger = slog.New(slog.DiscardHandler)
 
 func newTestMap(epoch uint64) *protocol.ClusterMap {
-	return &protocol.ClusterMap{Epoch: epoch, Settings: &protocol.Settings{ShardCount: 1}, Keys: []*protocol.AccessKey{{Epoch: 1, Id: "client", Secret: testSecret}}}
+	return &protocol.ClusterMap{
+		Epoch: epoch, Settings: &protocol.Settings{ShardCount: 1},
+		Keys: []*protocol.AccessKey{{Epoch: 1, Id: "client", Secret: testSecret}},
+	}
 }
 
 // countingFS counts the files that are replaced.
@@ -44,7 +47,9 @@ func (c *countingFS) Rename(oldName, newName string) error {
 	return c.FS.Rename(oldName, newName)
 }
 
-func serve(t *testing.T, network *simnet.Network, name string, getSecrets func(context.Context, string) ([]string, error)) *rpc.Server {
+func serve(
+	t *testing.T, network *simnet.Network, name string, getSecrets func(context.Context, string) ([]string, error),
+) *rpc.Server {
 	server := rpc.NewServer(rpc.ServerOptions{ClusterID: testClusterID, GetSecrets: getSecrets, Logger: testLogger})
 	listener, err := network.Host(name).Listen(name)
 	require.NoError(t, err)
@@ -54,11 +59,16 @@ func serve(t *testing.T, network *simnet.Network, name string, getSecrets func(c
 }
 
 func startControl(t *testing.T, network *simnet.Network) *rpc.Server {
-	return serve(t, network, "control", func(context.Context, string) ([]string, error) { return []string{testSecret}, nil })
+	return serve(t, network, "control", func(context.Context, string) ([]string, error) {
+		return []string{testSecret}, nil
+	})
 }
 
 func newRouter(t *testing.T, network rpc.Network, keyID string) *routing.Router {
-	router := routing.New(routing.Options{ClusterID: testClusterID, MetadataAddresses: []string{"control"}, Credential: rpc.Credential{KeyID: keyID, Secret: testSecret}, Network: network})
+	router := routing.New(routing.Options{
+		ClusterID: testClusterID, MetadataAddresses: []string{"control"},
+		Credential: rpc.Credential{KeyID: keyID, Secret: testSecret}, Network: network,
+	})
 	t.Cleanup(router.Close)
 	return router
 }
@@ -67,7 +77,10 @@ func newRouter(t *testing.T, network rpc.Network, keyID string) *routing.Router 
 func startNode(t *testing.T, network *simnet.Network, fileSystem vfs.FS) (*Agent, *routing.Router) {
 	network.Crash("node")
 	router := newRouter(t, network.Host("node"), protocol.NodeKeyID)
-	agent, err := Open(Options{FS: fileSystem, Directory: testDirectory, ClusterID: testClusterID, Router: router, Server: serve(t, network, "node", router.GetSecrets), Logger: testLogger})
+	agent, err := Open(Options{
+		FS: fileSystem, Directory: testDirectory, ClusterID: testClusterID, Router: router,
+		Server: serve(t, network, "node", router.GetSecrets), Logger: testLogger,
+	})
 	require.NoError(t, err)
 	t.Cleanup(agent.Close)
 	return agent, router
@@ -75,29 +88,35 @@ func startNode(t *testing.T, network *simnet.Network, fileSystem vfs.FS) (*Agent
 
 func getWitness(t *testing.T, network *simnet.Network, keyID string) (uint64, error) {
 	response := new(protocol.GetWitnessResponse)
-	request := rpc.Request{Method: protocol.Method_GET_WITNESS, Message: &protocol.GetWitnessRequest{StoreId: testStoreID}, Response: response}
+	request := rpc.Request{
+		Method: protocol.Method_GET_WITNESS, Message: &protocol.GetWitnessRequest{StoreId: testStoreID},
+		Response: response,
+	}
 	_, err := newRouter(t, network.Host("peer"), keyID).Pool().Call(t.Context(), "node", request)
 	return response.Count, err
 }
 
 func TestRegistrationFollowsStartIDAndIsCachedDurably(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, disk := simnet.New(), filesystem.NewMemory()
+		network := simnet.New()
+		disk := filesystem.NewMemory()
 		agent, _ := startNode(t, network, disk)
 		time.AfterFunc(time.Minute, func() {
 			control := startControl(t, network)
-			rpc.Handle(control, protocol.Method_WATCH_MAP, rpc.AccessNode, func(context.Context, *rpc.Call, *protocol.WatchMapRequest) (rpc.Message, error) {
-				return newTestMap(9), nil
-			})
-			rpc.Handle(control, protocol.Method_REGISTER_NODE, rpc.AccessNode, func(_ context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest) (rpc.Message, error) {
-				switch {
-				case request.Node.Name != "accepted":
-					return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "refused")
-				case request.PreviousStartId != 42:
-					return &protocol.RegisterNodeResponse{StartId: 42}, nil
-				}
-				return &protocol.RegisterNodeResponse{NodeId: 5, Epoch: 9}, nil
-			})
+			rpc.Handle(control, protocol.Method_WATCH_MAP, rpc.AccessNode,
+				func(context.Context, *rpc.Call, *protocol.WatchMapRequest) (rpc.Message, error) {
+					return newTestMap(9), nil
+				})
+			rpc.Handle(control, protocol.Method_REGISTER_NODE, rpc.AccessNode,
+				func(_ context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest) (rpc.Message, error) {
+					switch {
+					case request.Node.Name != "accepted":
+						return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "refused")
+					case request.PreviousStartId != 42:
+						return &protocol.RegisterNodeResponse{StartId: 42}, nil
+					}
+					return &protocol.RegisterNodeResponse{NodeId: 5, Epoch: 9}, nil
+				})
 		})
 		_, err := agent.Register(t.Context(), &protocol.Node{Name: "other"}, nil)
 		require.EqualError(t, err, `register node "other": refused`)
@@ -113,22 +132,28 @@ func TestRegistrationFollowsStartIDAndIsCachedDurably(t *testing.T) {
 
 func TestWitnessKeepsHighestCountAndSavesOnlyChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, disk := simnet.New(), filesystem.NewMemory()
+		network := simnet.New()
+		disk := filesystem.NewMemory()
 		var heartbeatCount atomic.Uint64
-		rpc.Handle(startControl(t, network), protocol.Method_HEARTBEAT, rpc.AccessNode, func(_ context.Context, _ *rpc.Call, request *protocol.HeartbeatRequest) (rpc.Message, error) {
-			if request.NodeId == 5 && request.Activity.GetCommitCount() == 3 {
-				heartbeatCount.Add(1)
-			}
-			// The store is rolled back after 300 heartbeats.
-			syncCount := heartbeatCount.Load()
-			if syncCount > 300 {
-				syncCount = 1
-			}
-			return &protocol.HeartbeatResponse{SyncCounts: []*protocol.SyncCount{{StoreId: testStoreID, Count: syncCount}}}, nil
-		})
+		rpc.Handle(startControl(t, network), protocol.Method_HEARTBEAT, rpc.AccessNode,
+			func(_ context.Context, _ *rpc.Call, request *protocol.HeartbeatRequest) (rpc.Message, error) {
+				if request.NodeId == 5 && request.Activity.GetCommitCount() == 3 {
+					heartbeatCount.Add(1)
+				}
+				// The store is rolled back after 300 heartbeats.
+				syncCount := heartbeatCount.Load()
+				if syncCount > 300 {
+					syncCount = 1
+				}
+				return &protocol.HeartbeatResponse{
+					SyncCounts: []*protocol.SyncCount{{StoreId: testStoreID, Count: syncCount}},
+				}, nil
+			})
 		counting := &countingFS{FS: disk}
 		agent, _ := startNode(t, network, counting)
-		agent.StartHeartbeats(5, func(request *protocol.HeartbeatRequest) { request.Activity = &protocol.Activity{CommitCount: 3} })
+		agent.StartHeartbeats(5, func(request *protocol.HeartbeatRequest) {
+			request.Activity = &protocol.Activity{CommitCount: 3}
+		})
 		time.Sleep(10 * time.Minute)
 		require.InDelta(t, 600, heartbeatCount.Load(), 30)
 		require.InDelta(t, 150, counting.renameCount.Load(), 10, "one write per 2 s while the count advances")
@@ -155,7 +180,8 @@ func TestWitnessIsBounded(t *testing.T) {
 
 func TestMapIsSavedAtBoundedRateAndOnClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, disk := simnet.New(), &countingFS{FS: filesystem.NewMemory()}
+		network := simnet.New()
+		disk := &countingFS{FS: filesystem.NewMemory()}
 		agent, router := startNode(t, network, disk)
 		for epoch := range uint64(100) {
 			router.Install(newTestMap(epoch + 1))
@@ -181,12 +207,16 @@ func TestCorruptFilesAreDiscardedAndAnotherClusterIsRefused(t *testing.T) {
 		disk := filesystem.NewMemory()
 		require.NoError(t, filesystem.CreateDirectory(disk, testDirectory))
 		for _, name := range []string{mapFileName, witnessFileName} {
-			require.NoError(t, filesystem.ReplaceFile(disk, disk.PathJoin(testDirectory, name), []byte("damaged content")))
+			require.NoError(
+				t, filesystem.ReplaceFile(disk, disk.PathJoin(testDirectory, name), []byte("damaged content")),
+			)
 		}
 		_, router := startNode(t, simnet.New(), disk)
 		require.Nil(t, router.View())
 
-		_, err := Open(Options{FS: disk.CrashClone(), Directory: testDirectory, ClusterID: "other", Router: router, Logger: testLogger})
+		_, err := Open(Options{
+			FS: disk.CrashClone(), Directory: testDirectory, ClusterID: "other", Router: router, Logger: testLogger,
+		})
 		require.ErrorContains(t, err, `belongs to cluster "cluster", but this node is configured for cluster "other"`)
 	})
 }
@@ -199,12 +229,17 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 		_, err := getWitness(t, network, "client")
 		require.Equal(t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(err))
 
-		rpc.Handle(agent.options.Server, protocol.Method_LOOKUP, rpc.AccessKey, func(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) { return nil, nil })
+		rpc.Handle(agent.options.Server, protocol.Method_LOOKUP, rpc.AccessKey,
+			func(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) {
+				return nil, nil
+			})
 		pool := newRouter(t, network.Host("client"), "client").Pool()
 		_, err = pool.Call(t.Context(), "node", rpc.Request{Method: protocol.Method_LOOKUP})
 		require.NoError(t, err)
 
-		router.Install(&protocol.ClusterMap{Epoch: 2, BaseEpoch: 1, Keys: []*protocol.AccessKey{{Epoch: 2, Id: "client", IsRevoked: true}}})
+		router.Install(&protocol.ClusterMap{
+			Epoch: 2, BaseEpoch: 1, Keys: []*protocol.AccessKey{{Epoch: 2, Id: "client", IsRevoked: true}},
+		})
 		time.Sleep(time.Second)
 		_, err = pool.Call(t.Context(), "node", rpc.Request{Method: protocol.Method_LOOKUP})
 		require.Equal(t, protocol.Code_UNAUTHENTICATED, protocol.GetCode(err))
@@ -212,9 +247,12 @@ func TestRevocationClosesOpenConnections(t *testing.T) {
 }
 
 func TestFilesAreReadableByOwnerOnly(t *testing.T) {
-	directory, router := t.TempDir(), newRouter(t, simnet.New().Host("node"), protocol.NodeKeyID)
+	directory := t.TempDir()
+	router := newRouter(t, simnet.New().Host("node"), protocol.NodeKeyID)
 	router.Install(newTestMap(1))
-	agent, err := Open(Options{FS: filesystem.NewOS(), Directory: directory, ClusterID: testClusterID, Router: router, Logger: testLogger})
+	agent, err := Open(Options{
+		FS: filesystem.NewOS(), Directory: directory, ClusterID: testClusterID, Router: router, Logger: testLogger,
+	})
 	require.NoError(t, err)
 	agent.Close()
 	for _, name := range []string{mapFileName, witnessFileName} {

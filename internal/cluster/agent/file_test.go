@@ -55,7 +55,8 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 func FuzzDecodeFile(f *testing.F) {
 	f.Add(encodeVersion1(f))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		decoded, restored := new(protocol.ClusterMap), new(protocol.ClusterMap)
+		decoded := new(protocol.ClusterMap)
+		restored := new(protocol.ClusterMap)
 		if decodeFile(appendChecksum(content), testClusterID, decoded) != nil {
 			return
 		}

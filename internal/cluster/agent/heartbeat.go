@@ -25,16 +25,22 @@ type heartbeatSource struct {
 
 // Register adds or updates the node in the map. It retries until ctx ends or the control leader refuses the node.
 // On success, the router's view and the cached map include the registration. It may be called again with other stores.
-func (a *Agent) Register(ctx context.Context, node *protocol.Node, disks []*protocol.Disk) (*protocol.RegisterNodeResponse, error) {
+func (a *Agent) Register(
+	ctx context.Context, node *protocol.Node, disks []*protocol.Disk,
+) (*protocol.RegisterNodeResponse, error) {
 	router := a.options.Router
 	request := &protocol.RegisterNodeRequest{Node: node.CloneVT(), Disks: disks, StartId: max(rand.Uint64(), 1)}
 	request.Node.Revision = protocol.LatestRevision
-	if view := router.View(); view != nil {
+	view := router.View()
+	if view != nil {
 		request.PreviousStartId = view.NodeByName(node.Name).GetStartId()
 	}
 	for {
 		response := new(protocol.RegisterNodeResponse)
-		err := router.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_REGISTER_NODE, Message: request, Response: response})
+		err := router.CallGroup(
+			ctx, protocol.ControlGroupID,
+			rpc.Request{Method: protocol.Method_REGISTER_NODE, Message: request, Response: response},
+		)
 		if err == nil && response.MissingMountPoint != "" {
 			mount := clustermap.MissingMount{NodeName: node.Name, MountPoint: response.MissingMountPoint}
 			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "%s", mount)
@@ -92,14 +98,16 @@ func (a *Agent) checkAddress() error {
 	if address == nil {
 		return nil
 	}
-	if node := a.options.Router.View().Node(a.heartbeat.Load().nodeID); node != nil && node.Address != *address {
+	node := a.options.Router.View().Node(a.heartbeat.Load().nodeID)
+	if node != nil && node.Address != *address {
 		return fmt.Errorf("another process has registered as node %q at %s", node.Name, node.Address)
 	}
 	return nil
 }
 
 func (a *Agent) sendHeartbeat() error {
-	if err := a.checkAddress(); err != nil {
+	err := a.checkAddress()
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, heartbeatTimeout)
@@ -107,7 +115,8 @@ func (a *Agent) sendHeartbeat() error {
 	response := new(protocol.HeartbeatResponse)
 	sentAt := time.Now()
 	request := rpc.Request{Method: protocol.Method_HEARTBEAT, Message: a.buildHeartbeat(), Response: response}
-	if err := a.options.Router.CallGroup(ctx, protocol.ControlGroupID, request); err != nil {
+	err = a.options.Router.CallGroup(ctx, protocol.ControlGroupID, request)
+	if err != nil {
 		return err
 	}
 	a.witness.record(response.SyncCounts)
@@ -118,7 +127,9 @@ func (a *Agent) sendHeartbeat() error {
 func (a *Agent) getHeartbeat(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) {
 	source := a.heartbeat.Load()
 	if source == nil || a.ctx.Err() != nil {
-		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the node is starting or stopping and sends no heartbeats")
+		return nil, protocol.Errorf(
+			protocol.Code_UNAVAILABLE, "the node is starting or stopping and sends no heartbeats",
+		)
 	}
 	return a.buildHeartbeat(), nil
 }

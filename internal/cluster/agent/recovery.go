@@ -13,7 +13,8 @@ import (
 
 func (a *Agent) handleGetCachedMap(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) {
 	response := &protocol.GetCachedMapResponse{NodeName: a.options.NodeName}
-	if view := a.options.Router.View(); view != nil {
+	view := a.options.Router.View()
+	if view != nil {
 		response.Map = view.Delta(0)
 	}
 	return response, nil

@@ -50,7 +50,8 @@ func (w *witness) addSource(source func(storeID uint64) uint64) {
 
 func (w *witness) getCount(storeID uint64) (count uint64) {
 	w.mutex.Lock()
-	if index := w.findLocked(storeID); index >= 0 {
+	index := w.findLocked(storeID)
+	if index >= 0 {
 		count = w.counts[index].Count
 	}
 	sources := w.sources

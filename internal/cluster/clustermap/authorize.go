@@ -43,9 +43,12 @@ func (v *View) IsAdmin(keyID string) bool {
 
 // Authorize is AuthorizeName for a bucket ID. An unknown one gives STALE_MAP, and a deleted bucket is checked like
 // any other.
-func (v *View) Authorize(keyID string, bucketID protocol.BucketID, permission Permission, target Target) (Scope, error) {
+func (v *View) Authorize(
+	keyID string, bucketID protocol.BucketID, permission Permission, target Target,
+) (Scope, error) {
 	if v != nil {
-		if bucket := v.Bucket(bucketID); bucket != nil {
+		bucket := v.Bucket(bucketID)
+		if bucket != nil {
 			return v.AuthorizeName(keyID, bucket.Name, permission, target)
 		}
 	}

@@ -27,8 +27,8 @@ func (v *View) HasUnconfirmedRecovery(shardID protocol.ShardID) bool {
 	return v.Group(shardID).HasUnconfirmedRecovery() || v.Group(protocol.ControlGroupID).HasUnconfirmedRecovery()
 }
 
-// CheckDeletionEpoch refuses deletes and verdicts from a metadata server whose map, at senderEpoch, predates a recovery.
-// That server may lead a generation that has been replaced.
+// CheckDeletionEpoch refuses deletes and verdicts from a metadata server whose map, at senderEpoch, predates a
+// recovery. That server may lead a generation that has been replaced.
 func (v *View) CheckDeletionEpoch(senderEpoch uint64) error {
 	if (v.Settings().GetRevision() >= protocol.Revision2) && v.HasRecoveryAfter(senderEpoch) {
 		return protocol.Errorf(protocol.Code_STALE_MAP,
@@ -40,7 +40,8 @@ func (v *View) CheckDeletionEpoch(senderEpoch uint64) error {
 // ListWitnesses returns a new slice of the nodes that a starting metadata server asks for sync counts and maps.
 func (v *View) ListWitnesses() []*protocol.Node {
 	return slices.DeleteFunc(slices.Clone(v.Nodes()), func(node *protocol.Node) bool {
-		return (node.Role == protocol.Role_ROLE_GATEWAY) || (node.State == protocol.State_STATE_REMOVED) || node.IsRetired
+		return (node.Role == protocol.Role_ROLE_GATEWAY) || (node.State == protocol.State_STATE_REMOVED) ||
+			node.IsRetired
 	})
 }
 

@@ -24,7 +24,8 @@ func findRecord[ID cmp.Ordered, Record record[ID]](records []Record, id ID) (int
 }
 
 func (t *table[ID, Record]) get(id ID) (result Record) {
-	if index, isFound := findRecord(t.records, id); isFound {
+	index, isFound := findRecord(t.records, id)
+	if isFound {
 		return t.records[index]
 	}
 	return result
@@ -39,7 +40,8 @@ func (t *table[ID, Record]) update(changes []Record, viewEpoch uint64) table[ID,
 	slices.SortStableFunc(changes, func(a, b Record) int { return cmp.Compare(a.GetId(), b.GetId()) })
 	records := slices.Clone(t.records)
 	for _, change := range changes {
-		if index, isFound := findRecord(records, change.GetId()); isFound {
+		index, isFound := findRecord(records, change.GetId())
+		if isFound {
 			records[index] = change
 		} else {
 			records = slices.Insert(records, index, change)
@@ -80,7 +82,8 @@ func indexNames[ID ~uint32, Record namedRecord[ID]](ids map[string]ID, changes [
 		}
 		if !isCopied {
 			original := ids
-			ids, isCopied = make(map[string]ID, len(original)+1), true
+			ids = make(map[string]ID, len(original)+1)
+			isCopied = true
 			maps.Copy(ids, original)
 		}
 		ids[change.GetName()] = change.GetId()

@@ -42,7 +42,10 @@ func (v *View) Apply(delta *protocol.ClusterMap) (*View, error) {
 	case delta.BaseEpoch == 0:
 		return New(delta), nil
 	case delta.BaseEpoch > v.Epoch():
-		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "cluster map delta has base_epoch %d, above the known epoch %d", delta.BaseEpoch, v.Epoch())
+		return nil, protocol.Errorf(
+			protocol.Code_STALE_MAP, "cluster map delta has base_epoch %d, above the known epoch %d", delta.BaseEpoch,
+			v.Epoch(),
+		)
 	}
 	return v.merge(delta), nil
 }
@@ -72,7 +75,8 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 	if delta.Settings != nil {
 		next.settings = delta.Settings
 	}
-	if next.prunedEpoch = max(v.prunedEpoch, delta.PrunedEpoch); next.prunedEpoch > v.prunedEpoch {
+	next.prunedEpoch = max(v.prunedEpoch, delta.PrunedEpoch)
+	if next.prunedEpoch > v.prunedEpoch {
 		next.buckets.records = PruneBuckets(next.buckets.records, next.prunedEpoch)
 		next.bucketIDs = indexNames(nil, next.buckets.records)
 	}
@@ -89,11 +93,14 @@ func IsPrunable(bucket *protocol.Bucket) bool { return bucket.IsDeleted && !buck
 
 // PruneBuckets returns a copy of buckets without the tombstones that prunedEpoch drops.
 func PruneBuckets(buckets []*protocol.Bucket, prunedEpoch uint64) []*protocol.Bucket {
-	return slices.DeleteFunc(slices.Clone(buckets), func(bucket *protocol.Bucket) bool { return IsPrunable(bucket) && bucket.Epoch <= prunedEpoch })
+	return slices.DeleteFunc(slices.Clone(buckets), func(bucket *protocol.Bucket) bool {
+		return IsPrunable(bucket) && bucket.Epoch <= prunedEpoch
+	})
 }
 
 // Delta returns the records that changed after afterEpoch, secrets included; 0 gives the complete map.
-// So does an afterEpoch that precedes a dropped tombstone. The caller owns the message and its slices, but not the records.
+// So does an afterEpoch that precedes a dropped tombstone. The caller owns the message and its slices, but not the
+// records.
 func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
 	if afterEpoch < max(v.prunedEpoch, v.prunedKeyEpoch) {
 		afterEpoch = 0
@@ -134,7 +141,8 @@ func (v *View) Settings() *protocol.Settings { return v.settings }
 // Node returns the node with the given ID.
 func (v *View) Node(id protocol.NodeID) *protocol.Node {
 	// IDs are normally consecutive, which makes the search unnecessary. Disk, Group and Bucket do the same.
-	if records := v.nodes.records; int(id-1) < len(records) && records[id-1].Id == id {
+	records := v.nodes.records
+	if int(id-1) < len(records) && records[id-1].Id == id {
 		return records[id-1]
 	}
 	return v.nodes.get(id)
@@ -142,7 +150,8 @@ func (v *View) Node(id protocol.NodeID) *protocol.Node {
 
 // NodeByName returns the node with the given name, unless it is removed.
 func (v *View) NodeByName(name string) *protocol.Node {
-	if node := v.Node(v.nodeIDs[name]); node != nil && node.Name == name && node.State != protocol.State_STATE_REMOVED {
+	node := v.Node(v.nodeIDs[name])
+	if node != nil && node.Name == name && node.State != protocol.State_STATE_REMOVED {
 		return node
 	}
 	return nil
@@ -153,7 +162,8 @@ func (v *View) Nodes() []*protocol.Node { return v.nodes.records }
 
 // Disk returns the disk with the given ID.
 func (v *View) Disk(id protocol.DiskID) *protocol.Disk {
-	if records := v.disks.records; int(id-1) < len(records) && records[id-1].Id == id {
+	records := v.disks.records
+	if int(id-1) < len(records) && records[id-1].Id == id {
 		return records[id-1]
 	}
 	return v.disks.get(id)
@@ -169,7 +179,8 @@ func (v *View) Disks() []*protocol.Disk { return v.disks.records }
 
 // Group returns a shard's placement, or that of protocol.ControlGroupID.
 func (v *View) Group(id protocol.GroupID) *protocol.Group {
-	if records := v.groups.records; int(id) < len(records) && records[id].Id == id {
+	records := v.groups.records
+	if int(id) < len(records) && records[id].Id == id {
 		return records[id]
 	}
 	return v.groups.get(id)
@@ -180,7 +191,8 @@ func (v *View) Groups() []*protocol.Group { return v.groups.records }
 
 // Bucket returns the bucket with the given ID, even if it is deleted.
 func (v *View) Bucket(id protocol.BucketID) *protocol.Bucket {
-	if records := v.buckets.records; int(id-1) < len(records) && records[id-1].Id == id {
+	records := v.buckets.records
+	if int(id-1) < len(records) && records[id-1].Id == id {
 		return records[id-1]
 	}
 	return v.buckets.get(id)
@@ -189,12 +201,13 @@ func (v *View) Bucket(id protocol.BucketID) *protocol.Bucket {
 // IsBucketDeleted reports whether the bucket is deleted. id must be 0, or come from this view or an earlier one.
 func (v *View) IsBucketDeleted(id protocol.BucketID) bool {
 	bucket := v.Bucket(id)
-	return bucket.GetIsDeleted() || bucket == nil && id != 0 && v.prunedEpoch > 0
+	return bucket.GetIsDeleted() || (bucket == nil && id != 0 && v.prunedEpoch > 0)
 }
 
 // BucketByName returns the bucket with the given name, unless it is deleted.
 func (v *View) BucketByName(name string) *protocol.Bucket {
-	if bucket := v.Bucket(v.bucketIDs[name]); bucket != nil && !bucket.IsDeleted {
+	bucket := v.Bucket(v.bucketIDs[name])
+	if bucket != nil && !bucket.IsDeleted {
 		return bucket
 	}
 	return nil

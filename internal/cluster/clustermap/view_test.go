@@ -60,7 +60,8 @@ func TestNameLookupsSkipTombstones(t *testing.T) {
 		Nodes:   []*protocol.Node{{Id: 1, Name: "storage", State: protocol.State_STATE_REMOVED}},
 	})
 	reused, err := deleted.Apply(&protocol.ClusterMap{
-		Epoch: 2, BaseEpoch: 1, Buckets: []*protocol.Bucket{{Id: 2, Name: "runs"}}, Nodes: []*protocol.Node{{Id: 2, Name: "storage"}},
+		Epoch: 2, BaseEpoch: 1, Buckets: []*protocol.Bucket{{Id: 2, Name: "runs"}},
+		Nodes: []*protocol.Node{{Id: 2, Name: "storage"}},
 	})
 	require.NoError(t, err)
 	require.Nil(t, deleted.BucketByName("runs"))
@@ -79,7 +80,10 @@ func TestAuthorize(t *testing.T) {
 		Keys: []*protocol.AccessKey{
 			{Id: "admin", IsAdmin: true},
 			{Id: "revoked", IsAdmin: true, IsRevoked: true},
-			{Id: "user", Grants: []*protocol.Grant{{Bucket: "runs", CanRead: true}, {Bucket: AllBuckets, CanWrite: true}}},
+			{
+				Id:     "user",
+				Grants: []*protocol.Grant{{Bucket: "runs", CanRead: true}, {Bucket: AllBuckets, CanWrite: true}},
+			},
 		},
 	})
 	require.NoError(t, getError(view.Authorize("user", 1, Read, Target{})))
@@ -104,11 +108,16 @@ func BenchmarkSmallDeltaOnLargeMap(b *testing.B) {
 	for id := protocol.DiskID(1); id <= 12_000; id++ {
 		clusterMap.Disks = append(clusterMap.Disks, &protocol.Disk{Epoch: 1, Id: id})
 		if id <= 1000 {
-			clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{Epoch: 1, Id: protocol.NodeID(id), Name: fmt.Sprint(id)})
+			clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{
+				Epoch: 1, Id: protocol.NodeID(id), Name: fmt.Sprint(id),
+			})
 		}
 	}
 	view := New(clusterMap)
-	delta := &protocol.ClusterMap{Epoch: 2, BaseEpoch: 1, Nodes: []*protocol.Node{{Epoch: 2, Id: 7, Name: "7"}}, Disks: []*protocol.Disk{{Epoch: 2, Id: 7}}}
+	delta := &protocol.ClusterMap{
+		Epoch: 2, BaseEpoch: 1, Nodes: []*protocol.Node{{Epoch: 2, Id: 7, Name: "7"}},
+		Disks: []*protocol.Disk{{Epoch: 2, Id: 7}},
+	}
 	next, err := view.Apply(delta)
 	require.NoError(b, err)
 	b.Run("Apply", func(b *testing.B) {

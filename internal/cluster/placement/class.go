@@ -92,7 +92,9 @@ func (p *Picker) newClassPicker(class protocol.DiskClass) *Picker {
 			preferredNodeIDs[disk.NodeId] = true
 		}
 	}
-	others := slices.DeleteFunc(slices.Clone(p.candidates), func(c candidate) bool { return preferredNodeIDs[c.node.Id] })
+	others := slices.DeleteFunc(slices.Clone(p.candidates), func(c candidate) bool {
+		return preferredNodeIDs[c.node.Id]
+	})
 	preferredShare := min(maxWeight*float64(len(preferredNodeIDs))/float64(len(nodeIDs)), 1)
 	picker := &Picker{view: p.view, spillPicker: p}
 	picker.addCandidates(preferred, preferredShare)

@@ -48,8 +48,9 @@ func newPicker(view *clustermap.View, includeDown bool) *Picker {
 	var candidates []candidate
 	for _, disk := range view.Disks() {
 		node := view.Node(disk.NodeId)
-		isActive := node != nil && node.State == protocol.State_STATE_ACTIVE && disk.State == protocol.State_STATE_ACTIVE
-		if isActive && (includeDown || !node.IsDown && !disk.IsOffline) {
+		isActive := node != nil && node.State == protocol.State_STATE_ACTIVE &&
+			disk.State == protocol.State_STATE_ACTIVE
+		if isActive && (includeDown || (!node.IsDown && !disk.IsOffline)) {
 			candidates = append(candidates, candidate{diskID: disk.Id, node: node})
 		}
 	}
@@ -100,14 +101,17 @@ func (p *Picker) addCandidates(candidates []candidate, totalWeight float64) {
 // Pick returns count disks that obey the placement rule together with
 // keptDiskIDs, or UNAVAILABLE. isExcluded may be nil. Where possible a rack
 // receives no more than its share of the fragments, rounded up.
-func (p *Picker) Pick(count int, keptDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool) ([]protocol.DiskID, error) {
+func (p *Picker) Pick(
+	count int, keptDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool,
+) ([]protocol.DiskID, error) {
 	usedNodes := p.appendNodes(make([]*protocol.Node, 0, protocol.MaxStripeFragments), keptDiskIDs)
 	diskIDs := make([]protocol.DiskID, 0, count)
 	for range count {
 		chosen := p.pickCandidate(usedNodes, count+len(keptDiskIDs), isExcluded)
 		if chosen == nil {
 			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
-				"too few storage servers: %d fragments need distinct failure domains, and %d are usable", count+len(keptDiskIDs), len(usedNodes))
+				"too few storage servers: %d fragments need distinct failure domains, and %d are usable",
+				count+len(keptDiskIDs), len(usedNodes))
 		}
 		usedNodes = append(usedNodes, chosen.node)
 		diskIDs = append(diskIDs, chosen.diskID)
@@ -117,7 +121,9 @@ func (p *Picker) Pick(count int, keptDiskIDs []protocol.DiskID, isExcluded func(
 
 // PickSubstitute returns a disk that can replace diskID in a stripe with otherDiskIDs, in a rack that holds no more
 // of those than the rack of diskID. It returns diskID, which must be in the map, if there is none.
-func (p *Picker) PickSubstitute(diskID protocol.DiskID, otherDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool) protocol.DiskID {
+func (p *Picker) PickSubstitute(
+	diskID protocol.DiskID, otherDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool,
+) protocol.DiskID {
 	otherNodes := p.appendNodes(nil, otherDiskIDs)
 	maxRackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(diskID))
 	chosen := p.pickCandidate(otherNodes, len(otherDiskIDs)+1, func(candidateID protocol.DiskID) bool {
@@ -147,7 +153,8 @@ func (p *Picker) KeepsSpread(diskIDs []protocol.DiskID, fragmentIndex int, targe
 // appendNodes appends the server of each disk that is in the map.
 func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []protocol.DiskID) []*protocol.Node {
 	for _, diskID := range diskIDs {
-		if node := p.view.NodeByDisk(diskID); node != nil {
+		node := p.view.NodeByDisk(diskID)
+		if node != nil {
 			nodes = append(nodes, node)
 		}
 	}
@@ -180,7 +187,8 @@ func (p *Picker) drawCandidate(
 	totalWeight := p.cumulativeWeights[len(p.candidates)-1]
 	rackLimit := int(p.view.Settings().MaxFragmentsPerRack)
 	var fallback *candidate
-	index, fallbackRackCount := 0, math.MaxInt
+	index := 0
+	fallbackRackCount := math.MaxInt
 	for tryIndex := range maxDrawCount + len(p.candidates) {
 		if tryIndex < maxDrawCount {
 			index, _ = slices.BinarySearch(p.cumulativeWeights, rand.Float64()*totalWeight)
@@ -189,7 +197,8 @@ func (p *Picker) drawCandidate(
 		}
 		candidate := &p.candidates[index]
 		rackCount, isMachineUsed := countNeighbors(usedNodes, candidate.node)
-		if isMachineUsed || rackLimit > 0 && rackCount >= rackLimit || isExcluded != nil && isExcluded(candidate.diskID) {
+		if isMachineUsed || (rackLimit > 0 && rackCount >= rackLimit) ||
+			(isExcluded != nil && isExcluded(candidate.diskID)) {
 			continue
 		}
 		// The tolerance keeps a rounding error from raising an integral share.
@@ -197,7 +206,8 @@ func (p *Picker) drawCandidate(
 			return candidate, 0
 		}
 		if rackCount < fallbackRackCount {
-			fallback, fallbackRackCount = candidate, rackCount
+			fallback = candidate
+			fallbackRackCount = rackCount
 		}
 	}
 	return fallback, fallbackRackCount

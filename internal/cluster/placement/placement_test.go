@@ -16,11 +16,17 @@ import (
 func newMap(nodeCount, diskCount, rackCount int) *protocol.ClusterMap {
 	clusterMap := &protocol.ClusterMap{Epoch: 1, Settings: &protocol.Settings{Epoch: 1}}
 	for index := range nodeCount {
-		node := &protocol.Node{Epoch: 1, Id: protocol.NodeID(index + 1), Name: fmt.Sprint("node", index), Rack: fmt.Sprint("rack", index%rackCount)}
+		node := &protocol.Node{
+			Epoch: 1, Id: protocol.NodeID(index + 1), Name: fmt.Sprint("node", index),
+			Rack: fmt.Sprint("rack", index%rackCount),
+		}
 		clusterMap.Nodes = append(clusterMap.Nodes, node)
 		for range diskCount {
 			clusterMap.Disks = append(clusterMap.Disks,
-				&protocol.Disk{Epoch: 1, Id: protocol.DiskID(len(clusterMap.Disks) + 1), NodeId: node.Id, CapacityBytes: 1000, FreeBytes: 1000})
+				&protocol.Disk{
+					Epoch: 1, Id: protocol.DiskID(len(clusterMap.Disks) + 1), NodeId: node.Id, CapacityBytes: 1000,
+					FreeBytes: 1000,
+				})
 		}
 	}
 	return clusterMap
@@ -42,7 +48,9 @@ func TestValidateStripe(t *testing.T) {
 func TestPickSucceedsExactlyWhenAPlacementExists(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		rackCount := rapid.IntRange(1, 5).Draw(t, "rackCount")
-		clusterMap := newMap(rapid.IntRange(1, 30).Draw(t, "nodeCount"), rapid.IntRange(1, 3).Draw(t, "diskCount"), rackCount)
+		clusterMap := newMap(
+			rapid.IntRange(1, 30).Draw(t, "nodeCount"), rapid.IntRange(1, 3).Draw(t, "diskCount"), rackCount,
+		)
 		rackLimit := rapid.IntRange(0, 4).Draw(t, "rackLimit")
 		clusterMap.Settings.MaxFragmentsPerRack = uint32(rackLimit)
 		for _, node := range clusterMap.Nodes {
@@ -50,10 +58,13 @@ func TestPickSucceedsExactlyWhenAPlacementExists(t *testing.T) {
 			node.IsDown = rapid.IntRange(0, 5).Draw(t, "down") == 5
 		}
 		isExcluded := func(diskID protocol.DiskID) bool { return diskID%7 == 0 }
-		isUsable, machinesByRack := map[protocol.DiskID]bool{}, map[string][]string{}
+		isUsable := map[protocol.DiskID]bool{}
+		machinesByRack := map[string][]string{}
 		for _, disk := range clusterMap.Disks {
 			fault := rapid.IntRange(0, 9).Draw(t, "fault")
-			disk.FreeBytes, disk.IsOffline, disk.State = rapid.Uint64Range(0, 1000).Draw(t, "free"), fault == 6, protocol.State(max(fault-6, 0))
+			disk.FreeBytes = rapid.Uint64Range(0, 1000).Draw(t, "free")
+			disk.IsOffline = fault == 6
+			disk.State = protocol.State(max(fault-6, 0))
 			disk.Class = protocol.DiskClass(rapid.Int32Range(0, 2).Draw(t, "class"))
 			node := clusterMap.Nodes[disk.NodeId-1]
 			isUsable[disk.Id] = fault < 6 && !node.IsDown && !isExcluded(disk.Id)
@@ -132,7 +143,8 @@ func TestFallbackPickerIncludesServersMarkedDown(t *testing.T) {
 func BenchmarkPick(b *testing.B) {
 	picker := NewPicker(clustermap.New(newMap(240, 12, 12)))
 	for b.Loop() {
-		if _, err := picker.Pick(5, nil, nil); err != nil {
+		_, err := picker.Pick(5, nil, nil)
+		if err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -141,7 +153,9 @@ func BenchmarkPick(b *testing.B) {
 func TestSubstituteKeepsTheSpreadOverRacks(t *testing.T) {
 	// Disks 1 and 4 share a rack.
 	picker := NewPicker(clustermap.New(newMap(6, 1, 3)))
-	require.EqualValues(t, 4, picker.PickSubstitute(1, []protocol.DiskID{2, 3}, func(diskID protocol.DiskID) bool { return diskID == 1 }))
+	require.EqualValues(t, 4, picker.PickSubstitute(1, []protocol.DiskID{2, 3}, func(diskID protocol.DiskID) bool {
+		return diskID == 1
+	}))
 	isInFirstRack := func(diskID protocol.DiskID) bool { return diskID%3 == 1 }
 	require.EqualValues(t, 1, picker.PickSubstitute(1, []protocol.DiskID{2, 3}, isInFirstRack))
 }

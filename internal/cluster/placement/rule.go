@@ -15,7 +15,9 @@ func ValidateStripe(view *clustermap.View, diskIDs []protocol.DiskID) error {
 	for _, diskID := range diskIDs {
 		node := view.NodeByDisk(diskID)
 		if node == nil {
-			return protocol.Errorf(protocol.Code_STALE_MAP, "disk %d is not in the cluster map at epoch %d", diskID, view.Epoch())
+			return protocol.Errorf(
+				protocol.Code_STALE_MAP, "disk %d is not in the cluster map at epoch %d", diskID, view.Epoch(),
+			)
 		}
 		nodes = append(nodes, node)
 	}
@@ -33,7 +35,10 @@ func ValidateStripe(view *clustermap.View, diskIDs []protocol.DiskID) error {
 			}
 		}
 		if rackLimit > 0 && rackCount > rackLimit {
-			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "stripe has %d fragments in rack %q, the limit is %d", rackCount, node.Rack, rackLimit)
+			return protocol.Errorf(
+				protocol.Code_INVALID_ARGUMENT, "stripe has %d fragments in rack %q, the limit is %d", rackCount,
+				node.Rack, rackLimit,
+			)
 		}
 	}
 	return nil

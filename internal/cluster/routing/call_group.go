@@ -34,7 +34,8 @@ func (r *Router) CallGroup(ctx context.Context, groupID protocol.GroupID, reques
 	request.Deadline, _ = ctx.Deadline()
 	tries := newTrySet(r.pool)
 	leaderChanged := cache.watch()
-	if address := r.getUsableLeader(cache); address != "" && ctx.Err() == nil {
+	address := r.getUsableLeader(cache)
+	if address != "" && ctx.Err() == nil {
 		first := try{address: address, pending: r.pool.StartWithEvents(address, request, tries.events)}
 		select {
 		case <-tries.events:
@@ -88,14 +89,16 @@ func (c *groupCall) run(ctx context.Context) error {
 	for {
 		ended := c.tries.takeEnded()
 		for index := range ended {
-			if err := ended[index].getError(); err == nil || c.recordFailure(ended[index].address, err) {
+			err := ended[index].getError()
+			if err == nil || c.recordFailure(ended[index].address, err) {
 				return c.finish(ended, err)
 			}
 		}
 		if c.router.getStopCause(ctx) != nil {
 			return c.newStopError(ctx)
 		}
-		if err := c.checkBucket(); err != nil {
+		err := c.checkBucket()
+		if err != nil {
 			return c.finish(nil, err)
 		}
 		leaderChanged := c.cache.watch()
@@ -157,7 +160,7 @@ func (c *groupCall) chooseProbeAddress() (address string, delay time.Duration) {
 		}
 		return remaining > 0 || c.tries.isOpenAt(address)
 	})
-	if len(candidates) == 0 || !c.hasOneReplica() && !c.cache.probeLimiter.Allow() {
+	if len(candidates) == 0 || (!c.hasOneReplica() && !c.cache.probeLimiter.Allow()) {
 		return "", delay
 	}
 	return c.cache.rotate(candidates), 0
@@ -200,13 +203,15 @@ func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
 		delay = c.computeBackoff(minOverloadBackoff)
 	case protocol.Code_STALE_MAP:
 		c.router.PromptRefresh()
-		if delay = c.computeBackoff(minStaleMapBackoff); c.backoffCount%staleMapTryCount == 0 {
+		delay = c.computeBackoff(minStaleMapBackoff)
+		if c.backoffCount%staleMapTryCount == 0 {
 			c.cache.forget(address)
 		}
 	case protocol.Code_UNAUTHENTICATED:
 		// One refusal may come from an address that now belongs to another cluster.
 		c.cache.forget(address)
-		if c.authenticationFailureCount++; c.authenticationFailureCount > 1 {
+		c.authenticationFailureCount++
+		if c.authenticationFailureCount > 1 {
 			return true
 		}
 	default:
@@ -248,10 +253,11 @@ func (c *groupCall) checkBucket() error {
 	return nil
 }
 
-// settle cancels the open tries and returns a successful one among them and ended, if there is any.
-func (c *groupCall) settle(ended []try) (success *try) {
+// collectTries cancels the open tries and returns a successful one among them and ended, if there is any.
+func (c *groupCall) collectTries(ended []try) (success *try) {
 	for _, t := range append(ended, c.tries.cancelAll()...) {
-		switch err := t.getError(); {
+		err := t.getError()
+		switch {
 		case err != nil:
 			c.mayHaveTakenEffect = c.mayHaveTakenEffect || MayHaveTakenEffect(err)
 		case success == nil || t.reply == nil:
@@ -264,7 +270,8 @@ func (c *groupCall) settle(ended []try) (success *try) {
 
 // finish returns the result of a successful try or else refusal.
 func (c *groupCall) finish(ended []try, refusal error) error {
-	if success := c.settle(ended); success != nil {
+	success := c.collectTries(ended)
+	if success != nil {
 		if c.handoverTime.IsZero() {
 			c.cache.setAddress(success.address)
 		}
@@ -277,7 +284,8 @@ func (c *groupCall) finish(ended []try, refusal error) error {
 }
 
 func (c *groupCall) newStopError(ctx context.Context) error {
-	if success := c.settle(nil); success != nil {
+	success := c.collectTries(nil)
+	if success != nil {
 		return success.decodeResult(c.request.Response)
 	}
 	operation := fmt.Sprintf("%s on shard %d", c.request.Method, c.cache.groupID)

@@ -45,7 +45,8 @@ func (r *Router) CallLookup(
 		return response, err
 	}
 	route := response.Route
-	if refusal, isRefusal := errors.AsType[*protocol.Error](err); isRefusal {
+	refusal, isRefusal := errors.AsType[*protocol.Error](err)
+	if isRefusal {
 		route = refusal.Route
 	}
 	if route != cache.lookupRoute.Load() {
@@ -101,7 +102,9 @@ func (r *Router) CallWhileResponsive(ctx context.Context, address string, reques
 }
 
 // CallUntilLeaderChange is CallWhileResponsive that also fails when the router learns of a new leader of the group.
-func (r *Router) CallUntilLeaderChange(ctx context.Context, groupID protocol.GroupID, address string, request rpc.Request) error {
+func (r *Router) CallUntilLeaderChange(
+	ctx context.Context, groupID protocol.GroupID, address string, request rpc.Request,
+) error {
 	cache, err := r.getLeaderCache(ctx, groupID)
 	if err != nil {
 		return err

@@ -37,10 +37,14 @@ func (r *Router) CallShards(ctx context.Context, shardIDs []protocol.ShardID, ca
 		if roundIndex >= immediateRoundCount || protocol.GetCode(shardsCall.lastError) == protocol.Code_OVERLOADED {
 			_ = async.WaitForSignal(ctx, r.ctx.Done(), computeRetryInterval(startTime))
 		}
-		if cause := r.getStopCause(ctx); cause != nil {
-			return newRetryStopError(fmt.Sprintf("query of %d of %d shards", len(caches), len(shardIDs)), false, shardsCall.lastError, cause)
+		cause := r.getStopCause(ctx)
+		if cause != nil {
+			return newRetryStopError(
+				fmt.Sprintf("query of %d of %d shards", len(caches), len(shardIDs)), false, shardsCall.lastError, cause,
+			)
 		}
-		if err := shardsCall.runRound(ctx); err != nil {
+		err := shardsCall.runRound(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -107,7 +111,8 @@ func (c *multiShardCall) runRound(ctx context.Context) (finalError error) {
 		select {
 		case query := <-ended:
 			delete(queries, query.address)
-			if err := c.recordResult(query); err != nil && roundCtx.Err() == nil {
+			err := c.recordResult(query)
+			if err != nil && roundCtx.Err() == nil {
 				finalError = err
 				cancelRound()
 			}
@@ -122,10 +127,13 @@ func (c *multiShardCall) abandonSilentQueries(queries map[string]*serverQuery) {
 	for _, query := range queries {
 		if query.isAbandoned || c.router.pool.IsResponsive(query.address) {
 			query.silenceTime = 0
-		} else if query.silenceTime += retryInterval; query.silenceTime > c.gracePeriod {
-			query.isAbandoned = true
-			query.cancel()
-			c.gracePeriod = 2*c.gracePeriod + retryInterval
+		} else {
+			query.silenceTime += retryInterval
+			if query.silenceTime > c.gracePeriod {
+				query.isAbandoned = true
+				query.cancel()
+				c.gracePeriod = 2*c.gracePeriod + retryInterval
+			}
 		}
 	}
 }
@@ -153,7 +161,8 @@ func (c *multiShardCall) recordResult(query *serverQuery) error {
 		hints[redirect.GetShardId()] = redirect.GetLeaderNodeId()
 	}
 	for _, shardID := range query.shardIDs {
-		if leaderNodeID, isRedirected := hints[shardID]; isRedirected {
+		leaderNodeID, isRedirected := hints[shardID]
+		if isRedirected {
 			c.lastError = protocol.Errorf(protocol.Code_NOT_LEADER, "%s does not lead shard %d", query.address, shardID)
 			c.router.recordRedirect(c.unanswered[shardID], query.address, leaderNodeID)
 		} else {

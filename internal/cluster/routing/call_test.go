@@ -131,7 +131,9 @@ func TestStaleMapIsRetriedUntilBucketIsDeleted(t *testing.T) {
 		router := cluster.newConnectedRouter()
 		startTime := time.Now()
 		time.AfterFunc(time.Second, func() {
-			cluster.publish(&protocol.ClusterMap{Epoch: 2, BaseEpoch: 1, Buckets: []*protocol.Bucket{{Epoch: 2, Id: 1, Name: "runs", IsDeleted: true}}})
+			cluster.publish(&protocol.ClusterMap{
+				Epoch: 2, BaseEpoch: 1, Buckets: []*protocol.Bucket{{Epoch: 2, Id: 1, Name: "runs", IsDeleted: true}},
+			})
 		})
 		_, err := propose(router, time.Minute)
 		testutil.RequireCode(t, protocol.Code_BUCKET_NOT_FOUND, err)
@@ -157,19 +159,23 @@ func TestCallShardsAnswersEachShardOnce(t *testing.T) {
 		time.AfterFunc(electionTime, func() { cluster.leaderID.Store(3) })
 		var mutex sync.Mutex
 		var answeredIDs []protocol.ShardID
-		shardIDs, startTime := []protocol.ShardID{0, 1, 2, 3, 4, 5}, time.Now()
-		require.NoError(t, router.CallShards(t.Context(), shardIDs, func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-			response := new(protocol.ListObjectsResponse)
-			_, err := router.Pool().Call(ctx, address, rpc.Request{
-				Method: protocol.Method_LIST_OBJECTS, Message: &protocol.ListObjectsRequest{ShardIds: shardIDs}, Response: response,
-			})
-			if err == nil && len(response.Redirects) == 0 {
-				mutex.Lock()
-				defer mutex.Unlock()
-				answeredIDs = append(answeredIDs, shardIDs...)
-			}
-			return response.Redirects, err
-		}))
+		shardIDs := []protocol.ShardID{0, 1, 2, 3, 4, 5}
+		startTime := time.Now()
+		require.NoError(t,
+			router.CallShards(t.Context(), shardIDs,
+				func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+					response := new(protocol.ListObjectsResponse)
+					_, err := router.Pool().Call(ctx, address, rpc.Request{
+						Method: protocol.Method_LIST_OBJECTS, Message: &protocol.ListObjectsRequest{ShardIds: shardIDs},
+						Response: response,
+					})
+					if err == nil && len(response.Redirects) == 0 {
+						mutex.Lock()
+						defer mutex.Unlock()
+						answeredIDs = append(answeredIDs, shardIDs...)
+					}
+					return response.Redirects, err
+				}))
 		require.ElementsMatch(t, shardIDs, answeredIDs)
 		require.Less(t, time.Since(startTime), electionTime+200*time.Millisecond)
 	})
@@ -177,12 +183,13 @@ func TestCallShardsAnswersEachShardOnce(t *testing.T) {
 
 func TestCallShardsStopsAtFinalError(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
-		err := cluster.newConnectedRouter().CallShards(t.Context(), []protocol.ShardID{0, 1}, func(ctx context.Context, _ string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-			if shardIDs[0] == 0 {
-				return nil, async.Sleep(ctx, time.Hour)
-			}
-			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "deleted")
-		})
+		err := cluster.newConnectedRouter().CallShards(t.Context(), []protocol.ShardID{0, 1},
+			func(ctx context.Context, _ string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+				if shardIDs[0] == 0 {
+					return nil, async.Sleep(ctx, time.Hour)
+				}
+				return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "deleted")
+			})
 		testutil.RequireCode(t, protocol.Code_BUCKET_NOT_FOUND, err)
 	})
 }

@@ -54,14 +54,21 @@ func runCluster(t *testing.T, test func(t *testing.T, cluster *fakeCluster)) {
 		genesis := &protocol.ClusterMap{Epoch: 1, Buckets: []*protocol.Bucket{{Epoch: 1, Id: 1, Name: "runs"}}}
 		var replicas []*protocol.Replica
 		for nodeID := protocol.NodeID(1); nodeID <= nodeCount; nodeID++ {
-			genesis.Nodes = append(genesis.Nodes, &protocol.Node{Epoch: 1, Id: nodeID, Role: protocol.Role_ROLE_METADATA, Address: getAddress(nodeID)})
+			genesis.Nodes = append(genesis.Nodes, &protocol.Node{
+				Epoch: 1, Id: nodeID, Role: protocol.Role_ROLE_METADATA, Address: getAddress(nodeID),
+			})
 			replicas = append(replicas, &protocol.Replica{Id: protocol.NewReplicaID(nodeID, 1)})
 			cluster.startServer(nodeID)
 		}
 		for shardID := range protocol.ShardID(shardCount) {
-			genesis.Groups = append(genesis.Groups, &protocol.Group{Epoch: 1, Id: shardID, Replicas: replicas, PreferredLeaderNodeId: protocol.NodeID(shardID%nodeCount + 1)})
+			genesis.Groups = append(genesis.Groups, &protocol.Group{
+				Epoch: 1, Id: shardID, Replicas: replicas,
+				PreferredLeaderNodeId: protocol.NodeID(shardID%nodeCount + 1),
+			})
 		}
-		genesis.Groups = append(genesis.Groups, &protocol.Group{Epoch: 1, Id: protocol.ControlGroupID, Replicas: replicas, PreferredLeaderNodeId: 1})
+		genesis.Groups = append(genesis.Groups, &protocol.Group{
+			Epoch: 1, Id: protocol.ControlGroupID, Replicas: replicas, PreferredLeaderNodeId: 1,
+		})
 		cluster.publish(genesis, 1, 2, 3)
 		test(t, cluster)
 	})
@@ -85,43 +92,55 @@ func (c *fakeCluster) getView(index uint32) *clustermap.View {
 }
 
 func (c *fakeCluster) checkLeader(nodeID protocol.NodeID) error {
-	if leaderID := protocol.NodeID(c.leaderID.Load()); leaderID != nodeID {
+	leaderID := protocol.NodeID(c.leaderID.Load())
+	if leaderID != nodeID {
 		return &protocol.Error{Code: protocol.Code_NOT_LEADER, Message: "not leader", LeaderNodeId: leaderID}
 	}
 	return nil
 }
 
 func (c *fakeCluster) startServer(nodeID protocol.NodeID) {
-	server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) { return []string{nodeCredential.Secret}, nil }})
-	rpc.Handle(server, protocol.Method_WATCH_MAP, rpc.AccessKey, func(ctx context.Context, _ *rpc.Call, request *protocol.WatchMapRequest) (rpc.Message, error) {
-		for waitMs := uint32(0); waitMs < request.WaitMs && c.getView(uint32(nodeID)).Epoch() <= request.KnownEpoch; waitMs += 10 {
-			if err := async.Sleep(ctx, 10*time.Millisecond); err != nil {
-				return nil, err
+	server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) {
+		return []string{nodeCredential.Secret}, nil
+	}})
+	rpc.Handle(server, protocol.Method_WATCH_MAP, rpc.AccessKey,
+		func(ctx context.Context, _ *rpc.Call, request *protocol.WatchMapRequest) (rpc.Message, error) {
+			for waitMs := uint32(0); waitMs < request.WaitMs &&
+				c.getView(uint32(nodeID)).Epoch() <= request.KnownEpoch; waitMs += 10 {
+				err := async.Sleep(ctx, 10*time.Millisecond)
+				if err != nil {
+					return nil, err
+				}
 			}
-		}
-		return c.getView(uint32(nodeID)).Delta(request.KnownEpoch), nil
-	})
-	rpc.Handle(server, protocol.Method_GET_MAP, rpc.AccessKey, func(_ context.Context, _ *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {
-		c.getMapCount.Add(1)
-		return c.getView(0).Delta(request.KnownEpoch), c.checkLeader(nodeID)
-	})
-	rpc.Handle(server, protocol.Method_PROPOSE, rpc.AccessKey, func(ctx context.Context, _ *rpc.Call, _ *protocol.ProposeRequest) (rpc.Message, error) {
-		c.proposeCount.Add(1)
-		err := c.checkLeader(nodeID)
-		if err == nil && c.onPropose != nil {
-			err = c.onPropose(ctx, nodeID)
-		}
-		return &protocol.Redirect{LeaderNodeId: nodeID}, err
-	})
-	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, func(_ context.Context, _ *rpc.Call, request *protocol.ListObjectsRequest) (rpc.Message, error) {
-		response := new(protocol.ListObjectsResponse)
-		if leaderID := protocol.NodeID(c.leaderID.Load()); leaderID != nodeID {
-			for _, shardID := range request.ShardIds {
-				response.Redirects = append(response.Redirects, &protocol.Redirect{ShardId: shardID, LeaderNodeId: leaderID})
+			return c.getView(uint32(nodeID)).Delta(request.KnownEpoch), nil
+		})
+	rpc.Handle(server, protocol.Method_GET_MAP, rpc.AccessKey,
+		func(_ context.Context, _ *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {
+			c.getMapCount.Add(1)
+			return c.getView(0).Delta(request.KnownEpoch), c.checkLeader(nodeID)
+		})
+	rpc.Handle(server, protocol.Method_PROPOSE, rpc.AccessKey,
+		func(ctx context.Context, _ *rpc.Call, _ *protocol.ProposeRequest) (rpc.Message, error) {
+			c.proposeCount.Add(1)
+			err := c.checkLeader(nodeID)
+			if err == nil && c.onPropose != nil {
+				err = c.onPropose(ctx, nodeID)
 			}
-		}
-		return response, nil
-	})
+			return &protocol.Redirect{LeaderNodeId: nodeID}, err
+		})
+	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey,
+		func(_ context.Context, _ *rpc.Call, request *protocol.ListObjectsRequest) (rpc.Message, error) {
+			response := new(protocol.ListObjectsResponse)
+			leaderID := protocol.NodeID(c.leaderID.Load())
+			if leaderID != nodeID {
+				for _, shardID := range request.ShardIds {
+					response.Redirects = append(
+						response.Redirects, &protocol.Redirect{ShardId: shardID, LeaderNodeId: leaderID},
+					)
+				}
+			}
+			return response, nil
+		})
 	listener, err := c.network.Host(getHostName(nodeID)).Listen(getAddress(nodeID))
 	require.NoError(c.t, err)
 	go server.Serve(listener) //nolint:errcheck // It fails when the test crashes the host.
@@ -153,13 +172,16 @@ func propose(router *Router, timeout time.Duration) (nodeID protocol.NodeID, err
 	defer cancel()
 	response := new(protocol.Redirect)
 	err = router.CallGroup(ctx, 0, rpc.Request{
-		Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{Command: &protocol.Command{BucketId: 1}}, Response: response,
+		Method: protocol.Method_PROPOSE, Message: &protocol.ProposeRequest{Command: &protocol.Command{BucketId: 1}},
+		Response: response,
 	})
 	return response.LeaderNodeId, err
 }
 
 // runWithEachFault runs test for each way in which a host can fail.
-func runWithEachFault(t *testing.T, test func(t *testing.T, cluster *fakeCluster, failNode func(nodeID protocol.NodeID))) {
+func runWithEachFault(
+	t *testing.T, test func(t *testing.T, cluster *fakeCluster, failNode func(nodeID protocol.NodeID)),
+) {
 	for name, inject := range map[string]func(*simnet.Network, string){
 		"killed": (*simnet.Network).Crash, "paused": (*simnet.Network).Stall,
 		"partitioned": (*simnet.Network).Isolate, "powered_off": (*simnet.Network).PowerOff,

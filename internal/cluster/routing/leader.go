@@ -49,13 +49,15 @@ type leaderCache struct {
 // getLeaderCache waits for the first map, unless the group is the control group, which the seeds lead to.
 func (r *Router) getLeaderCache(ctx context.Context, groupID protocol.GroupID) (*leaderCache, error) {
 	slot := &r.leaders[min(groupID, protocol.MaxShardCount)]
-	if cache := slot.Load(); cache != nil && cache.groupID == groupID {
+	cache := slot.Load()
+	if cache != nil && cache.groupID == groupID {
 		return cache, nil
 	}
 	view := r.View()
 	if groupID != protocol.ControlGroupID {
 		var err error
-		if view, err = r.WaitForView(ctx, 0); err != nil {
+		view, err = r.WaitForView(ctx, 0)
+		if err != nil {
 			return nil, err
 		}
 		if groupID >= protocol.MaxShardCount || view.Group(groupID) == nil {
@@ -66,7 +68,7 @@ func (r *Router) getLeaderCache(ctx context.Context, groupID protocol.GroupID) (
 	if view != nil {
 		address = view.Node(view.Group(groupID).GetPreferredLeaderNodeId()).GetAddress()
 	}
-	cache := &leaderCache{groupID: groupID, probeLimiter: rate.NewLimiter(probesPerSecond, probeBurst)}
+	cache = &leaderCache{groupID: groupID, probeLimiter: rate.NewLimiter(probesPerSecond, probeBurst)}
 	cache.address.Store(&address)
 	slot.CompareAndSwap(nil, cache)
 	return slot.Load(), nil
@@ -98,7 +100,8 @@ func (c *leaderCache) setAddress(address string) {
 
 // forget clears the cached leader if it is still address.
 func (c *leaderCache) forget(address string) {
-	if current := c.address.Load(); *current == address {
+	current := c.address.Load()
+	if *current == address {
 		c.address.CompareAndSwap(current, new(string))
 	}
 }
@@ -148,7 +151,8 @@ func (r *Router) handleAnnouncement(address string, message []byte) {
 
 // getUsableLeader returns the cached leader's address, or "" if there is none or it is unresponsive.
 func (r *Router) getUsableLeader(cache *leaderCache) string {
-	if address := cache.getAddress(); address != "" && r.pool.IsResponsive(address) {
+	address := cache.getAddress()
+	if address != "" && r.pool.IsResponsive(address) {
 		return address
 	}
 	return ""
@@ -168,7 +172,8 @@ func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID
 	if view == nil || leaderNodeID == 0 || r.getUsableLeader(cache) != "" {
 		return
 	}
-	if node := view.Node(leaderNodeID); node != nil && node.Address != address && r.pool.IsResponsive(node.Address) {
+	node := view.Node(leaderNodeID)
+	if node != nil && node.Address != address && r.pool.IsResponsive(node.Address) {
 		cache.setAddress(node.Address)
 	}
 }
@@ -176,9 +181,11 @@ func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID
 // listCandidates returns the group's responsive replicas or, if there is none, all that might lead.
 func (r *Router) listCandidates(groupID protocol.GroupID) []string {
 	var addresses []string
-	if view := r.View(); view != nil {
+	view := r.View()
+	if view != nil {
 		for _, replica := range view.Group(groupID).GetReplicas() {
-			if node := view.Node(replica.NodeID()); node != nil {
+			node := view.Node(replica.NodeID())
+			if node != nil {
 				addresses = append(addresses, r.GetAddress(node))
 			}
 		}
@@ -190,7 +197,9 @@ func (r *Router) listCandidates(groupID protocol.GroupID) []string {
 			}
 		}
 	}
-	responsive := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return !r.pool.IsResponsive(address) })
+	responsive := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool {
+		return !r.pool.IsResponsive(address)
+	})
 	if len(responsive) > 0 {
 		return responsive
 	}
@@ -209,7 +218,8 @@ func computeRetryInterval(startTime time.Time) time.Duration {
 // isRetryable reports whether another try, possibly at another server, may end differently.
 func isRetryable(err error) bool {
 	switch protocol.GetCode(err) {
-	case protocol.Code_NOT_LEADER, protocol.Code_UNAVAILABLE, protocol.Code_OVERLOADED, protocol.Code_STALE_MAP, protocol.Code_OUTCOME_UNKNOWN:
+	case protocol.Code_NOT_LEADER, protocol.Code_UNAVAILABLE, protocol.Code_OVERLOADED, protocol.Code_STALE_MAP,
+		protocol.Code_OUTCOME_UNKNOWN:
 		return true
 	default:
 		return false

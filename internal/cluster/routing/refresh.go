@@ -110,20 +110,27 @@ func (r *Router) fetchMap() error {
 	delta := new(protocol.ClusterMap)
 	message := &protocol.GetMapRequest{KnownEpoch: r.view.Load().Epoch()}
 	sentAt := time.Now()
-	if err := r.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_MAP, Message: message, Response: delta}); err != nil {
+	err := r.CallGroup(
+		ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_MAP, Message: message, Response: delta},
+	)
+	if err != nil {
 		return err
 	}
 	r.recordClusterTime(delta, sentAt)
 	r.Install(delta)
 	if r.view.Load() == nil {
-		return protocol.Errorf(protocol.Code_INTERNAL, "GET_MAP returned epoch %d and base_epoch %d, expected a complete map", delta.Epoch, delta.BaseEpoch)
+		return protocol.Errorf(
+			protocol.Code_INTERNAL, "GET_MAP returned epoch %d and base_epoch %d, expected a complete map", delta.Epoch,
+			delta.BaseEpoch,
+		)
 	}
 	return nil
 }
 
 // getStopCause returns why a call must stop retrying, or nil.
 func (r *Router) getStopCause(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
+	err := ctx.Err()
+	if err != nil {
 		return err
 	}
 	if r.ctx.Err() != nil {

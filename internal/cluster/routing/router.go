@@ -133,11 +133,14 @@ func (r *Router) WaitForView(ctx context.Context, minEpoch uint64) (*clustermap.
 		defer span.EndWait(&r.firstMapCalls)
 	}
 	for {
-		if view := r.View(); view != nil && view.Epoch() >= minEpoch {
+		view := r.View()
+		if view != nil && view.Epoch() >= minEpoch {
 			return view, nil
 		}
 		r.mutex.Lock()
-		view, watchError, stateChanged := r.view.Load(), r.watchError, r.stateChanged
+		view = r.view.Load()
+		watchError := r.watchError
+		stateChanged := r.stateChanged
 		r.mutex.Unlock()
 		switch {
 		case view != nil && view.Epoch() >= minEpoch:
@@ -177,7 +180,10 @@ func (r *Router) Install(clusterMap *protocol.ClusterMap) {
 	}
 	if previous.IsForeign(clusterMap) {
 		r.foreignMapLog.Do(func() {
-			r.options.Logger.Error("ignoring a cluster map from another genesis: the metadata servers have formed twice", "epoch", clusterMap.Epoch)
+			r.options.Logger.Error(
+				"ignoring a cluster map from another genesis: the metadata servers have formed twice", "epoch",
+				clusterMap.Epoch,
+			)
 		})
 	}
 }
@@ -244,13 +250,16 @@ func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error)
 	if unformedError != nil {
 		return nil, unformedError
 	}
-	if view := r.View(); view == nil || view.Key(keyID) == nil {
-		if err := r.awaitRefresh(ctx, r.lazyRefresh); err != nil {
+	view := r.View()
+	if view == nil || view.Key(keyID) == nil {
+		err := r.awaitRefresh(ctx, r.lazyRefresh)
+		if err != nil {
 			err = protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot read the cluster map: %v", err)
 			return nil, cmp.Or(r.GetUnformedClusterError(), err)
 		}
 	}
-	switch key := r.View().Key(keyID); {
+	key := r.View().Key(keyID)
+	switch {
 	case key == nil:
 		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "the access key is unknown")
 	case key.IsRevoked:

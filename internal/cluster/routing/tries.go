@@ -42,7 +42,8 @@ func (t *try) decodeResult(response rpc.Message) error {
 	if err != nil || t.reply == nil || response == nil {
 		return err
 	}
-	if err := response.UnmarshalVT(t.reply.data); err != nil {
+	err = response.UnmarshalVT(t.reply.data)
+	if err != nil {
 		return protocol.Errorf(protocol.Code_INTERNAL, "malformed reply from %s: %v", t.address, err)
 	}
 	return nil
@@ -62,7 +63,9 @@ func newTrySet(pool *rpc.Pool) trySet { return trySet{pool: pool, events: make(c
 func (s *trySet) start(address string, request rpc.Request) {
 	reply := new(encodedMessage)
 	request.Response = reply
-	s.open = append(s.open, try{address: address, pending: s.pool.StartWithEvents(address, request, s.events), reply: reply})
+	s.open = append(s.open, try{
+		address: address, pending: s.pool.StartWithEvents(address, request, s.events), reply: reply,
+	})
 }
 
 func (s *trySet) takeEnded() (ended []try) {

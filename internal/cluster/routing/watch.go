@@ -30,11 +30,12 @@ func (r *Router) watchMap() {
 	retryIndex := 0
 	lastAddress := ""
 	for r.ctx.Err() == nil {
-		startTime, view := time.Now(), r.view.Load()
+		startTime := time.Now()
+		view := r.view.Load()
 		var err error
 		lastAddress, err = r.pollMap(view, lastAddress)
 		r.setWatchError(err)
-		if r.view.Load() != view || err == nil && time.Since(startTime) >= watchWait/2 {
+		if r.view.Load() != view || (err == nil && time.Since(startTime) >= watchWait/2) {
 			retryIndex = 0
 			continue
 		}
@@ -86,7 +87,8 @@ func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) [
 	addresses := slices.Clone(r.options.MetadataAddresses)
 	if view != nil {
 		for _, node := range view.Nodes() {
-			if node.Role == protocol.Role_ROLE_METADATA && node.State != protocol.State_STATE_REMOVED && !slices.Contains(addresses, node.Address) {
+			if node.Role == protocol.Role_ROLE_METADATA && node.State != protocol.State_STATE_REMOVED &&
+				!slices.Contains(addresses, node.Address) {
 				addresses = append(addresses, node.Address)
 			}
 		}
@@ -142,13 +144,14 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 		}
 		isExhausted := nextIndex == len(addresses) && len(tries.open) == 0
 		switch {
-		case len(refusals) > len(addresses)/2 || isExhausted && len(refusals) > 0:
+		case len(refusals) > len(addresses)/2 || (isExhausted && len(refusals) > 0):
 			return "", refusals[0]
 		case isExhausted:
 			return "", lastError
 		case nextIndex < len(addresses) && (isHedgeDue || !tries.hasResponsiveServer()):
 			tries.start(addresses[nextIndex], request)
-			nextIndex, isHedgeDue = nextIndex+1, false
+			nextIndex++
+			isHedgeDue = false
 			continue
 		}
 		if (view == nil) && (len(addresses) <= maxPreconnectedSeeds) {
@@ -173,7 +176,8 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 
 func (r *Router) installAnswer(ended try, sentAt time.Time) error {
 	delta := new(protocol.ClusterMap)
-	if err := ended.decodeResult(delta); err != nil {
+	err := ended.decodeResult(delta)
+	if err != nil {
 		return err
 	}
 	r.recordClusterTime(delta, sentAt)

@@ -14,7 +14,10 @@ import (
 )
 
 func newKeyDelta(epoch uint64, isRevoked bool) *protocol.ClusterMap {
-	return &protocol.ClusterMap{Epoch: epoch, BaseEpoch: epoch - 1, Keys: []*protocol.AccessKey{{Epoch: epoch, Id: "user", Secret: "secret", IsRevoked: isRevoked}}}
+	return &protocol.ClusterMap{
+		Epoch: epoch, BaseEpoch: epoch - 1,
+		Keys: []*protocol.AccessKey{{Epoch: epoch, Id: "user", Secret: "secret", IsRevoked: isRevoked}},
+	}
 }
 
 func TestFirstFetchSkipsFailedSeeds(t *testing.T) {

@@ -60,7 +60,8 @@ func createNodeCertificate(authority keyPair, server config.Server) (keyPair, er
 }
 
 func addHost(template *x509.Certificate, host string) {
-	if ip := net.ParseIP(host); ip != nil {
+	ip := net.ParseIP(host)
+	if ip != nil {
 		template.IPAddresses = append(template.IPAddresses, ip)
 	} else {
 		template.DNSNames = append(template.DNSNames, host)

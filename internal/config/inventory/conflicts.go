@@ -26,11 +26,13 @@ func (i Inventory) checkLabels() error {
 	for _, server := range i.Servers {
 		node := server.ToProto()
 		for _, field := range [][2]string{{"name", node.Name}, {"machine", node.Machine}, {"rack", node.Rack}} {
-			kind, label := field[0], field[1]
+			kind := field[0]
+			label := field[1]
 			key := [2]string{kind, protocol.FoldLabel(label)}
 			first, isKnown := spellings[key]
 			if isKnown && first.label != label {
-				return fmt.Errorf("node %q has %s %q and node %q has %s %q, which differ only in case, spacing or separators",
+				return fmt.Errorf("node %q has %s %q and node %q has %s %q, which differ only in case, spacing "+
+					"or separators",
 					first.nodeName, kind, first.label, node.Name, kind, label)
 			}
 			spellings[key] = spelling{label, node.Name}
@@ -77,7 +79,8 @@ func (i Inventory) checkNamesAndAddresses() error {
 			resources = append(resources, "address "+normalizeAddress(server.HTTPAddress, host))
 		}
 		for _, resource := range resources {
-			if owner, isTaken := owners[resource]; isTaken {
+			owner, isTaken := owners[resource]
+			if isTaken {
 				return fmt.Errorf("nodes %q and %q both have the %s", owner, server.Name, resource)
 			}
 			owners[resource] = server.Name
@@ -92,7 +95,8 @@ func normalizeHost(address string) string {
 	if host == "localhost" {
 		return "127.0.0.1"
 	}
-	if ip, err := netip.ParseAddr(host); err == nil {
+	ip, err := netip.ParseAddr(host)
+	if err == nil {
 		return ip.Unmap().String()
 	}
 	return host
@@ -124,7 +128,8 @@ func (i Inventory) checkDirectories() error {
 	for _, server := range i.Servers {
 		for index, path := range append([]string{server.DataDirectory}, server.Disks...) {
 			listed := directory{location{normalizeHost(server.Address), filepath.Clean(path)}, server.Name, index > 0}
-			if owner, isTaken := owners[listed.location]; isTaken {
+			owner, isTaken := owners[listed.location]
+			if isTaken {
 				return fmt.Errorf("nodes %q and %q both have the directory %s on %s",
 					owner.nodeName, server.Name, listed.path, listed.host)
 			}

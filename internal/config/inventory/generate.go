@@ -25,7 +25,8 @@ const (
 type Deployment struct {
 	Nodes  []config.Node
 	Client config.Client
-	// IsGenesisOutdated is set if the inventory's settings or metadata addresses are not those that the cluster forms with.
+	// IsGenesisOutdated is set if the inventory's settings or metadata addresses are not those that the cluster forms
+	// with.
 	IsGenesisOutdated bool
 }
 
@@ -40,9 +41,12 @@ func Generate(inventory Inventory, secrets *Secrets) (Deployment, error) {
 		}
 	}
 	deployment := Deployment{Client: template.GetClientConfig()}
-	deployment.Client.AccessKey, deployment.Client.SecretKey = secrets.Genesis.AdminAccessKey, secrets.Genesis.AdminSecretKey
+	deployment.Client.AccessKey = secrets.Genesis.AdminAccessKey
+	deployment.Client.SecretKey = secrets.Genesis.AdminSecretKey
 	deployment.IsGenesisOutdated = inventory.Settings != secrets.Genesis.Settings ||
-		slices.ContainsFunc(secrets.Genesis.MetadataAddresses, func(address string) bool { return !slices.Contains(template.MetadataAddresses, address) })
+		slices.ContainsFunc(secrets.Genesis.MetadataAddresses, func(address string) bool {
+			return !slices.Contains(template.MetadataAddresses, address)
+		})
 	for _, server := range inventory.Servers {
 		node := template
 		node.Server = server
@@ -54,7 +58,8 @@ func Generate(inventory Inventory, secrets *Secrets) (Deployment, error) {
 			if err != nil {
 				return Deployment{}, err
 			}
-			node.Certificate, node.PrivateKey = pair.Certificate, pair.PrivateKey
+			node.Certificate = pair.Certificate
+			node.PrivateKey = pair.PrivateKey
 		}
 		deployment.Nodes = append(deployment.Nodes, node)
 	}
@@ -64,7 +69,8 @@ func Generate(inventory Inventory, secrets *Secrets) (Deployment, error) {
 // Write generates the configurations into directory, reusing the secrets that
 // it already holds. rotationStep is "", "add", "switch" or "retire".
 func Write(inventory Inventory, directory, rotationStep string) (Deployment, error) {
-	if err := os.MkdirAll(filepath.Join(directory, NodesDirectoryName), 0o700); err != nil {
+	err := os.MkdirAll(filepath.Join(directory, NodesDirectoryName), 0o700)
+	if err != nil {
 		return Deployment{}, err
 	}
 	secretsPath := filepath.Join(directory, secretsFileName)
@@ -83,11 +89,14 @@ func Write(inventory Inventory, directory, rotationStep string) (Deployment, err
 		return Deployment{}, err
 	}
 	// The first admin key may have been replaced since.
-	if previous, err := config.LoadClient(filepath.Join(directory, ClientFileName)); err == nil && previous.ClusterID == secrets.ClusterID {
-		deployment.Client.AccessKey, deployment.Client.SecretKey = previous.AccessKey, previous.SecretKey
+	previous, err := config.LoadClient(filepath.Join(directory, ClientFileName))
+	if err == nil && previous.ClusterID == secrets.ClusterID {
+		deployment.Client.AccessKey = previous.AccessKey
+		deployment.Client.SecretKey = previous.SecretKey
 	}
 	// The secrets come first: no configuration may exist whose secrets could be lost.
-	if err := config.WriteFile(secretsPath, secrets); err != nil {
+	err = config.WriteFile(secretsPath, secrets)
+	if err != nil {
 		return Deployment{}, err
 	}
 	return deployment, deployment.writeFiles(directory)
@@ -100,15 +109,18 @@ func GetNodePath(directory, nodeName string) string {
 
 func (d Deployment) writeFiles(directory string) error {
 	for _, node := range d.Nodes {
-		if err := config.WriteFile(GetNodePath(directory, node.Name), node); err != nil {
+		err := config.WriteFile(GetNodePath(directory, node.Name), node)
+		if err != nil {
 			return err
 		}
 	}
-	if err := d.removeUnlistedNodes(directory); err != nil {
+	err := d.removeUnlistedNodes(directory)
+	if err != nil {
 		return err
 	}
 	if d.Client.CACertificate != "" {
-		if err := renameio.WriteFile(filepath.Join(directory, CAFileName), []byte(d.Client.CACertificate), 0o644); err != nil {
+		err := renameio.WriteFile(filepath.Join(directory, CAFileName), []byte(d.Client.CACertificate), 0o644)
+		if err != nil {
 			return err
 		}
 	}
@@ -124,7 +136,8 @@ func (d Deployment) removeUnlistedNodes(directory string) error {
 			continue
 		}
 		path := GetNodePath(directory, name)
-		if node, loadErr := config.LoadNode(path); loadErr == nil && node.ClusterID == d.Client.ClusterID && node.Name == name {
+		node, loadErr := config.LoadNode(path)
+		if loadErr == nil && node.ClusterID == d.Client.ClusterID && node.Name == name {
 			err = errors.Join(err, os.Remove(path))
 		}
 	}

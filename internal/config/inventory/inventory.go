@@ -23,16 +23,19 @@ type Inventory struct {
 // Load reads and validates an inventory file.
 func Load(path string) (Inventory, error) {
 	inventory := Inventory{Settings: config.NewFleetSettings()}
-	if err := config.ReadFile(path, &inventory); err != nil {
+	err := config.ReadFile(path, &inventory)
+	if err != nil {
 		return Inventory{}, err
 	}
 	// Servers on one host share a failure domain unless they are labelled otherwise.
 	for index := range inventory.Servers {
-		if server := &inventory.Servers[index]; server.Machine == "" && !isLoopback(server.Address) {
+		server := &inventory.Servers[index]
+		if server.Machine == "" && !isLoopback(server.Address) {
 			server.Machine = getHost(server.Address)
 		}
 	}
-	if err := inventory.Validate(); err != nil {
+	err = inventory.Validate()
+	if err != nil {
 		return Inventory{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return inventory, nil
@@ -40,11 +43,13 @@ func Load(path string) (Inventory, error) {
 
 // Validate checks each server, and that together they can hold a stripe and a Raft group.
 func (i Inventory) Validate() error {
-	if err := i.Settings.ToProto().Validate(); err != nil {
+	err := i.Settings.ToProto().Validate()
+	if err != nil {
 		return err
 	}
 	for index, server := range i.Servers {
-		if err := server.Validate(); err != nil {
+		err := server.Validate()
+		if err != nil {
 			return fmt.Errorf("node %d (%q): %w", index+1, server.Name, err)
 		}
 	}
@@ -53,11 +58,14 @@ func (i Inventory) Validate() error {
 
 func (i Inventory) checkMachineCounts() error {
 	settings := i.Settings
-	if count := i.countMachines(config.RoleMetadata, 0); count < settings.ReplicaCount {
+	count := i.countMachines(config.RoleMetadata, 0)
+	if count < settings.ReplicaCount {
 		return fmt.Errorf("replica_count is %d, but metadata servers are on %d machines", settings.ReplicaCount, count)
 	}
-	if count := i.countMachines(config.RoleStorage, settings.MaxFragmentsPerRack); count < settings.DataFragments+settings.ParityFragments {
-		return fmt.Errorf("data_fragments + parity_fragments is %d, but a stripe can use only %d storage machines (max_fragments_per_rack is %d)",
+	count = i.countMachines(config.RoleStorage, settings.MaxFragmentsPerRack)
+	if count < settings.DataFragments+settings.ParityFragments {
+		return fmt.Errorf("data_fragments + parity_fragments is %d, but a stripe can use only %d storage "+
+			"machines (max_fragments_per_rack is %d)",
 			settings.DataFragments+settings.ParityFragments, count, settings.MaxFragmentsPerRack)
 	}
 	return nil
@@ -65,7 +73,8 @@ func (i Inventory) checkMachineCounts() error {
 
 // countMachines counts the machines of a role, at most maxPerRack in each rack if that is positive.
 func (i Inventory) countMachines(role string, maxPerRack uint32) uint32 {
-	machines, rackSizes := map[string]bool{}, map[string]uint32{}
+	machines := map[string]bool{}
+	rackSizes := map[string]uint32{}
 	for _, server := range i.Servers {
 		node := server.ToProto()
 		if server.Role == role && !machines[node.Machine] && (maxPerRack == 0 || rackSizes[node.Rack] < maxPerRack) {
@@ -81,9 +90,10 @@ func (i Inventory) isTLSEnabled() bool {
 		return *i.TLS
 	}
 	return slices.ContainsFunc(i.Servers, func(server config.Server) bool {
-		return slices.ContainsFunc([]string{server.Address, server.ListenAddress, server.HTTPAddress}, func(address string) bool {
-			return address != "" && !isLoopback(address)
-		})
+		return slices.ContainsFunc([]string{server.Address, server.ListenAddress, server.HTTPAddress},
+			func(address string) bool {
+				return address != "" && !isLoopback(address)
+			})
 	})
 }
 
@@ -106,5 +116,5 @@ func getHost(address string) string {
 func isLoopback(address string) bool {
 	host := getHost(address)
 	ip, err := netip.ParseAddr(host)
-	return host == "localhost" || err == nil && ip.IsLoopback()
+	return host == "localhost" || (err == nil && ip.IsLoopback())
 }

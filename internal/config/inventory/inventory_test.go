@@ -50,7 +50,9 @@ func TestTLSIsTheDefaultOffLoopback(t *testing.T) {
 		{Address: "192.0.2.1:7400"}, {Address: "storage-1:7400"},
 		{Address: "127.0.0.1:7400", ListenAddress: ":7400"}, {Address: "127.0.0.1:7400", HTTPAddress: "0.0.0.0:7401"},
 	} {
-		assert.True(t, Inventory{Servers: []config.Server{{Address: "127.0.0.1:7000"}, server}}.isTLSEnabled(), "%+v", server)
+		assert.True(
+			t, Inventory{Servers: []config.Server{{Address: "127.0.0.1:7000"}, server}}.isTLSEnabled(), "%+v", server,
+		)
 	}
 }
 
@@ -71,7 +73,9 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{"disks = [", `disk_classes = { "/srv/disk-1/cpstore" = "ssd" }` + "\ndisks = [", "expected flash or hdd"},
 		{`"/var/lib/cpstore/storage-1"`, `"~/cpstore"`, "absolute path"},
 	} {
-		_, err := loadChangedExample(t, func(text string) string { return strings.Replace(text, mistake.old, mistake.replacement, 1) })
+		_, err := loadChangedExample(t, func(text string) string {
+			return strings.Replace(text, mistake.old, mistake.replacement, 1)
+		})
 		assert.ErrorContains(t, err, mistake.message)
 	}
 }

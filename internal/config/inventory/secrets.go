@@ -45,11 +45,15 @@ func NewSecrets(inventory Inventory) (*Secrets, error) {
 
 func loadSecrets(path string) (*Secrets, error) {
 	secrets := new(Secrets)
-	if err := config.ReadFile(path, secrets); err != nil {
+	err := config.ReadFile(path, secrets)
+	if err != nil {
 		return nil, err
 	}
 	if secrets.Version != secretsVersion || len(secrets.Credentials) == 0 {
-		return nil, fmt.Errorf("%s has version %d and %d credentials, expected version %d and at least one", path, secrets.Version, len(secrets.Credentials), secretsVersion)
+		return nil, fmt.Errorf(
+			"%s has version %d and %d credentials, expected version %d and at least one", path, secrets.Version,
+			len(secrets.Credentials), secretsVersion,
+		)
 	}
 	return secrets, nil
 }
@@ -59,7 +63,9 @@ func (s *Secrets) addCredential(generation int) error {
 	if err != nil {
 		return err
 	}
-	s.Credentials = append(s.Credentials, credential{Generation: generation, NodeSecret: rand.Text() + rand.Text(), Authority: authority})
+	s.Credentials = append(s.Credentials, credential{
+		Generation: generation, NodeSecret: rand.Text() + rand.Text(), Authority: authority,
+	})
 	return nil
 }
 

@@ -75,12 +75,14 @@ func (r *Reader) Read(destination []byte) (int, error) {
 // advanceChunk ends the current chunk and starts the next. It returns io.EOF after a valid end.
 func (r *Reader) advanceChunk() error {
 	if r.isInChunk {
-		if line, err := r.readLine(); err != nil {
+		line, err := r.readLine()
+		if err != nil {
 			return convertEOF(err)
 		} else if line != "" {
 			return apierror.InvalidRequest.Errorf("an aws-chunked chunk is longer than its declared size")
 		}
-		if err := r.verifyChunk(); err != nil {
+		err = r.verifyChunk()
+		if err != nil {
 			return err
 		}
 	}
@@ -93,11 +95,14 @@ func (r *Reader) advanceChunk() error {
 	if err != nil || isSigned != (r.signer != nil) {
 		return apierror.InvalidRequest.Errorf("the aws-chunked chunk header %.32q is malformed", line)
 	}
-	r.remainingBytes, r.signature, r.isInChunk = int64(size), signature, true
+	r.remainingBytes = int64(size)
+	r.signature = signature
+	r.isInChunk = true
 	if size > 0 {
 		return nil
 	}
-	if err := r.verifyChunk(); err != nil {
+	err = r.verifyChunk()
+	if err != nil {
 		return err
 	}
 	return r.readTrailer()
@@ -125,14 +130,17 @@ func (r *Reader) readTrailer() error {
 			return convertEOF(err)
 		}
 		name, value, _ := strings.Cut(line, ":")
-		switch name, value = strings.ToLower(name), strings.TrimSpace(value); {
+		name, value = strings.ToLower(name), strings.TrimSpace(value)
+		switch {
 		case line == "":
 		case name == r.trailerName && name != "" && r.trailerValue == "":
 			r.trailerValue = value
 		case name == trailerSignatureName && r.signer != nil && signature == "":
 			signature = value
 		default:
-			return apierror.MalformedTrailer.Errorf("the trailer %.64q is repeated or not declared in x-amz-trailer", name)
+			return apierror.MalformedTrailer.Errorf(
+				"the trailer %.64q is repeated or not declared in x-amz-trailer", name,
+			)
 		}
 	}
 	return apierror.MalformedTrailer.Errorf("the trailer has %d lines or more", maxTrailerLines)

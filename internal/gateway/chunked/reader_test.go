@@ -38,14 +38,19 @@ func newTrailerSigner() *sigv4.ChunkSigner {
 }
 
 func TestDecodesPublishedExamples(t *testing.T) {
-	first, second := strings.Repeat("a", 65536), strings.Repeat("a", 1024)
-	signed := "10000;chunk-signature=ad80c730a21e5b8d04586a2213dd63b9a0e99e0e2307b0ade35a65485a288648\r\n" + first + "\r\n" +
+	first := strings.Repeat("a", 65536)
+	second := strings.Repeat("a", 1024)
+	signed := "10000;chunk-signature=ad80c730a21e5b8d04586a2213dd63b9a0e99e0e2307b0ade35a65485a288648\r\n" + first +
+		"\r\n" +
 		"400;chunk-signature=0055627c9e194cb4542bae2aa5492e3c1575bbb81b612b7d234b86a503ef5497\r\n" + second + "\r\n" +
 		"0;chunk-signature=b6c6ea8a5354eaf15b3cb7646744f4275b71ea724fed81ceb9323e279d449df9\r\n\r\n"
 	signer := newSigner(sigv4.StreamingSigned, http.Header{"Content-Length": {"66824"}})
-	require.NoError(t, iotest.TestReader(chunked.NewReader(strings.NewReader(signed), signer, ""), []byte(first+second)))
+	require.NoError(
+		t, iotest.TestReader(chunked.NewReader(strings.NewReader(signed), signer, ""), []byte(first+second)),
+	)
 
-	withTrailer := "10000;chunk-signature=b474d8862b1487a5145d686f57f013e54db672cee1c953b3010fb58501ef5aa2\r\n" + first + "\r\n" +
+	withTrailer := "10000;chunk-signature=b474d8862b1487a5145d686f57f013e54db672cee1c953b3010fb58501ef5aa2\r\n" +
+		first + "\r\n" +
 		"400;chunk-signature=1c1344b170168f8e65b41376b44b20fe354e373826ccbbe2c1d40a8cae51e5c7\r\n" + second + "\r\n" +
 		"0;chunk-signature=2ca2aba2005185cf7159c6277faf83795951dd77a3a99e6e65d5c9f85863f992\r\n" + trailer + "\r\n" +
 		"x-amz-trailer-signature:d81f82fc3505edab99d459891051a732e8730629a2e4a59689829ca17fe2e435\r\n\r\n"

@@ -28,11 +28,15 @@ type Algorithm struct {
 
 // The supported algorithms.
 var (
-	CRC32     = &Algorithm{"CRC32", "x-amz-checksum-crc32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE}
-	CRC32C    = &Algorithm{"CRC32C", "x-amz-checksum-crc32c", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli}
-	CRC64NVME = &Algorithm{"CRC64NVME", "x-amz-checksum-crc64nvme", func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME}
-	SHA1      = &Algorithm{"SHA1", "x-amz-checksum-sha1", sha1.New, 0}
-	SHA256    = &Algorithm{"SHA256", "x-amz-checksum-sha256", sha256.New, 0}
+	CRC32  = &Algorithm{"CRC32", "x-amz-checksum-crc32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE}
+	CRC32C = &Algorithm{"CRC32C", "x-amz-checksum-crc32c", func() hash.Hash {
+		return crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	}, crc32.Castagnoli}
+	CRC64NVME = &Algorithm{"CRC64NVME", "x-amz-checksum-crc64nvme", func() hash.Hash {
+		return crc64nvme.New()
+	}, crc64nvme.NVME}
+	SHA1   = &Algorithm{"SHA1", "x-amz-checksum-sha1", sha1.New, 0}
+	SHA256 = &Algorithm{"SHA256", "x-amz-checksum-sha256", sha256.New, 0}
 
 	Algorithms = []*Algorithm{CRC32, CRC32C, CRC64NVME, SHA1, SHA256}
 )

@@ -26,13 +26,17 @@ func TestCRCCheckValues(t *testing.T) {
 		digest.CRC32C:    "\xe3\x06\x92\x83",
 		digest.CRC64NVME: "\xae\x8b\x14\x86\x0a\x79\x98\x88",
 	} {
-		require.Equal(t, digest.Encode([]byte(expected)), computeChecksum(algorithm, []byte("123456789")), algorithm.Name)
+		require.Equal(
+			t, digest.Encode([]byte(expected)), computeChecksum(algorithm, []byte("123456789")), algorithm.Name,
+		)
 	}
 }
 
 func TestFullObjectChecksumEqualsChecksumOfConcatenation(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		algorithm := rapid.SampledFrom([]*digest.Algorithm{digest.CRC32, digest.CRC32C, digest.CRC64NVME}).Draw(t, "algorithm")
+		algorithm := rapid.SampledFrom([]*digest.Algorithm{
+			digest.CRC32, digest.CRC32C, digest.CRC64NVME,
+		}).Draw(t, "algorithm")
 		contents := rapid.SliceOf(rapid.SliceOfN(rapid.Byte(), 0, 3000)).Draw(t, "contents")
 		var parts []digest.Part
 		for _, content := range contents {
@@ -65,7 +69,8 @@ func checkPipeline(t *testing.T, slots chan struct{}) {
 	for _, size := range []int{0, 1, 256 << 10, 256<<10 + 1, len(data)} {
 		for _, writeSize := range []int{1000, 256 << 10, len(data)} {
 			pipeline := digest.Pipeline{Slots: slots}
-			md5Hash, sha256Hash := pipeline.Add(md5.New()), pipeline.Add(sha256.New())
+			md5Hash := pipeline.Add(md5.New())
+			sha256Hash := pipeline.Add(sha256.New())
 			scratch := make([]byte, writeSize)
 			for piece := range slices.Chunk(data[:size], writeSize) {
 				pipeline.Write(scratch[:copy(scratch, piece)])

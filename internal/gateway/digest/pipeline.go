@@ -36,7 +36,8 @@ func (p *Pipeline) Add(added hash.Hash) hash.Hash {
 
 // Write feeds data to every hash. It does not retain data.
 func (p *Pipeline) Write(data []byte) {
-	if p.writtenBytes += int64(len(data)); p.writtenBytes > inlineBytes && p.queue == nil {
+	p.writtenBytes += int64(len(data))
+	if p.writtenBytes > inlineBytes && p.queue == nil {
 		select {
 		case p.Slots <- struct{}{}:
 			p.startWorkers()
@@ -55,7 +56,8 @@ func (p *Pipeline) Write(data []byte) {
 			p.block.Bytes = p.block.Bytes[:0]
 		}
 		count := min(len(data), blockBytes-len(p.block.Bytes))
-		p.block.Bytes, data = append(p.block.Bytes, data[:count]...), data[count:]
+		p.block.Bytes = append(p.block.Bytes, data[:count]...)
+		data = data[count:]
 		if len(p.block.Bytes) == blockBytes {
 			p.queue <- p.block
 			p.block = nil
@@ -68,7 +70,8 @@ func (p *Pipeline) startWorkers() {
 	p.queue = make(chan *buffer.Buffer, queueLength)
 	tail := p.queue
 	for _, each := range p.hashes {
-		input, output := tail, make(chan *buffer.Buffer, 1)
+		input := tail
+		output := make(chan *buffer.Buffer, 1)
 		p.workers.Go(func() {
 			defer close(output)
 			for block := range input {
@@ -95,6 +98,7 @@ func (p *Pipeline) Close() {
 	}
 	close(p.queue)
 	p.workers.Wait()
-	p.block, p.queue = nil, nil
+	p.block = nil
+	p.queue = nil
 	<-p.Slots
 }

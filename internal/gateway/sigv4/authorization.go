@@ -45,7 +45,9 @@ func Parse(request *http.Request, query url.Values) (*Authorization, error) {
 	header := request.Header.Get("Authorization")
 	switch {
 	case header != "" && query.Has(signatureQuery):
-		return nil, apierror.InvalidArgument.Errorf("the request has both an Authorization header and an X-Amz-Signature parameter")
+		return nil, apierror.InvalidArgument.Errorf(
+			"the request has both an Authorization header and an X-Amz-Signature parameter",
+		)
 	case strings.HasPrefix(header, "AWS "):
 		return parseVersion2Header(request, strings.TrimPrefix(header, "AWS "))
 	case header != "":
@@ -61,12 +63,17 @@ func Parse(request *http.Request, query url.Values) (*Authorization, error) {
 func parseHeader(request *http.Request, header string) (*Authorization, error) {
 	fields, isSupported := strings.CutPrefix(header, algorithm+" ")
 	if !isSupported {
-		return nil, apierror.AuthorizationHeaderMalformed.Errorf("the Authorization header must start with %s", algorithm)
+		return nil, apierror.AuthorizationHeaderMalformed.Errorf(
+			"the Authorization header must start with %s", algorithm,
+		)
 	}
-	authorization := &Authorization{timestamp: request.Header.Get(dateHeader), PayloadHash: request.Header.Get(payloadHashHeader)}
+	authorization := &Authorization{
+		timestamp: request.Header.Get(dateHeader), PayloadHash: request.Header.Get(payloadHashHeader),
+	}
 	var credential string
 	for field := range strings.SplitSeq(fields, ",") {
-		switch name, value, _ := strings.Cut(strings.TrimSpace(field), "="); name {
+		name, value, _ := strings.Cut(strings.TrimSpace(field), "=")
+		switch name {
 		case "Credential":
 			credential = value
 		case "SignedHeaders":
@@ -125,14 +132,16 @@ func parseQuery(request *http.Request, query url.Values) (*Authorization, error)
 // parseCredential sets SignedAt, AccessKey and scope. malformed is the code of its errors.
 func (a *Authorization) parseCredential(credential string, malformed apierror.Code) error {
 	var err error
-	if a.SignedAt, err = time.Parse(timestampLayout, a.timestamp); err != nil {
+	a.SignedAt, err = time.Parse(timestampLayout, a.timestamp)
+	if err != nil {
 		return malformed.Errorf("X-Amz-Date must have the form YYYYMMDDTHHMMSSZ")
 	}
 	a.AccessKey, a.scope, _ = strings.Cut(credential, "/")
 	if a.AccessKey == "" || strings.Count(a.scope, "/") != 3 || !strings.HasSuffix(a.scope, scopeSuffix) {
 		return malformed.Errorf("the credential must have the form KEY/DATE/REGION%s", scopeSuffix)
 	}
-	if date, _, _ := strings.Cut(a.scope, "/"); date != a.timestamp[:dateLength] {
+	date, _, _ := strings.Cut(a.scope, "/")
+	if date != a.timestamp[:dateLength] {
 		return malformed.Errorf("the date in the credential differs from X-Amz-Date %s", a.timestamp)
 	}
 	return nil
@@ -140,7 +149,8 @@ func (a *Authorization) parseCredential(credential string, malformed apierror.Co
 
 // parseFields checks the fields that a header and a query share.
 func (a *Authorization) parseFields(credential string, malformed apierror.Code) error {
-	if err := a.parseCredential(credential, malformed); err != nil {
+	err := a.parseCredential(credential, malformed)
+	if err != nil {
 		return err
 	}
 	if !a.signsHeader("host") || strings.Count(a.signedHeaders, ";") >= maxSignedHeaders {

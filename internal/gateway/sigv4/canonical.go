@@ -59,7 +59,9 @@ func deriveKeyBytes(secret, date, region string) []byte {
 
 func deriveKey(secret, date, region string) *signingKey {
 	key := deriveKeyBytes(secret, date, region)
-	return &signingKey{scope: date + "/" + region + scopeSuffix, macs: sync.Pool{New: func() any { return &keyedHash{Hash: hmac.New(sha256.New, key)} }}}
+	return &signingKey{scope: date + "/" + region + scopeSuffix, macs: sync.Pool{New: func() any {
+		return &keyedHash{Hash: hmac.New(sha256.New, key)}
+	}}}
 }
 
 // sign returns the hexadecimal signature of a string to sign that ends with the digest.
@@ -85,7 +87,9 @@ func computeHMAC(key, message []byte) []byte {
 
 // hashCanonicalRequest returns the digest that a request's signature covers.
 // signedHeaders holds lowercase names separated by semicolons.
-func hashCanonicalRequest(request *http.Request, escapedPath string, query url.Values, signedHeaders, payloadHash string) []byte {
+func hashCanonicalRequest(
+	request *http.Request, escapedPath string, query url.Values, signedHeaders, payloadHash string,
+) []byte {
 	text := make([]byte, 0, 1024)
 	text = append(append(text, request.Method...), '\n')
 	text = append(append(text, cmp.Or(escapedPath, "/")...), '\n')
@@ -159,7 +163,8 @@ func escape(text string, keepSlashes bool) string {
 	escaped := make([]byte, 0, 128)
 	for _, character := range []byte(text) {
 		switch {
-		case 'a' <= character && character <= 'z', 'A' <= character && character <= 'Z', '0' <= character && character <= '9',
+		case 'a' <= character && character <= 'z', 'A' <= character && character <= 'Z',
+			'0' <= character && character <= '9',
 			character == '-', character == '_', character == '.', character == '~', character == '/' && keepSlashes:
 			escaped = append(escaped, character)
 		default:

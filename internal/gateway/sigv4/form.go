@@ -60,7 +60,8 @@ func ParseForm(fields map[string]string) (*Authorization, *Policy, error) {
 		return nil, nil, apierror.InvalidArgument.Errorf("the form has a policy, but no signature")
 	}
 	if !authorization.isVersion2 {
-		if err := authorization.parseCredential(fields["x-amz-credential"], apierror.InvalidArgument); err != nil {
+		err := authorization.parseCredential(fields["x-amz-credential"], apierror.InvalidArgument)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
@@ -81,7 +82,8 @@ func decodePolicy(encoded string) (policy *Policy, expiresAt time.Time, err erro
 		Expiration time.Time         `json:"expiration"`
 		Conditions []json.RawMessage `json:"conditions"`
 	}
-	if err := json.Unmarshal(text, &document); err != nil {
+	err = json.Unmarshal(text, &document)
+	if err != nil {
 		return nil, expiresAt, err
 	}
 	if document.Expiration.IsZero() || (len(document.Conditions) == 0) {
@@ -99,14 +101,16 @@ func decodePolicy(encoded string) (policy *Policy, expiresAt time.Time, err erro
 // addFieldConditions accepts {"NAME": "VALUE"}, ["eq", "$NAME", "VALUE"] and ["starts-with", "$NAME", "PREFIX"].
 func (p *Policy) addFieldConditions(encoded []byte) (isValid bool) {
 	var valuesByName map[string]string
-	if err := json.Unmarshal(encoded, &valuesByName); err == nil {
+	err := json.Unmarshal(encoded, &valuesByName)
+	if err == nil {
 		for name, value := range valuesByName {
 			p.conditions = append(p.conditions, fieldCondition{name: strings.ToLower(name), value: value})
 		}
 		return len(valuesByName) > 0
 	}
 	var elements []string
-	if err := json.Unmarshal(encoded, &elements); (err != nil) || (len(elements) != 3) {
+	err = json.Unmarshal(encoded, &elements)
+	if (err != nil) || (len(elements) != 3) {
 		return false
 	}
 	operator := strings.ToLower(elements[0])

@@ -42,7 +42,10 @@ func (s *Signer) Sign(request *http.Request, payloadHash string, now time.Time) 
 	}
 	slices.Sort(names)
 	signedHeaders := strings.Join(names, ";")
-	signature := key.sign(algorithm, timestamp, "", hashCanonicalRequest(request, request.URL.RawPath, request.URL.Query(), signedHeaders, payloadHash))
+	signature := key.sign(
+		algorithm, timestamp, "",
+		hashCanonicalRequest(request, request.URL.RawPath, request.URL.Query(), signedHeaders, payloadHash),
+	)
 	request.Header.Set("Authorization",
 		algorithm+" Credential="+s.accessKey+"/"+key.scope+", SignedHeaders="+signedHeaders+", Signature="+signature)
 	return ChunkSigner{key: key, timestamp: timestamp, previousSignature: signature}
@@ -57,7 +60,9 @@ type ChunkSigner struct {
 
 // SignChunk returns the signature of the next chunk, given its SHA-256.
 func (c *ChunkSigner) SignChunk(digest []byte) string {
-	c.previousSignature = c.key.sign(algorithm+"-PAYLOAD", c.timestamp, c.previousSignature+"\n"+EmptyPayloadHash+"\n", digest)
+	c.previousSignature = c.key.sign(
+		algorithm+"-PAYLOAD", c.timestamp, c.previousSignature+"\n"+EmptyPayloadHash+"\n", digest,
+	)
 	return c.previousSignature
 }
 

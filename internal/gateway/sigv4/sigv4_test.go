@@ -33,17 +33,24 @@ var (
 
 func newRequest(path string, query url.Values, header http.Header) *http.Request {
 	return &http.Request{Method: http.MethodGet, Header: header,
-		URL: &url.URL{Scheme: "http", Host: "localhost:9000", Path: path, RawPath: httpbinding.EscapePath(path, false), RawQuery: query.Encode()}}
+		URL: &url.URL{
+			Scheme: "http", Host: "localhost:9000", Path: path, RawPath: httpbinding.EscapePath(path, false),
+			RawQuery: query.Encode(),
+		}}
 }
 
 func signWithSDK(t require.TestingT, request *http.Request) {
 	request.Header.Set("X-Amz-Content-Sha256", sigv4.UnsignedPayload)
-	require.NoError(t, sdkSigner.SignHTTP(request.Context(), credentials, request, sigv4.UnsignedPayload, "s3", region, signedAt))
+	require.NoError(
+		t, sdkSigner.SignHTTP(request.Context(), credentials, request, sigv4.UnsignedPayload, "s3", region, signedAt),
+	)
 }
 
 func presignWithSDK(t require.TestingT, request *http.Request, expiresSeconds string) {
 	request.URL.RawQuery += "&X-Amz-Expires=" + expiresSeconds
-	signedURL, header, err := sdkSigner.PresignHTTP(request.Context(), credentials, request, sigv4.UnsignedPayload, "s3", region, signedAt)
+	signedURL, header, err := sdkSigner.PresignHTTP(
+		request.Context(), credentials, request, sigv4.UnsignedPayload, "s3", region, signedAt,
+	)
 	require.NoError(t, err)
 	request.URL, err = url.Parse(signedURL)
 	require.NoError(t, err)
@@ -76,7 +83,8 @@ func verifyWire(wire []byte, secret string, now time.Time) (*http.Request, error
 func TestAgreesWithSDKSigner(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		path := "/bucket/" + rapid.OneOf(rapid.String(), rapid.StringMatching(`[a./+% ~*]{0,12}`)).Draw(t, "key")
-		query, header := url.Values{}, http.Header{}
+		query := url.Values{}
+		header := http.Header{}
 		for name, value := range rapid.MapOf(rapid.StringMatching(`[a-c-]{1,4}`), rapid.String()).Draw(t, "query") {
 			query.Set(name, value)
 		}
@@ -85,9 +93,13 @@ func TestAgreesWithSDKSigner(t *testing.T) {
 			header[http.CanonicalHeaderKey("x-amz-meta-"+name)] = value
 		}
 
-		expected, actual, presigned := newRequest(path, query, header.Clone()), newRequest(path, query, header.Clone()), newRequest(path, query, header.Clone())
+		expected := newRequest(path, query, header.Clone())
+		actual := newRequest(path, query, header.Clone())
+		presigned := newRequest(path, query, header.Clone())
 		signWithSDK(t, expected)
-		sigv4.NewSigner(credentials.AccessKeyID, credentials.SecretAccessKey, region).Sign(actual, sigv4.UnsignedPayload, signedAt)
+		sigv4.NewSigner(
+			credentials.AccessKeyID, credentials.SecretAccessKey, region,
+		).Sign(actual, sigv4.UnsignedPayload, signedAt)
 		require.Equal(t, expected.Header.Get("Authorization"), actual.Header.Get("Authorization"))
 
 		presignWithSDK(t, presigned, "60")
@@ -102,7 +114,9 @@ func TestAgreesWithSDKSigner(t *testing.T) {
 
 func TestChunkSignaturesAgreeWithSDKSigner(t *testing.T) {
 	request := newRequest("/bucket/key", nil, http.Header{})
-	chunkSigner := sigv4.NewSigner(credentials.AccessKeyID, credentials.SecretAccessKey, region).Sign(request, sigv4.StreamingSigned, signedAt)
+	chunkSigner := sigv4.NewSigner(
+		credentials.AccessKeyID, credentials.SecretAccessKey, region,
+	).Sign(request, sigv4.StreamingSigned, signedAt)
 	seed, err := v4.GetSignedRequestSignature(request)
 	require.NoError(t, err)
 	streamSigner := v4.NewStreamSigner(credentials, "s3", region, seed)
@@ -160,7 +174,9 @@ func TestRefusesEditedRequests(t *testing.T) {
 		{"prefix=a", "prefix=a&X-Amz-Signature=0", apierror.InvalidArgument},
 	} {
 		require.Contains(t, wire, edit.old)
-		_, err := verifyWire([]byte(strings.Replace(wire, edit.old, edit.replacement, 1)), credentials.SecretAccessKey, signedAt)
+		_, err := verifyWire(
+			[]byte(strings.Replace(wire, edit.old, edit.replacement, 1)), credentials.SecretAccessKey, signedAt,
+		)
 		require.ErrorIs(t, err, edit.expected, "replacing %q with %q", edit.old, edit.replacement)
 	}
 }
@@ -207,7 +223,10 @@ func FuzzVerify(f *testing.F) {
 			return
 		}
 		require.Equal(t, []any{http.MethodGet, "localhost:9000", path, []string{"a"}, []string{"1"}},
-			[]any{request.Method, request.Host, request.URL.Path, request.URL.Query()["prefix"], request.Header["X-Amz-Meta-Run"]})
+			[]any{
+				request.Method, request.Host, request.URL.Path, request.URL.Query()["prefix"],
+				request.Header["X-Amz-Meta-Run"],
+			})
 		for name := range request.Header {
 			if strings.HasPrefix(strings.ToLower(name), "x-amz-") {
 				require.Contains(t, []string{"X-Amz-Date", "X-Amz-Content-Sha256", "X-Amz-Meta-Run"}, name)

@@ -44,8 +44,11 @@ func NewVerifier() *Verifier {
 // Verify checks that the holder of secret signed the request, that the signature
 // is valid at now, and that it covers every x-amz-* header. It does not read the
 // body: the caller checks it against PayloadHash, or with the returned ChunkSigner.
-func (v *Verifier) Verify(request *http.Request, query url.Values, authorization *Authorization, secret string, now time.Time) (ChunkSigner, error) {
-	if err := authorization.CheckTime(now); err != nil {
+func (v *Verifier) Verify(
+	request *http.Request, query url.Values, authorization *Authorization, secret string, now time.Time,
+) (ChunkSigner, error) {
+	err := authorization.CheckTime(now)
+	if err != nil {
 		return ChunkSigner{}, err
 	}
 	if authorization.encodedPolicy != "" {
@@ -54,7 +57,8 @@ func (v *Verifier) Verify(request *http.Request, query url.Values, authorization
 	if authorization.isVersion2 {
 		return ChunkSigner{}, verifyVersion2(request, query, authorization, secret)
 	}
-	if err := checkClaims(request, query, authorization); err != nil {
+	err = checkClaims(request, query, authorization)
+	if err != nil {
 		return ChunkSigner{}, err
 	}
 	v.mutex.RLock()
@@ -64,7 +68,9 @@ func (v *Verifier) Verify(request *http.Request, query url.Values, authorization
 		key = deriveKey(secret, authorization.timestamp[:dateLength], authorization.getRegion())
 	}
 	isSignedPath := func(escapedPath string) bool {
-		digest := hashCanonicalRequest(request, escapedPath, query, authorization.signedHeaders, authorization.PayloadHash)
+		digest := hashCanonicalRequest(
+			request, escapedPath, query, authorization.signedHeaders, authorization.PayloadHash,
+		)
 		return AreEqual(key.sign(algorithm, authorization.timestamp, "", digest), authorization.signature)
 	}
 	// Some clients sign the path as they send it. Both encodings decode to the same key.
@@ -104,7 +110,8 @@ func checkClaims(request *http.Request, query url.Values, authorization *Authori
 
 // CheckTime returns an error unless the signature is valid at now.
 func (a *Authorization) CheckTime(now time.Time) error {
-	switch age := now.Sub(a.SignedAt); {
+	age := now.Sub(a.SignedAt)
+	switch {
 	case age < -MaxClockSkew, (age > MaxClockSkew) && !a.IsPresigned:
 		return apierror.RequestTimeTooSkewed.Errorf(
 			"the request time %s differs from the server time %s by more than %s",

@@ -210,7 +210,9 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 		}
 		for expectedText, prepare := range map[string]func(){
 			"format version 2, expected 1": func() {
-				require.NoError(t, statefile.Write(f.fileSystem, path.Join(directory, "backup.json"), 2, backup.Manifest{}))
+				require.NoError(
+					t, statefile.Write(f.fileSystem, path.Join(directory, "backup.json"), 2, backup.Manifest{}),
+				)
 			},
 			"checksum mismatch": editManifest(`"shard_count":2`, `"shard_count":3`),
 			"but no backup.json": func() {

@@ -29,8 +29,9 @@ func (m *logModel) drawChanges(t *rapid.T, shardID protocol.ShardID) (changes []
 	for range rapid.IntRange(0, 3).Draw(t, "change_count") {
 		m.appliedIndexes[shardID] += rapid.Uint64Range(1, 2).Draw(t, "index_step")
 		changes = append(changes, Change{
-			BucketID: protocol.BucketID(rapid.Uint32Max(1).Draw(t, "bucket_id")), Key: rapid.StringMatching("[ab]{1,3}").Draw(t, "key"),
-			Version: m.appliedIndexes[shardID],
+			BucketID: protocol.BucketID(rapid.Uint32Max(1).Draw(t, "bucket_id")),
+			Key:      rapid.StringMatching("[ab]{1,3}").Draw(t, "key"),
+			Version:  m.appliedIndexes[shardID],
 		})
 	}
 	m.histories[shardID] = append(m.histories[shardID], changes...)

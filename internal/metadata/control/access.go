@@ -23,18 +23,31 @@ var keyIDPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{3,128}$`)
 func validateAccessKey(key *protocol.AccessKey) error {
 	switch {
 	case !keyIDPattern.MatchString(key.GetId()):
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "access key ID %.80q must have 3 to 128 letters, digits, underscores, dots and hyphens", key.GetId())
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT,
+			"access key ID %.80q must have 3 to 128 letters, digits, underscores, dots and hyphens", key.GetId(),
+		)
 	case key.Id == protocol.NodeKeyID:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "access key ID %q is reserved", key.Id)
 	case len(key.Secret) < minSecretBytes || len(key.Secret) > maxSecretBytes:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the secret has %d bytes, expected %d to %d", len(key.Secret), minSecretBytes, maxSecretBytes)
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "the secret has %d bytes, expected %d to %d", len(key.Secret),
+			minSecretBytes, maxSecretBytes,
+		)
 	case len(key.Name) > maxLabelBytes:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the access key's name has %d bytes, the limit is %d", len(key.Name), maxLabelBytes)
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "the access key's name has %d bytes, the limit is %d", len(key.Name),
+			maxLabelBytes,
+		)
 	case len(key.Grants) > MaxGrantsPerKey:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the access key has %d grants, the limit is %d", len(key.Grants), MaxGrantsPerKey)
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "the access key has %d grants, the limit is %d", len(key.Grants),
+			MaxGrantsPerKey,
+		)
 	}
 	for _, grant := range key.Grants {
-		if err := validateGrant(grant); err != nil {
+		err := validateGrant(grant)
+		if err != nil {
 			return err
 		}
 	}
@@ -79,18 +92,25 @@ func (d *draft) findKey(id string) *protocol.AccessKey {
 }
 
 func (d *draft) createKey(key *protocol.AccessKey, nowUnixMs int64) error {
-	if err := cmp.Or(validateAccessKey(key), d.checkGrantRevision(key)); err != nil {
+	err := cmp.Or(validateAccessKey(key), d.checkGrantRevision(key))
+	if err != nil {
 		return err
 	}
-	created := (&protocol.AccessKey{Id: key.Id, Secret: key.Secret, Name: key.Name, IsAdmin: key.IsAdmin, Grants: key.Grants}).CloneVT()
-	if existing := d.findKey(key.Id); existing != nil {
-		created.Epoch, created.CreatedUnixMs = existing.Epoch, existing.CreatedUnixMs
+	created := (&protocol.AccessKey{
+		Id: key.Id, Secret: key.Secret, Name: key.Name, IsAdmin: key.IsAdmin, Grants: key.Grants,
+	}).CloneVT()
+	existing := d.findKey(key.Id)
+	if existing != nil {
+		created.Epoch = existing.Epoch
+		created.CreatedUnixMs = existing.CreatedUnixMs
 		if !created.EqualVT(existing) {
-			return protocol.Errorf(protocol.Code_ALREADY_EXISTS, "access key ID %q is already in use or revoked", key.Id)
+			return protocol.Errorf(
+				protocol.Code_ALREADY_EXISTS, "access key ID %q is already in use or revoked", key.Id,
+			)
 		}
 		return nil
 	}
-	err := d.checkAccessCapacity(created)
+	err = d.checkAccessCapacity(created)
 	if err != nil {
 		return err
 	}
@@ -106,11 +126,16 @@ func (d *draft) revokeKey(id string) error {
 	}
 	isOtherAdmin := func(other *protocol.AccessKey) bool { return other != key && other.IsAdmin && !other.IsRevoked }
 	if key.IsAdmin && !slices.ContainsFunc(d.Keys, isOtherAdmin) {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "access key %q is the last administrator key; create another one first", id)
+		return protocol.Errorf(
+			protocol.Code_PRECONDITION_FAILED, "access key %q is the last administrator key; create another one first",
+			id,
+		)
 	}
 	if !key.IsRevoked {
 		d.pruneRevokedKeys()
-		key.IsRevoked, key.Secret, key.Grants = true, "", nil
+		key.IsRevoked = true
+		key.Secret = ""
+		key.Grants = nil
 	}
 	return nil
 }

@@ -36,10 +36,12 @@ func (s *Service) newAuditedChange(
 		message := redacted.ProtoReflect()
 		message.Clear(message.Descriptor().Fields().ByName("caller"))
 	}
-	if bucketRequest, ok := request.(interface{ GetBucketId() protocol.BucketID }); ok {
+	bucketRequest, ok := request.(interface{ GetBucketId() protocol.BucketID })
+	if ok {
 		audited.BucketId = bucketRequest.GetBucketId()
 	}
-	if creation, ok := request.(*protocol.CreateBucketRequest); ok {
+	creation, ok := request.(*protocol.CreateBucketRequest)
+	if ok {
 		audited.BucketName = creation.Name
 	}
 	encoded, err := protojson.MarshalOptions{UseProtoNames: true}.Marshal(redacted)

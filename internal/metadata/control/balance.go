@@ -45,7 +45,9 @@ func listMembers(group *protocol.Group) []*protocol.Replica {
 }
 
 func excludeReplica(replicas []*protocol.Replica, excluded *protocol.Replica) []*protocol.Replica {
-	return slices.DeleteFunc(slices.Clone(replicas), func(replica *protocol.Replica) bool { return replica == excluded })
+	return slices.DeleteFunc(slices.Clone(replicas), func(replica *protocol.Replica) bool {
+		return replica == excluded
+	})
 }
 
 func (b *balancer) getNode(replica *protocol.Replica) *protocol.Node {
@@ -64,7 +66,8 @@ func (b *balancer) isHealthy(replica *protocol.Replica, report *protocol.GroupRe
 	return !b.isStale(replica) && !b.getNode(replica).IsDown && slices.Contains(report.HealthyVoterIds, replica.Id)
 }
 
-// balance makes at most one membership change per group. A group without a report may have no quorum, and is not changed.
+// balance makes at most one membership change per group. A group without a report may have no quorum, and is not
+// changed.
 func (b *balancer) balance(reports map[protocol.ShardID]*protocol.GroupReport, load loadObservation) {
 	var stableGroups []*protocol.Group
 	unfinishedCount := 0
@@ -166,11 +169,15 @@ func (b *balancer) hasQuorum(members []*protocol.Replica, addedCount int, report
 // healthy, removes the worst placed.
 func (b *balancer) removeSurplus(group *protocol.Group, report *protocol.GroupReport) {
 	members := listMembers(group)
-	surplus := findRecord(members, func(replica *protocol.Replica) bool { return b.isStale(replica) || b.getNode(replica).IsDown })
+	surplus := findRecord(members, func(replica *protocol.Replica) bool {
+		return b.isStale(replica) || b.getNode(replica).IsDown
+	})
 	if surplus == nil {
 		surplus = cmp.Or(findRecord(members, b.isBroken), b.chooseSurplus(members))
-		if slices.ContainsFunc(members, func(replica *protocol.Replica) bool { return replica != surplus && !b.isHealthy(replica, report) }) ||
-			!b.isBroken(surplus) && !b.isHealthy(surplus, report) {
+		if slices.ContainsFunc(members, func(replica *protocol.Replica) bool {
+			return replica != surplus && !b.isHealthy(replica, report)
+		}) ||
+			(!b.isBroken(surplus) && !b.isHealthy(surplus, report)) {
 			b.replicaCounts[surplus.NodeID()]--
 			return
 		}
@@ -192,9 +199,14 @@ func (b *balancer) startMove(group *protocol.Group) bool {
 		if node == nil {
 			return false
 		}
-		gain := []int{b.scoreConflicts(b.getNode(replica), kept) - b.scoreConflicts(node, kept), b.replicaCounts[replica.NodeID()] - b.replicaCounts[node.Id]}
+		gain := []int{
+			b.scoreConflicts(b.getNode(replica), kept) - b.scoreConflicts(node, kept),
+			b.replicaCounts[replica.NodeID()] - b.replicaCounts[node.Id],
+		}
 		if slices.Compare(gain, bestGain) > 0 {
-			source, target, bestGain = replica, node, gain
+			source = replica
+			target = node
+			bestGain = gain
 		}
 	}
 	if source == nil {
@@ -225,13 +237,16 @@ func (b *balancer) chooseNode(group *protocol.Group, kept []*protocol.Replica) (
 	for offset := range b.candidates {
 		// Each group starts at another candidate, so that ties do not put the same nodes together in every group.
 		node := b.candidates[(uint64(offset)+uint64(group.Id))%uint64(len(b.candidates))]
-		if slices.ContainsFunc(group.Replicas, func(replica *protocol.Replica) bool { return replica.NodeID() == node.Id && !b.isStale(replica) }) ||
+		if slices.ContainsFunc(group.Replicas, func(replica *protocol.Replica) bool {
+			return replica.NodeID() == node.Id && !b.isStale(replica)
+		}) ||
 			slices.ContainsFunc(kept, func(replica *protocol.Replica) bool { return replica.NodeID() == node.Id }) {
 			continue
 		}
 		cost := []int{b.scoreConflicts(node, kept), b.replicaCounts[node.Id], b.links.countNewLinks(node, kept)}
 		if (best == nil) || (slices.Compare(cost, bestCost) < 0) {
-			best, bestCost = node, cost
+			best = node
+			bestCost = cost
 		}
 	}
 	return best
@@ -239,9 +254,13 @@ func (b *balancer) chooseNode(group *protocol.Group, kept []*protocol.Replica) (
 
 func (b *balancer) chooseSurplus(members []*protocol.Replica) *protocol.Replica {
 	computeCost := func(replica *protocol.Replica) []int {
-		return []int{b.scoreConflicts(b.getNode(replica), excludeReplica(members, replica)), b.replicaCounts[replica.NodeID()]}
+		return []int{
+			b.scoreConflicts(b.getNode(replica), excludeReplica(members, replica)), b.replicaCounts[replica.NodeID()],
+		}
 	}
-	return slices.MaxFunc(members, func(x, y *protocol.Replica) int { return slices.Compare(computeCost(x), computeCost(y)) })
+	return slices.MaxFunc(members, func(x, y *protocol.Replica) int {
+		return slices.Compare(computeCost(x), computeCost(y))
+	})
 }
 
 func (b *balancer) addReplica(group *protocol.Group, node *protocol.Node) {

@@ -52,8 +52,12 @@ func listReplicaIDs(replicas []*protocol.Replica) (ids []uint64) {
 // filterRunning keeps the replicas whose node runs with their store. A node destroys a replica that the map drops.
 func (m *raftModel) filterRunning(groupID protocol.GroupID, ids []uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool {
-		replica := findRecord(m.Group(groupID).Replicas, func(replica *protocol.Replica) bool { return replica.Id == id })
-		require.NotNil(m.t, replica, "the map dropped replica %x, which is in the configuration of group %d", id, groupID)
+		replica := findRecord(m.Group(groupID).Replicas, func(replica *protocol.Replica) bool {
+			return replica.Id == id
+		})
+		require.NotNil(
+			m.t, replica, "the map dropped replica %x, which is in the configuration of group %d", id, groupID,
+		)
 		_, isStopped := m.silences[replica.NodeID()]
 		return isStopped || replica.StoreId != m.Node(replica.NodeID()).StoreId
 	})
@@ -65,7 +69,8 @@ func (m *raftModel) hasQuorum(groupID protocol.GroupID) bool {
 }
 
 func (m *raftModel) stepGroup(group *protocol.Group) {
-	state, members := m.groups[group.Id], listReplicaIDs(listMembers(group))
+	state := m.groups[group.Id]
+	members := listReplicaIDs(listMembers(group))
 	previousLearners := state.learners
 	state.learners = nil
 	isReady := true
@@ -80,13 +85,16 @@ func (m *raftModel) stepGroup(group *protocol.Group) {
 		}
 	}
 	if isReady && len(m.filterRunning(group.Id, state.learners)) == len(state.learners) {
-		state.epoch, state.voters, state.learners = group.Epoch, members, nil
+		state.epoch = group.Epoch
+		state.voters = members
+		state.learners = nil
 	}
 }
 
 // runRound takes one second. shouldStep selects the groups whose leaders make progress.
 func (m *raftModel) runRound(shouldStep func() bool) {
-	heartbeat, observed := new(protocol.HeartbeatRequest), newObservation()
+	heartbeat := new(protocol.HeartbeatRequest)
+	observed := newObservation()
 	for _, group := range m.Groups() {
 		if !m.hasQuorum(group.Id) {
 			continue
@@ -97,12 +105,14 @@ func (m *raftModel) runRound(shouldStep func() bool) {
 		}
 		state := m.groups[group.Id]
 		heartbeat.Groups = append(heartbeat.Groups, &protocol.GroupReport{
-			GroupId: group.Id, ConfigurationEpoch: state.epoch, ReplicaIds: slices.Concat(state.voters, state.learners), HealthyVoterIds: m.filterRunning(group.Id, state.voters),
+			GroupId: group.Id, ConfigurationEpoch: state.epoch, ReplicaIds: slices.Concat(state.voters, state.learners),
+			HealthyVoterIds: m.filterRunning(group.Id, state.voters),
 		})
 	}
 	for _, node := range m.Nodes() {
 		observed.nodes[node.Id] = nodeObservation{heartbeat: heartbeat}
-		if _, isStopped := m.silences[node.Id]; isStopped {
+		_, isStopped := m.silences[node.Id]
+		if isStopped {
 			m.silences[node.Id] += time.Second
 			observed.nodes[node.Id] = nodeObservation{silence: m.silences[node.Id]}
 		}
@@ -124,7 +134,8 @@ func (m *raftModel) runUntilStable() int {
 	for round := 1; round <= lastChange+quietRoundCount; round++ {
 		require.Less(m.t, round, maxRoundCount, "the balancer does not converge")
 		epoch := m.Epoch()
-		if m.runRounds(1); m.Epoch() != epoch {
+		m.runRounds(1)
+		if m.Epoch() != epoch {
 			lastChange = round
 		}
 	}
@@ -155,7 +166,8 @@ func (m *raftModel) requireFullyReplicated() {
 }
 
 func (m *raftModel) requireBalanced(expectedNodeCount int) {
-	replicaCounts, leaderCounts := map[protocol.NodeID]int{}, map[protocol.NodeID]int{}
+	replicaCounts := map[protocol.NodeID]int{}
+	leaderCounts := map[protocol.NodeID]int{}
 	for _, group := range m.Groups() {
 		leaderCounts[group.PreferredLeaderNodeId]++
 		for _, replica := range group.Replicas {
@@ -206,7 +218,9 @@ func TestGenesisInUnequalRacksHasFewRaftPeers(t *testing.T) {
 }
 
 func TestGenesisIgnoresNodeOrder(t *testing.T) {
-	nodes := []*protocol.Node{newMetadataNode(1, ""), newMetadataNode(2, ""), newMetadataNode(3, ""), newMetadataNode(4, "")}
+	nodes := []*protocol.Node{
+		newMetadataNode(1, ""), newMetadataNode(2, ""), newMetadataNode(3, ""), newMetadataNode(4, ""),
+	}
 	expected := NewGenesis(newTestSettings(8), nodes, &protocol.AccessKey{Id: testAdminKeyID})
 	slices.Reverse(nodes)
 	require.True(t, expected.EqualVT(NewGenesis(newTestSettings(8), nodes, &protocol.AccessKey{Id: testAdminKeyID})))
@@ -351,12 +365,14 @@ func TestLeavingReplicaStaysUntilTheLeaderHasSeenTheChange(t *testing.T) {
 func TestBalancerConvergesAfterRandomFaults(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		settings := newTestSettings(6)
-		settings.ReplicaCount, settings.RepairDelayMs = rapid.SampledFrom([]uint32{3, 5}).Draw(t, "replica_count"), 6000
+		settings.ReplicaCount = rapid.SampledFrom([]uint32{3, 5}).Draw(t, "replica_count")
+		settings.RepairDelayMs = 6000
 		rackGenerator := rapid.SampledFrom([]string{"a", "b", "c"})
 		m := newRaftModel(t, settings, rapid.SliceOfN(rackGenerator, int(settings.ReplicaCount), 6).Draw(t, "racks")...)
 		for range rapid.IntRange(1, 30).Draw(t, "fault_count") {
 			node := m.Node(protocol.NodeID(rapid.Uint32Range(1, uint32(len(m.Nodes()))).Draw(t, "node_id")))
-			switch action := rapid.IntRange(0, 5).Draw(t, "action"); {
+			action := rapid.IntRange(0, 5).Draw(t, "action")
+			switch {
 			case node.State == stateRemoved:
 			case action == 0:
 				m.register(newMetadataNode(len(m.Nodes())+1, rackGenerator.Draw(t, "rack")))
@@ -384,7 +400,8 @@ func TestBalancerConvergesAfterRandomFaults(t *testing.T) {
 
 // stopIfTolerated stops a node unless a group's present voters, or its members, would lose their majority.
 func (m *raftModel) stopIfTolerated(nodeID protocol.NodeID) bool {
-	if _, isStopped := m.silences[nodeID]; isStopped {
+	_, isStopped := m.silences[nodeID]
+	if isStopped {
 		return true
 	}
 	m.silences[nodeID] = 0

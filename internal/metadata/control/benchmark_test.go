@@ -16,7 +16,9 @@ func newFleetView(b *testing.B, storageCount int) *clustermap.View {
 	for number := range storageCount {
 		request := &protocol.RegisterNodeRequest{Node: newStorageNode(number), StartId: 1}
 		for diskIndex := range 12 {
-			request.Disks = append(request.Disks, newDisk(fmt.Sprint("/mnt/disk", diskIndex), uint64(1+12*number+diskIndex)))
+			request.Disks = append(
+				request.Disks, newDisk(fmt.Sprint("/mnt/disk", diskIndex), uint64(1+12*number+diskIndex)),
+			)
 		}
 		_, err := d.registerNode(request)
 		require.NoError(b, err)
@@ -25,20 +27,27 @@ func newFleetView(b *testing.B, storageCount int) *clustermap.View {
 	return clustermap.New(d.ClusterMap)
 }
 
-// BenchmarkIdleSecond measures one second of the leader's work, without the RPCs: a heartbeat per node, and a plan that changes nothing.
+// BenchmarkIdleSecond measures one second of the leader's work, without the RPCs: a heartbeat per node, and a plan that
+// changes nothing.
 func BenchmarkIdleSecond(b *testing.B) {
 	for _, storageCount := range []int{240, 1000} {
 		b.Run(fmt.Sprint(storageCount), func(b *testing.B) {
-			view, o := newFleetView(b, storageCount), newObserver()
+			view := newFleetView(b, storageCount)
+			o := newObserver()
 			var heartbeats []*protocol.HeartbeatRequest
 			for _, node := range view.Nodes() {
 				heartbeats = append(heartbeats, &protocol.HeartbeatRequest{NodeId: node.Id})
 			}
 			for _, disk := range view.Disks() {
-				heartbeats[disk.NodeId-1].Disks = append(heartbeats[disk.NodeId-1].Disks, &protocol.DiskReport{DiskId: disk.Id, FreeBytes: disk.FreeBytes})
+				heartbeats[disk.NodeId-1].Disks = append(
+					heartbeats[disk.NodeId-1].Disks, &protocol.DiskReport{DiskId: disk.Id, FreeBytes: disk.FreeBytes},
+				)
 			}
 			for _, group := range view.Groups() {
-				heartbeats[0].Groups = append(heartbeats[0].Groups, &protocol.GroupReport{GroupId: group.Id, HealthyVoterIds: listReplicaIDs(group.Replicas)})
+				heartbeats[0].Groups = append(
+					heartbeats[0].Groups,
+					&protocol.GroupReport{GroupId: group.Id, HealthyVoterIds: listReplicaIDs(group.Replicas)},
+				)
 			}
 			for b.Loop() {
 				for _, heartbeat := range heartbeats {

@@ -91,7 +91,8 @@ func (d *draft) addBucket(bucket *protocol.Bucket) error {
 	}
 	previousBuckets := d.Buckets
 	d.Buckets = buckets
-	if err := d.checkAccessCapacity(nil); err != nil {
+	err := d.checkAccessCapacity(nil)
+	if err != nil {
 		d.Buckets = previousBuckets
 		return err
 	}
@@ -106,7 +107,8 @@ func (d *draft) findPredecessor(name string) (*protocol.Bucket, error) {
 		return latest, nil
 	}
 	// A tombstone that this draft has pruned is not archived yet.
-	if pruned := findLatestBucket(d.base.Buckets, name); pruned != nil {
+	pruned := findLatestBucket(d.base.Buckets, name)
+	if pruned != nil {
 		return pruned, nil
 	}
 	archived, err := readPrunedBucket(d.rows, name)
@@ -123,7 +125,8 @@ func (d *draft) limitKnownEpoch(knownEpoch uint64) uint64 {
 }
 
 func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs int64) error {
-	if err := cmp.Or(protocol.ValidateBucketName(request.Name), checkMigrated(d.Settings)); err != nil {
+	err := cmp.Or(protocol.ValidateBucketName(request.Name), checkMigrated(d.Settings))
+	if err != nil {
 		return err
 	}
 	if len(request.RequestId) == 0 || len(request.RequestId) > maxRequestIDBytes {
@@ -164,7 +167,8 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 		bucket.DeletionEpoch = latest.GetLastDeletionEpoch()
 	}
 	retention := &protocol.UpdateBucketRequest{RetentionMs: &request.RetentionMs, Versioning: &request.Versioning}
-	if err := d.changeRetentionPolicy(bucket, retention); err != nil {
+	err = d.changeRetentionPolicy(bucket, retention)
+	if err != nil {
 		return err
 	}
 	return d.addBucket(bucket)
@@ -176,7 +180,8 @@ func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
 }
 
 func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
-	if err := request.Cors.Validate(); err != nil {
+	err := request.Cors.Validate()
+	if err != nil {
 		return err
 	}
 	index, isFound := searchBuckets(d.Buckets, request.BucketId)
@@ -185,10 +190,12 @@ func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
 	}
 	bucket := d.Buckets[index]
 	updated := applyBucketUpdate(bucket, request)
-	if err := d.changeRetentionPolicy(updated, request); err != nil {
+	err = d.changeRetentionPolicy(updated, request)
+	if err != nil {
 		return err
 	}
-	if err := updated.Lifecycle.Validate(updated.RetentionPolicy); err != nil {
+	err = updated.Lifecycle.Validate(updated.RetentionPolicy)
+	if err != nil {
 		return err
 	}
 	switch {
@@ -203,7 +210,7 @@ func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
 	if updated.SizeVT() <= bucket.SizeVT() {
 		return nil
 	}
-	err := d.checkAccessCapacity(nil)
+	err = d.checkAccessCapacity(nil)
 	if err != nil {
 		d.Buckets[index] = bucket
 	}

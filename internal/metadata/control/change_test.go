@@ -63,15 +63,21 @@ func TestDuplicateCreationDoesNotRestoreDeletedBucket(t *testing.T) {
 	testutil.RequireCode(t, protocol.Code_BUCKET_EXISTS, f.createBucket(refused))
 	require.Nil(t, f.BucketByName("runs"))
 
-	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{3}, KnownEpoch: f.Epoch()}))
+	require.NoError(
+		t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{3}, KnownEpoch: f.Epoch()}),
+	)
 	require.EqualValues(t, 1, f.BucketByName("runs").Id)
 }
 
 func TestWriteOnceBucketNameIsNeverReused(t *testing.T) {
 	f := newMapFixture(t)
-	require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", IsWriteOnce: true, RequestId: []byte{1}}))
+	require.NoError(
+		t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", IsWriteOnce: true, RequestId: []byte{1}}),
+	)
 	f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
-	require.ErrorContains(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{2}}), "write-once")
+	require.ErrorContains(
+		t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{2}}), "write-once",
+	)
 }
 
 func TestDeletionIgnoresResultsOfEarlierGenerations(t *testing.T) {
@@ -114,20 +120,30 @@ func TestBucketCountIsLimited(t *testing.T) {
 	d := newDraft(newMapFixture(t).Delta(0))
 	d.rows = emptyRows{}
 	for index := range MaxBucketCount - 1 {
-		d.Buckets = append(d.Buckets, &protocol.Bucket{Id: protocol.BucketID(index + 1), Name: fmt.Sprint("bucket-", index)})
+		d.Buckets = append(d.Buckets, &protocol.Bucket{
+			Id: protocol.BucketID(index + 1), Name: fmt.Sprint("bucket-", index),
+		})
 	}
 	require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: "last", RequestId: []byte{1}}, 1))
-	require.ErrorContains(t, d.createBucket(&protocol.CreateBucketRequest{Name: "excess", RequestId: []byte{2}}, 1), "limit of 20000 buckets")
+	require.ErrorContains(
+		t, d.createBucket(&protocol.CreateBucketRequest{Name: "excess", RequestId: []byte{2}}, 1),
+		"limit of 20000 buckets",
+	)
 }
 
 func TestKeyLifecycle(t *testing.T) {
 	f := newMapFixture(t)
-	key := &protocol.AccessKey{Id: "reader", Secret: testSecret, Grants: []*protocol.Grant{{Bucket: "runs", CanRead: true}}}
+	key := &protocol.AccessKey{
+		Id: "reader", Secret: testSecret, Grants: []*protocol.Grant{{Bucket: "runs", CanRead: true}},
+	}
 	require.NoError(t, f.createKey(key))
 	epoch := f.Epoch()
 	require.NoError(t, f.createKey(key))
 	require.Equal(t, epoch, f.Epoch())
-	testutil.RequireCode(t, protocol.Code_ALREADY_EXISTS, f.createKey(&protocol.AccessKey{Id: "reader", Secret: testSecret, IsAdmin: true}))
+	testutil.RequireCode(
+		t, protocol.Code_ALREADY_EXISTS,
+		f.createKey(&protocol.AccessKey{Id: "reader", Secret: testSecret, IsAdmin: true}),
+	)
 
 	require.NoError(t, f.revokeKey("reader"))
 	require.NoError(t, f.revokeKey("reader"))
@@ -154,7 +170,9 @@ func TestInvalidKeysAreRefused(t *testing.T) {
 		"name has 256 bytes": {Id: "key", Secret: testSecret, Name: strings.Repeat("n", 256)},
 		"65 grants":          {Id: "key", Secret: testSecret, Grants: make([]*protocol.Grant, MaxGrantsPerKey+1)},
 		"neither read nor":   {Id: "key", Secret: testSecret, Grants: []*protocol.Grant{{Bucket: "runs"}}},
-		"bucket name":        {Id: "key", Secret: testSecret, Grants: []*protocol.Grant{{Bucket: "runs-*", CanRead: true}}},
+		"bucket name": {
+			Id: "key", Secret: testSecret, Grants: []*protocol.Grant{{Bucket: "runs-*", CanRead: true}},
+		},
 	} {
 		require.ErrorContains(t, f.createKey(key), expectedMessage)
 	}
@@ -174,8 +192,12 @@ func TestSettingsUpdateIsConditionalOnEpoch(t *testing.T) {
 	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, f.commit(first))
 	require.EqualValues(t, 7000, f.Settings().RepairDelayMs)
 
-	require.ErrorContains(t, f.commit(newUpdate(func(s *protocol.Settings) { s.ShardCount++ })), "shard_count was fixed at 4")
-	testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.commit(func(d *draft) error { return d.updateSettings(nil) }))
+	require.ErrorContains(t, f.commit(newUpdate(func(s *protocol.Settings) {
+		s.ShardCount++
+	})), "shard_count was fixed at 4")
+	testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, f.commit(func(d *draft) error {
+		return d.updateSettings(nil)
+	}))
 }
 
 func TestDrainRequiresEnoughRemainingMachines(t *testing.T) {
@@ -207,7 +229,9 @@ func TestDrainRespectsRackLimit(t *testing.T) {
 	for index, rack := range []string{"a", "a", "b", "c"} {
 		node := newStorageNode(index)
 		node.Rack = rack
-		_, err := d.registerNode(&protocol.RegisterNodeRequest{Node: node, Disks: []*protocol.Disk{newDisk("/a", uint64(index+1))}, StartId: 1})
+		_, err := d.registerNode(&protocol.RegisterNodeRequest{
+			Node: node, Disks: []*protocol.Disk{newDisk("/a", uint64(index+1))}, StartId: 1,
+		})
 		require.NoError(t, err)
 	}
 	err := d.drainNode(&protocol.DrainNodeRequest{Name: "storage-3"}, newObservation())

@@ -40,7 +40,8 @@ func compareClocks(view *clustermap.View, records map[protocol.NodeID]*nodeRecor
 		if (record == nil) || (record.heartbeat.GetClockUnixMs() == 0) {
 			continue
 		}
-		if age := now.Sub(record.heardAt); age < reportLifetime {
+		age := now.Sub(record.heardAt)
+		if age < reportLifetime {
 			readings[node.Id] = record.heartbeat.ClockUnixMs + age.Milliseconds()
 			votes[node.Machine] = readings[node.Id]
 		}

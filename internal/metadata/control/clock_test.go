@@ -15,7 +15,9 @@ import (
 func newMachineView(machines string) *clustermap.View {
 	clusterMap := &protocol.ClusterMap{}
 	for index, machine := range machines {
-		clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{Id: protocol.NodeID(index + 1), Machine: string(machine)})
+		clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{
+			Id: protocol.NodeID(index + 1), Machine: string(machine),
+		})
 	}
 	return clustermap.New(clusterMap)
 }

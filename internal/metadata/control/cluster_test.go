@@ -34,16 +34,23 @@ type testCluster struct {
 	client *client.Client
 }
 
-// runCluster runs test on a cluster with 2+1 coding on 4 storage servers, a repair_delay of 20 s, and objects in the bucket "runs".
+// runCluster runs test on a cluster with 2+1 coding on 4 storage servers, a repair_delay of 20 s, and objects in the
+// bucket "runs".
 func runCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := simcluster.Start(t, func(options *simcluster.Options) {
-			options.StorageCount, options.Settings.DataFragments, options.Settings.ParityFragments = 4, 2, 1
-			options.Settings.RepairDelay, options.Settings.ReadLease = config.Duration{Duration: 20 * time.Second}, config.Duration{Duration: 10 * time.Second}
+			options.StorageCount = 4
+			options.Settings.DataFragments = 2
+			options.Settings.ParityFragments = 1
+			options.Settings.RepairDelay = config.Duration{Duration: 20 * time.Second}
+			options.Settings.ReadLease = config.Duration{Duration: 10 * time.Second}
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Minute)
 		defer cancel()
-		c := &testCluster{Cluster: cluster, t: t, ctx: ctx, router: cluster.NewRouter("operator"), client: cluster.NewClient("client")}
+		c := &testCluster{
+			Cluster: cluster, t: t, ctx: ctx, router: cluster.NewRouter("operator"),
+			client: cluster.NewClient("client"),
+		}
 		require.NoError(t, c.client.CreateBucket(ctx, "runs", client.BucketOptions{}))
 		for index := range testObjectCount {
 			require.NoError(t, c.put(c.client, "runs", fmt.Sprint("object-", index)))
@@ -105,7 +112,9 @@ func TestIdleClusterDoesNotChangeItsMap(t *testing.T) {
 		time.Sleep(time.Minute)
 		before := c.getStatus()
 		require.EqualValues(t, testObjectCount, before.ObjectCount)
-		require.True(t, slices.ContainsFunc(before.Details.History, func(sample *protocol.ActivitySample) bool { return sample.CommitsPerSecond == 0.2 }))
+		require.True(t, slices.ContainsFunc(before.Details.History, func(sample *protocol.ActivitySample) bool {
+			return sample.CommitsPerSecond == 0.2
+		}))
 		time.Sleep(time.Minute)
 		require.Equal(t, before.Epoch, c.getStatus().Epoch)
 	})
@@ -113,7 +122,8 @@ func TestIdleClusterDoesNotChangeItsMap(t *testing.T) {
 
 func TestFailoverMarksOnlyTheOldLeaderDown(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		before, leader := c.getStatus(), c.GetLeader(protocol.ControlGroupID)
+		before := c.getStatus()
+		leader := c.GetLeader(protocol.ControlGroupID)
 		leader.PowerOff()
 		time.Sleep(15 * time.Second)
 		for _, node := range c.getStatus().Details.Map.Nodes {
@@ -125,7 +135,10 @@ func TestFailoverMarksOnlyTheOldLeaderDown(t *testing.T) {
 
 func TestWritesContinueWhileTheLeaderReceivesNoStorageHeartbeats(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		c.Network.Partition([]string{c.GetLeader(protocol.ControlGroupID).Config.Name}, []string{"storage-1", "storage-2", "storage-3", "storage-4"})
+		c.Network.Partition(
+			[]string{c.GetLeader(protocol.ControlGroupID).Config.Name},
+			[]string{"storage-1", "storage-2", "storage-3", "storage-4"},
+		)
 		time.Sleep(time.Minute)
 		status := c.getStatus()
 		require.Equal(t, 4, status.DownNodeCount)
@@ -156,11 +169,15 @@ func TestEveryMetadataServerCanBeReplaced(t *testing.T) {
 		require.ErrorContains(t, admin.DrainNode(c.ctx, c.router, "metadata-1"), "add a metadata server first")
 		for index, old := range c.ListNodes("metadata") {
 			added := c.AddNode("metadata")
-			c.waitForNode(added.Config.Name, time.Minute, func(node admin.NodeStatus) bool { return node.ReplicaCount >= 3 && node.LeaderCount >= 1 })
+			c.waitForNode(added.Config.Name, time.Minute, func(node admin.NodeStatus) bool {
+				return node.ReplicaCount >= 3 && node.LeaderCount >= 1
+			})
 			c.WaitUntilReady()
 			if index == 0 {
 				old.PowerOff()
-				c.waitForNode(old.Config.Name, time.Minute, func(node admin.NodeStatus) bool { return node.State == "lost" && node.ReplicaCount == 0 })
+				c.waitForNode(old.Config.Name, time.Minute, func(node admin.NodeStatus) bool {
+					return node.State == "lost" && node.ReplicaCount == 0
+				})
 			}
 			require.NoError(t, admin.DrainNode(c.ctx, c.router, old.Config.Name))
 			c.waitForNode(old.Config.Name, time.Minute, isRemoved)
@@ -175,18 +192,24 @@ func TestStorageServerIsLostRepairedAndActiveAgain(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		node := c.GetNode("storage-1")
 		node.PowerOff()
-		c.waitForNode("storage-1", 6*time.Second, func(node admin.NodeStatus) bool { return node.IsDown && node.State == "active" })
+		c.waitForNode("storage-1", 6*time.Second, func(node admin.NodeStatus) bool {
+			return node.IsDown && node.State == "active"
+		})
 		result := c.check()
 		require.NotZero(t, result.DegradedStripeCount)
 		require.Zero(t, result.UnreadableObjectCount)
 		require.Len(t, result.UnreachableDisks, 1)
 		require.Equal(t, "storage-1", result.UnreachableDisks[0].Node)
 
-		c.waitForNode("storage-1", 20*time.Second, func(node admin.NodeStatus) bool { return node.State == "lost" && node.Disks[0].State == "lost" })
+		c.waitForNode("storage-1", 20*time.Second, func(node admin.NodeStatus) bool {
+			return node.State == "lost" && node.Disks[0].State == "lost"
+		})
 		time.Sleep(time.Minute)
 		c.requireIntactObjects()
 		require.NoError(t, node.Start())
-		c.waitForNode("storage-1", 5*time.Second, func(node admin.NodeStatus) bool { return !node.IsDown && node.Disks[0].State == "active" })
+		c.waitForNode("storage-1", 5*time.Second, func(node admin.NodeStatus) bool {
+			return !node.IsDown && node.Disks[0].State == "active"
+		})
 	})
 }
 
@@ -194,7 +217,9 @@ func TestReplacedDiskAndDrainedServerAreRemoved(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		c.GetNode("storage-1").ReplaceDisk(filesystem.NewMemory())
 		require.NoError(t, c.GetNode("storage-1").Start())
-		c.waitForNode("storage-1", 3*time.Minute, func(node admin.NodeStatus) bool { return len(node.Disks) == 1 && node.Disks[0].ID == 5 })
+		c.waitForNode("storage-1", 3*time.Minute, func(node admin.NodeStatus) bool {
+			return len(node.Disks) == 1 && node.Disks[0].ID == 5
+		})
 		c.requireIntactObjects()
 
 		require.NoError(t, admin.DrainNode(c.ctx, c.router, "storage-2"))
@@ -252,7 +277,8 @@ func TestBucketDeletionRacesWithPutAndFailover(t *testing.T) {
 		deletedCount := 0
 		const roundCount = 12
 		for round := range roundCount {
-			bucket, leader := fmt.Sprint("bucket-", round), c.GetLeader(protocol.ControlGroupID)
+			bucket := fmt.Sprint("bucket-", round)
+			leader := c.GetLeader(protocol.ControlGroupID)
 			require.NoError(t, c.client.CreateBucket(c.ctx, bucket, client.BucketOptions{}))
 			var putErr, deleteErr error
 			var calls sync.WaitGroup
@@ -282,11 +308,14 @@ func TestBucketDeletionRacesWithPutAndFailover(t *testing.T) {
 func TestClientKeyIsLimitedToItsGrantsAndRevocable(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		require.NoError(t, c.client.CreateBucket(c.ctx, "private", client.BucketOptions{}))
-		key, err := admin.CreateKey(c.ctx, c.router, "pipeline", false, []admin.Grant{{Bucket: "runs", CanRead: true, CanWrite: true}})
+		key, err := admin.CreateKey(
+			c.ctx, c.router, "pipeline", false, []admin.Grant{{Bucket: "runs", CanRead: true, CanWrite: true}},
+		)
 		require.NoError(t, err)
 		require.Regexp(t, `^[A-Z0-9]{20}:[A-Z0-9]{40}$`, key.ID+":"+key.Secret)
 		keyConfig := c.NewClientConfig("pipeline")
-		keyConfig.AccessKey, keyConfig.SecretKey = key.ID, key.Secret
+		keyConfig.AccessKey = key.ID
+		keyConfig.SecretKey = key.Secret
 		writer, err := client.New(keyConfig)
 		require.NoError(t, err)
 		defer writer.Close()
@@ -300,10 +329,14 @@ func TestClientKeyIsLimitedToItsGrantsAndRevocable(t *testing.T) {
 		require.Empty(t, view.Keys())
 		require.Nil(t, view.BucketByName("private"))
 		for method := protocol.Method_REGISTER_NODE; method <= protocol.Method_GET_STATUS; method++ {
-			require.Equal(t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(c.callControl(router, method, nil)), method)
+			require.Equal(
+				t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(c.callControl(router, method, nil)), method,
+			)
 		}
 		for _, method := range []protocol.Method{protocol.Method_REGISTER_NODE, protocol.Method_HEARTBEAT} {
-			require.Equal(t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(c.callControl(c.router, method, nil)), method)
+			require.Equal(
+				t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(c.callControl(c.router, method, nil)), method,
+			)
 		}
 		_, err = admin.ListKeys(c.ctx, router)
 		require.Equal(t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(err))
@@ -313,13 +346,17 @@ func TestClientKeyIsLimitedToItsGrantsAndRevocable(t *testing.T) {
 		require.ErrorIs(t, c.put(writer, "runs", "refused"), client.ErrUnauthenticated)
 		keys, err := admin.ListKeys(c.ctx, c.router)
 		require.NoError(t, err)
-		require.Contains(t, keys, admin.Key{ID: key.ID, Name: "pipeline", IsRevoked: true, Grants: []admin.Grant{}, CreatedAt: key.CreatedAt})
+		require.Contains(t, keys, admin.Key{
+			ID: key.ID, Name: "pipeline", IsRevoked: true, Grants: []admin.Grant{}, CreatedAt: key.CreatedAt,
+		})
 	})
 }
 
 func TestUpdatedRepairDelayTakesEffect(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		_, err := admin.UpdateSettings(c.ctx, c.router, func(settings *protocol.Settings) { settings.RepairDelayMs = 5000 })
+		_, err := admin.UpdateSettings(c.ctx, c.router, func(settings *protocol.Settings) {
+			settings.RepairDelayMs = 5000
+		})
 		require.NoError(t, err)
 		c.GetNode("storage-1").Kill()
 		c.waitForNode("storage-1", 8*time.Second, func(node admin.NodeStatus) bool { return node.State == "lost" })
@@ -339,9 +376,16 @@ func TestThousandNodesShareEpochs(t *testing.T) {
 		for index := range 1000 {
 			calls.Go(func() {
 				time.Sleep(rand.N(2 * time.Second))
-				node := &protocol.Node{Name: fmt.Sprint("gateway-", index), Role: protocol.Role_ROLE_GATEWAY, Address: "gateway:80"}
+				node := &protocol.Node{
+					Name: fmt.Sprint("gateway-", index), Role: protocol.Role_ROLE_GATEWAY, Address: "gateway:80",
+				}
 				node.Revision = protocol.LatestRevision
-				assert.NoError(t, c.callControl(router, protocol.Method_REGISTER_NODE, &protocol.RegisterNodeRequest{Node: node, StartId: 1}))
+				assert.NoError(
+					t,
+					c.callControl(
+						router, protocol.Method_REGISTER_NODE, &protocol.RegisterNodeRequest{Node: node, StartId: 1},
+					),
+				)
 			})
 		}
 		calls.Wait()

@@ -36,7 +36,8 @@ func isDeletionInProgress(bucket *protocol.Bucket) bool {
 // beginDeletion starts sealing a bucket, unless a deletion is in progress, or succeeded or was refused after
 // knownEpoch. It returns the bucket's seal generation.
 func (d *draft) beginDeletion(bucketID protocol.BucketID, knownEpoch uint64) (uint64, error) {
-	if err := checkMigrated(d.Settings); err != nil {
+	err := checkMigrated(d.Settings)
+	if err != nil {
 		return 0, err
 	}
 	bucket := findBucket(d.Buckets, bucketID)
@@ -53,7 +54,8 @@ func (d *draft) beginDeletion(bucketID protocol.BucketID, knownEpoch uint64) (ui
 
 // advanceDeletion records the result of a generation's round. It ignores that of an earlier generation.
 func (d *draft) advanceDeletion(bucketID protocol.BucketID, generation uint64, result roundResult) {
-	switch bucket := findBucket(d.Buckets, bucketID); {
+	bucket := findBucket(d.Buckets, bucketID)
+	switch {
 	case (bucket == nil) || (bucket.SealGeneration != generation):
 	case bucket.IsUnsealing:
 		bucket.IsUnsealing = false
@@ -75,8 +77,11 @@ func (d *draft) advanceDeletion(bucketID protocol.BucketID, generation uint64, r
 }
 
 // deleteBucket starts a deletion and waits for its result, which any later leader can produce as well.
-func (s *Service) deleteBucket(ctx context.Context, call *rpc.Call, request *protocol.DeleteBucketRequest) (rpc.Message, error) {
-	if err := s.authorizeChange(call.KeyID()); err != nil {
+func (s *Service) deleteBucket(
+	ctx context.Context, call *rpc.Call, request *protocol.DeleteBucketRequest,
+) (rpc.Message, error) {
+	err := s.authorizeChange(call.KeyID())
+	if err != nil {
 		return nil, err
 	}
 	var generation, knownEpoch uint64
@@ -95,7 +100,8 @@ func (s *Service) deleteBucket(ctx context.Context, call *rpc.Call, request *pro
 			return nil, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN,
 				"the deletion of bucket %d has not ended: %v", request.BucketId, err)
 		}
-		switch bucket := view.Bucket(request.BucketId); {
+		bucket := view.Bucket(request.BucketId)
+		switch {
 		case view.IsBucketDeleted(request.BucketId) || (bucket.DeletionEpoch > knownEpoch):
 			return &protocol.MapChange{Epoch: view.Epoch()}, nil
 		case bucket.RefusalEpoch > knownEpoch:
@@ -182,7 +188,8 @@ func (s *Service) runRound(bucket *protocol.Bucket, settings *protocol.Settings)
 	// A seal delays requests, so none is sent unless every shard is reachable and holds no object.
 	probe := command.CloneVT()
 	probe.GetSealBucket().IsProbe = true
-	if err := s.proposeToAllShards(ctx, settings.ShardCount, probe); err != nil {
+	err := s.proposeToAllShards(ctx, settings.ShardCount, probe)
+	if err != nil {
 		return err
 	}
 	return s.proposeToAllShards(ctx, settings.ShardCount, command)

@@ -96,7 +96,8 @@ func getRecord[ID ~uint32, Record interface{ GetId() ID }](records []Record, id 
 
 // findRecord returns the first record that matches, or nil.
 func findRecord[Record any](records []*Record, match func(*Record) bool) *Record {
-	if index := slices.IndexFunc(records, match); index >= 0 {
+	index := slices.IndexFunc(records, match)
+	if index >= 0 {
 		return records[index]
 	}
 	return nil
@@ -118,9 +119,13 @@ func (d *draft) listDisks(nodeID protocol.NodeID) (disks []*protocol.Disk) {
 
 // holdsData reports whether the map assigns a disk or a replica to a node.
 func (d *draft) holdsData(nodeID protocol.NodeID) bool {
-	return slices.ContainsFunc(d.Disks, func(disk *protocol.Disk) bool { return disk.NodeId == nodeID && disk.State != stateRemoved }) ||
+	return slices.ContainsFunc(d.Disks, func(disk *protocol.Disk) bool {
+		return disk.NodeId == nodeID && disk.State != stateRemoved
+	}) ||
 		slices.ContainsFunc(d.Groups, func(group *protocol.Group) bool {
-			return slices.ContainsFunc(group.Replicas, func(replica *protocol.Replica) bool { return replica.NodeID() == nodeID })
+			return slices.ContainsFunc(group.Replicas, func(replica *protocol.Replica) bool {
+				return replica.NodeID() == nodeID
+			})
 		})
 }
 

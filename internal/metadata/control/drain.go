@@ -167,12 +167,14 @@ func (d *draft) checkReplicaCapacity(drained *protocol.Node) error {
 	}
 	if len(machines) < int(d.Settings.ReplicaCount) {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"the drain would leave %d metadata machines, but replica_count is %d; add a metadata server first", len(machines), d.Settings.ReplicaCount)
+			"the drain would leave %d metadata machines, but replica_count is %d; add a metadata server first",
+			len(machines), d.Settings.ReplicaCount)
 	}
 	return nil
 }
 
-// finishDrains removes the draining disks that every shard has reported drained, and the draining nodes that hold nothing.
+// finishDrains removes the draining disks that every shard has reported drained, and the draining nodes that hold
+// nothing.
 func (d *draft) finishDrains(reports map[protocol.ShardID]*protocol.GroupReport) {
 	drainedShardCounts := map[protocol.DiskID]uint32{}
 	for shardID := range protocol.ShardID(d.Settings.ShardCount) {

@@ -21,7 +21,8 @@ const (
 func newTestSettings(shardCount uint32) *protocol.Settings {
 	return &protocol.Settings{
 		ShardCount: shardCount, ReplicaCount: 3, DataFragmentCount: 2, ParityFragmentCount: 1,
-		ReadLeaseMs: 300_000, WriteIdRetentionMs: 86_400_000, StageTimeoutMs: 300_000, MultipartTimeoutMs: 86_400_000, RepairDelayMs: 60_000,
+		ReadLeaseMs: 300_000, WriteIdRetentionMs: 86_400_000, StageTimeoutMs: 300_000, MultipartTimeoutMs: 86_400_000,
+		RepairDelayMs:    60_000,
 		MinFragmentBytes: 1024, RepairBytesPerSecond: 1 << 20, ScrubBytesPerSecond: 1 << 20,
 	}
 }
@@ -85,7 +86,9 @@ func (f *mapFixture) commit(apply func(*draft) error) error {
 }
 
 func (f *mapFixture) newRegistration(node *protocol.Node, disks ...*protocol.Disk) *protocol.RegisterNodeRequest {
-	return &protocol.RegisterNodeRequest{Node: node, Disks: disks, StartId: rand.Uint64(), PreviousStartId: f.NodeByName(node.Name).GetStartId()}
+	return &protocol.RegisterNodeRequest{
+		Node: node, Disks: disks, StartId: rand.Uint64(), PreviousStartId: f.NodeByName(node.Name).GetStartId(),
+	}
 }
 
 func (f *mapFixture) send(request *protocol.RegisterNodeRequest) (response *protocol.RegisterNodeResponse, err error) {

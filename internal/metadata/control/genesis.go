@@ -10,8 +10,12 @@ import (
 // NewGenesis returns the map of epoch 1. The result does not depend on the order of metadataNodes,
 // whose IDs follow the order of their names. With fewer nodes than replica_count, each group starts
 // with one replica per node.
-func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adminKey *protocol.AccessKey) *protocol.ClusterMap {
-	genesis := (&protocol.ClusterMap{Epoch: 1, Settings: settings, Nodes: metadataNodes, Keys: []*protocol.AccessKey{adminKey}}).CloneVT()
+func NewGenesis(
+	settings *protocol.Settings, metadataNodes []*protocol.Node, adminKey *protocol.AccessKey,
+) *protocol.ClusterMap {
+	genesis := (&protocol.ClusterMap{
+		Epoch: 1, Settings: settings, Nodes: metadataNodes, Keys: []*protocol.AccessKey{adminKey},
+	}).CloneVT()
 	genesis.Keys[0].IsAdmin = true
 	slices.SortFunc(genesis.Nodes, func(a, b *protocol.Node) int { return cmp.Compare(a.Name, b.Name) })
 	for index, node := range genesis.Nodes {
@@ -36,7 +40,8 @@ func NewGenesis(settings *protocol.Settings, metadataNodes []*protocol.Node, adm
 			balancer.links = links
 		}
 		for range settings.ReplicaCount {
-			if node := balancer.chooseNode(group, group.Replicas); node != nil {
+			node := balancer.chooseNode(group, group.Replicas)
+			if node != nil {
 				balancer.addReplica(group, node)
 			}
 		}

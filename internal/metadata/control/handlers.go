@@ -20,27 +20,32 @@ func (s *Service) registerHandlers() {
 	rpc.Handle(server, protocol.Method_DELETE_BUCKET, rpc.AccessKey, s.deleteBucket)
 	rpc.Handle(server, protocol.Method_GET_STATUS, rpc.AccessAdmin, s.getStatus)
 	rpc.Handle(server, protocol.Method_REPORT_ACTIVITY, rpc.AccessKey, s.receiveActivity)
-	handleChange(s, protocol.Method_CREATE_BUCKET, rpc.AccessKey, func(d *draft, request *protocol.CreateBucketRequest) error {
-		return d.createBucket(request, s.options.WallClock().UnixMilli())
-	})
+	handleChange(s, protocol.Method_CREATE_BUCKET, rpc.AccessKey,
+		func(d *draft, request *protocol.CreateBucketRequest) error {
+			return d.createBucket(request, s.options.WallClock().UnixMilli())
+		})
 	handleChange(s, protocol.Method_UPDATE_BUCKET, rpc.AccessKey, (*draft).updateBucket)
-	handleChange(s, protocol.Method_CREATE_KEY, rpc.AccessAdmin, func(d *draft, request *protocol.CreateKeyRequest) error {
-		err := d.checkKeyRequestAge(request)
-		if err != nil {
-			return err
-		}
-		return d.createKey(request.Key, s.options.WallClock().UnixMilli())
-	})
-	handleChange(s, protocol.Method_REVOKE_KEY, rpc.AccessAdmin, func(d *draft, request *protocol.RevokeKeyRequest) error {
-		return d.revokeKey(request.Id)
-	})
+	handleChange(s, protocol.Method_CREATE_KEY, rpc.AccessAdmin,
+		func(d *draft, request *protocol.CreateKeyRequest) error {
+			err := d.checkKeyRequestAge(request)
+			if err != nil {
+				return err
+			}
+			return d.createKey(request.Key, s.options.WallClock().UnixMilli())
+		})
+	handleChange(s, protocol.Method_REVOKE_KEY, rpc.AccessAdmin,
+		func(d *draft, request *protocol.RevokeKeyRequest) error {
+			return d.revokeKey(request.Id)
+		})
 	collectReports := func(d *draft) *observation { return s.observer.collectReports(clustermap.New(d.base)) }
-	handleChange(s, protocol.Method_DRAIN_NODE, rpc.AccessAdmin, func(d *draft, request *protocol.DrainNodeRequest) error {
-		return d.drainNode(request, collectReports(d))
-	})
-	handleChange(s, protocol.Method_DRAIN_DISK, rpc.AccessAdmin, func(d *draft, request *protocol.DrainDiskRequest) error {
-		return d.drainDisk(request, collectReports(d))
-	})
+	handleChange(s, protocol.Method_DRAIN_NODE, rpc.AccessAdmin,
+		func(d *draft, request *protocol.DrainNodeRequest) error {
+			return d.drainNode(request, collectReports(d))
+		})
+	handleChange(s, protocol.Method_DRAIN_DISK, rpc.AccessAdmin,
+		func(d *draft, request *protocol.DrainDiskRequest) error {
+			return d.drainDisk(request, collectReports(d))
+		})
 	handleChange(s, protocol.Method_CANCEL_DRAIN, rpc.AccessAdmin, (*draft).cancelDrain)
 	recoverGroups := func(d *draft, request *protocol.RecoverGroupsRequest) error {
 		return d.recoverGroups(request, s.options.WallClock())
@@ -56,9 +61,10 @@ func (s *Service) registerHandlers() {
 	}
 	handleChange(s, protocol.Method_SET_MAINTENANCE, rpc.AccessAdmin, setMaintenance)
 	handleChange(s, protocol.Method_FORGET_MOUNT, rpc.AccessAdmin, (*draft).forgetMount)
-	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin, func(d *draft, request *protocol.UpdateSettingsRequest) error {
-		return d.updateSettings(request.Settings)
-	})
+	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin,
+		func(d *draft, request *protocol.UpdateSettingsRequest) error {
+			return d.updateSettings(request.Settings)
+		})
 }
 
 // handleChange registers a method that is one change to the map and returns MapChange.
@@ -67,17 +73,19 @@ func handleChange[Request any, Pointer interface {
 	rpc.Message
 	proto.Message
 }](s *Service, method protocol.Method, access rpc.Access, apply func(*draft, *Request) error) {
-	rpc.Handle[Request, Pointer](s.options.Server, method, access, func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
-		if err := s.authorizeChange(call.KeyID()); err != nil {
-			return nil, err
-		}
-		s.restrictRetentionChange(call, request)
-		epoch, err := s.commit(ctx, &change{
-			apply:   func(d *draft) error { return apply(d, request) },
-			audited: s.newAuditedChange(call, method, Pointer(request)),
+	rpc.Handle[Request, Pointer](s.options.Server, method, access,
+		func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
+			err := s.authorizeChange(call.KeyID())
+			if err != nil {
+				return nil, err
+			}
+			s.restrictRetentionChange(call, request)
+			epoch, err := s.commit(ctx, &change{
+				apply:   func(d *draft) error { return apply(d, request) },
+				audited: s.newAuditedChange(call, method, Pointer(request)),
+			})
+			return &protocol.MapChange{Epoch: epoch}, err
 		})
-		return &protocol.MapChange{Epoch: epoch}, err
-	})
 }
 
 // authorizeChange requires the least that any change needs: an administrator key, or a write grant on every bucket.
@@ -95,10 +103,13 @@ func (s *Service) authorizeChange(keyID string) error {
 	return err
 }
 
-func (s *Service) registerNode(ctx context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest) (rpc.Message, error) {
+func (s *Service) registerNode(
+	ctx context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest,
+) (rpc.Message, error) {
 	var response *protocol.RegisterNodeResponse
 	epoch, err := s.commit(ctx, &change{isRegistration: true, apply: func(d *draft) (err error) {
-		if response, err = d.registerNode(request); response.GetNodeId() != 0 {
+		response, err = d.registerNode(request)
+		if response.GetNodeId() != 0 {
 			s.observer.recordRegistration(response.NodeId, response.DiskIds)
 		}
 		return err
@@ -110,13 +121,17 @@ func (s *Service) registerNode(ctx context.Context, _ *rpc.Call, request *protoc
 	return response, nil
 }
 
-func (s *Service) receiveHeartbeat(_ context.Context, _ *rpc.Call, request *protocol.HeartbeatRequest) (rpc.Message, error) {
+func (s *Service) receiveHeartbeat(
+	_ context.Context, _ *rpc.Call, request *protocol.HeartbeatRequest,
+) (rpc.Message, error) {
 	view, _, err := s.getLeaderView()
 	if err != nil {
 		return nil, err
 	}
 	if view.Node(request.NodeId) == nil {
-		return nil, protocol.Errorf(protocol.Code_STALE_MAP, "node %d is not in the cluster map at epoch %d", request.NodeId, view.Epoch())
+		return nil, protocol.Errorf(
+			protocol.Code_STALE_MAP, "node %d is not in the cluster map at epoch %d", request.NodeId, view.Epoch(),
+		)
 	}
 	syncCounts := s.observer.recordHeartbeat(view, request)
 	return &protocol.HeartbeatResponse{SyncCounts: syncCounts, ClusterUnixMs: s.observer.getClusterUnixMs()}, nil
@@ -135,7 +150,9 @@ func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.
 	return reply, nil
 }
 
-func (s *Service) watchMap(ctx context.Context, call *rpc.Call, request *protocol.WatchMapRequest) (rpc.Message, error) {
+func (s *Service) watchMap(
+	ctx context.Context, call *rpc.Call, request *protocol.WatchMapRequest,
+) (rpc.Message, error) {
 	reply, err := s.publisher.watch(ctx, request, call.KeyID())
 	if err != nil {
 		return nil, err

@@ -53,7 +53,8 @@ func addIncrease(total histogram.Histogram, previous, current []uint64) histogra
 
 // addProgress adds the work that a node did between two heartbeats to the present interval.
 func (h *history) addProgress(previous, current *protocol.HeartbeatRequest) {
-	before, after := previous.Activity, current.Activity
+	before := previous.Activity
+	after := current.Activity
 	h.totals.commitCount += computeIncrease(before.GetCommitCount(), after.GetCommitCount())
 	h.totals.lookupCount += computeIncrease(before.GetLookupCount(), after.GetLookupCount())
 	h.totals.commitLatencies = addIncrease(h.totals.commitLatencies,
@@ -61,26 +62,32 @@ func (h *history) addProgress(previous, current *protocol.HeartbeatRequest) {
 	h.totals.lookupLatencies = addIncrease(h.totals.lookupLatencies,
 		before.GetLookupLatencyCounts(), after.GetLookupLatencyCounts())
 	for _, disk := range current.Disks {
-		if old := findRecord(previous.Disks, func(old *protocol.DiskReport) bool { return old.DiskId == disk.DiskId }); old != nil {
+		old := findRecord(previous.Disks, func(old *protocol.DiskReport) bool { return old.DiskId == disk.DiskId })
+		if old != nil {
 			h.totals.reclaimedBytes += computeIncrease(old.ReclaimedBytes, disk.ReclaimedBytes)
 		}
 	}
 	for _, group := range current.Groups {
 		if group.Repair.GetRepairedBytes() > 0 {
-			old := findRecord(previous.Groups, func(old *protocol.GroupReport) bool { return old.GroupId == group.GroupId })
+			old := findRecord(previous.Groups, func(old *protocol.GroupReport) bool {
+				return old.GroupId == group.GroupId
+			})
 			h.totals.repairedBytes += computeIncrease(old.GetRepair().GetRepairedBytes(), group.Repair.RepairedBytes)
 		}
 	}
 }
 
-// sample appends a sample if sampleInterval has passed. It discards an interval that spans a pause or a loss of leadership.
+// sample appends a sample if sampleInterval has passed. It discards an interval that spans a pause or a loss of
+// leadership.
 func (h *history) sample(observed *observation, wallTime time.Time) {
 	elapsed := time.Since(h.intervalStart)
 	if elapsed < sampleInterval-planInterval/2 {
 		return
 	}
-	totals, seconds := h.totals, elapsed.Seconds()
-	h.intervalStart, h.totals = time.Now(), intervalTotals{}
+	totals := h.totals
+	seconds := elapsed.Seconds()
+	h.intervalStart = time.Now()
+	h.totals = intervalTotals{}
 	if elapsed > 2*sampleInterval {
 		return
 	}

@@ -23,7 +23,7 @@ const countCostDivisor = 16
 // leaderPlacement assigns groups to preferred leaders for given rates. It does not modify the groups.
 //
 // A placement costs the sum of the servers' squared loads, plus countCost times that of their squared group counts.
-// Every move lowers that cost, so a placement settles while its rates are constant. The map holds the rates, and
+// Every move lowers that cost, so a placement converges while its rates are constant. The map holds the rates, and
 // they are replaced only for a clear gain. So neither noise nor a new control leader moves a leader.
 type leaderPlacement struct {
 	// groups is ordered by rate, so that a server gives away its other groups before a hot one.
@@ -42,12 +42,15 @@ type leaderPlacement struct {
 	countCost   float64
 }
 
-func (b *balancer) newLeaderPlacement(reports map[protocol.ShardID]*protocol.GroupReport, rates shardRates) *leaderPlacement {
+func (b *balancer) newLeaderPlacement(
+	reports map[protocol.ShardID]*protocol.GroupReport, rates shardRates,
+) *leaderPlacement {
 	p := &leaderPlacement{
 		groups: slices.Clone(b.Groups), eligibleNodeIDs: map[protocol.GroupID][]protocol.NodeID{}, rates: rates,
 		meanNodeRate: rates.sumRates() / int64(max(len(b.candidates), 1)),
 		baseWeight:   1 + rates.sumRates()/int64(10*len(b.Groups)),
-		leaderIDs:    map[protocol.GroupID]protocol.NodeID{}, loads: map[protocol.NodeID]int64{}, groupCounts: map[protocol.NodeID]int64{},
+		leaderIDs:    map[protocol.GroupID]protocol.NodeID{}, loads: map[protocol.NodeID]int64{},
+		groupCounts: map[protocol.NodeID]int64{},
 	}
 	meanGroupRate := float64(rates.sumRates()) / float64(len(b.Groups))
 	p.countCost = meanGroupRate * meanGroupRate / countCostDivisor

@@ -30,7 +30,8 @@ func newPeakRates(seed uint64) shardRates {
 
 // measureImbalance returns the highest rate of a server that leads several shards, divided by the mean of all.
 func (m *raftModel) measureImbalance() float64 {
-	nodeRates, shardCounts := map[protocol.NodeID]int64{}, map[protocol.NodeID]int{}
+	nodeRates := map[protocol.NodeID]int64{}
+	shardCounts := map[protocol.NodeID]int{}
 	for shardID, rate := range m.load.rates {
 		nodeID := m.Group(protocol.GroupID(shardID)).PreferredLeaderNodeId
 		nodeRates[nodeID] += int64(rate)

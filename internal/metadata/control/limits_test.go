@@ -63,8 +63,9 @@ func (f *mapFixture) addFleet(state protocol.State) {
 		for index := range protocol.DiskID(MaxDiskCount) {
 			mountPoint := fmt.Sprintf("/srv/disks/wwn-0x5000c500%08x", index)
 			d.Disks = append(d.Disks, &protocol.Disk{
-				Id: index + 1, NodeId: firstNodeID + protocol.NodeID(index/12), StoreId: uint64(index) + 1000, State: state,
-				Path: mountPoint + "/cpstore", MountPoint: mountPoint,
+				Id: index + 1, NodeId: firstNodeID + protocol.NodeID(index/12), StoreId: uint64(index) + 1000,
+				State: state,
+				Path:  mountPoint + "/cpstore", MountPoint: mountPoint,
 				CapacityBytes: 16e12, FreeBytes: 8e12, StoredBytes: 8e12,
 			})
 		}
@@ -92,7 +93,9 @@ func TestStatusOfLargestClusterFitsInOneReply(t *testing.T) {
 	for _, node := range f.Nodes() {
 		observed.nodes[node.Id] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{
 			NodeId: node.Id, Version: "v0.2.0",
-			RecommendedSysctls: []string{"net.ipv4.tcp_slow_start_after_idle=0", "net.ipv4.tcp_congestion_control=cubic"},
+			RecommendedSysctls: []string{
+				"net.ipv4.tcp_slow_start_after_idle=0", "net.ipv4.tcp_congestion_control=cubic",
+			},
 		}}
 	}
 	for _, disk := range f.Disks() {

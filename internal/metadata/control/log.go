@@ -18,8 +18,12 @@ func logDelta(logger *slog.Logger, previous *clustermap.View, delta *protocol.Cl
 			"state", node.State, "is_down", node.IsDown, "is_slow", node.IsSlow)
 	}
 	for _, disk := range delta.Disks {
-		if old := previous.Disk(disk.Id); old.GetState() != disk.State || old.GetIsOffline() != disk.IsOffline {
-			logger.Info("disk changed", "disk_id", disk.Id, "node_id", disk.NodeId, "path", disk.Path, "state", disk.State, "is_offline", disk.IsOffline)
+		old := previous.Disk(disk.Id)
+		if old.GetState() != disk.State || old.GetIsOffline() != disk.IsOffline {
+			logger.Info(
+				"disk changed", "disk_id", disk.Id, "node_id", disk.NodeId, "path", disk.Path, "state", disk.State,
+				"is_offline", disk.IsOffline,
+			)
 		}
 	}
 	for _, group := range delta.Groups {
@@ -28,7 +32,8 @@ func logDelta(logger *slog.Logger, previous *clustermap.View, delta *protocol.Cl
 			memberNodeIDs = append(memberNodeIDs, replica.NodeID())
 		}
 		logger.Info("group changed", "group_id", group.Id, "member_node_ids", memberNodeIDs,
-			"leaving_count", len(group.Replicas)-len(memberNodeIDs), "preferred_leader_node_id", group.PreferredLeaderNodeId)
+			"leaving_count", len(group.Replicas)-len(memberNodeIDs), "preferred_leader_node_id",
+			group.PreferredLeaderNodeId)
 	}
 	for _, bucket := range delta.Buckets {
 		if !isDeletionInProgress(bucket) {

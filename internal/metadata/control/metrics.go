@@ -44,9 +44,18 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		value      float64
 	}{
 		{"map_epoch", "Epoch of the cluster map.", float64(status.Epoch)},
-		{"under_replicated_shards", "Raft groups with a replica that is down or not yet a caught-up voter.", float64(status.UnderReplicatedShardCount)},
-		{"leaderless_shards", "Raft groups without a recent report from a leader.", float64(status.LeaderlessShardCount)},
-		{"diverged_replicas", "Metadata replicas whose state differs from another's.", float64(len(status.Divergences))},
+		{
+			"under_replicated_shards", "Raft groups with a replica that is down or not yet a caught-up voter.",
+			float64(status.UnderReplicatedShardCount),
+		},
+		{
+			"leaderless_shards", "Raft groups without a recent report from a leader.",
+			float64(status.LeaderlessShardCount),
+		},
+		{
+			"diverged_replicas", "Metadata replicas whose state differs from another's.",
+			float64(len(status.Divergences)),
+		},
 		{"objects", "Objects in the shards that have a leader.", float64(status.ObjectCount)},
 		{"object_bytes", "Size of the objects in the shards that have a leader.", float64(status.ObjectBytes)},
 		{"degraded_stripes", "Stripes known to lack a fragment.",
@@ -73,7 +82,10 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"slow_nodes", "Metadata servers that lead no shard because they are slow.", float64(status.SlowNodeCount)},
 		{"max_clock_skew_seconds", "Largest offset of a clock from the median.", float64(status.MaxClockSkewMs) / 1000},
 		{"offline_disks", "Disks that their running server cannot use.", float64(status.Capacity.OfflineDiskCount)},
-		{"lost_disks", "Disks whose fragments are rebuilt elsewhere because of an outage.", float64(status.Repair.LostDiskCount)},
+		{
+			"lost_disks", "Disks whose fragments are rebuilt elsewhere because of an outage.",
+			float64(status.Repair.LostDiskCount),
+		},
 		{"draining_disks", "Disks that are being emptied for removal.", float64(status.Repair.DrainingDiskCount)},
 		{"capacity_bytes", "Capacity of the active disks.", float64(status.Capacity.TotalBytes)},
 		{"free_bytes", "Free space of the active disks.", float64(status.Capacity.FreeBytes)},
@@ -82,12 +94,24 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"max_disk_used_ratio", "Used share of the fullest active disk.", status.Capacity.MaxDiskUsedRatio},
 		{"max_metadata_disk_used_ratio", "Used share of the fullest metadata disk, with its reserve.",
 			status.ComputeMaxMetadataUsedRatio()},
-		{"queued_deletes", "Fragment deletes that no disk has acknowledged yet.", float64(status.Reclamation.QueuedDeleteCount)},
+		{
+			"queued_deletes", "Fragment deletes that no disk has acknowledged yet.",
+			float64(status.Reclamation.QueuedDeleteCount),
+		},
 		{"unreclaimed_bytes", "Deleted data that still takes space.", float64(status.Reclamation.UnreclaimedBytes)},
-		{"unconfirmed_fragments", "Stored fragments whose write is uncommitted, or aborted and not yet reclaimed.", float64(status.Reclamation.UnconfirmedFragmentCount)},
-		{"oldest_unconfirmed_fragment_age_seconds", "Upper bound on the age of the oldest unreclaimed aborted write on a reporting disk, except stripes attached to an upload.", status.Reclamation.OldestUnconfirmedAgeSeconds},
+		{
+			"unconfirmed_fragments", "Stored fragments whose write is uncommitted, or aborted and not yet reclaimed.",
+			float64(status.Reclamation.UnconfirmedFragmentCount),
+		},
+		{
+			"oldest_unconfirmed_fragment_age_seconds",
+			"Upper bound on the age of the oldest unreclaimed aborted write on a reporting disk, except stripes " +
+				"attached to an upload.", status.Reclamation.OldestUnconfirmedAgeSeconds,
+		},
 	} {
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc("cpstore_cluster_"+gauge.name, gauge.help, nil, nil), prometheus.GaugeValue, gauge.value)
+		output <- prometheus.MustNewConstMetric(
+			prometheus.NewDesc("cpstore_cluster_"+gauge.name, gauge.help, nil, nil), prometheus.GaugeValue, gauge.value,
+		)
 	}
 }
 

@@ -23,15 +23,20 @@ func gatherGauges(t *testing.T, registry *prometheus.Registry) map[string]float6
 }
 
 func TestLeaderExportsEveryMetricOfTheAlertRules(t *testing.T) {
-	f, observed := newMapFixture(t), newObservation()
+	f := newMapFixture(t)
+	observed := newObservation()
 	f.addStorageNodes(2)
 	report := newUsableReport()
-	report.OldestUnconfirmedAgeMs, report.FreeBytes = 1_000_000, 10*gibibyte
+	report.OldestUnconfirmedAgeMs = 1_000_000
+	report.FreeBytes = 10 * gibibyte
 	report.UnreclaimedBytes = 8192
 	observed.nodes[testStorageNodeID] = nodeObservation{heartbeat: newDiskHeartbeat(report)}
 	observed.nodes[1] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{Groups: []*protocol.GroupReport{
 		{GroupId: 0, QueuedDeleteCount: 5, Repair: &protocol.RepairReport{DegradedStripeCount: 3}},
-		{GroupId: 1, QueuedDeleteCount: 6, Repair: &protocol.RepairReport{DegradedStripeCount: 4, UnreadableStripeCount: 1}},
+		{
+			GroupId: 1, QueuedDeleteCount: 6,
+			Repair: &protocol.RepairReport{DegradedStripeCount: 4, UnreadableStripeCount: 1},
+		},
 	}}}
 	observed.indexReports(f.View)
 	f.Node(1).IsSlow = true
@@ -70,6 +75,8 @@ func TestAlertRules(t *testing.T) {
 	if err != nil {
 		t.Skip("promtool is not on PATH")
 	}
-	output, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "../../../deploy/alerts_test.yml").CombinedOutput()
+	output, err := exec.CommandContext(
+		t.Context(), promtool, "test", "rules", "../../../deploy/alerts_test.yml",
+	).CombinedOutput()
 	require.NoError(t, err, string(output))
 }

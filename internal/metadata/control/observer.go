@@ -49,7 +49,8 @@ func (o *observer) recordHeartbeat(view *clustermap.View, heartbeat *protocol.He
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	now := time.Now()
-	if previous := o.nodes[heartbeat.NodeId]; previous != nil && previous.heartbeat != nil && now.Sub(previous.heardAt) < downTimeout {
+	previous := o.nodes[heartbeat.NodeId]
+	if previous != nil && previous.heartbeat != nil && now.Sub(previous.heardAt) < downTimeout {
 		o.history.addProgress(previous.heartbeat, heartbeat)
 		o.load.addProgress(previous.heartbeat, heartbeat, now.Sub(previous.heardAt))
 	}
@@ -59,7 +60,8 @@ func (o *observer) recordHeartbeat(view *clustermap.View, heartbeat *protocol.He
 			o.diskUsableAt[report.DiskId] = now
 		}
 	}
-	if count, known := heartbeat.SyncCount, o.syncCounts[heartbeat.NodeId]; count != nil && (count.StoreId != known.GetStoreId() || count.Count > known.GetCount()) {
+	count, known := heartbeat.SyncCount, o.syncCounts[heartbeat.NodeId]
+	if count != nil && (count.StoreId != known.GetStoreId() || count.Count > known.GetCount()) {
 		o.syncCounts[heartbeat.NodeId] = count
 	}
 	counts := make([]*protocol.SyncCount, 0, len(o.syncCounts))
@@ -80,7 +82,8 @@ func (o *observer) recordRegistration(nodeID protocol.NodeID, diskIDs []protocol
 	}
 }
 
-// observe summarizes the heartbeats. A new term, or a gap of maxObservationGap since the previous call, starts a grace period.
+// observe summarizes the heartbeats. A new term, or a gap of maxObservationGap since the previous call, starts a grace
+// period.
 func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
@@ -89,7 +92,8 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 		o.graceStart = now
 		o.load = newLoadTracker(now)
 	}
-	o.term, o.observedAt = term, now
+	o.term = term
+	o.observedAt = now
 	graceAge := now.Sub(o.graceStart)
 
 	o.updateClocksLocked(view, now)
@@ -97,7 +101,8 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 	observed.clockSkewsMs = o.clocks.skewsMs
 	for _, node := range view.Nodes() {
 		state := nodeObservation{silence: graceAge}
-		if record := o.nodes[node.Id]; record != nil {
+		record := o.nodes[node.Id]
+		if record != nil {
 			age := now.Sub(record.heardAt)
 			state.silence = min(age, graceAge)
 			if age < reportLifetime {
@@ -135,7 +140,9 @@ func newObservation() *observation {
 
 // indexReports rebuilds the report indexes from the fresh heartbeats. Of two reports on a group, the higher term wins.
 func (o *observation) indexReports(view *clustermap.View) {
-	o.diskReports, o.groupReports, o.leaderNodeIDs = map[protocol.DiskID]*protocol.DiskReport{}, map[protocol.GroupID]*protocol.GroupReport{}, map[protocol.GroupID]protocol.NodeID{}
+	o.diskReports = map[protocol.DiskID]*protocol.DiskReport{}
+	o.groupReports = map[protocol.GroupID]*protocol.GroupReport{}
+	o.leaderNodeIDs = map[protocol.GroupID]protocol.NodeID{}
 	o.groupCount = len(view.Groups())
 	for nodeID, node := range o.nodes {
 		for _, report := range node.heartbeat.GetDisks() {
@@ -146,7 +153,8 @@ func (o *observation) indexReports(view *clustermap.View) {
 		for _, report := range node.heartbeat.GetGroups() {
 			firstTerm := view.Group(report.GroupId).GetRecovery().GetFirstTerm()
 			if report.Term >= max(firstTerm, o.groupReports[report.GroupId].GetTerm()) {
-				o.groupReports[report.GroupId], o.leaderNodeIDs[report.GroupId] = report, nodeID
+				o.groupReports[report.GroupId] = report
+				o.leaderNodeIDs[report.GroupId] = nodeID
 			}
 		}
 	}

@@ -61,11 +61,13 @@ func (d *draft) plan(observed *observation) {
 	var candidates []*protocol.Node
 	for _, node := range d.Nodes {
 		updateNodeLiveness(node, observed.nodes[node.Id], getLostTimeout(node.Id))
-		if heartbeat := observed.nodes[node.Id].heartbeat; heartbeat != nil {
+		heartbeat := observed.nodes[node.Id].heartbeat
+		if heartbeat != nil {
 			node.Revision = heartbeat.Revision
 			node.MountPoint = cmp.Or(node.MountPoint, heartbeat.MountPoint)
 		}
-		if node.Role == protocol.Role_ROLE_METADATA && node.State == stateActive && observed.nodes[node.Id].heartbeat != nil {
+		if node.Role == protocol.Role_ROLE_METADATA && node.State == stateActive &&
+			observed.nodes[node.Id].heartbeat != nil {
 			candidates = append(candidates, node)
 		}
 	}
@@ -119,7 +121,8 @@ func updateNodeLiveness(node *protocol.Node, observed nodeObservation, lostTimeo
 }
 
 func updateDisk(disk *protocol.Disk, observed *observation, lostTimeout time.Duration) {
-	report, outage := observed.diskReports[disk.Id], observed.diskOutages[disk.Id]
+	report := observed.diskReports[disk.Id]
+	outage := observed.diskOutages[disk.Id]
 	if report != nil && !report.IsOffline {
 		disk.IsOffline = false
 		disk.Class = report.Class
@@ -128,11 +131,13 @@ func updateDisk(disk *protocol.Disk, observed *observation, lostTimeout time.Dur
 			disk.IsReplaced = false
 		}
 		if isSpaceUpdateNeeded(disk, report, observed.isSpaceUpdateDue) {
-			disk.CapacityBytes, disk.FreeBytes, disk.StoredBytes = report.CapacityBytes, report.FreeBytes, report.StoredBytes
+			disk.CapacityBytes = report.CapacityBytes
+			disk.FreeBytes = report.FreeBytes
+			disk.StoredBytes = report.StoredBytes
 		}
 		return
 	}
-	if report != nil || observed.nodes[disk.NodeId].heartbeat != nil && outage >= downTimeout {
+	if report != nil || (observed.nodes[disk.NodeId].heartbeat != nil && outage >= downTimeout) {
 		disk.IsOffline = true
 	}
 	if disk.State == stateActive && outage >= lostTimeout {
@@ -152,6 +157,7 @@ func isSpaceUpdateNeeded(disk *protocol.Disk, report *protocol.DiskReport, isDue
 	if isNearFull && differs(disk.FreeBytes, report.FreeBytes, 8) {
 		return true
 	}
-	return isDue && (differs(disk.FreeBytes, report.FreeBytes, 16) || differs(disk.StoredBytes, report.StoredBytes, 50) ||
-		differs(disk.CapacityBytes, report.CapacityBytes, 50))
+	return isDue &&
+		(differs(disk.FreeBytes, report.FreeBytes, 16) || differs(disk.StoredBytes, report.StoredBytes, 50) ||
+			differs(disk.CapacityBytes, report.CapacityBytes, 50))
 }

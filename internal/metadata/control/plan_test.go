@@ -30,7 +30,9 @@ func newDiskHeartbeat(reports ...*protocol.DiskReport) *protocol.HeartbeatReques
 }
 
 func newUsableReport() *protocol.DiskReport {
-	return &protocol.DiskReport{DiskId: 1, CapacityBytes: 100 * gibibyte, FreeBytes: 50 * gibibyte, StoredBytes: 40 * gibibyte}
+	return &protocol.DiskReport{
+		DiskId: 1, CapacityBytes: 100 * gibibyte, FreeBytes: 50 * gibibyte, StoredBytes: 40 * gibibyte,
+	}
 }
 
 // run plans once a second. heartbeat may be nil.
@@ -89,7 +91,9 @@ func TestElectedOrResumedLeaderGrantsGracePeriod(t *testing.T) {
 }
 
 func TestFailedOrUnlistedDiskIsOfflineThenLost(t *testing.T) {
-	for _, heartbeat := range []*protocol.HeartbeatRequest{newDiskHeartbeat(), newDiskHeartbeat(&protocol.DiskReport{DiskId: 1, IsOffline: true})} {
+	for _, heartbeat := range []*protocol.HeartbeatRequest{
+		newDiskHeartbeat(), newDiskHeartbeat(&protocol.DiskReport{DiskId: 1, IsOffline: true}),
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newLeaderFixture(t)
 			f.run(10*time.Second, heartbeat)
@@ -117,7 +121,8 @@ func TestSpaceUpdateThresholds(t *testing.T) {
 		{"nearly full", 2 * gibibyte, gibibyte, 40 * gibibyte, true, true},
 		{"no longer full", 0, 20 * gibibyte, 40 * gibibyte, true, true},
 	} {
-		disk, report := newDisk("/a", 1), newUsableReport()
+		disk := newDisk("/a", 1)
+		report := newUsableReport()
 		disk.StoredBytes = report.StoredBytes
 		disk.FreeBytes, report.FreeBytes, report.StoredBytes = test.recordedFree, test.reportedFree, test.reportedStored
 		require.Equal(t, test.expectedUrgent, isSpaceUpdateNeeded(disk, report, false), test.name)
@@ -130,7 +135,8 @@ func TestDiskIsRemovedOnlyWhenEveryShardReportsItDrained(t *testing.T) {
 	f.addStorageNodes(4)
 	require.NoError(t, f.drainNode("storage-1"))
 	planWithReports := func(groupIDs ...protocol.GroupID) {
-		heartbeat, observed := new(protocol.HeartbeatRequest), newObservation()
+		heartbeat := new(protocol.HeartbeatRequest)
+		observed := newObservation()
 		for _, groupID := range groupIDs {
 			repair := &protocol.RepairReport{DrainedDiskIds: []protocol.DiskID{1, 1, 2}, CountEpoch: f.Epoch()}
 			heartbeat.Groups = append(heartbeat.Groups, &protocol.GroupReport{GroupId: groupID, Repair: repair})
@@ -159,15 +165,20 @@ func TestHistoryDerivesRatesFromCounters(t *testing.T) {
 			// The process restarts every 100 seconds, which resets its counters.
 			uptime := second%100 + 1
 			heartbeat := newDiskHeartbeat(&protocol.DiskReport{DiskId: 1, ReclaimedBytes: 7 * uptime})
-			heartbeat.Activity = &protocol.Activity{CommitCount: 100 * uptime, CommitLatencyCounts: []uint64{0, 0, 0, 98 * uptime, 0, 2 * uptime}}
-			heartbeat.Groups = []*protocol.GroupReport{{Repair: &protocol.RepairReport{RepairedBytes: 5 * uptime, DegradedStripeCount: 3}}}
+			heartbeat.Activity = &protocol.Activity{
+				CommitCount: 100 * uptime, CommitLatencyCounts: []uint64{0, 0, 0, 98 * uptime, 0, 2 * uptime},
+			}
+			heartbeat.Groups = []*protocol.GroupReport{
+				{Repair: &protocol.RepairReport{RepairedBytes: 5 * uptime, DegradedStripeCount: 3}},
+			}
 			f.run(time.Second, heartbeat)
 		}
 		samples := f.observer.listSamples()
 		require.Len(t, samples, maxSampleCount)
 		for _, sample := range samples {
 			expected := &protocol.ActivitySample{
-				UnixMs: sample.UnixMs, CommitsPerSecond: 100, CommitP50Us: 8, CommitP99Us: 32, RepairedBytesPerSecond: 5, ReclaimedBytesPerSecond: 7, DegradedStripeCount: 3,
+				UnixMs: sample.UnixMs, CommitsPerSecond: 100, CommitP50Us: 8, CommitP99Us: 32,
+				RepairedBytesPerSecond: 5, ReclaimedBytesPerSecond: 7, DegradedStripeCount: 3,
 				// Only one of the shards reports.
 				IsCountIncomplete: true,
 			}

@@ -42,7 +42,8 @@ func (s *Service) enqueue(queued *change) error {
 
 // commit returns an epoch at which the change is in the map. Refusals are linearizable too.
 func (s *Service) commit(ctx context.Context, queued *change) (uint64, error) {
-	if err := s.enqueue(queued); err != nil {
+	err := s.enqueue(queued)
+	if err != nil {
 		return 0, err
 	}
 	select {
@@ -51,7 +52,9 @@ func (s *Service) commit(ctx context.Context, queued *change) (uint64, error) {
 	case <-ctx.Done():
 	case <-s.ctx.Done():
 	}
-	return 0, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "the request ended before its change to the cluster map was committed")
+	return 0, protocol.Errorf(
+		protocol.Code_OUTCOME_UNKNOWN, "the request ended before its change to the cluster map was committed",
+	)
 }
 
 // runProposer commits the queued changes, as one epoch per batch and one batch at a time.
@@ -71,7 +74,8 @@ func (s *Service) runProposer() {
 		hasRegistration := false
 		for _, queued := range batch {
 			hasRegistration = hasRegistration || queued.isRegistration
-			if queued.epoch = epoch; err != nil {
+			queued.epoch = epoch
+			if err != nil {
 				// A refusal may depend on an earlier change of the batch, so it is withdrawn as well.
 				queued.err = err
 			}
@@ -108,8 +112,12 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 	if err != nil {
 		return 0, false, err
 	}
-	if isApplied, _ := result.(bool); !isApplied {
-		return 0, false, protocol.Errorf(protocol.Code_UNAVAILABLE, "the cluster map changed after epoch %d while the request was evaluated", view.Epoch())
+	isApplied, _ := result.(bool)
+	if !isApplied {
+		return 0, false, protocol.Errorf(
+			protocol.Code_UNAVAILABLE, "the cluster map changed after epoch %d while the request was evaluated",
+			view.Epoch(),
+		)
 	}
 	logDelta(s.options.Logger, view, delta)
 	return delta.Epoch, true, nil
@@ -117,10 +125,12 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 
 // readView returns the map after a linearizable read.
 func (s *Service) readView(ctx context.Context) (*clustermap.View, error) {
-	if _, _, err := s.getLeaderView(); err != nil {
+	_, _, err := s.getLeaderView()
+	if err != nil {
 		return nil, err
 	}
-	if err := s.options.Host.WaitForRead(ctx, protocol.ControlGroupID); err != nil {
+	err = s.options.Host.WaitForRead(ctx, protocol.ControlGroupID)
+	if err != nil {
 		return nil, err
 	}
 	view, _, err := s.getLeaderView()

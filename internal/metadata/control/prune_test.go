@@ -40,7 +40,12 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 	commitDraft(func(d *draft) {
 		d.Settings.Revision = protocol.Revision1
 		require.NoError(t, d.createBucket(first, 1))
-		require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: "write-once", IsWriteOnce: true, RequestId: []byte{1}}, 1))
+		require.NoError(
+			t,
+			d.createBucket(&protocol.CreateBucketRequest{
+				Name: "write-once", IsWriteOnce: true, RequestId: []byte{1},
+			}, 1),
+		)
 		require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: "kept", RequestId: []byte{1}}, 1))
 	})
 	staleView := machine.View()
@@ -53,7 +58,12 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 		commitDraft(func(d *draft) {
 			for range 500 {
 				lastID++
-				require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: fmt.Sprint("bucket-", lastID), RequestId: []byte{1}}, 1))
+				require.NoError(
+					t,
+					d.createBucket(&protocol.CreateBucketRequest{
+						Name: fmt.Sprint("bucket-", lastID), RequestId: []byte{1},
+					}, 1),
+				)
 				require.Equal(t, lastID, d.Buckets[len(d.Buckets)-1].Id)
 				deleteBucket(d, lastID)
 			}
@@ -75,7 +85,9 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 	d := newDraft(view.Delta(0))
 	d.rows = db
 	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, d.createBucket(first, 1))
-	require.ErrorContains(t, d.createBucket(&protocol.CreateBucketRequest{Name: "write-once", RequestId: []byte{2}}, 1), "write-once")
+	require.ErrorContains(
+		t, d.createBucket(&protocol.CreateBucketRequest{Name: "write-once", RequestId: []byte{2}}, 1), "write-once",
+	)
 
 	// Pruned names get their IDs back. That prunes every other tombstone, except the one with the highest ID.
 	for id := protocol.BucketID(4); id < 2*maxPrunableBuckets; {

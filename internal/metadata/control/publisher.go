@@ -94,8 +94,10 @@ func (p *publisher) watch(ctx context.Context, request *protocol.WatchMapRequest
 	defer timer.Stop()
 	for {
 		current := p.publish(nil)
-		// The key may be newer than this publication. Its grants must be known, or the delta would omit its buckets for good.
-		if current.view.Epoch() > request.KnownEpoch && (keyID == protocol.NodeKeyID || current.view.Key(keyID) != nil) {
+		// The key may be newer than this publication. Its grants must be known, or the delta would omit its buckets for
+		// good.
+		if current.view.Epoch() > request.KnownEpoch &&
+			(keyID == protocol.NodeKeyID || current.view.Key(keyID) != nil) {
 			return current.encodeDelta(request.KnownEpoch, keyID)
 		}
 		select {
@@ -110,14 +112,17 @@ func (p *publisher) watch(ctx context.Context, request *protocol.WatchMapRequest
 		case <-ctx.Done():
 		case <-p.stopped:
 		}
-		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "the metadata server is starting or stopping and has no cluster map to send")
+		return nil, protocol.Errorf(
+			protocol.Code_UNAVAILABLE, "the metadata server is starting or stopping and has no cluster map to send",
+		)
 	}
 }
 
 // encodeDelta returns the changes after knownEpoch that keyID may see.
 func (p *publication) encodeDelta(knownEpoch uint64, keyID string) (*mapMessage, error) {
 	key := deltaKey{knownEpoch: min(knownEpoch, p.view.Epoch())}
-	switch accessKey := p.view.Key(keyID); {
+	accessKey := p.view.Key(keyID)
+	switch {
 	case keyID == protocol.NodeKeyID:
 		key.audience = audienceNode
 	case accessKey == nil || accessKey.IsRevoked:
@@ -144,13 +149,17 @@ func (p *publication) encodeDelta(knownEpoch uint64, keyID string) (*mapMessage,
 func (p *publication) getSharedDelta(key deltaKey) (*sharedDelta, error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if shared := p.deltas[key]; shared != nil {
+	shared := p.deltas[key]
+	if shared != nil {
 		return shared, nil
 	}
-	delta, shared := p.view.Delta(key.knownEpoch), new(sharedDelta)
+	delta := p.view.Delta(key.knownEpoch)
+	shared = new(sharedDelta)
 	switch key.audience {
 	case audienceClient:
-		shared.restrictedBuckets, delta.Buckets, delta.Keys = delta.Buckets, nil, nil
+		shared.restrictedBuckets = delta.Buckets
+		delta.Buckets = nil
+		delta.Keys = nil
 	case audienceAdmin:
 		for index, accessKey := range delta.Keys {
 			delta.Keys[index] = accessKey.CloneVT()
@@ -158,7 +167,8 @@ func (p *publication) getSharedDelta(key deltaKey) (*sharedDelta, error) {
 		}
 	}
 	var err error
-	if shared.encoded, err = delta.MarshalVT(); err != nil {
+	shared.encoded, err = delta.MarshalVT()
+	if err != nil {
 		return nil, err
 	}
 	if len(p.deltas) == maxCachedDeltas {

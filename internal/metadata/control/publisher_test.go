@@ -22,7 +22,9 @@ func encodeMessage(t require.TestingT, message rpc.Message) []byte {
 }
 
 func watchMap(t *testing.T, p *publisher, keyID string, knownEpoch uint64) *protocol.ClusterMap {
-	message, err := p.watch(context.Background(), &protocol.WatchMapRequest{KnownEpoch: knownEpoch, WaitMs: 3000}, keyID)
+	message, err := p.watch(
+		context.Background(), &protocol.WatchMapRequest{KnownEpoch: knownEpoch, WaitMs: 3000}, keyID,
+	)
 	require.NoError(t, err)
 	delta := new(protocol.ClusterMap)
 	require.NoError(t, delta.UnmarshalVT(encodeMessage(t, message)))
@@ -30,12 +32,15 @@ func watchMap(t *testing.T, p *publisher, keyID string, knownEpoch uint64) *prot
 }
 
 func TestMapIsRedactedByCaller(t *testing.T) {
-	f, p := newMapFixture(t), newPublisher()
+	f := newMapFixture(t)
+	p := newPublisher()
 	for _, name := range []string{"runs", "private"} {
 		require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: name, RequestId: []byte{1}}))
 	}
 	for keyID, bucket := range map[string]string{"reader": "runs", "wildcard": "*", "revoked": "*"} {
-		require.NoError(t, f.createKey(&protocol.AccessKey{Id: keyID, Secret: testSecret, Grants: []*protocol.Grant{{Bucket: bucket, CanRead: true}}}))
+		require.NoError(t, f.createKey(&protocol.AccessKey{
+			Id: keyID, Secret: testSecret, Grants: []*protocol.Grant{{Bucket: bucket, CanRead: true}},
+		}))
 	}
 	require.NoError(t, f.revokeKey("revoked"))
 	p.publish(f.View)
@@ -59,7 +64,8 @@ func TestMapIsRedactedByCaller(t *testing.T) {
 
 func TestWatchWaitsForAChangeOrItsTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, p := newMapFixture(t), newPublisher()
+		f := newMapFixture(t)
+		p := newPublisher()
 		_, err := p.watch(t.Context(), &protocol.WatchMapRequest{WaitMs: 1}, protocol.NodeKeyID)
 		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
 
@@ -77,10 +83,13 @@ func TestWatchWaitsForAChangeOrItsTimeout(t *testing.T) {
 
 func TestWatchWaitsUntilTheCallersKeyIsPublished(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f, p := newMapFixture(t), newPublisher()
+		f := newMapFixture(t)
+		p := newPublisher()
 		require.NoError(t, f.createBucket(&protocol.CreateBucketRequest{Name: "runs", RequestId: []byte{1}}))
 		p.publish(f.View)
-		require.NoError(t, f.createKey(&protocol.AccessKey{Id: "reader", Secret: testSecret, Grants: []*protocol.Grant{{Bucket: "runs", CanRead: true}}}))
+		require.NoError(t, f.createKey(&protocol.AccessKey{
+			Id: "reader", Secret: testSecret, Grants: []*protocol.Grant{{Bucket: "runs", CanRead: true}},
+		}))
 		time.AfterFunc(time.Second, func() { p.publish(f.View) })
 		require.Len(t, watchMap(t, p, "reader", 0).Buckets, 1)
 	})

@@ -42,7 +42,8 @@ func NewRecoveredMap(
 	replicaSequence := d.getReplicaSequence() + clustermap.RecoveryEpochGap
 	d.Epoch = max(d.Epoch+clustermap.RecoveryEpochGap, uint64(max(now.Unix(), 0))*clustermap.RecoveryEpochGap)
 	d.skipLostIDs()
-	if node := d.findNode(target.Name); node.GetStoreId() != target.StoreId {
+	node := d.findNode(target.Name)
+	if node.GetStoreId() != target.StoreId {
 		request := &protocol.RegisterNodeRequest{Node: target, StartId: d.Epoch}
 		err := d.checkRegistration(node, request)
 		if err != nil {
@@ -64,9 +65,12 @@ func (d *draft) skipLostIDs() {
 	for range skippedDiskIDCount {
 		nodeID := protocol.NodeID(len(d.Nodes) + 1)
 		d.Nodes = append(d.Nodes, &protocol.Node{
-			Id: nodeID, Name: fmt.Sprint("#", nodeID), Role: protocol.Role_ROLE_STORAGE, State: stateRemoved, IsDown: true,
+			Id: nodeID, Name: fmt.Sprint("#", nodeID), Role: protocol.Role_ROLE_STORAGE, State: stateRemoved,
+			IsDown: true,
 		})
-		d.Disks = append(d.Disks, &protocol.Disk{Id: protocol.DiskID(len(d.Disks) + 1), NodeId: nodeID, State: stateRemoved})
+		d.Disks = append(d.Disks, &protocol.Disk{
+			Id: protocol.DiskID(len(d.Disks) + 1), NodeId: nodeID, State: stateRemoved,
+		})
 	}
 	bucketID := getNextBucketID(d.Buckets) + skippedBucketIDCount
 	d.Buckets = append(d.Buckets, &protocol.Bucket{

@@ -7,7 +7,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const lostMetadataAdvice = "the metadata servers have lost their state; restore their directories, or empty this node's to give up its data"
+const lostMetadataAdvice = "the metadata servers have lost their state; restore their directories, or empty " +
+	"this node's to give up its data"
 
 func validateRegistration(request *protocol.RegisterNodeRequest) error {
 	node := request.GetNode()
@@ -16,7 +17,10 @@ func validateRegistration(request *protocol.RegisterNodeRequest) error {
 	case node.GetName() == "" || node.Address == "" || request.StartId == 0:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "a registration requires name, address and start_id")
 	case max(len(node.Name), len(node.Address), len(node.Machine), len(node.Rack)) > maxLabelBytes:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "name, address, machine and rack of node %.80q are limited to %d bytes each", node.Name, maxLabelBytes)
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT,
+			"name, address, machine and rack of node %.80q are limited to %d bytes each", node.Name, maxLabelBytes,
+		)
 	case len(node.PublicUrl) > maxPathBytes:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"public_url of node %q exceeds %d bytes", node.Name, maxPathBytes)
@@ -25,20 +29,30 @@ func validateRegistration(request *protocol.RegisterNodeRequest) error {
 	case node.Role == protocol.Role_ROLE_METADATA && node.StoreId == 0:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "metadata server %q has no store_id", node.Name)
 	case node.Role != protocol.Role_ROLE_STORAGE && len(request.Disks) > 0:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "node %q lists disks but is not a storage server", node.Name)
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "node %q lists disks but is not a storage server", node.Name,
+		)
 	case len(node.MountPoint) > maxPathBytes || slices.ContainsFunc(request.Disks, hasLongMountPoint):
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"a mount point of node %q exceeds %d bytes", node.Name, maxPathBytes)
 	case len(request.Disks) > MaxDisksPerNode:
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "node %q lists %d disks, the limit is %d", node.Name, len(request.Disks), MaxDisksPerNode)
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "node %q lists %d disks, the limit is %d", node.Name, len(request.Disks),
+			MaxDisksPerNode,
+		)
 	}
 	for index, disk := range request.Disks {
 		if disk.Path == "" || len(disk.Path) > maxPathBytes {
-			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "disk path %.80q must have 1 to %d bytes", disk.Path, maxPathBytes)
+			return protocol.Errorf(
+				protocol.Code_INVALID_ARGUMENT, "disk path %.80q must have 1 to %d bytes", disk.Path, maxPathBytes,
+			)
 		}
 		for _, other := range request.Disks[:index] {
-			if other.Path == disk.Path || disk.StoreId != 0 && other.StoreId == disk.StoreId {
-				return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "disks %q and %q of node %q have the same path or store_id", other.Path, disk.Path, node.Name)
+			if other.Path == disk.Path || (disk.StoreId != 0 && other.StoreId == disk.StoreId) {
+				return protocol.Errorf(
+					protocol.Code_INVALID_ARGUMENT, "disks %q and %q of node %q have the same path or store_id",
+					other.Path, disk.Path, node.Name,
+				)
 			}
 		}
 	}
@@ -47,19 +61,25 @@ func validateRegistration(request *protocol.RegisterNodeRequest) error {
 
 // registerNode adds or updates a node and its disks. The caller sets the response's epoch.
 func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.RegisterNodeResponse, error) {
-	if err := validateRegistration(request); err != nil {
+	err := validateRegistration(request)
+	if err != nil {
 		return nil, err
 	}
 	node := d.findNode(request.Node.Name)
 	if node == nil && request.PreviousStartId != 0 && !d.mayLackRegistrations() {
-		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q has registered before, but the cluster map does not list it: %s", request.Node.Name, lostMetadataAdvice)
+		return nil, protocol.Errorf(
+			protocol.Code_PRECONDITION_FAILED,
+			"node %q has registered before, but the cluster map does not list it: %s", request.Node.Name,
+			lostMetadataAdvice,
+		)
 	}
 	request = d.excludeUnmountedStores(node, request)
 	if node.GetStartId() != request.StartId {
 		if node.GetStartId() != request.PreviousStartId {
 			return &protocol.RegisterNodeResponse{StartId: node.GetStartId()}, nil
 		}
-		if err := d.checkRegistration(node, request); err != nil {
+		err := d.checkRegistration(node, request)
+		if err != nil {
 			return nil, err
 		}
 		if isMetadataMountMissing(node, request.Node) {
@@ -94,12 +114,14 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 	for _, listedDisk := range request.Disks {
 		disk := findStore(d.Disks, listedDisk.StoreId)
 		if disk != nil && disk.NodeId != node.GetId() {
-			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "disk %q of node %q belongs to node %q; empty it or move it back",
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"disk %q of node %q belongs to node %q; empty it or move it back",
 				listedDisk.Path, listed.Name, getRecord(d.Nodes, disk.NodeId).Name)
 		}
 		// Only a registered disk receives fragments. These shards would declare all of them dead.
 		if disk == nil && listedDisk.StoredBytes > 0 && !d.mayLackRegistrations() {
-			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "disk %q of node %q holds %d bytes of fragments, but the cluster map does not list it: %s",
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"disk %q of node %q holds %d bytes of fragments, but the cluster map does not list it: %s",
 				listedDisk.Path, listed.Name, listedDisk.StoredBytes, lostMetadataAdvice)
 		}
 		if disk == nil && listedDisk.StoreId != 0 {
@@ -107,22 +129,36 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 		}
 	}
 	if newDiskCount > 0 {
-		if err := d.checkTopologyCapacity(0, newDiskCount, request.SizeVT()); err != nil {
+		err := d.checkTopologyCapacity(0, newDiskCount, request.SizeVT())
+		if err != nil {
 			return err
 		}
 	}
 	if listed.StoreId != 0 {
-		if other := findRecord(d.Nodes, func(other *protocol.Node) bool { return other != node && other.StoreId == listed.StoreId }); other != nil {
-			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the data directory of node %q belongs to node %q", listed.Name, other.Name)
+		other := findRecord(d.Nodes, func(other *protocol.Node) bool {
+			return other != node && other.StoreId == listed.StoreId
+		})
+		if other != nil {
+			return protocol.Errorf(
+				protocol.Code_PRECONDITION_FAILED, "the data directory of node %q belongs to node %q", listed.Name,
+				other.Name,
+			)
 		}
 	}
 	switch {
 	case node == nil:
 		return d.checkTopologyCapacity(1, 0, listed.SizeVT())
 	case node.State == stateRemoved:
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q was removed from the cluster; to add the machine again, empty its directories and give it a new name", node.Name)
+		return protocol.Errorf(
+			protocol.Code_PRECONDITION_FAILED,
+			"node %q was removed from the cluster; to add the machine again, empty its directories and give it "+
+				"a new name", node.Name,
+		)
 	case node.Role != listed.Role:
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "node %q is registered with role %s, not %s", node.Name, node.Role, listed.Role)
+		return protocol.Errorf(
+			protocol.Code_PRECONDITION_FAILED, "node %q is registered with role %s, not %s", node.Name, node.Role,
+			listed.Role,
+		)
 	}
 	return nil
 }
@@ -136,7 +172,9 @@ func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRe
 	node.Address = listed.Address
 	node.PublicUrl = listed.PublicUrl
 	d.setLabels(node, listed)
-	node.StoreId, node.StartId, node.IsDown = listed.StoreId, request.StartId, false
+	node.StoreId = listed.StoreId
+	node.StartId = request.StartId
+	node.IsDown = false
 	node.Revision = listed.Revision
 	node.IsRetired = false
 	if node.State == stateLost {
@@ -184,14 +222,19 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 			disk = nil
 		}
 		if disk == nil {
-			disk = &protocol.Disk{Id: protocol.DiskID(len(d.Disks) + 1), NodeId: node.Id, StoreId: listed.StoreId, State: node.State}
+			disk = &protocol.Disk{
+				Id: protocol.DiskID(len(d.Disks) + 1), NodeId: node.Id, StoreId: listed.StoreId, State: node.State,
+			}
 			d.Disks = append(d.Disks, disk)
 		}
 		if isReturned && (d.Settings.Revision >= protocol.Revision2) {
 			disk.IsReturned = true
 		}
-		disk.Path, disk.IsOffline = listed.Path, listed.IsOffline
-		disk.CapacityBytes, disk.FreeBytes, disk.StoredBytes = listed.CapacityBytes, listed.FreeBytes, listed.StoredBytes
+		disk.Path = listed.Path
+		disk.IsOffline = listed.IsOffline
+		disk.CapacityBytes = listed.CapacityBytes
+		disk.FreeBytes = listed.FreeBytes
+		disk.StoredBytes = listed.StoredBytes
 		isStillOpen := (listed.OpenCount != 0) && (listed.OpenCount == disk.OpenCount)
 		if !isStillOpen {
 			disk.OpenCount++

@@ -30,7 +30,9 @@ func TestDelayedRegistrationOfEarlierProcessIsIgnored(t *testing.T) {
 		f := newMapFixture(t)
 		f.register(newStorageNode(1), newDisk("/a", 11))
 		oldMetadata := f.Node(1).CloneVT()
-		delayed := []*protocol.RegisterNodeRequest{f.newRegistration(newStorageNode(1), newDisk("/a", 11)), f.newRegistration(oldMetadata)}
+		delayed := []*protocol.RegisterNodeRequest{
+			f.newRegistration(newStorageNode(1), newDisk("/a", 11)), f.newRegistration(oldMetadata),
+		}
 		if wasApplied {
 			for _, request := range delayed {
 				_, err := f.send(request)
@@ -77,7 +79,10 @@ func TestOnlyAnotherStoreAtTheSamePathReplacesADisk(t *testing.T) {
 	require.True(t, f.Disk(1).IsReplaced)
 	requireDisk(3, stateActive, false)
 
-	require.Equal(t, []protocol.DiskID{2, 3, 1}, f.register(node, newDisk("/a", 12), newDisk("/b", 13), newDisk("/old", 11)).DiskIds)
+	require.Equal(
+		t, []protocol.DiskID{2, 3, 1},
+		f.register(node, newDisk("/a", 12), newDisk("/b", 13), newDisk("/old", 11)).DiskIds,
+	)
 	requireDisk(1, stateActive, false)
 	require.False(t, f.Disk(1).IsReplaced)
 }
@@ -131,15 +136,19 @@ func TestInvalidRegistrationsAreRefused(t *testing.T) {
 	f := newMapFixture(t)
 	f.addStorageNodes(1)
 	for expectedMessage, modify := range map[string]func(*protocol.RegisterNodeRequest){
-		"requires name":         func(r *protocol.RegisterNodeRequest) { r.Node = nil },
-		"limited to":            func(r *protocol.RegisterNodeRequest) { r.Node.Rack = strings.Repeat("r", maxLabelBytes+1) },
+		"requires name": func(r *protocol.RegisterNodeRequest) { r.Node = nil },
+		"limited to": func(r *protocol.RegisterNodeRequest) {
+			r.Node.Rack = strings.Repeat("r", maxLabelBytes+1)
+		},
 		"invalid role":          func(r *protocol.RegisterNodeRequest) { r.Node.Role = 9 },
 		"not a storage server":  func(r *protocol.RegisterNodeRequest) { r.Node.Role = protocol.Role_ROLE_GATEWAY },
 		"registered with role":  func(r *protocol.RegisterNodeRequest) { r.Node.Name = "metadata-01" },
 		"same path or store_id": func(r *protocol.RegisterNodeRequest) { r.Disks = append(r.Disks, newDisk("/b", 11)) },
 		`belongs to node "sto`:  func(r *protocol.RegisterNodeRequest) { r.Disks[0].StoreId = 1 },
 		`belongs to node "met`:  func(r *protocol.RegisterNodeRequest) { r.Node.StoreId = f.Node(1).StoreId },
-		"the limit is 256":      func(r *protocol.RegisterNodeRequest) { r.Disks = make([]*protocol.Disk, MaxDisksPerNode+1) },
+		"the limit is 256": func(r *protocol.RegisterNodeRequest) {
+			r.Disks = make([]*protocol.Disk, MaxDisksPerNode+1)
+		},
 	} {
 		request := f.newRegistration(newStorageNode(2), newDisk("/a", 11))
 		modify(request)

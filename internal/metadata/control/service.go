@@ -38,7 +38,8 @@ type Options struct {
 	Registerer          prometheus.Registerer
 }
 
-// Service runs on every metadata server. It serves WATCH_MAP and, while the server leads the control group, all other control methods.
+// Service runs on every metadata server. It serves WATCH_MAP and, while the server leads the control group, all other
+// control methods.
 type Service struct {
 	options   Options
 	ctx       context.Context
@@ -78,7 +79,8 @@ func (s *Service) Close() {
 func (s *Service) getLeaderView() (*clustermap.View, uint64, error) {
 	status, _ := s.options.Host.GetStatus(protocol.ControlGroupID)
 	if status.IsLeader && s.ctx.Err() == nil {
-		if stateMachine := s.options.GetStateMachine(); stateMachine != nil && stateMachine.View() != nil {
+		stateMachine := s.options.GetStateMachine()
+		if stateMachine != nil && stateMachine.View() != nil {
 			return stateMachine.View(), status.Term, nil
 		}
 	}
@@ -111,7 +113,8 @@ func (s *Service) runPlanner() {
 			continue
 		}
 		if time.Since(spaceUpdatedAt) >= min(spaceUpdateInterval, view.Settings().RepairDelay()) {
-			observed.isSpaceUpdateDue, spaceUpdatedAt = true, time.Now()
+			observed.isSpaceUpdateDue = true
+			spaceUpdatedAt = time.Now()
 		}
 		queued = s.enqueuePlan(view, observed)
 	}
@@ -119,7 +122,9 @@ func (s *Service) runPlanner() {
 
 // enqueuePlan returns nil if a trial of the plan changes nothing, which spares an idle cluster the quorum round.
 func (s *Service) enqueuePlan(view *clustermap.View, observed *observation) *change {
-	trial := newDraft(&protocol.ClusterMap{Epoch: view.Epoch(), Settings: view.Settings(), Nodes: view.Nodes(), Disks: view.Disks(), Groups: view.Groups()})
+	trial := newDraft(&protocol.ClusterMap{
+		Epoch: view.Epoch(), Settings: view.Settings(), Nodes: view.Nodes(), Disks: view.Disks(), Groups: view.Groups(),
+	})
 	trial.plan(observed)
 	if trial.computeDelta() == nil {
 		return nil

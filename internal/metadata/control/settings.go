@@ -4,10 +4,12 @@ import "github.com/curlew-genomics/cpstore/internal/protocol"
 
 // updateSettings replaces the settings that had the epoch settings.Epoch.
 func (d *draft) updateSettings(settings *protocol.Settings) error {
-	if err := settings.Validate(); err != nil {
+	err := settings.Validate()
+	if err != nil {
 		return err
 	}
-	current, updated := d.Settings, settings.CloneVT()
+	current := d.Settings
+	updated := settings.CloneVT()
 	for _, fixed := range []struct {
 		name             string
 		current, updated uint64
@@ -21,7 +23,11 @@ func (d *draft) updateSettings(settings *protocol.Settings) error {
 		{"max_fragments_per_rack", uint64(current.MaxFragmentsPerRack), uint64(updated.MaxFragmentsPerRack)},
 	} {
 		if fixed.current != fixed.updated {
-			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "%s was fixed at %d when the cluster was created, so it cannot become %d", fixed.name, fixed.current, fixed.updated)
+			return protocol.Errorf(
+				protocol.Code_INVALID_ARGUMENT,
+				"%s was fixed at %d when the cluster was created, so it cannot become %d", fixed.name, fixed.current,
+				fixed.updated,
+			)
 		}
 	}
 	updated.Epoch = current.Epoch
@@ -30,7 +36,10 @@ func (d *draft) updateSettings(settings *protocol.Settings) error {
 		return nil
 	}
 	if settings.Epoch != current.Epoch {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the settings changed at epoch %d, but the request is based on epoch %d", current.Epoch, settings.Epoch)
+		return protocol.Errorf(
+			protocol.Code_PRECONDITION_FAILED, "the settings changed at epoch %d, but the request is based on epoch %d",
+			current.Epoch, settings.Epoch,
+		)
 	}
 	updated.Epoch = d.Epoch
 	d.Settings = updated

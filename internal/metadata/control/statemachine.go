@@ -30,7 +30,8 @@ const (
 	rowPrunedBucket = 'z'
 )
 
-// StateMachine is the control group's multiraft.StateMachine. Each log entry is a delta that applies only at its base epoch.
+// StateMachine is the control group's multiraft.StateMachine. Each log entry is a delta that applies only at its base
+// epoch.
 type StateMachine struct {
 	// OnAuditedChanges, if set before Load, is called from Apply with the resulting map. It must not block.
 	OnAuditedChanges func(index uint64, changes []*protocol.AuditedChange, view *clustermap.View)
@@ -75,7 +76,8 @@ func (m *StateMachine) Load(reader pebble.Reader) error {
 // Apply returns true if it applied the entry's delta, and false if the map is at another epoch than the delta's base.
 func (m *StateMachine) Apply(batch *pebble.Batch, index uint64, data []byte) (any, error) {
 	delta := new(protocol.ClusterMap)
-	if err := mergeEncodedMap(delta, data); err != nil {
+	err := mergeEncodedMap(delta, data)
+	if err != nil {
 		return nil, fmt.Errorf("control entry %d: %w", index, err)
 	}
 	if m.applied == nil {
@@ -95,7 +97,8 @@ func (m *StateMachine) Apply(batch *pebble.Batch, index uint64, data []byte) (an
 		delta = next.Delta(0)
 	}
 	previous := m.applied
-	m.applied, m.hasRows = next, true
+	m.applied = next
+	m.hasRows = true
 	return true, errors.Join(
 		writeRows(batch, delta),
 		archivePrunedBuckets(batch, previous, next),
@@ -115,7 +118,8 @@ func deletePrunedKeys(batch *pebble.Batch, previous, next *clustermap.View) (err
 
 // Publish makes the applied entries visible to View and onChange.
 func (m *StateMachine) Publish() {
-	if previous := m.published.Swap(m.applied); previous != m.applied {
+	previous := m.published.Swap(m.applied)
+	if previous != m.applied {
 		m.onChange(m.applied.Delta(previous.Epoch()))
 	}
 }
@@ -176,7 +180,8 @@ func readRows(reader pebble.Reader) (*protocol.ClusterMap, error) {
 	defer iterator.Close()
 	clusterMap := new(protocol.ClusterMap)
 	for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-		if err := mergeEncodedMap(clusterMap, iterator.Value()); err != nil {
+		err := mergeEncodedMap(clusterMap, iterator.Value())
+		if err != nil {
 			return nil, fmt.Errorf("row %q: %w", iterator.Key(), err)
 		}
 	}

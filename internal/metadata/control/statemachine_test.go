@@ -19,7 +19,8 @@ func openTestDB(t testing.TB) *pebble.DB {
 }
 
 func TestStateMachineAppliesDeltaOnlyAtItsBaseEpoch(t *testing.T) {
-	db, genesis := openTestDB(t), newTestGenesis(newTestSettings(4), "", "", "")
+	db := openTestDB(t)
+	genesis := newTestGenesis(newTestSettings(4), "", "", "")
 	var follower *clustermap.View
 	machine := NewStateMachine(genesis, func(delta *protocol.ClusterMap) {
 		var err error
@@ -34,14 +35,17 @@ func TestStateMachineAppliesDeltaOnlyAtItsBaseEpoch(t *testing.T) {
 		d.rows = emptyRows{}
 		require.NoError(t, d.createBucket(&protocol.CreateBucketRequest{Name: bucketName, RequestId: []byte{1}}, 1))
 		require.NoError(t, d.createKey(&protocol.AccessKey{Id: bucketName, Secret: testSecret}, 1))
-		_, err := d.registerNode(&protocol.RegisterNodeRequest{Node: newStorageNode(int(d.Epoch)), Disks: []*protocol.Disk{newDisk("/a", d.Epoch)}, StartId: 1})
+		_, err := d.registerNode(&protocol.RegisterNodeRequest{
+			Node: newStorageNode(int(d.Epoch)), Disks: []*protocol.Disk{newDisk("/a", d.Epoch)}, StartId: 1,
+		})
 		require.NoError(t, err)
 		entry, err := encodeMap(d.computeDelta())
 		require.NoError(t, err)
 		return entry
 	}
 	apply := func(entry []byte) any {
-		batch, epoch := db.NewIndexedBatch(), machine.View().Epoch()
+		batch := db.NewIndexedBatch()
+		epoch := machine.View().Epoch()
 		result, err := machine.Apply(batch, 1, entry)
 		require.NoError(t, err)
 		require.Equal(t, epoch, machine.View().Epoch(), "the entry is visible before Publish")
@@ -49,7 +53,8 @@ func TestStateMachineAppliesDeltaOnlyAtItsBaseEpoch(t *testing.T) {
 		machine.Publish()
 		return result
 	}
-	first, conflicting := newEntry("first"), newEntry("conflicting")
+	first := newEntry("first")
+	conflicting := newEntry("conflicting")
 	require.Equal(t, true, apply(first))
 	require.Equal(t, false, apply(conflicting))
 	require.Equal(t, true, apply(newEntry("second")))
@@ -79,16 +84,21 @@ func TestStateMachineRefusesUnknownVersion(t *testing.T) {
 
 // FuzzApply checks that whatever an entry does in memory, a restart finds in the rows.
 func FuzzApply(f *testing.F) {
-	db, genesis := openTestDB(f), newTestGenesis(newTestSettings(1), "")
-	seed, err := encodeMap(&protocol.ClusterMap{Epoch: 2, BaseEpoch: 1, Buckets: []*protocol.Bucket{{Epoch: 2, Id: 1, Name: "runs"}}})
+	db := openTestDB(f)
+	genesis := newTestGenesis(newTestSettings(1), "")
+	seed, err := encodeMap(&protocol.ClusterMap{
+		Epoch: 2, BaseEpoch: 1, Buckets: []*protocol.Bucket{{Epoch: 2, Id: 1, Name: "runs"}},
+	})
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, entry []byte) {
-		machine, restored := NewStateMachine(genesis, func(*protocol.ClusterMap) {}), NewStateMachine(genesis, func(*protocol.ClusterMap) {})
+		machine := NewStateMachine(genesis, func(*protocol.ClusterMap) {})
+		restored := NewStateMachine(genesis, func(*protocol.ClusterMap) {})
 		batch := db.NewIndexedBatch()
 		defer batch.Close()
 		require.NoError(t, machine.Load(batch))
-		if _, err := machine.Apply(batch, 1, entry); err != nil {
+		_, err := machine.Apply(batch, 1, entry)
+		if err != nil {
 			return
 		}
 		machine.Publish()

@@ -34,7 +34,8 @@ func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty)
 
 func buildStatus(view *clustermap.View, observed *observation) *protocol.ClusterStatus {
 	status := &protocol.ClusterStatus{Map: view.Delta(0)}
-	status.Map.Buckets, status.Map.Keys = nil, nil
+	status.Map.Buckets = nil
+	status.Map.Keys = nil
 	for _, node := range view.Nodes() {
 		state := observed.nodes[node.Id]
 		reported := admin.ConvertHeartbeat(node.Id, state.heartbeat)
@@ -49,7 +50,8 @@ func buildStatus(view *clustermap.View, observed *observation) *protocol.Cluster
 			status.UnderReplicatedShardCount++
 		}
 		status.Groups = append(status.Groups, &protocol.GroupStatus{
-			GroupId: group.Id, LeaderNodeId: observed.leaderNodeIDs[group.Id], Report: observed.groupReports[group.Id], IsUnderReplicated: isUnderReplicated,
+			GroupId: group.Id, LeaderNodeId: observed.leaderNodeIDs[group.Id], Report: observed.groupReports[group.Id],
+			IsUnderReplicated: isUnderReplicated,
 		})
 	}
 	return status

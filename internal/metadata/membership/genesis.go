@@ -38,7 +38,8 @@ func (m *Member) pollUntil(ctx context.Context, waitMessage string, poll func() 
 	startTime := time.Now()
 	waitLog := rate.Sometimes{Interval: waitLogInterval}
 	for {
-		if isDone, err := poll(); isDone || err != nil {
+		isDone, err := poll()
+		if isDone || err != nil {
 			return err
 		}
 		elapsed := time.Since(startTime)
@@ -73,7 +74,7 @@ func (m *Member) discoverCluster(ctx context.Context) error {
 		switch {
 		case poll.genesis != nil:
 			return m.adoptGenesis(poll.genesis, reportCount)
-		case m.isSuperseded() || isStable && poll.isFormed:
+		case m.isSuperseded() || (isStable && poll.isFormed):
 			return true, m.saveRecord(nil, nil)
 		case isStable && isCoordinator && m.options.Router.View() == nil:
 			return true, m.formGenesis(poll.nodes)
@@ -137,9 +138,12 @@ func (m *Member) callPeer(
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	payload, err := m.options.Router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: request, Response: response})
+	payload, err := m.options.Router.Pool().Call(ctx, address, rpc.Request{
+		Method: method, Message: request, Response: response,
+	})
 	payload.Release()
-	if code := protocol.GetCode(err); code == protocol.Code_UNAUTHENTICATED || code == protocol.Code_PERMISSION_DENIED {
+	code := protocol.GetCode(err)
+	if code == protocol.Code_UNAUTHENTICATED || code == protocol.Code_PERMISSION_DENIED {
 		m.refusalLog.Do(func() { m.options.Logger.Warn("a peer refused this node", "address", address, "error", err) })
 	}
 	return err
@@ -151,7 +155,8 @@ func (m *Member) getUnformedReportCount() uint64 {
 	return m.unformedReportCount
 }
 
-// adoptGenesis saves a genesis, unless the store has reported no cluster since it asked, when the count was reportCount.
+// adoptGenesis saves a genesis, unless the store has reported no cluster since it asked, when the count was
+// reportCount.
 func (m *Member) adoptGenesis(genesis *protocol.ClusterMap, reportCount uint64) (isAdopted bool, err error) {
 	m.mutex.Lock()
 	m.isAdopting = m.unformedReportCount == reportCount
@@ -163,10 +168,13 @@ func (m *Member) adoptGenesis(genesis *protocol.ClusterMap, reportCount uint64) 
 }
 
 func (m *Member) formGenesis(nodes []*protocol.Node) error {
-	if err := m.options.Settings.Validate(); err != nil {
+	err := m.options.Settings.Validate()
+	if err != nil {
 		return fmt.Errorf("form the cluster: %w", err)
 	}
-	m.options.Logger.Info("forming a new cluster", "metadata_server_count", len(nodes), "shard_count", m.options.Settings.ShardCount)
+	m.options.Logger.Info(
+		"forming a new cluster", "metadata_server_count", len(nodes), "shard_count", m.options.Settings.ShardCount,
+	)
 	return m.saveRecord(control.NewGenesis(m.options.Settings, nodes, m.options.AdminKey), nil)
 }
 
@@ -174,14 +182,19 @@ func (m *Member) formGenesis(nodes []*protocol.Node) error {
 func (m *Member) bootstrapGroups(genesis *protocol.ClusterMap) error {
 	var replicas []multiraft.InitialReplica
 	for _, group := range genesis.Groups {
-		if replica := findReplica(group, m.self); replica != nil {
-			replicas = append(replicas, multiraft.InitialReplica{GroupID: group.Id, ReplicaID: replica.Id, VoterIDs: listVoterIDs(group)})
+		replica := findReplica(group, m.self)
+		if replica != nil {
+			replicas = append(replicas, multiraft.InitialReplica{
+				GroupID: group.Id, ReplicaID: replica.Id, VoterIDs: listVoterIDs(group),
+			})
 		}
 	}
 	return m.host.BootstrapGroups(replicas)
 }
 
-func (m *Member) handleGetGenesis(_ context.Context, _ *rpc.Call, request *protocol.GetGenesisRequest) (rpc.Message, error) {
+func (m *Member) handleGetGenesis(
+	_ context.Context, _ *rpc.Call, request *protocol.GetGenesisRequest,
+) (rpc.Message, error) {
 	view := m.options.Router.View()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -37,7 +37,9 @@ type testServer struct {
 
 func startServers(t *testing.T, network *simnet.Network) (servers []*testServer) {
 	for index := range serverCount {
-		server := &testServer{t: t, network: network, name: fmt.Sprint("server-", index), fileSystem: filesystem.NewMemory()}
+		server := &testServer{
+			t: t, network: network, name: fmt.Sprint("server-", index), fileSystem: filesystem.NewMemory(),
+		}
 		server.start()
 		t.Cleanup(func() { server.stop() })
 		servers = append(servers, server)
@@ -50,8 +52,12 @@ func (s *testServer) start() {
 	for index := range serverCount {
 		addresses = append(addresses, fmt.Sprintf("server-%d:1", index))
 	}
-	logger, host := slog.New(slog.DiscardHandler), s.network.Host(s.name)
-	router := routing.New(routing.Options{ClusterID: "test", MetadataAddresses: addresses, Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "secret"}, Network: host})
+	logger := slog.New(slog.DiscardHandler)
+	host := s.network.Host(s.name)
+	router := routing.New(routing.Options{
+		ClusterID: "test", MetadataAddresses: addresses,
+		Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "secret"}, Network: host,
+	})
 	rpcServer := rpc.NewServer(rpc.ServerOptions{ClusterID: "test", GetSecrets: router.GetSecrets, Logger: logger})
 	nodeAgent, err := agent.Open(agent.Options{
 		FS: s.fileSystem, Directory: "/data", ClusterID: "test", NodeName: s.name,
@@ -94,7 +100,8 @@ func (s *testServer) restart(isWiped bool) {
 	s.network.PowerOff(s.name)
 	survivor := s.fileSystem.CrashClone()
 	s.stop()
-	if s.fileSystem = survivor; isWiped {
+	s.fileSystem = survivor
+	if isWiped {
 		s.fileSystem = filesystem.NewMemory()
 	}
 	s.start()
@@ -111,7 +118,8 @@ func requireOneGenesis(t *testing.T, servers []*testServer) (genesisMemberCount 
 			known = genesis
 		}
 		require.True(t, genesis == nil || genesis.EqualVT(known), "%s holds a second genesis", server.name)
-		if host := server.member.host; len(host.ListGroups()) > 0 {
+		host := server.member.host
+		if len(host.ListGroups()) > 0 {
 			genesisMemberCount++
 			require.Contains(t, fmt.Sprint(genesis.Nodes), fmt.Sprint(host.StoreID()), "%s has replicas", server.name)
 		}
@@ -161,11 +169,16 @@ func TestCrashesAndWipesDuringFormation(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				random, network := rand.New(rand.NewPCG(seed, 0)), simnet.New()
+				random := rand.New(rand.NewPCG(seed, 0))
+				network := simnet.New()
 				for link := range serverCount * serverCount {
-					network.SetDelay(fmt.Sprint("server-", link/serverCount), fmt.Sprint("server-", link%serverCount), time.Duration(random.IntN(20))*time.Millisecond)
+					network.SetDelay(
+						fmt.Sprint("server-", link/serverCount), fmt.Sprint("server-", link%serverCount),
+						time.Duration(random.IntN(20))*time.Millisecond,
+					)
 				}
-				servers, hasWipe := startServers(t, network), seed%3 != 0
+				servers := startServers(t, network)
+				hasWipe := seed%3 != 0
 				for range 6 {
 					for range random.IntN(40) {
 						time.Sleep(10 * time.Millisecond)
@@ -174,7 +187,8 @@ func TestCrashesAndWipesDuringFormation(t *testing.T) {
 					servers[random.IntN(serverCount)].restart(hasWipe && random.IntN(2) == 0)
 				}
 				time.Sleep(20 * time.Second)
-				if genesisMemberCount := requireOneGenesis(t, servers); !hasWipe {
+				genesisMemberCount := requireOneGenesis(t, servers)
+				if !hasWipe {
 					require.Equal(t, serverCount, genesisMemberCount, "crashes alone must not prevent the formation")
 				}
 			})

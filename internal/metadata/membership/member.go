@@ -100,7 +100,8 @@ func (m *Member) Join(ctx context.Context) (*multiraft.Host, protocol.NodeID, er
 	defer stopDiscovery()
 	err := m.admitStore(ctx)
 	if isUnusable(err) {
-		if err = m.replaceStore(err); err == nil {
+		err = m.replaceStore(err)
+		if err == nil {
 			err = m.admitStore(ctx)
 		}
 	}
@@ -129,7 +130,8 @@ func isUnusable(err error) bool {
 // admitStore gives the store a node ID, checks it for a rollback, and applies the latest known map.
 func (m *Member) admitStore(ctx context.Context) error {
 	if m.record == nil {
-		if err := m.discoverCluster(ctx); err != nil {
+		err := m.discoverCluster(ctx)
+		if err != nil {
 			return err
 		}
 	}
@@ -140,11 +142,13 @@ func (m *Member) admitStore(ctx context.Context) error {
 		clusterMap = m.record.Genesis
 	} else if !isEnrolled {
 		var err error
-		if clusterMap, err = m.registerStore(ctx); err != nil {
+		clusterMap, err = m.registerStore(ctx)
+		if err != nil {
 			return err
 		}
 	}
-	if m.self = m.findOwnNode(clusterMap); m.self == nil {
+	m.self = m.findOwnNode(clusterMap)
+	if m.self == nil {
 		return fmt.Errorf("the map at epoch %d does not list store %016x: is another server running as %q?",
 			clusterMap.Epoch, m.host.StoreID(), m.options.Node.Name)
 	}
@@ -152,17 +156,20 @@ func (m *Member) admitStore(ctx context.Context) error {
 
 	// The check precedes every write to the Raft log, because a write would raise the sync count.
 	if !m.isStoreNew {
-		if err := m.checkForRollback(ctx); err != nil {
+		err := m.checkForRollback(ctx)
+		if err != nil {
 			return err
 		}
 	}
 	if isGenesisMember {
-		if err := m.bootstrapGroups(clusterMap); err != nil {
+		err := m.bootstrapGroups(clusterMap)
+		if err != nil {
 			return err
 		}
 	}
 	if !isEnrolled {
-		if err := m.saveRecord(m.record.Genesis, clusterMap); err != nil {
+		err := m.saveRecord(m.record.Genesis, clusterMap)
+		if err != nil {
 			return err
 		}
 	}
@@ -186,7 +193,8 @@ func (m *Member) findOwnNode(clusterMap *protocol.ClusterMap) *protocol.Node {
 // describeNode returns the configured node with a store ID.
 func (m *Member) describeNode(storeID uint64) *protocol.Node {
 	node := m.options.Node.CloneVT()
-	node.Role, node.StoreId = protocol.Role_ROLE_METADATA, storeID
+	node.Role = protocol.Role_ROLE_METADATA
+	node.StoreId = storeID
 	node.Revision = protocol.LatestRevision
 	return node
 }

@@ -96,7 +96,9 @@ func (m *Member) handleActivateReplica(
 		machine := shard.New(groupID, shard.Options{KeyPrefix: multiraft.KeyPrefix(groupID)})
 		return machine.RecordRecovery(db, view.Buckets(), m.options.WallClock().UnixMilli())
 	}
-	return nil, host.ActivateGroup(groupID, request.ReplicaId, recovery.FirstIndex, recovery.GetFirstTerm(), rewriteRows)
+	return nil, host.ActivateGroup(
+		groupID, request.ReplicaId, recovery.FirstIndex, recovery.GetFirstTerm(), rewriteRows,
+	)
 }
 
 // findPassiveID returns the ID under which the store keeps its replica of an earlier generation of group, or 0 if it
@@ -142,7 +144,8 @@ func (m *Member) waitForRecoveredMap(ctx context.Context) *protocol.ClusterMap {
 	defer unsubscribe()
 	isOwn := func(replica *protocol.Replica) bool { return replica.StoreId == m.host.StoreID() }
 	for {
-		if view := m.options.Router.View(); view != nil {
+		view := m.options.Router.View()
+		if view != nil {
 			group := view.Group(protocol.ControlGroupID)
 			if group.HasUnconfirmedRecovery() && slices.ContainsFunc(group.Replicas, isOwn) {
 				return view.Delta(0)

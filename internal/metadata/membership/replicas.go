@@ -46,7 +46,8 @@ func (m *Member) Run(ctx context.Context) error {
 	for {
 		view := m.options.Router.View()
 		if view.Epoch() > m.appliedEpoch.Load() {
-			if err := m.applyMap(view); err != nil {
+			err := m.applyMap(view)
+			if err != nil {
 				return errors.Join(err, m.host.Err())
 			}
 			m.appliedEpoch.Store(view.Epoch())
@@ -65,7 +66,8 @@ func (m *Member) Run(ctx context.Context) error {
 
 // updateRegistration announces the server's present address and failure domains. The replicas do not wait for it.
 func (m *Member) updateRegistration(ctx context.Context) {
-	if _, err := m.options.Agent.Register(ctx, m.describeNode(m.self.StoreId), nil); err != nil && ctx.Err() == nil {
+	_, err := m.options.Agent.Register(ctx, m.describeNode(m.self.StoreId), nil)
+	if err != nil && ctx.Err() == nil {
 		m.options.Logger.Error("the control group refused this server's configuration", "error", err)
 	}
 }
@@ -76,16 +78,19 @@ func (m *Member) updateRegistration(ctx context.Context) {
 // installs the saved one: no later view, in any process, is older. The server then also knows its
 // newest buckets and keys after a power loss, without the control group.
 func (m *Member) applyMap(view *clustermap.View) error {
-	if err := m.checkStoreIsCurrent(view); err != nil {
+	err := m.checkStoreIsCurrent(view)
+	if err != nil {
 		return err
 	}
 	if m.record.Map.Epoch < view.Epoch() {
-		if err := m.saveRecord(m.record.Genesis, view.Delta(0)); err != nil {
+		err := m.saveRecord(m.record.Genesis, view.Delta(0))
+		if err != nil {
 			return err
 		}
 	}
 	for _, group := range view.Groups() {
-		if err := m.applyGroup(group); err != nil {
+		err := m.applyGroup(group)
+		if err != nil {
 			return fmt.Errorf("change the replica of group %d: %w", group.Id, err)
 		}
 	}
@@ -95,7 +100,8 @@ func (m *Member) applyMap(view *clustermap.View) error {
 func (m *Member) applyGroup(group *protocol.Group) (err error) {
 	status, _ := m.host.GetStatus(group.Id)
 	replicaID := findReplica(group, m.self).GetId()
-	if passiveID := m.findPassiveID(group, status); passiveID != 0 {
+	passiveID := m.findPassiveID(group, status)
+	if passiveID != 0 {
 		err = m.host.FenceGroup(group.Id, passiveID)
 	} else if replicaID != status.ReplicaID {
 		err = m.replaceReplica(group.Id, replicaID)
@@ -112,7 +118,8 @@ func (m *Member) applyGroup(group *protocol.Group) (err error) {
 // replaceReplica removes the group's local replica, if any, and creates replicaID unless that is 0.
 func (m *Member) replaceReplica(groupID protocol.GroupID, replicaID uint64) error {
 	m.options.Logger.Debug("changing a replica", "group_id", groupID, "replica_id", replicaID)
-	if err := m.host.RemoveGroup(groupID); err != nil || replicaID == 0 {
+	err := m.host.RemoveGroup(groupID)
+	if err != nil || replicaID == 0 {
 		return err
 	}
 	return m.host.JoinGroup(groupID, replicaID)
@@ -120,8 +127,11 @@ func (m *Member) replaceReplica(groupID protocol.GroupID, replicaID uint64) erro
 
 // balanceLeaders transfers leaderships to preferred leaders. healthyTimes holds, for each led group whose
 // preferred leader is another healthy voter, since when that has been so; it returns the updated map.
-func (m *Member) balanceLeaders(view *clustermap.View, healthyTimes map[protocol.GroupID]time.Time) map[protocol.GroupID]time.Time {
-	updatedTimes, transferCount := map[protocol.GroupID]time.Time{}, 0
+func (m *Member) balanceLeaders(
+	view *clustermap.View, healthyTimes map[protocol.GroupID]time.Time,
+) map[protocol.GroupID]time.Time {
+	updatedTimes := map[protocol.GroupID]time.Time{}
+	transferCount := 0
 	for _, status := range m.host.ListGroups() {
 		nodeID := view.Group(status.GroupID).GetPreferredLeaderNodeId()
 		if !status.IsLeader || nodeID == m.self.Id || !hasHealthyVoter(view.Group(status.GroupID), status, nodeID) {

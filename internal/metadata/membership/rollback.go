@@ -30,7 +30,8 @@ type witnessAnswer struct {
 // The local map is as old as the disk, so each poll also fetches the witnesses' newer maps,
 // and the newest one decides whose answers are required.
 func (m *Member) checkForRollback(ctx context.Context) error {
-	syncCount, startTime := m.host.SyncCount(), time.Now()
+	syncCount := m.host.SyncCount()
+	startTime := time.Now()
 	answers := map[protocol.NodeID]witnessAnswer{}
 	silenceLog := rate.Sometimes{Interval: waitLogInterval}
 	return m.pollUntil(ctx, "waiting for witnesses of the metadata store", func() (bool, error) {
@@ -45,7 +46,8 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 					errUnusableStore, syncCount, nodeID, answer.witnessedCount)
 			}
 		}
-		if err := m.checkStoreIsCurrent(view); err != nil {
+		err := m.checkStoreIsCurrent(view)
+		if err != nil {
 			return false, err
 		}
 		silentNames := listSilentNames(view, m.self, answers)
@@ -63,8 +65,11 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 
 // checkStoreIsCurrent fails if the server has since registered another store. view must be no older than m.self.
 func (m *Member) checkStoreIsCurrent(view *clustermap.View) error {
-	if storeID := view.Node(m.self.Id).GetStoreId(); storeID != m.self.StoreId {
-		return fmt.Errorf("%w: store %016x has replaced it in the map at epoch %d", errUnusableStore, storeID, view.Epoch())
+	storeID := view.Node(m.self.Id).GetStoreId()
+	if storeID != m.self.StoreId {
+		return fmt.Errorf(
+			"%w: store %016x has replaced it in the map at epoch %d", errUnusableStore, storeID, view.Epoch(),
+		)
 	}
 	return nil
 }
@@ -80,7 +85,8 @@ func (m *Member) collectAnswers(ctx context.Context, answers map[protocol.NodeID
 	var calls sync.WaitGroup
 	for _, node := range witnesses {
 		calls.Go(func() {
-			if answer, hasAnswered := m.queryWitness(ctx, view, node); hasAnswered {
+			answer, hasAnswered := m.queryWitness(ctx, view, node)
+			if hasAnswered {
 				mutex.Lock()
 				defer mutex.Unlock()
 				answers[node.Id] = answer
@@ -146,9 +152,12 @@ func hasAllCoVoters(view *clustermap.View, self *protocol.Node, answers map[prot
 }
 
 // listSilentNames returns the witnesses that have not answered.
-func listSilentNames(view *clustermap.View, self *protocol.Node, answers map[protocol.NodeID]witnessAnswer) (names []string) {
+func listSilentNames(
+	view *clustermap.View, self *protocol.Node, answers map[protocol.NodeID]witnessAnswer,
+) (names []string) {
 	for _, node := range listWitnesses(view, self) {
-		if _, hasAnswered := answers[node.Id]; !hasAnswered {
+		_, hasAnswered := answers[node.Id]
+		if !hasAnswered {
 			names = append(names, node.Name)
 		}
 	}

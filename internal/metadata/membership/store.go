@@ -42,7 +42,8 @@ func (m *Member) openStore() error {
 	hasStore, storeErr := m.hasDirectory(storeDirectoryName)
 	hasQuarantine, quarantineErr := m.hasDirectory(quarantineDirectoryName)
 	raftDirectory := m.joinPath(storeDirectoryName, raftDirectoryName)
-	if err := errors.Join(storeErr, quarantineErr, filesystem.CreateDirectory(m.options.FS, raftDirectory)); err != nil {
+	err := errors.Join(storeErr, quarantineErr, filesystem.CreateDirectory(m.options.FS, raftDirectory))
+	if err != nil {
 		return err
 	}
 	record, err := readRecord(m.options.FS, m.joinPath(storeDirectoryName))
@@ -50,7 +51,9 @@ func (m *Member) openStore() error {
 		return err
 	}
 	m.mutex.Lock()
-	m.isStoreNew, m.hasQuarantine, m.record = !hasStore, hasQuarantine, record
+	m.isStoreNew = !hasStore
+	m.hasQuarantine = hasQuarantine
+	m.record = record
 	m.mutex.Unlock()
 
 	host, err := m.options.OpenHost(raftDirectory, m.getGenesis)
@@ -91,18 +94,23 @@ func (m *Member) closeHost() error {
 func (m *Member) quarantineStore(cause error) error {
 	quarantineDirectory := m.joinPath(quarantineDirectoryName)
 	// The close error of an unusable store is only logged: it must not prevent the replacement.
-	m.options.Logger.Error("quarantining the metadata store", "directory", quarantineDirectory, "error", errors.Join(cause, m.closeHost()))
-	if err := m.options.FS.RemoveAll(quarantineDirectory); err != nil {
+	m.options.Logger.Error(
+		"quarantining the metadata store", "directory", quarantineDirectory, "error", errors.Join(cause, m.closeHost()),
+	)
+	err := m.options.FS.RemoveAll(quarantineDirectory)
+	if err != nil {
 		return err
 	}
-	if err := m.options.FS.Rename(m.joinPath(storeDirectoryName), quarantineDirectory); err != nil {
+	err = m.options.FS.Rename(m.joinPath(storeDirectoryName), quarantineDirectory)
+	if err != nil {
 		return err
 	}
 	return filesystem.SyncDirectory(m.options.FS, m.options.Directory)
 }
 
 func (m *Member) replaceStore(cause error) error {
-	if err := m.quarantineStore(cause); err != nil {
+	err := m.quarantineStore(cause)
+	if err != nil {
 		return fmt.Errorf("quarantine the metadata store: %w", err)
 	}
 	return m.openStore()
@@ -132,7 +140,8 @@ func readRecord(fileSystem vfs.FS, storePath string) (*protocol.MembershipRecord
 // saveRecord makes the record durable, and only then visible to peers.
 func (m *Member) saveRecord(genesis, clusterMap *protocol.ClusterMap) error {
 	record := &protocol.MembershipRecord{StoreId: m.host.StoreID(), Genesis: genesis, Map: clusterMap}
-	if err := writeRecord(m.options.FS, m.joinPath(storeDirectoryName), record); err != nil {
+	err := writeRecord(m.options.FS, m.joinPath(storeDirectoryName), record)
+	if err != nil {
 		return err
 	}
 	m.mutex.Lock()

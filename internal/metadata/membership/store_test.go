@@ -16,7 +16,9 @@ func appendChecksum(contents []byte) []byte {
 }
 
 func TestRecordDamageIsDetected(t *testing.T) {
-	record := &protocol.MembershipRecord{StoreId: 7, Genesis: &protocol.ClusterMap{Epoch: 1}, Map: &protocol.ClusterMap{Epoch: 9}}
+	record := &protocol.MembershipRecord{
+		StoreId: 7, Genesis: &protocol.ClusterMap{Epoch: 1}, Map: &protocol.ClusterMap{Epoch: 9},
+	}
 	contents, err := encodeRecord(record)
 	require.NoError(t, err)
 	decoded, err := decodeRecord(contents)

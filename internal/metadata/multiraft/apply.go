@@ -69,7 +69,9 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 	if g.leadership != nil {
 		g.readIndex.Store(max(lastIndex, g.leadership.firstIndex))
 	}
-	task := &applyTask{group: g, node: g.node, entries: entries, response: response, isUrgent: lastIndex < g.log.HardState().Commit}
+	task := &applyTask{
+		group: g, node: g.node, entries: entries, response: response, isUrgent: lastIndex < g.log.HardState().Commit,
+	}
 	task.dispatchTime = l.wakeTime
 	for _, entry := range entries {
 		if isConfigurationChange(entry) {
@@ -77,16 +79,19 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 			task.hasConfigurationChange = true
 		}
 		if task.hasConfigurationChange || len(entry.Data) == 0 {
-			task.isUrgent, g.lastControlEntryIndex = true, entry.GetIndex()
+			task.isUrgent = true
+			g.lastControlEntryIndex = entry.GetIndex()
 		}
 	}
 	count := 0
 	for ; count < len(g.proposals) && g.proposals[count].index <= lastIndex; count++ {
-		if p := g.proposals[count]; entries[p.index-entries[0].GetIndex()].GetTerm() != p.term {
+		p := g.proposals[count]
+		if entries[p.index-entries[0].GetIndex()].GetTerm() != p.term {
 			break // A new leader replaced the entry; updateRole abandons the rest.
 		}
 	}
-	task.configuration, task.proposals = g.configuration, g.takeProposals(count)
+	task.configuration = g.configuration
+	task.proposals = g.takeProposals(count)
 
 	if len(g.applyTasks) == 0 {
 		g.applier = l.chooseApplier()
@@ -130,7 +135,8 @@ func (l *eventLoop) finishApply(task *applyTask) {
 		return
 	}
 	l.step(g, task.response)
-	if leader := g.leadership; leader != nil && task.isUrgent {
+	leader := g.leadership
+	if leader != nil && task.isUrgent {
 		if task.hasConfigurationChange {
 			leader.isChangingConfiguration = false
 		}
@@ -191,7 +197,8 @@ func (a *applier) run() {
 func (a *applier) processTasks(tasks []*applyTask) {
 	h := a.host
 	if h.ctx.Err() == nil {
-		if err := a.commitTasks(tasks); err != nil {
+		err := a.commitTasks(tasks)
+		if err != nil {
 			h.fail(err)
 		} else {
 			a.deliverResults(tasks)
@@ -207,11 +214,13 @@ func (a *applier) commitTasks(tasks []*applyTask) error {
 	batch := a.host.db.NewIndexedBatch()
 	defer batch.Close()
 	for _, task := range tasks {
-		if err := a.applyEntries(batch, task); err != nil {
+		err := a.applyEntries(batch, task)
+		if err != nil {
 			return err
 		}
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	err := batch.Commit(pebble.NoSync)
+	if err != nil {
 		return fmt.Errorf("commit applied entries: %w", err)
 	}
 	return a.host.Err() // Pebble reports a failed commit through its logger.
@@ -225,7 +234,8 @@ func (a *applier) applyEntries(batch *pebble.Batch, task *applyTask) error {
 		if err != nil {
 			return fmt.Errorf("apply entry %d of group %d: %w", entry.GetIndex(), g.GroupID, err)
 		}
-		if count := len(task.results); count < len(task.proposals) && task.proposals[count].index == entry.GetIndex() {
+		count := len(task.results)
+		if count < len(task.proposals) && task.proposals[count].index == entry.GetIndex() {
 			task.results = append(task.results, result)
 		}
 	}
@@ -252,11 +262,13 @@ func (a *applier) applyEntry(batch *pebble.Batch, g *group, entry *raftpb.Entry)
 
 func (a *applier) deliverResults(tasks []*applyTask) {
 	h := a.host
-	isUrgent, entryCount := false, 0
+	isUrgent := false
+	entryCount := 0
 	for _, task := range tasks {
 		task.group.stateMachine.Publish()
 		task.group.appliedIndex.Store(task.entries[len(task.entries)-1].GetIndex())
-		isUrgent, entryCount = isUrgent || task.isUrgent, entryCount+len(task.entries)
+		isUrgent = isUrgent || task.isUrgent
+		entryCount += len(task.entries)
 	}
 	h.metrics.applySeconds.Observe(time.Since(tasks[0].dispatchTime).Seconds())
 	h.metrics.appliedEntries.Add(float64(entryCount))

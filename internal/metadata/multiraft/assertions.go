@@ -58,8 +58,8 @@ func (g *group) assertMessage(message *raftpb.Message, commitIndex uint64) {
 	}
 }
 
-// assertSettled checks a running group whose last Ready has been processed.
-func (g *group) assertSettled() {
+// assertReadyProcessed checks a running group whose last Ready has been processed.
+func (g *group) assertReadyProcessed() {
 	firstIndex, _ := g.log.FirstIndex()
 	lastIndex := g.log.GetLastIndex()
 	indexes := []uint64{

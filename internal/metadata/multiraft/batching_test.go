@@ -34,7 +34,8 @@ func TestFollowersLagOnlyWhereAllowed(t *testing.T) {
 		c.moveLeaders(1)
 		time.Sleep(time.Second)
 		getLag := func(groupID protocol.GroupID) uint64 {
-			return c.getHost(1).getGroup(groupID).appliedIndex.Load() - c.getHost(2).getGroup(groupID).appliedIndex.Load()
+			return c.getHost(1).getGroup(groupID).appliedIndex.Load() -
+				c.getHost(2).getGroup(groupID).appliedIndex.Load()
 		}
 		var maxLags [2]uint64
 		for range 3 * maxUnannouncedEntries {

@@ -33,7 +33,9 @@ type tcpTransport struct {
 }
 
 func (t tcpTransport) Send(nodeID protocol.NodeID, batch []byte) {
-	t.pool.Send(t.addresses[nodeID-1], rpc.Request{Method: protocol.Method_RAFT_MESSAGES, Message: &protocol.Empty{}, Payload: [][]byte{batch}})
+	t.pool.Send(t.addresses[nodeID-1], rpc.Request{
+		Method: protocol.Method_RAFT_MESSAGES, Message: &protocol.Empty{}, Payload: [][]byte{batch},
+	})
 }
 
 // startBenchmarkCluster runs three hosts over loopback TCP in TMPDIR, and returns each group's leader.
@@ -42,11 +44,17 @@ func startBenchmarkCluster(b *testing.B) (leaders []*Host) {
 	var hosts []*Host
 	for nodeID := protocol.NodeID(1); nodeID <= 3; nodeID++ {
 		pool := rpc.NewPool(rpc.PoolOptions{Credential: rpc.Credential{KeyID: protocol.NodeKeyID, Secret: "secret"}})
-		host, err := Open(Options{FS: vfs.Default, Directory: b.TempDir(), Transport: tcpTransport{pool: pool, addresses: &addresses}, NewStateMachine: newSequenceMachine})
+		host, err := Open(Options{
+			FS: vfs.Default, Directory: b.TempDir(), Transport: tcpTransport{pool: pool, addresses: &addresses},
+			NewStateMachine: newSequenceMachine,
+		})
 		require.NoError(b, err)
-		server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil }})
+		server := rpc.NewServer(rpc.ServerOptions{GetSecrets: func(context.Context, string) ([]string, error) {
+			return []string{"secret"}, nil
+		}})
 		rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, func(call *rpc.Call, _ *protocol.Empty) {
-			if err := host.Receive(call.Payload().Bytes); err != nil {
+			err := host.Receive(call.Payload().Bytes)
+			if err != nil {
 				b.Error(err)
 			}
 			call.Reply(nil)
@@ -61,10 +69,13 @@ func startBenchmarkCluster(b *testing.B) (leaders []*Host) {
 		})
 		var replicas []InitialReplica
 		for groupID := range protocol.GroupID(*groupCount) {
-			replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(1, 2, 3)})
+			replicas = append(replicas, InitialReplica{
+				groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(1, 2, 3),
+			})
 		}
 		require.NoError(b, host.BootstrapGroups(replicas))
-		addresses[nodeID-1], hosts = listener.Addr().String(), append(hosts, host)
+		addresses[nodeID-1] = listener.Addr().String()
+		hosts = append(hosts, host)
 	}
 	for i, host := range hosts {
 		host.Start(protocol.NodeID(i + 1))
@@ -72,7 +83,8 @@ func startBenchmarkCluster(b *testing.B) (leaders []*Host) {
 	for groupID := range protocol.GroupID(*groupCount) {
 		for tryCount := 0; len(leaders) <= int(groupID); tryCount++ {
 			require.Less(b, tryCount, 1000, "group %d has no leader", groupID)
-			if host := hosts[tryCount%3]; host.WaitForRead(b.Context(), groupID) == nil {
+			host := hosts[tryCount%3]
+			if host.WaitForRead(b.Context(), groupID) == nil {
 				leaders = append(leaders, host)
 			} else if tryCount >= 3 {
 				time.Sleep(10 * time.Millisecond)
@@ -90,7 +102,9 @@ func getCPUTime() time.Duration {
 
 // generateLoad starts operations at random groups on a fixed schedule. It returns
 // their sorted latencies from the intended start, and the number that failed.
-func generateLoad(rate int, duration time.Duration, start func(groupID protocol.GroupID, done func(error))) ([]time.Duration, int64) {
+func generateLoad(
+	rate int, duration time.Duration, start func(groupID protocol.GroupID, done func(error)),
+) ([]time.Duration, int64) {
 	latencies := make([]time.Duration, int(float64(rate)*duration.Seconds()))
 	var pending sync.WaitGroup
 	var errorCount atomic.Int64
@@ -100,7 +114,8 @@ func generateLoad(rate int, duration time.Duration, start func(groupID protocol.
 		offset := time.Duration(i) * time.Second / time.Duration(rate)
 		time.Sleep(offset - time.Since(startTime))
 		start(protocol.GroupID(rand.Uint32N(uint32(*groupCount))), func(err error) {
-			if latencies[i] = time.Since(startTime) - offset; err != nil {
+			latencies[i] = time.Since(startTime) - offset
+			if err != nil {
 				errorCount.Add(1)
 			}
 			pending.Done()
@@ -115,7 +130,8 @@ func generateLoad(rate int, duration time.Duration, start func(groupID protocol.
 // The CPU figure covers the three hosts and the generator.
 func BenchmarkOpenLoop(b *testing.B) {
 	const duration = 5 * time.Second
-	leaders, data := startBenchmarkCluster(b), make([]byte, benchmarkEntryBytes)
+	leaders := startBenchmarkCluster(b)
+	data := make([]byte, benchmarkEntryBytes)
 	rand.NewChaCha8([32]byte{}).Read(data) //nolint:errcheck // It never fails.
 	var mutex sync.Mutex
 	var generators sync.WaitGroup
@@ -136,7 +152,9 @@ func BenchmarkOpenLoop(b *testing.B) {
 		run("commit", *commitRate, func(groupID protocol.GroupID, done func(error)) {
 			leaders[groupID].Propose(groupID, data, func(_ any, err error) { done(err) })
 		})
-		run("read", *readRate, func(groupID protocol.GroupID, done func(error)) { leaders[groupID].ConfirmRead(groupID, done) })
+		run("read", *readRate, func(groupID protocol.GroupID, done func(error)) {
+			leaders[groupID].ConfirmRead(groupID, done)
+		})
 		time.Sleep(duration)
 		cpuTime := getCPUTime() - startCPUTime
 		generators.Wait()
@@ -145,7 +163,8 @@ func BenchmarkOpenLoop(b *testing.B) {
 }
 
 func BenchmarkOneClient(b *testing.B) {
-	host, data := startBenchmarkCluster(b)[0], make([]byte, benchmarkEntryBytes)
+	host := startBenchmarkCluster(b)[0]
+	data := make([]byte, benchmarkEntryBytes)
 	b.Run("commit", func(b *testing.B) {
 		for b.Loop() {
 			_, err := host.ProposeAndWait(b.Context(), 0, data)

@@ -69,11 +69,12 @@ type testTransport struct {
 
 func (t testTransport) isBlocked(toID protocol.NodeID, batch []byte) bool {
 	faults := t.cluster.faults.Load()
-	return t.cluster.getHost(t.fromID) == nil || faults.isBlocked != nil && faults.isBlocked(t.fromID, toID, batch)
+	return t.cluster.getHost(t.fromID) == nil || (faults.isBlocked != nil && faults.isBlocked(t.fromID, toID, batch))
 }
 
 func (t testTransport) Send(nodeID protocol.NodeID, batch []byte) {
-	c, faults := t.cluster, t.cluster.faults.Load()
+	c := t.cluster
+	faults := t.cluster.faults.Load()
 	c.sentBytes.Add(int64(len(batch)))
 	if t.isBlocked(nodeID, batch) || t.cluster.random.IntN(100) < faults.lossPercent {
 		return
@@ -114,7 +115,10 @@ func makeReplicaIDs(nodeIDs ...protocol.NodeID) (replicaIDs []uint64) {
 
 // startCluster starts nodeCount nodes, of which the first voterCount host every group.
 func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *testCluster {
-	c := &testCluster{t: t, groupCount: groupCount, acknowledged: map[protocol.GroupID]map[uint64]string{}, lastPosition: map[protocol.GroupID]uint64{}}
+	c := &testCluster{
+		t: t, groupCount: groupCount, acknowledged: map[protocol.GroupID]map[uint64]string{},
+		lastPosition: map[protocol.GroupID]uint64{},
+	}
 	seed := cmp.Or(*networkSeed, rand.Uint64())
 	t.Logf("-network-seed %d", seed)
 	c.random = simnet.NewRandom(seed)
@@ -131,7 +135,9 @@ func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *t
 		var replicas []InitialReplica
 		for groupID := range protocol.GroupID(groupCount) {
 			if int(nodeID) <= voterCount {
-				replicas = append(replicas, InitialReplica{groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(nodeIDs[:voterCount]...)})
+				replicas = append(replicas, InitialReplica{
+					groupID, protocol.NewReplicaID(nodeID, 1), makeReplicaIDs(nodeIDs[:voterCount]...),
+				})
 			}
 		}
 		require.NoError(t, host.BootstrapGroups(replicas))
@@ -146,9 +152,11 @@ func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *t
 func (c *testCluster) listDivergences() map[protocol.NodeID]protocol.NodeID {
 	leaderIDs := map[protocol.NodeID]protocol.NodeID{}
 	for _, node := range c.nodes {
-		if host := node.host.Load(); host != nil {
+		host := node.host.Load()
+		if host != nil {
 			for _, status := range host.ListGroups() {
-				if replicaID := status.Divergence.LeaderReplicaID; replicaID != 0 {
+				replicaID := status.Divergence.LeaderReplicaID
+				if replicaID != 0 {
 					leaderIDs[node.id] = getNodeID(replicaID)
 				}
 			}
@@ -160,7 +168,8 @@ func (c *testCluster) listDivergences() map[protocol.NodeID]protocol.NodeID {
 func (c *testCluster) close() {
 	assert.Empty(c.t, c.listDivergences())
 	for _, node := range c.nodes {
-		if host := node.host.Swap(nil); host != nil {
+		host := node.host.Swap(nil)
+		if host != nil {
 			require.NoError(c.t, errors.Join(host.Err(), host.Close()))
 		}
 	}
@@ -172,15 +181,18 @@ func (c *testCluster) getHost(nodeID protocol.NodeID) *Host { return c.nodes[nod
 func (c *testCluster) openHost(nodeID protocol.NodeID) (*Host, error) {
 	node := c.nodes[nodeID-1]
 	fileSystem := errorfs.Wrap(cloneSafeFS{node.memory}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if onOperation := node.onOperation.Load(); onOperation != nil {
+		onOperation := node.onOperation.Load()
+		if onOperation != nil {
 			return (*onOperation)(operation)
 		}
 		return nil
 	}))
 	sizes := GetSmallSizes()
-	sizes.SegmentBytes, sizes.MaxLogBytes = 8<<10, 64<<10
+	sizes.SegmentBytes = 8 << 10
+	sizes.MaxLogBytes = 64 << 10
 	return Open(Options{
-		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID}, NewStateMachine: newSequenceMachine, Sizes: sizes,
+		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID},
+		NewStateMachine: newSequenceMachine, Sizes: sizes,
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID%2 == 1 },
 	})
 }
@@ -218,7 +230,9 @@ func (f cloneSafeFS) ReuseForWrite(oldName, newName string, category vfs.DiskWri
 func cloneAfterCrash(memory *vfs.MemFS) *vfs.MemFS {
 	cloneMutex.Lock()
 	defer cloneMutex.Unlock()
-	return memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * rand.IntN(3), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
+	return memory.CrashClone(vfs.CrashCloneCfg{
+		UnsyncedDataPercent: 50 * rand.IntN(3), RNG: rand.New(rand.NewPCG(rand.Uint64(), 0)),
+	})
 }
 
 // crash cuts the power of nodes. Each keeps none, some or all of its unsynced data.
@@ -236,7 +250,9 @@ func (c *testCluster) crash(nodeIDs ...protocol.NodeID) {
 }
 
 func (c *testCluster) isolate(nodeID protocol.NodeID) {
-	c.faults.Store(&networkFaults{isBlocked: func(fromID, toID protocol.NodeID, _ []byte) bool { return fromID == nodeID || toID == nodeID }})
+	c.faults.Store(&networkFaults{isBlocked: func(fromID, toID protocol.NodeID, _ []byte) bool {
+		return fromID == nodeID || toID == nodeID
+	}})
 }
 
 func (c *testCluster) heal() { c.faults.Store(&networkFaults{}) }
@@ -248,7 +264,8 @@ func (c *testCluster) waitUntil(description string, isMet func() bool) time.Dura
 	for !isMet() {
 		if time.Since(startTime) > time.Minute {
 			for _, node := range c.nodes {
-				if host := node.host.Load(); host != nil {
+				host := node.host.Load()
+				if host != nil {
 					c.t.Logf("node %d: error %v, groups %+v", node.id, host.Err(), host.ListGroups())
 				}
 			}
@@ -263,9 +280,12 @@ func (c *testCluster) waitUntil(description string, isMet func() bool) time.Dura
 func (c *testCluster) findLeader(groupID protocol.GroupID) (nodeID protocol.NodeID) {
 	var term uint64
 	for _, node := range c.nodes {
-		if host := node.host.Load(); host != nil {
-			if status, _ := host.GetStatus(groupID); status.IsLeader && status.Term > term {
-				nodeID, term = node.id, status.Term
+		host := node.host.Load()
+		if host != nil {
+			status, _ := host.GetStatus(groupID)
+			if status.IsLeader && status.Term > term {
+				nodeID = node.id
+				term = status.Term
 			}
 		}
 	}
@@ -296,8 +316,10 @@ func (c *testCluster) moveLeaders(nodeID protocol.NodeID) {
 	c.waitUntil("the leaders have moved", func() bool {
 		hasMoved := true
 		for groupID := range protocol.GroupID(c.groupCount) {
-			if leaderID := c.findLeader(groupID); leaderID != nodeID {
-				if hasMoved = false; leaderID != 0 {
+			leaderID := c.findLeader(groupID)
+			if leaderID != nodeID {
+				hasMoved = false
+				if leaderID != 0 {
 					c.getHost(leaderID).TransferLeadership(groupID, nodeID)
 				}
 			}
@@ -323,10 +345,12 @@ func (c *testCluster) propose(host *Host, groupID protocol.GroupID, size int) er
 	if c.acknowledged[groupID] == nil {
 		c.acknowledged[groupID] = map[uint64]string{}
 	}
-	if _, isTaken := c.acknowledged[groupID][position]; isTaken {
+	_, isTaken := c.acknowledged[groupID][position]
+	if isTaken {
 		c.t.Errorf("group %d acknowledged position %d twice", groupID, position)
 	}
-	c.acknowledged[groupID][position], c.lastPosition[groupID] = data, max(c.lastPosition[groupID], position)
+	c.acknowledged[groupID][position] = data
+	c.lastPosition[groupID] = max(c.lastPosition[groupID], position)
 	return nil
 }
 
@@ -338,15 +362,21 @@ func (c *testCluster) read(host *Host, groupID protocol.GroupID) error {
 	return c.readAfter(host.ConfirmRead, host, groupID)
 }
 
-func (c *testCluster) readAfter(confirm func(protocol.GroupID, func(error)), host *Host, groupID protocol.GroupID) error {
+func (c *testCluster) readAfter(
+	confirm func(protocol.GroupID, func(error)), host *Host, groupID protocol.GroupID,
+) error {
 	c.mutex.Lock()
 	expectedCount := c.lastPosition[groupID]
 	c.mutex.Unlock()
 	completed := make(chan error, 1)
 	confirm(groupID, func(err error) {
 		if err == nil {
-			if count, err := readCount(host.DB(), KeyPrefix(groupID)); err != nil || count < expectedCount {
-				c.t.Errorf("read of group %d returned count %d and error %v, expected at least %d", groupID, count, err, expectedCount)
+			count, err := readCount(host.DB(), KeyPrefix(groupID))
+			if err != nil || count < expectedCount {
+				c.t.Errorf(
+					"read of group %d returned count %d and error %v, expected at least %d", groupID, count, err,
+					expectedCount,
+				)
 			}
 		}
 		completed <- err
@@ -388,18 +418,23 @@ func (c *testCluster) requireConvergence(nodeIDs ...protocol.NodeID) {
 			if expected == nil {
 				expected = history
 			}
-			require.True(c.t, slices.Equal(expected, history), "node %d has a different history of group %d", nodeID, groupID)
+			require.True(
+				c.t, slices.Equal(expected, history), "node %d has a different history of group %d", nodeID, groupID,
+			)
 		}
 		for position, data := range c.acknowledged[groupID] {
 			require.Equal(c.t, data, expected[position-1], "group %d, position %d", groupID, position)
 		}
-		require.Len(c.t, slices.Compact(slices.Sorted(slices.Values(expected))), len(expected), "an entry was applied twice")
+		require.Len(
+			c.t, slices.Compact(slices.Sorted(slices.Values(expected))), len(expected), "an entry was applied twice",
+		)
 	}
 }
 
 func (c *testCluster) announceGroupMembership(groupID protocol.GroupID, epoch uint64, voterIDs []uint64) {
 	for _, node := range c.nodes {
-		if host := node.host.Load(); host != nil {
+		host := node.host.Load()
+		if host != nil {
 			host.SetMembership(groupID, epoch, voterIDs)
 		}
 	}
@@ -421,7 +456,8 @@ func (c *testCluster) setMembership(epoch uint64, voterIDs []uint64) {
 			return false
 		}
 		status, _ := c.getHost(nodeID).GetStatus(groupID)
-		return status.ConfigurationEpoch == epoch && slices.Equal(status.ReplicaIDs, slices.Sorted(slices.Values(voterIDs)))
+		return status.ConfigurationEpoch == epoch &&
+			slices.Equal(status.ReplicaIDs, slices.Sorted(slices.Values(voterIDs)))
 	})
 }
 

@@ -38,7 +38,9 @@ func TestDivergedRowIsReportedUntilItsReplicaIsReplaced(t *testing.T) {
 		expected map[protocol.NodeID]protocol.NodeID
 	}{
 		"changed": {3, changeRow, map[protocol.NodeID]protocol.NodeID{3: 1}},
-		"missing": {3, func(db *pebble.DB) error { return db.Delete(key, pebble.NoSync) }, map[protocol.NodeID]protocol.NodeID{3: 1}},
+		"missing": {3, func(db *pebble.DB) error {
+			return db.Delete(key, pebble.NoSync)
+		}, map[protocol.NodeID]protocol.NodeID{3: 1}},
 		"surplus": {3, func(db *pebble.DB) error {
 			return db.Set(makeRowKey(KeyPrefix(0), 1000), nil, pebble.NoSync)
 		}, map[protocol.NodeID]protocol.NodeID{3: 1}},

@@ -44,7 +44,8 @@ type confirmationState struct {
 type confirmRequest struct{ batch []byte }
 
 func (c *confirmationState) initialize() {
-	c.rounds, c.requests = map[uint64]*round{}, map[protocol.NodeID]*confirmRequest{}
+	c.rounds = map[uint64]*round{}
+	c.requests = map[protocol.NodeID]*confirmRequest{}
 	c.lastConfirmedRoundIDs = map[protocol.NodeID]uint64{}
 }
 
@@ -68,7 +69,9 @@ func (r *readTracker) startRound() {
 		return
 	}
 	c.lastRoundID++
-	started := &round{id: c.lastRoundID, batches: make([]readBatch, len(r.queuedGroups)), pendingCount: len(r.queuedGroups)}
+	started := &round{
+		id: c.lastRoundID, batches: make([]readBatch, len(r.queuedGroups)), pendingCount: len(r.queuedGroups),
+	}
 	tick := r.host.tickCount.Load()
 	for slot, g := range r.queuedGroups {
 		started.batches[slot] = newReadBatch(g, tick)
@@ -76,11 +79,12 @@ func (r *readTracker) startRound() {
 		started.batches[slot].rowReadCount = len(g.reads.queuedRowReads)
 		g.reads.queuedRowReads = resetSlice(g.reads.queuedRowReads)
 		g.reads.queued = nil
-		r.settleBatch(started, &started.batches[slot])
+		r.completeDecidedBatch(started, &started.batches[slot])
 	}
 	r.queuedGroups = resetSlice(r.queuedGroups)
 	if started.pendingCount > 0 {
-		c.rounds[started.id], c.isAwaitingResponse = started, true
+		c.rounds[started.id] = started
+		c.isAwaitingResponse = true
 		started.startTime = time.Now()
 		c.lastStartTime = started.startTime
 		r.sendFirstRequests(started)
@@ -88,9 +92,10 @@ func (r *readTracker) startRound() {
 	}
 }
 
-// settleBatch removes batch from its round if its leadership is confirmed or lost.
-func (r *readTracker) settleBatch(round *round, batch *readBatch) {
-	switch view := batch.group.view.Load(); {
+// completeDecidedBatch removes batch from its round if its leadership is confirmed or lost.
+func (r *readTracker) completeDecidedBatch(round *round, batch *readBatch) {
+	view := batch.group.view.Load()
+	switch {
 	case !batch.view.isElected || !view.isElected || view.term != batch.view.term:
 		r.redirectLocked(batch)
 	case batch.isConfirmed() && batch.group.announcedTerm.Load() == view.term:
@@ -100,14 +105,16 @@ func (r *readTracker) settleBatch(round *round, batch *readBatch) {
 	default:
 		return
 	}
-	if round.pendingCount--; round.pendingCount == 0 {
+	round.pendingCount--
+	if round.pendingCount == 0 {
 		delete(r.confirmation.rounds, round.id)
 	}
 }
 
 // sendRound asks the selected voters of the round's unconfirmed groups, and returns their nodes.
 func (r *readTracker) sendRound(round *round, isSelected func(protocol.NodeID) bool) (nodeIDs []protocol.NodeID) {
-	h, requests := r.host, r.confirmation.requests
+	h := r.host
+	requests := r.confirmation.requests
 	for slot := range round.batches {
 		batch := &round.batches[slot]
 		if batch.callbacks == nil {
@@ -127,7 +134,9 @@ func (r *readTracker) sendRound(round *round, isSelected func(protocol.NodeID) b
 			if len(request.batch) == 0 {
 				request.batch = codec.AppendUints(startBatch(request.batch), round.id)
 			}
-			request.batch = codec.AppendUints(request.batch, uint64(slot), uint64(batch.group.GroupID), uint64(uint32(replicaID)), batch.view.term)
+			request.batch = codec.AppendUints(
+				request.batch, uint64(slot), uint64(batch.group.GroupID), uint64(uint32(replicaID)), batch.view.term,
+			)
 		}
 	}
 	for nodeID, request := range requests {
@@ -144,11 +153,19 @@ func (r *readTracker) sendRound(round *round, isSelected func(protocol.NodeID) b
 // higher term. The event loop publishes a term before it votes in it.
 func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 	decoder := codec.Decoder{Remaining: body}
-	response := codec.AppendUints(startBatch(make([]byte, 0, 2*batchHeaderBytes+len(body))), header.incarnation, decoder.ReadUint())
-	groups, nodeID := *h.groups.Load(), h.nodeID.Load()
+	response := codec.AppendUints(
+		startBatch(make([]byte, 0, 2*batchHeaderBytes+len(body))), header.incarnation, decoder.ReadUint(),
+	)
+	groups := *h.groups.Load()
+	nodeID := h.nodeID.Load()
 	for decoder.HasMore() {
-		slot, groupID, sequence, term := decoder.ReadUint(), protocol.GroupID(decoder.ReadUint32()), decoder.ReadUint32(), decoder.ReadUint()
-		if g := groups[groupID]; g != nil && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), uint32(sequence)) && g.view.Load().term <= term {
+		slot := decoder.ReadUint()
+		groupID := protocol.GroupID(decoder.ReadUint32())
+		sequence := decoder.ReadUint32()
+		term := decoder.ReadUint()
+		g := groups[groupID]
+		if g != nil && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), uint32(sequence)) &&
+			g.view.Load().term <= term {
 			response = codec.AppendUints(response, slot, uint64(sequence))
 		}
 	}
@@ -161,21 +178,27 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 
 func (r *readTracker) receiveResponse(nodeID protocol.NodeID, body []byte) error {
 	decoder := codec.Decoder{Remaining: body}
-	incarnation, roundID := decoder.ReadUint(), decoder.ReadUint()
+	incarnation := decoder.ReadUint()
+	roundID := decoder.ReadUint()
 	r.mutex.Lock()
-	if round := r.confirmation.rounds[roundID]; round != nil && incarnation == r.host.incarnation {
+	round := r.confirmation.rounds[roundID]
+	if round != nil && incarnation == r.host.incarnation {
 		if !round.hasResponse {
 			r.recordRoundLatency(time.Since(round.startTime))
 			round.hasResponse = true
 		}
 		for decoder.HasMore() {
-			slot, replicaID := decoder.ReadUint(), protocol.NewReplicaID(nodeID, uint32(decoder.ReadUint32()))
+			slot := decoder.ReadUint()
+			replicaID := protocol.NewReplicaID(nodeID, decoder.ReadUint32())
 			if decoder.Err != nil || slot >= uint64(len(round.batches)) {
 				decoder.Fail()
-			} else if batch := &round.batches[slot]; batch.callbacks != nil && !slices.Contains(batch.confirmedBy, replicaID) {
-				batch.confirmedBy = append(batch.confirmedBy, replicaID)
-				r.confirmation.recordConfirmation(nodeID, roundID)
-				r.settleBatch(round, batch)
+			} else {
+				batch := &round.batches[slot]
+				if batch.callbacks != nil && !slices.Contains(batch.confirmedBy, replicaID) {
+					batch.confirmedBy = append(batch.confirmedBy, replicaID)
+					r.confirmation.recordConfirmation(nodeID, roundID)
+					r.completeDecidedBatch(round, batch)
+				}
 			}
 		}
 		if roundID == r.confirmation.lastRoundID {
@@ -190,19 +213,20 @@ func (r *readTracker) receiveResponse(nodeID protocol.NodeID, body []byte) error
 	return nil
 }
 
-func (r *readTracker) settleRound(round *round) {
+func (r *readTracker) completeDecidedBatches(round *round) {
 	for slot := range round.batches {
-		if batch := &round.batches[slot]; batch.callbacks != nil {
-			r.settleBatch(round, batch)
+		batch := &round.batches[slot]
+		if batch.callbacks != nil {
+			r.completeDecidedBatch(round, batch)
 		}
 	}
 }
 
-// settleRounds releases the reads that waited only for OnLeaderChange.
-func (r *readTracker) settleRounds() {
+// completeDecidedRounds releases the reads that waited only for OnLeaderChange.
+func (r *readTracker) completeDecidedRounds() {
 	r.mutex.Lock()
 	for _, round := range r.confirmation.rounds {
-		r.settleRound(round)
+		r.completeDecidedBatches(round)
 	}
 	r.confirmation.isAwaitingResponse = false
 	r.startRound()
@@ -213,8 +237,9 @@ func (r *readTracker) settleRounds() {
 // may have been lost, at doubling intervals. The caller holds the mutex.
 func (r *readTracker) retryRounds(tickCount int64) {
 	for _, round := range r.confirmation.rounds {
-		r.settleRound(round)
-		if age := tickCount - round.batches[0].tick; round.pendingCount > 0 && age >= 2 && age&(age-1) == 0 {
+		r.completeDecidedBatches(round)
+		age := tickCount - round.batches[0].tick
+		if round.pendingCount > 0 && age >= 2 && age&(age-1) == 0 {
 			r.sendRound(round, selectAllPeers)
 		}
 	}

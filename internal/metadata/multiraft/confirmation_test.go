@@ -10,7 +10,8 @@ import (
 func TestConfirmationMustCompleteAQuorum(t *testing.T) {
 	leader := &group{}
 	leader.ReplicaID = makeReplicaIDs(1)[0]
-	with, without := makeReplicaIDs(1, 2, 3), makeReplicaIDs(1, 3, 4)
+	with := makeReplicaIDs(1, 2, 3)
+	without := makeReplicaIDs(1, 3, 4)
 	for name, test := range map[string]struct {
 		members     *raftpb.ConfState
 		isConfirmed bool

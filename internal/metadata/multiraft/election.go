@@ -46,7 +46,8 @@ func (h *Host) Campaign(groupID protocol.GroupID) {
 			g.election = electionState{isPreferred: true}
 			h.loop.tickFollower(g)
 		} else if g.leaderID == raft.None {
-			g.election.isPreferred, g.election.delayTicks = true, min(g.election.delayTicks, campaignRetryTicks)
+			g.election.isPreferred = true
+			g.election.delayTicks = min(g.election.delayTicks, campaignRetryTicks)
 		}
 	})
 }
@@ -66,10 +67,14 @@ func (l *eventLoop) updateRole(g *group) {
 	}
 	if status.Lead != raft.None {
 		g.election = electionState{formerLeaderID: status.Lead}
-	} else if view := g.view.Load(); term != view.term {
-		// An election is under way, which a campaign would interrupt.
-		g.election.elapsedTicks, g.election.delayTicks = 0, max(g.election.delayTicks, campaignRetryTicks)
-		l.holdRedirects(g, campaignRetryTicks)
+	} else {
+		view := g.view.Load()
+		if term != view.term {
+			// An election is under way, which a campaign would interrupt.
+			g.election.elapsedTicks = 0
+			g.election.delayTicks = max(g.election.delayTicks, campaignRetryTicks)
+			l.holdRedirects(g, campaignRetryTicks)
+		}
 	}
 	hasLeaderChanged := g.leaderID != status.Lead
 	g.leaderID = status.Lead
@@ -93,7 +98,8 @@ func (l *eventLoop) tickFollower(g *group) {
 	if !g.configuration.isVoter(g.ReplicaID) || isWaitingForDisk || !l.hasLiveQuorum(g) || l.refusesLeadership() {
 		return
 	}
-	if g.election.elapsedTicks++; g.election.elapsedTicks > g.election.delayTicks+campaignStaggerTicks*l.computeCandidateRank(g) {
+	g.election.elapsedTicks++
+	if g.election.elapsedTicks > g.election.delayTicks+campaignStaggerTicks*l.computeCandidateRank(g) {
 		l.campaign(g)
 	}
 }
@@ -141,7 +147,8 @@ func (l *eventLoop) computeCandidateRank(g *group) int {
 
 func (l *eventLoop) campaign(g *group) {
 	delayTicks := campaignRetryTicks << min(g.election.attemptCount, maxCampaignDoubling)
-	g.election.delayTicks, g.election.elapsedTicks = delayTicks+rand.IntN(delayTicks/2), 0
+	g.election.delayTicks = delayTicks + rand.IntN(delayTicks/2)
+	g.election.elapsedTicks = 0
 	g.election.attemptCount++
 	_ = g.node.Campaign() // It cannot fail.
 	l.markDirty(g)
@@ -210,9 +217,11 @@ func (l *eventLoop) receivePreVote(g *group, m *incomingMessage) {
 	}
 	lastIndex := g.log.GetLastIndex()
 	lastTerm, _ := g.log.Term(lastIndex) // The last index always has a term.
-	if lastTerm < m.logTerm || lastTerm == m.logTerm && lastIndex <= m.index {
-		g.election.elapsedTicks, g.election.delayTicks = 0, max(g.election.delayTicks, campaignRetryTicks)
-	} else if g.election.delayTicks == 0 && len(g.configuration.voters) <= 3 && g.configuration.isVoter(g.ReplicaID) && !l.refusesLeadership() {
+	if lastTerm < m.logTerm || (lastTerm == m.logTerm && lastIndex <= m.index) {
+		g.election.elapsedTicks = 0
+		g.election.delayTicks = max(g.election.delayTicks, campaignRetryTicks)
+	} else if g.election.delayTicks == 0 && len(g.configuration.voters) <= 3 && g.configuration.isVoter(g.ReplicaID) &&
+		!l.refusesLeadership() {
 		// The candidate's log is too short. With more voters, several would campaign here and split the vote.
 		l.campaign(g)
 	}

@@ -21,7 +21,8 @@ func isLogWrite(operation errorfs.Op) bool {
 }
 
 func (c *testCluster) delayLogWrites(nodeID protocol.NodeID, delay time.Duration) {
-	c.nodes[nodeID-1].onOperation.Store(new(func(operation errorfs.Op) error { //nolint:unparam // The hook's type requires the result.
+	//nolint:unparam // The hook's type requires the result.
+	c.nodes[nodeID-1].onOperation.Store(new(func(operation errorfs.Op) error {
 		if isLogWrite(operation) {
 			time.Sleep(delay)
 		}
@@ -181,7 +182,8 @@ func TestHandOverAll(t *testing.T) {
 		require.Less(t, c.waitForLeaders(1), tickInterval)
 		err := c.propose(c.getHost(1), 0, 10)
 		require.Equal(t, protocol.Code_NOT_LEADER, protocol.GetCode(err))
-		require.Equal(t, c.findLeader(0), err.(*protocol.Error).LeaderNodeId) //nolint:errorlint // The type itself is the contract.
+		//nolint:errorlint // The type itself is the contract.
+		require.Equal(t, c.findLeader(0), err.(*protocol.Error).LeaderNodeId)
 	})
 }
 
@@ -203,7 +205,8 @@ func TestIsolatedLeaderCompletesPendingRequests(t *testing.T) {
 			counts[<-codes]++
 		}
 		require.Equal(t, map[protocol.Code]int{
-			protocol.Code_OVERLOADED: 2, protocol.Code_NOT_LEADER: maxPendingReadCount, protocol.Code_OUTCOME_UNKNOWN: maxPendingProposalCount,
+			protocol.Code_OVERLOADED: 2, protocol.Code_NOT_LEADER: maxPendingReadCount,
+			protocol.Code_OUTCOME_UNKNOWN: maxPendingProposalCount,
 		}, counts)
 		require.Zero(t, c.getHost(1).pendingProposalBytes.Load())
 	})
@@ -237,7 +240,8 @@ func TestDelayedConfirmationConfirmsNoLaterRead(t *testing.T) {
 			c.moveLeaders(1)
 			responses := make(chan []byte, 2)
 			c.faults.Store(&networkFaults{isBlocked: func(_, _ protocol.NodeID, batch []byte) bool {
-				if header, _, _ := parseBatch(batch); header.kind == kindConfirmResponse {
+				header, _, _ := parseBatch(batch)
+				if header.kind == kindConfirmResponse {
 					responses <- append([]byte(nil), batch...)
 				}
 				return false
@@ -245,7 +249,8 @@ func TestDelayedConfirmationConfirmsNoLaterRead(t *testing.T) {
 			require.NoError(t, c.read(c.getHost(1), 0))
 			time.Sleep(tickInterval)
 			require.Len(t, responses, 2)
-			if c.heal(); shouldRestart {
+			c.heal()
+			if shouldRestart {
 				c.crash(1)
 				c.restart(1) // Its round IDs start again.
 				c.moveLeaders(1)
@@ -295,7 +300,8 @@ func TestLatencyAndIdleTraffic(t *testing.T) {
 		for range 10 {
 			startTime := time.Now()
 			require.NoError(t, c.propose(host, 0, 10))
-			commitTimes, startTime = append(commitTimes, time.Since(startTime)), time.Now()
+			commitTimes = append(commitTimes, time.Since(startTime))
+			startTime = time.Now()
 			require.NoError(t, c.read(host, 0))
 			require.Equal(t, 2*networkDelay, time.Since(startTime))
 		}

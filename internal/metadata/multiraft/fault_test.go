@@ -26,7 +26,8 @@ func (c *testCluster) startClients(clientCount int) (stop func()) {
 		clients.Go(func() {
 			for !isStopped.Load() {
 				time.Sleep(rand.N(20 * time.Millisecond))
-				host, groupID := c.getHost(protocol.NodeID(1+rand.Uint32N(uint32(len(c.nodes))))), protocol.GroupID(rand.Uint32N(c.groupCount))
+				host := c.getHost(protocol.NodeID(1 + rand.Uint32N(uint32(len(c.nodes)))))
+				groupID := protocol.GroupID(rand.Uint32N(c.groupCount))
 				switch {
 				case host == nil:
 				case rand.IntN(2) == 0:
@@ -88,15 +89,23 @@ func runRandomFaults(t *testing.T, seed uint64, hasStalls bool) {
 	stopClients := c.startClients(8)
 	defer stopClients()
 	for epoch := uint64(2); epoch < 14; epoch++ {
-		nodeID, otherID := protocol.NodeID(1+random.Uint32N(uint32(len(c.nodes)))), protocol.NodeID(1+random.Uint32N(uint32(len(c.nodes))))
-		faults := networkFaults{lossPercent: random.IntN(15), duplicatePercent: random.IntN(15), maxJitter: time.Duration(random.IntN(40)) * time.Millisecond}
+		nodeID := protocol.NodeID(1 + random.Uint32N(uint32(len(c.nodes))))
+		otherID := protocol.NodeID(1 + random.Uint32N(uint32(len(c.nodes))))
+		faults := networkFaults{
+			lossPercent: random.IntN(15), duplicatePercent: random.IntN(15),
+			maxJitter: time.Duration(random.IntN(40)) * time.Millisecond,
+		}
 		duration := time.Duration(random.IntN(3000)) * time.Millisecond
 		action := random.IntN(7)
 		switch action {
 		case 0:
-			faults.isBlocked = func(fromID, toID protocol.NodeID, _ []byte) bool { return fromID == nodeID || toID == nodeID }
+			faults.isBlocked = func(fromID, toID protocol.NodeID, _ []byte) bool {
+				return fromID == nodeID || toID == nodeID
+			}
 		case 1:
-			faults.isBlocked = func(fromID, toID protocol.NodeID, _ []byte) bool { return toID == nodeID && fromID != otherID }
+			faults.isBlocked = func(fromID, toID protocol.NodeID, _ []byte) bool {
+				return toID == nodeID && fromID != otherID
+			}
 		}
 		c.faults.Store(&faults)
 		switch action {
@@ -157,7 +166,8 @@ func TestCrashAtEveryWrite(t *testing.T) {
 		}
 		var mutex sync.Mutex
 		var states []crashState
-		node, host := c.nodes[2], c.getHost(3)
+		node := c.nodes[2]
+		host := c.getHost(3)
 		node.onOperation.Store(new(func(operation errorfs.Op) error {
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				mutex.Lock()

@@ -100,7 +100,8 @@ type GroupStatus struct {
 
 // GetStatus returns the status of a group, and whether this host has a replica of it. It never blocks.
 func (h *Host) GetStatus(groupID protocol.GroupID) (GroupStatus, bool) {
-	if g := h.getGroup(groupID); g != nil {
+	g := h.getGroup(groupID)
+	if g != nil {
 		return g.getStatus(), true
 	}
 	return GroupStatus{}, false
@@ -119,7 +120,8 @@ func (h *Host) ListGroups() []GroupStatus {
 func (g *group) getStatus() GroupStatus {
 	view := g.view.Load()
 	return GroupStatus{
-		GroupID: g.GroupID, ReplicaID: g.ReplicaID, Term: view.term, IsLeader: view.isLeader, LeaderNodeID: getNodeID(view.leaderID),
+		GroupID: g.GroupID, ReplicaID: g.ReplicaID, Term: view.term, IsLeader: view.isLeader,
+		LeaderNodeID:  getNodeID(view.leaderID),
 		IsInitialized: view.configuration.isInitialized(), AppliedIndex: g.appliedIndex.Load(),
 		ReplicaIDs: view.configuration.replicaIDs, VoterIDs: view.configuration.voters,
 		HealthyVoterIDs: view.healthyVoterIDs, ConfigurationEpoch: view.configuration.completedEpoch,
@@ -140,7 +142,9 @@ func (h *Host) getElectedGroup(groupID protocol.GroupID) *group {
 func (l *eventLoop) publishView(g *group) {
 	view := &groupView{term: g.log.HardState().Term, leaderID: g.leaderID, configuration: g.configuration}
 	if g.leadership != nil && g.leadership.term == view.term {
-		view.isElected, view.isLeader, view.healthyVoterIDs = true, g.leadership.isEstablished, g.leadership.healthyVoterIDs
+		view.isElected = true
+		view.isLeader = g.leadership.isEstablished
+		view.healthyVoterIDs = g.leadership.healthyVoterIDs
 	}
 	previous := g.view.Swap(view)
 	if previous == nil || previous.isLeader == view.isLeader {
@@ -151,11 +155,13 @@ func (l *eventLoop) publishView(g *group) {
 	} else {
 		l.host.metrics.ledGroups.Dec()
 	}
-	l.host.options.Logger.Debug("leadership changed", "group_id", g.GroupID, "is_leader", view.isLeader, "term", view.term)
+	l.host.options.Logger.Debug(
+		"leadership changed", "group_id", g.GroupID, "is_leader", view.isLeader, "term", view.term,
+	)
 	l.host.options.OnLeaderChange(g.GroupID, view.isLeader)
 	if view.isLeader {
 		g.announcedTerm.Store(view.term)
-		l.host.reads.settleRounds()
+		l.host.reads.completeDecidedRounds()
 	}
 }
 
@@ -185,11 +191,17 @@ func (s appliedState) isValid() bool {
 
 func decodeAppliedState(encoded []byte) (appliedState, error) {
 	decoder := codec.Decoder{Remaining: encoded}
-	if version := decoder.ReadUint(); version != appliedStateVersion {
+	version := decoder.ReadUint()
+	if version != appliedStateVersion {
 		return appliedState{}, fmt.Errorf("applied state has version %d, expected %d", version, appliedStateVersion)
 	}
-	index, term, epoch, completedEpoch := decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint()
-	members := &raftpb.ConfState{Voters: decoder.ReadList(), VotersOutgoing: decoder.ReadList(), Learners: decoder.ReadList()}
+	index := decoder.ReadUint()
+	term := decoder.ReadUint()
+	epoch := decoder.ReadUint()
+	completedEpoch := decoder.ReadUint()
+	members := &raftpb.ConfState{
+		Voters: decoder.ReadList(), VotersOutgoing: decoder.ReadList(), Learners: decoder.ReadList(),
+	}
 	return appliedState{index, term, newConfiguration(members, epoch, completedEpoch)}, decoder.Err
 }
 
@@ -202,14 +214,16 @@ func (g *group) loadCaches(db *pebble.DB) error {
 // bootstrapped replica starts after index 1, which no log holds, so a joining
 // replica always needs a snapshot and learns the configuration from it.
 func (g *group) loadState(db *pebble.DB, initialVoters []uint64) (appliedState, error) {
-	if err := g.loadCaches(db); err != nil {
+	err := g.loadCaches(db)
+	if err != nil {
 		return appliedState{}, fmt.Errorf("load group %d: %w", g.GroupID, err)
 	}
 	encoded, closer, err := db.Get(g.appliedStateKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		initial := appliedState{configuration: newConfiguration(&raftpb.ConfState{Voters: initialVoters}, 0, 0)}
 		if len(initialVoters) > 0 {
-			initial.index, initial.term = 1, 1
+			initial.index = 1
+			initial.term = 1
 		}
 		return initial, nil
 	} else if err != nil {
@@ -228,7 +242,9 @@ type raftStorage struct {
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := s.HardState()
-	return &raftpb.HardState{Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit}, s.group.configuration.makeConfState(), nil
+	return &raftpb.HardState{
+		Term: &state.Term, Vote: &state.Vote, Commit: &state.Commit,
+	}, s.group.configuration.makeConfState(), nil
 }
 
 // Snapshot returns only a lower bound on the index. sendSnapshot reads the actual state later.
@@ -241,18 +257,22 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 
 // startNode starts Raft for g from its log and from state, which is durable.
 func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
-	if err := g.log.Reconcile(state.index, state.term); err != nil {
+	err = g.log.Reconcile(state.index, state.term)
+	if err != nil {
 		return err
 	}
-	g.configuration, g.dispatchedIndex, g.flushedIndex = state.configuration, state.index, state.index
+	g.configuration = state.configuration
+	g.dispatchedIndex = state.index
+	g.flushedIndex = state.index
 	g.appliedIndex.Store(state.index)
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: g.ReplicaID, Storage: raftStorage{g.log, g, &l.snapshotAdmission}, Applied: state.index,
 		ElectionTick: raftElectionTicks, HeartbeatTick: 1,
 		// The in-flight limit is per group, and a returning peer catches up in all groups at once.
 		MaxSizePerMsg: 64 << 10, MaxInflightBytes: 256 << 10, MaxInflightMsgs: 512, MaxCommittedSizePerReady: 1 << 20,
-		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true, DisableProposalForwarding: true,
-		Logger: raftLogger{l.host.options.Logger},
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, StepDownOnRemoval: true,
+		DisableProposalForwarding: true,
+		Logger:                    raftLogger{l.host.options.Logger},
 	})
 	if err != nil {
 		return err
@@ -267,7 +287,9 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 
 // stopNode discards g's Raft state in memory, as a crash would.
 func (l *eventLoop) stopNode(g *group) {
-	g.node, g.leadership, g.leaderID = nil, nil, raft.None
+	g.node = nil
+	g.leadership = nil
+	g.leaderID = raft.None
 	l.publishView(g)
 	l.releaseRedirects(g)
 	l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))

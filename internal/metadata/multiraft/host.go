@@ -87,9 +87,12 @@ func Open(options Options) (*Host, error) {
 	h.logGrowth = make(chan struct{}, 1)
 	h.reads.initialize(h)
 	h.snapshots.initialize()
-	if err := h.recoverStore(); err != nil {
+	err := h.recoverStore()
+	if err != nil {
 		h.cancel()
-		return nil, errors.Join(fmt.Errorf("open Raft store %s: %w", options.Directory, markCorruption(err)), h.closeStore())
+		return nil, errors.Join(
+			fmt.Errorf("open Raft store %s: %w", options.Directory, markCorruption(err)), h.closeStore(),
+		)
 	}
 	// Metrics are registered last, so the caller can retry a failed Open with the same Registerer.
 	h.metrics = newMetrics(options.Registerer)
@@ -108,7 +111,8 @@ func Open(options Options) (*Host, error) {
 
 func (h *Host) recoverStore() (err error) {
 	defer recoverPanic(&err)
-	if h.storeID, err = h.loadIdentity(); err != nil {
+	h.storeID, err = h.loadIdentity()
+	if err != nil {
 		return err
 	}
 	log, err := h.openLog()
@@ -118,7 +122,8 @@ func (h *Host) recoverStore() (err error) {
 	h.loop = newEventLoop(h, log)
 	h.syncCount.Store(log.SyncCount())
 	h.peers.initialize(log.CopyWitnessedCounts())
-	if err := h.openDatabase(); err != nil {
+	err = h.openDatabase()
+	if err != nil {
 		return err
 	}
 	return h.recoverGroups()
@@ -257,7 +262,8 @@ func (h *Host) waitForResult(result <-chan error) error {
 // postToGroup runs command on the event loop if the group is running there.
 func (h *Host) postToGroup(groupID protocol.GroupID, command func(g *group)) {
 	h.inbox.addCommand(func() {
-		if g := h.getGroup(groupID); g != nil && g.node != nil {
+		g := h.getGroup(groupID)
+		if g != nil && g.node != nil {
 			command(g)
 		}
 	})

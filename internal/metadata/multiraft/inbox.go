@@ -85,7 +85,8 @@ func (i *inbox) openWindow() {
 func (i *inbox) addMessages(messages []*incomingMessage, size int) (isAccepted bool) {
 	const messageOverheadBytes = 300
 	i.add(true, func(e *events) {
-		if isAccepted = e.messageBytes < maxInboxBytes; isAccepted {
+		isAccepted = e.messageBytes < maxInboxBytes
+		if isAccepted {
 			e.messages = append(e.messages, messages...)
 			e.messageBytes += size + len(messages)*messageOverheadBytes
 		}
@@ -104,7 +105,9 @@ func (i *inbox) swap(processed *events, shouldClose bool) {
 	if i.isHoldingProposals() && !shouldClose {
 		empty.proposals, i.events.proposals = i.events.proposals, empty.proposals
 	}
-	*processed, i.events, i.isClosed = i.events, empty, shouldClose
+	*processed = i.events
+	i.events = empty
+	i.isClosed = shouldClose
 }
 
 // resetSlice empties a slice for reuse and releases what its elements point to.

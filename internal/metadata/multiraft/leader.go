@@ -56,7 +56,8 @@ type leadership struct {
 func (l *eventLoop) startLeadership(g *group, term uint64) {
 	firstIndex := g.log.GetLastIndex()
 	for ; ; firstIndex-- {
-		if previousTerm, err := g.log.Term(firstIndex - 1); err != nil || previousTerm != term {
+		previousTerm, err := g.log.Term(firstIndex - 1)
+		if err != nil || previousTerm != term {
 			break
 		}
 	}
@@ -72,23 +73,28 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 	leader := g.leadership
 	if l.hasLiveQuorum(g) {
 		leader.noQuorumTicks = 0
-	} else if leader.noQuorumTicks++; leader.noQuorumTicks > quorumTimeoutTicks {
-		// The first check clears the followers' activity, so the second one steps down.
-		l.stepLocal(g, raftpb.MsgCheckQuorum)
-		l.stepLocal(g, raftpb.MsgCheckQuorum)
-		return
+	} else {
+		leader.noQuorumTicks++
+		if leader.noQuorumTicks > quorumTimeoutTicks {
+			// The first check clears the followers' activity, so the second one steps down.
+			l.stepLocal(g, raftpb.MsgCheckQuorum)
+			l.stepLocal(g, raftpb.MsgCheckQuorum)
+			return
+		}
 	}
 	// A group that stopped advancing gets a heartbeat now: it announces the commit
 	// index, and its responses reveal lost appends.
 	needsAnnouncement := leader.announcedIndex < g.dispatchedIndex && !g.mayFollowersLag()
-	needsHeartbeat := g.dispatchedIndex == leader.tickedIndex && (needsAnnouncement || g.dispatchedIndex < g.log.GetLastIndex())
+	needsHeartbeat := g.dispatchedIndex == leader.tickedIndex &&
+		(needsAnnouncement || g.dispatchedIndex < g.log.GetLastIndex())
 	if g.dispatchedIndex > leader.tickedIndex {
 		leader.progressTick = l.tickCount
 	}
 	leader.tickedIndex = g.dispatchedIndex
 	if havePeersChanged {
 		for _, replicaID := range g.configuration.replicaIDs {
-			if p := l.peers[getNodeID(replicaID)]; p != nil && p.hasChanged {
+			p := l.peers[getNodeID(replicaID)]
+			if p != nil && p.hasChanged {
 				g.node.ReportUnreachable(replicaID)
 				needsHeartbeat = true
 			}
@@ -106,7 +112,8 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 		g.node.TransferLeader(g.ReplicaID) // A transfer to the leader itself aborts the pending one.
 	}
 	if isRaftTick {
-		leader.caughtUpIndex, leader.nextCaughtUpIndex = leader.nextCaughtUpIndex, max(g.dispatchedIndex, leader.firstIndex)
+		leader.caughtUpIndex = leader.nextCaughtUpIndex
+		leader.nextCaughtUpIndex = max(g.dispatchedIndex, leader.firstIndex)
 	}
 	if (isRaftTick || havePeersChanged || needsHeartbeat) && l.updateHealth(g) {
 		l.publishView(g)
@@ -126,7 +133,8 @@ func (l *eventLoop) isReplicaResponsive(g *group, replicaID uint64) bool {
 // listHealthyReplicas returns the leader and the replicas that respond and have caught up.
 func (l *eventLoop) listHealthyReplicas(g *group) (replicaIDs []uint64) {
 	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if replicaID == g.ReplicaID || l.isReplicaResponsive(g, replicaID) && progress.Match >= g.leadership.caughtUpIndex {
+		if replicaID == g.ReplicaID ||
+			(l.isReplicaResponsive(g, replicaID) && progress.Match >= g.leadership.caughtUpIndex) {
 			replicaIDs = append(replicaIDs, replicaID)
 		}
 	})
@@ -136,7 +144,9 @@ func (l *eventLoop) listHealthyReplicas(g *group) (replicaIDs []uint64) {
 // updateHealth recomputes the healthy voters and reports whether they changed.
 func (l *eventLoop) updateHealth(g *group) bool {
 	previous := g.leadership.healthyVoterIDs
-	g.leadership.healthyVoterIDs = slices.DeleteFunc(l.listHealthyReplicas(g), func(replicaID uint64) bool { return !g.configuration.isVoter(replicaID) })
+	g.leadership.healthyVoterIDs = slices.DeleteFunc(l.listHealthyReplicas(g), func(replicaID uint64) bool {
+		return !g.configuration.isVoter(replicaID)
+	})
 	return !slices.Equal(previous, g.leadership.healthyVoterIDs)
 }
 
@@ -172,7 +182,8 @@ func (l *eventLoop) listSuccessors(g *group, isEligible func(replicaID uint64) b
 		return nil
 	}
 	return slices.DeleteFunc(l.listHealthyReplicas(g), func(replicaID uint64) bool {
-		return replicaID == g.ReplicaID || !slices.Contains(g.configuration.voters, replicaID) || !isEligible(replicaID) ||
+		return replicaID == g.ReplicaID || !slices.Contains(g.configuration.voters, replicaID) ||
+			!isEligible(replicaID) ||
 			l.peers[getNodeID(replicaID)].contact.refusesLeadership
 	})
 }
@@ -194,7 +205,8 @@ func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint6
 		}
 		return
 	}
-	leader.isTransferring, leader.transferTick = true, l.tickCount
+	leader.isTransferring = true
+	leader.transferTick = l.tickCount
 	l.holdRedirects(g, transferTimeoutTicks)
 	g.node.TransferLeader(successors[(uint64(g.GroupID)+uint64(l.tickCount))%uint64(len(successors))])
 	l.markDirty(g)

@@ -20,7 +20,8 @@ var ErrReplicaRemoved = errors.New("the replica was removed from this store")
 func (h *Host) newGroup(replica raftlog.Replica) *group {
 	return &group{
 		Replica: replica, stateMachine: h.options.NewStateMachine(replica.GroupID),
-		appliedStateKey: makeGroupKey(replica.GroupID, keyTagAppliedState), allowsFollowerLag: h.options.AllowsFollowerLag(replica.GroupID),
+		appliedStateKey:   makeGroupKey(replica.GroupID, keyTagAppliedState),
+		allowsFollowerLag: h.options.AllowsFollowerLag(replica.GroupID),
 	}
 }
 
@@ -29,7 +30,8 @@ func (h *Host) recoverGroups() error {
 	log := h.loop.log
 	for replica := range log.RemovedReplicas() {
 		if log.Groups()[replica.GroupID] == nil {
-			if err := h.deleteGroupKeys(replica.GroupID); err != nil {
+			err := h.deleteGroupKeys(replica.GroupID)
+			if err != nil {
 				return err
 			}
 		}
@@ -42,7 +44,8 @@ func (h *Host) recoverGroups() error {
 		if err != nil {
 			return err
 		}
-		if err := h.loop.startNode(g, state); err != nil {
+		err = h.loop.startNode(g, state)
+		if err != nil {
 			return err
 		}
 	}
@@ -78,7 +81,12 @@ func (h *Host) BootstrapGroups(replicas []InitialReplica) error {
 	for i, replica := range replicas {
 		voters, err := normalizeVoters(replica.VoterIDs)
 		if err != nil || !slices.Contains(voters, replica.ReplicaID) {
-			return errors.Join(fmt.Errorf("cannot bootstrap replica %#x of group %d with voters %#x", replica.ReplicaID, replica.GroupID, replica.VoterIDs), err)
+			return errors.Join(
+				fmt.Errorf(
+					"cannot bootstrap replica %#x of group %d with voters %#x", replica.ReplicaID, replica.GroupID,
+					replica.VoterIDs,
+				), err,
+			)
 		}
 		replicas[i].VoterIDs = voters
 	}
@@ -94,15 +102,19 @@ func (h *Host) BootstrapGroup(groupID protocol.GroupID, replicaID uint64, voterI
 // until a leader has sent it a snapshot. It does nothing if the replica exists.
 // Another replica of the group must be removed first.
 func (h *Host) JoinGroup(groupID protocol.GroupID, replicaID uint64) error {
-	if _, err := normalizeVoters([]uint64{replicaID}); err != nil {
+	_, err := normalizeVoters([]uint64{replicaID})
+	if err != nil {
 		return err
 	}
-	return h.changeLifecycle(func() error { return h.addGroups([]InitialReplica{{GroupID: groupID, ReplicaID: replicaID}}) })
+	return h.changeLifecycle(func() error {
+		return h.addGroups([]InitialReplica{{GroupID: groupID, ReplicaID: replicaID}})
+	})
 }
 
 // addGroups requires lifecycleLock, which also keeps the log's removed replicas from changing.
 func (h *Host) addGroups(replicas []InitialReplica) error {
-	added, states := map[protocol.GroupID]*group{}, map[protocol.GroupID]appliedState{}
+	added := map[protocol.GroupID]*group{}
+	states := map[protocol.GroupID]appliedState{}
 	for _, initial := range replicas {
 		replica := raftlog.Replica{GroupID: initial.GroupID, ReplicaID: initial.ReplicaID}
 		existing := cmp.Or(h.getGroup(replica.GroupID), added[replica.GroupID])
@@ -110,16 +122,22 @@ func (h *Host) addGroups(replicas []InitialReplica) error {
 		case existing != nil && existing.Replica == replica:
 			continue
 		case existing != nil:
-			return fmt.Errorf("cannot add replica %#x of group %d: this store has replica %#x", replica.ReplicaID, replica.GroupID, existing.ReplicaID)
+			return fmt.Errorf(
+				"cannot add replica %#x of group %d: this store has replica %#x", replica.ReplicaID, replica.GroupID,
+				existing.ReplicaID,
+			)
 		case h.loop.log.RemovedReplicas()[replica]:
-			return fmt.Errorf("cannot add replica %#x of group %d: %w", replica.ReplicaID, replica.GroupID, ErrReplicaRemoved)
+			return fmt.Errorf(
+				"cannot add replica %#x of group %d: %w", replica.ReplicaID, replica.GroupID, ErrReplicaRemoved,
+			)
 		}
 		g := h.newGroup(replica)
 		state, err := g.loadState(h.db, initial.VoterIDs)
 		if err != nil {
 			return err
 		}
-		added[g.GroupID], states[g.GroupID] = g, state
+		added[g.GroupID] = g
+		states[g.GroupID] = state
 	}
 	if len(added) == 0 {
 		return nil
@@ -127,7 +145,8 @@ func (h *Host) addGroups(replicas []InitialReplica) error {
 	return h.changeLog(func() error {
 		for groupID, g := range added {
 			g.log = h.loop.log.AddGroup(g.Replica, states[groupID].configuration.voters)
-			if err := h.loop.startNode(g, states[groupID]); err != nil {
+			err := h.loop.startNode(g, states[groupID])
+			if err != nil {
 				return err
 			}
 		}
@@ -156,7 +175,8 @@ func (h *Host) RemoveGroup(groupID protocol.GroupID) error {
 		}
 		g.applying.Wait()
 		h.reads.abandonGroup(g)
-		if err = h.deleteGroupKeys(groupID); err != nil {
+		err = h.deleteGroupKeys(groupID)
+		if err != nil {
 			h.fail(err)
 		}
 		return err
@@ -168,7 +188,8 @@ func (h *Host) RemoveGroup(groupID protocol.GroupID) error {
 func (h *Host) changeLog(change func() error) error {
 	result := make(chan error, 1)
 	h.inbox.addCommand(func() {
-		if err := change(); err != nil {
+		err := change()
+		if err != nil {
 			h.fail(err)
 			return
 		}

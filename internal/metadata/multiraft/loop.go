@@ -52,7 +52,8 @@ func newEventLoop(h *Host, log *raftlog.Log) *eventLoop {
 }
 
 func (l *eventLoop) run() {
-	if err := l.runUntilStopped(); err != nil {
+	err := l.runUntilStopped()
+	if err != nil {
 		l.host.fail(err)
 	}
 	close(l.frames)
@@ -96,7 +97,8 @@ func (l *eventLoop) processEvents() {
 		p.group.queuedProposals = append(p.group.queuedProposals, p)
 		l.markDirty(p.group)
 	}
-	if frame := l.events.syncedFrame; frame != nil {
+	frame := l.events.syncedFrame
+	if frame != nil {
 		l.finishWrite(frame)
 	}
 	for _, task := range l.events.appliedTasks {
@@ -107,7 +109,8 @@ func (l *eventLoop) processEvents() {
 	}
 	groups := *l.host.groups.Load()
 	for _, m := range l.events.messages {
-		if g := groups[m.groupID]; g != nil && g.node != nil && g.ReplicaID == m.to {
+		g := groups[m.groupID]
+		if g != nil && g.node != nil && g.ReplicaID == m.to {
 			l.receiveMessage(g, m)
 		}
 	}
@@ -143,7 +146,8 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 		g.noteLeaderIncarnation(m)
 	case raftpb.MsgApp:
 		g.noteLeaderIncarnation(m)
-		isBacklogged := l.log.UnsealedBytes() > maxUnsealedBytes || g.log.HardState().Commit > g.dispatchedIndex+maxUnappliedEntryCount
+		isBacklogged := l.log.UnsealedBytes() > maxUnsealedBytes ||
+			g.log.HardState().Commit > g.dispatchedIndex+maxUnappliedEntryCount
 		if isBacklogged && len(m.message.Entries) > 0 {
 			// Without its entries the message still carries the commit index. The leader sends them again.
 			m.message.Entries = nil
@@ -200,7 +204,7 @@ func (l *eventLoop) processDirtyGroups() {
 		l.adoptPeerCommit(g)
 		l.startTakeover(g)
 		if invariants.Enabled && !g.isDirty {
-			g.assertSettled()
+			g.assertReadyProcessed()
 		}
 	}
 	l.dirtyGroups = resetSlice(l.dirtyGroups)
@@ -279,7 +283,8 @@ func (l *eventLoop) routeAppendResponses(g *group, responses []*raftpb.Message) 
 
 // runAfterSync releases waiter once the log's sync count reaches requiredCount.
 func (l *eventLoop) runAfterSync(requiredCount uint64, waiter syncWaiter) {
-	switch syncCount := l.log.SyncCount(); {
+	syncCount := l.log.SyncCount()
+	switch {
 	case requiredCount <= syncCount:
 		l.releaseWaiter(waiter)
 	case l.isWriting && requiredCount == syncCount+1:
@@ -310,11 +315,12 @@ func (l *eventLoop) releaseWaiter(waiter syncWaiter) {
 // startWrite hands the unsealed records to writeFrames. Before Start it writes only
 // for a waiting caller, so that a rolled-back store keeps its low sync count.
 func (l *eventLoop) startWrite() {
-	if l.isWriting || l.log.UnsealedBytes() == 0 || l.host.nodeID.Load() == 0 && len(l.unsealedWaiters) == 0 {
+	if l.isWriting || l.log.UnsealedBytes() == 0 || (l.host.nodeID.Load() == 0 && len(l.unsealedWaiters) == 0) {
 		return
 	}
 	l.recordWitnessedCounts()
-	l.isWriting, l.writeStartTick = true, l.tickCount
+	l.isWriting = true
+	l.writeStartTick = l.tickCount
 	l.writingWaiters, l.unsealedWaiters = l.unsealedWaiters, l.writingWaiters
 	l.frames <- l.log.Seal()
 }
@@ -331,7 +337,8 @@ func (l *eventLoop) recordWitnessedCounts() {
 func (l *eventLoop) writeFrames() {
 	for frame := range l.frames {
 		startTime := time.Now()
-		if err := l.log.Write(frame); err != nil {
+		err := l.log.Write(frame)
+		if err != nil {
 			l.host.fail(err)
 			return
 		}

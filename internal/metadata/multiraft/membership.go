@@ -26,7 +26,9 @@ type configuration struct {
 func newConfiguration(members *raftpb.ConfState, epoch, completedEpoch uint64) *configuration {
 	replicaIDs := slices.Concat(members.Voters, members.VotersOutgoing, members.Learners)
 	slices.Sort(replicaIDs)
-	return &configuration{members.Voters, members.VotersOutgoing, members.Learners, slices.Compact(replicaIDs), epoch, completedEpoch}
+	return &configuration{
+		members.Voters, members.VotersOutgoing, members.Learners, slices.Compact(replicaIDs), epoch, completedEpoch,
+	}
 }
 
 func (c *configuration) makeConfState() *raftpb.ConfState {
@@ -39,7 +41,8 @@ func (c *configuration) isVoter(replicaID uint64) bool {
 	return slices.Contains(c.voters, replicaID) || slices.Contains(c.outgoingVoters, replicaID)
 }
 
-// hasQuorum reports whether the counted replicas are a majority of the voters, and of the outgoing voters if there are any.
+// hasQuorum reports whether the counted replicas are a majority of the voters, and of the outgoing voters if there are
+// any.
 func (c *configuration) hasQuorum(isCounted func(replicaID uint64) bool) bool {
 	return hasMajority(c.voters, isCounted) && (len(c.outgoingVoters) == 0 || hasMajority(c.outgoingVoters, isCounted))
 }
@@ -83,7 +86,8 @@ func (h *Host) SetMembership(groupID protocol.GroupID, epoch uint64, voterIDs []
 		return
 	}
 	h.inbox.addCommand(func() {
-		if g := h.getGroup(groupID); g != nil && epoch >= g.desired.epoch {
+		g := h.getGroup(groupID)
+		if g != nil && epoch >= g.desired.epoch {
 			g.desired = desiredMembership{epoch, voters}
 			h.loop.advanceMembership(g)
 		}
@@ -92,7 +96,9 @@ func (h *Host) SetMembership(groupID protocol.GroupID, epoch uint64, voterIDs []
 
 // advanceMembership proposes the next step toward the desired voters, if one is due.
 func (l *eventLoop) advanceMembership(g *group) {
-	leader, current, desired := g.leadership, g.configuration, g.desired
+	leader := g.leadership
+	current := g.configuration
+	desired := g.desired
 	if leader == nil || !leader.isEstablished || leader.isChangingConfiguration || leader.isTransferring {
 		return
 	}
@@ -108,15 +114,20 @@ func (l *eventLoop) advanceMembership(g *group) {
 		return
 	}
 	proposeSingle := func(changeType raftpb.ConfChangeType, replicaID uint64, isFinal bool) {
-		l.proposeChange(g, &raftpb.ConfChangeV2{Changes: makeChanges(changeType, []uint64{replicaID})}, desired.epoch, isFinal)
+		l.proposeChange(
+			g, &raftpb.ConfChangeV2{Changes: makeChanges(changeType, []uint64{replicaID})}, desired.epoch, isFinal,
+		)
 	}
-	if obsolete := subtractIDs(current.learners, desired.voters); len(obsolete) > 0 {
+	obsolete := subtractIDs(current.learners, desired.voters)
+	missing := subtractIDs(desired.voters, current.replicaIDs)
+	switch {
+	case len(obsolete) > 0:
 		proposeSingle(raftpb.ConfChangeRemoveNode, obsolete[0], false)
-	} else if missing := subtractIDs(desired.voters, current.replicaIDs); len(missing) > 0 {
+	case len(missing) > 0:
 		proposeSingle(raftpb.ConfChangeAddLearnerNode, missing[0], false)
-	} else if slices.Equal(current.voters, desired.voters) {
+	case slices.Equal(current.voters, desired.voters):
 		proposeSingle(raftpb.ConfChangeUpdateNode, g.ReplicaID, true) // Only records the epoch.
-	} else {
+	default:
 		l.replaceVoters(g)
 	}
 }
@@ -124,16 +135,28 @@ func (l *eventLoop) advanceMembership(g *group) {
 // replaceVoters enters a joint configuration once every learner has caught up and
 // the desired voters have a healthy majority. Voters that leave may be dead.
 func (l *eventLoop) replaceVoters(g *group) {
-	current, desired, healthy := g.configuration, g.desired, l.listHealthyReplicas(g)
-	if len(subtractIDs(current.learners, healthy)) > 0 || !hasMajority(desired.voters, func(replicaID uint64) bool { return slices.Contains(healthy, replicaID) }) {
+	current := g.configuration
+	desired := g.desired
+	healthy := l.listHealthyReplicas(g)
+	if len(subtractIDs(current.learners, healthy)) > 0 || !hasMajority(desired.voters, func(replicaID uint64) bool {
+		return slices.Contains(healthy, replicaID)
+	}) {
 		return
 	}
-	changes := slices.Concat(makeChanges(raftpb.ConfChangeAddNode, current.learners), makeChanges(raftpb.ConfChangeRemoveNode, subtractIDs(current.voters, desired.voters)))
-	l.proposeChange(g, &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes}, desired.epoch, false)
+	changes := slices.Concat(
+		makeChanges(raftpb.ConfChangeAddNode, current.learners),
+		makeChanges(raftpb.ConfChangeRemoveNode, subtractIDs(current.voters, desired.voters)),
+	)
+	l.proposeChange(
+		g, &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: changes},
+		desired.epoch, false,
+	)
 }
 
 func subtractIDs(replicaIDs, excludedIDs []uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(replicaIDs), func(replicaID uint64) bool { return slices.Contains(excludedIDs, replicaID) })
+	return slices.DeleteFunc(slices.Clone(replicaIDs), func(replicaID uint64) bool {
+		return slices.Contains(excludedIDs, replicaID)
+	})
 }
 
 func makeChanges(changeType raftpb.ConfChangeType, replicaIDs []uint64) (changes []*raftpb.ConfChangeSingle) {
@@ -150,7 +173,8 @@ func (l *eventLoop) proposeChange(g *group, change *raftpb.ConfChangeV2, epoch u
 		completedEpoch = epoch
 	}
 	change.Context = codec.AppendUints(nil, epoch, completedEpoch)
-	if status := g.node.BasicStatus(); status.RaftState == raft.StateLeader && status.GetTerm() == g.leadership.term {
+	status := g.node.BasicStatus()
+	if status.RaftState == raft.StateLeader && status.GetTerm() == g.leadership.term {
 		g.leadership.isChangingConfiguration = g.node.ProposeConfChange(change) == nil
 		l.markDirty(g)
 	}
@@ -159,7 +183,8 @@ func (l *eventLoop) proposeChange(g *group, change *raftpb.ConfChangeV2, epoch u
 // applyConfigurationChange activates a committed change. The applier stores the result with the entry.
 func (l *eventLoop) applyConfigurationChange(g *group, entry *raftpb.Entry) {
 	change := &raftpb.ConfChangeV2{}
-	if err := proto.Unmarshal(entry.Data, change); err != nil {
+	err := proto.Unmarshal(entry.Data, change)
+	if err != nil {
 		panic(fmt.Errorf("decode configuration change %d of group %d: %w", entry.GetIndex(), g.GroupID, err))
 	}
 	decoder := codec.Decoder{Remaining: change.Context}

@@ -68,7 +68,9 @@ func TestReplaceDeadVoterAndDeadLearner(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		status, _ := c.getHost(c.findLeader(0)).GetStatus(0)
 		require.Equal(t, makeReplicaIDs(1, 2, 3, 4), status.ReplicaIDs)
-		require.Equal(t, makeReplicaIDs(1, 2, 3), status.VoterIDs, "a learner that has not caught up must not be promoted")
+		require.Equal(
+			t, makeReplicaIDs(1, 2, 3), status.VoterIDs, "a learner that has not caught up must not be promoted",
+		)
 		require.Equal(t, makeReplicaIDs(1, 2), status.HealthyVoterIDs)
 		require.Zero(t, status.ConfigurationEpoch)
 

@@ -86,7 +86,8 @@ func (m replicaMove) makeLog(t *testing.T) (entries []*raftpb.Entry) {
 	for index := uint64(firstMoveIndex); index <= completeMoveIndex; index++ {
 		write := fmt.Append(nil, "write ", index)
 		entry := new(raftlog.EntryStorage).Initialize(index, moveTerm, raftpb.EntryNormal, write)
-		if change := changes[index]; change != nil {
+		change := changes[index]
+		if change != nil {
 			var completedEpoch uint64
 			if index == completeMoveIndex {
 				completedEpoch = moveEpoch
@@ -179,7 +180,9 @@ func TestMoveFinishesFromEveryState(t *testing.T) {
 	for _, move := range listTestedMoves() {
 		// Node 1 may leave and the last node may join. The nodes between them are interchangeable.
 		lastID := protocol.NodeID(len(move.listReplicaIDs()))
-		for _, lostNodeIDs := range [][]protocol.NodeID{{}, {1}, {2}, {lastID}, {1, 2}, {1, lastID}, {2, 3}, {2, lastID}} {
+		for _, lostNodeIDs := range [][]protocol.NodeID{
+			{}, {1}, {2}, {lastID}, {1, 2}, {1, lastID}, {2, 3}, {2, lastID},
+		} {
 			lostIDs := makeReplicaIDs(lostNodeIDs...)
 			if !move.toleratesLoss(lostIDs) {
 				continue

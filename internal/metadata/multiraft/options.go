@@ -156,16 +156,22 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
 	}
 	return &metrics{
-		syncSeconds:    newHistogram("log_sync_seconds", "Duration of one log write and fdatasync."),
-		roundSeconds:   newHistogram("read_round_seconds", "Time until a confirmation round's first response."),
-		applySeconds:   newHistogram("apply_seconds", "Time from the commit of a batch's oldest entry to its result."),
-		logBytes:       factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "log_bytes", Help: "Size of the live log segments."}),
-		ledGroups:      factory.NewGauge(prometheus.GaugeOpts{Name: prefix + "led_groups", Help: "Groups that this host leads."}),
+		syncSeconds:  newHistogram("log_sync_seconds", "Duration of one log write and fdatasync."),
+		roundSeconds: newHistogram("read_round_seconds", "Time until a confirmation round's first response."),
+		applySeconds: newHistogram("apply_seconds", "Time from the commit of a batch's oldest entry to its result."),
+		logBytes: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "log_bytes", Help: "Size of the live log segments.",
+		}),
+		ledGroups: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "led_groups", Help: "Groups that this host leads.",
+		}),
 		appliedEntries: newCounter("applied_entries_total", "Entries applied."),
 		elections:      newCounter("elections_won_total", "Elections won, leadership transfers included."),
 		readRounds:     newCounter("read_rounds_total", "Leadership confirmation rounds."),
 		sentSnapshots:  newCounter("sent_snapshots_total", "Snapshots sent and installed."),
-		drops:          newCounter("overload_drops_total", "Incoming batches and appends dropped because a queue was full."),
+		drops: newCounter(
+			"overload_drops_total", "Incoming batches and appends dropped because a queue was full.",
+		),
 
 		comparedBytes:      newCounter("compared_bytes_total", "Bytes of rows that were read for state comparisons."),
 		skippedComparisons: newCounter("skipped_comparisons_total", "Ranges skipped because the queue was full."),

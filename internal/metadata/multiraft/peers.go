@@ -32,7 +32,8 @@ type peerTable struct {
 }
 
 func (t *peerTable) initialize(witnessedCounts map[uint64]uint64) {
-	t.contacts, t.witnessedCounts = map[protocol.NodeID]*contact{}, witnessedCounts
+	t.contacts = map[protocol.NodeID]*contact{}
+	t.witnessedCounts = witnessedCounts
 }
 
 func newContact() *contact {
@@ -54,7 +55,8 @@ func (t *peerTable) recordBatch(header batchHeader, tick int64) (hasSpaceChanged
 	if header.kind != kindMessages {
 		return false // Only batches from the event loop prove that it runs.
 	}
-	c.incarnation, c.refusesLeadership = header.incarnation, header.flags&flagRefusesLeadership != 0
+	c.incarnation = header.incarnation
+	c.refusesLeadership = header.flags&flagRefusesLeadership != 0
 	c.isCatchingUp = header.flags&flagIsCatchingUp != 0
 	wasFull := c.isFull
 	c.isFull = header.flags&flagIsFull != 0
@@ -94,7 +96,7 @@ func (h *Host) Receive(batch []byte) error {
 	}
 	switch header.kind {
 	case kindMessages:
-		messages, err := decodeMessages(bytes.Clone(body), header.nodeID, protocol.NodeID(nodeID))
+		messages, err := decodeMessages(bytes.Clone(body), header.nodeID, nodeID)
 		for _, m := range messages {
 			m.incarnation = header.incarnation
 		}
@@ -135,7 +137,7 @@ func (l *eventLoop) getPeer(nodeID protocol.NodeID) *peer {
 // isReplicaLive reports whether a replica is g itself or is on another, live node.
 func (l *eventLoop) isReplicaLive(g *group, replicaID uint64) bool {
 	p := l.peers[getNodeID(replicaID)]
-	return replicaID == g.ReplicaID || p != nil && p.isLive
+	return replicaID == g.ReplicaID || (p != nil && p.isLive)
 }
 
 func (l *eventLoop) hasLiveQuorum(g *group) bool {
@@ -144,7 +146,8 @@ func (l *eventLoop) hasLiveQuorum(g *group) bool {
 
 // hasTimedOut reports whether a peer is no longer live after silentTicks.
 func (l *eventLoop) hasTimedOut(nodeID protocol.NodeID, silentTicks int64) bool {
-	return silentTicks > peerTimeoutTicks || silentTicks > unreachableTimeoutTicks && !l.host.options.Transport.IsReachable(nodeID)
+	return silentTicks > peerTimeoutTicks ||
+		(silentTicks > unreachableTimeoutTicks && !l.host.options.Transport.IsReachable(nodeID))
 }
 
 // tickPeers updates liveness, queues one heartbeat per peer, and reports whether any peer changed.
@@ -159,13 +162,16 @@ func (l *eventLoop) tickPeers() (hasChanges bool) {
 		isLive := !l.hasTimedOut(nodeID, l.tickCount-c.liveTick)
 		p.hasRestarted = p.contact.incarnation != 0 && p.contact.incarnation != c.incarnation
 		p.hasChanged = p.hasRestarted || isLive != p.isLive
-		p.contact, p.isLive = *c, isLive
+		p.contact = *c
+		p.isLive = isLive
 	}
 	table.mutex.Unlock()
 	for _, p := range l.peers {
 		if p.hasChanged {
 			hasChanges = true
-			l.host.options.Logger.Info("Raft peer changed", "peer_node_id", p.nodeID, "is_live", p.isLive, "has_restarted", p.hasRestarted)
+			l.host.options.Logger.Info(
+				"Raft peer changed", "peer_node_id", p.nodeID, "is_live", p.isLive, "has_restarted", p.hasRestarted,
+			)
 		}
 		if p.sharesGroup || l.tickCount-p.contact.sharedTick <= peerTimeoutTicks {
 			l.queueBatch(p)
@@ -181,7 +187,8 @@ func (l *eventLoop) findSharingPeers() {
 	}
 	for _, g := range *l.host.groups.Load() {
 		for _, replicaID := range g.configuration.replicaIDs {
-			if nodeID := getNodeID(replicaID); nodeID != getNodeID(g.ReplicaID) {
+			nodeID := getNodeID(replicaID)
+			if nodeID != getNodeID(g.ReplicaID) {
 				l.getPeer(nodeID).sharesGroup = true
 			}
 		}

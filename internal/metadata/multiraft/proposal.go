@@ -11,7 +11,9 @@ import (
 var errTooManyProposals = protocol.Errorf(protocol.Code_OVERLOADED,
 	"this server has %d proposals or %d bytes of them pending", maxPendingProposalCount, maxPendingProposalBytes)
 
-var errLogBacklog = protocol.Errorf(protocol.Code_OVERLOADED, "more than %d bytes wait for this server's Raft log", maxUnsealedBytes)
+var errLogBacklog = protocol.Errorf(
+	protocol.Code_OVERLOADED, "more than %d bytes wait for this server's Raft log", maxUnsealedBytes,
+)
 
 // maxLeaderApplyBacklog bounds the committed entries that a new proposal waits for. A proposal that times out frees its
 // slot but is still applied, so without this bound, retries can keep every later proposal waiting beyond its timeout.
@@ -34,11 +36,17 @@ type proposal struct {
 // *protocol.Error; only after OUTCOME_UNKNOWN can the entry still be applied.
 func (h *Host) Propose(groupID protocol.GroupID, data []byte, done func(result any, err error)) {
 	if len(data) == 0 || len(data) > MaxProposalBytes {
-		done(nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "proposal has %d bytes, expected 1 to %d", len(data), MaxProposalBytes))
+		done(
+			nil,
+			protocol.Errorf(
+				protocol.Code_INVALID_ARGUMENT, "proposal has %d bytes, expected 1 to %d", len(data), MaxProposalBytes,
+			),
+		)
 		return
 	}
 	p := proposal{group: h.getElectedGroup(groupID), data: data, done: done, tick: h.tickCount.Load()}
-	count, totalBytes := h.pendingProposalCount.Add(1), h.pendingProposalBytes.Add(int64(len(data)))
+	count := h.pendingProposalCount.Add(1)
+	totalBytes := h.pendingProposalBytes.Add(int64(len(data)))
 	if (count > maxPendingProposalCount) || (totalBytes > maxPendingProposalBytes) {
 		h.completeProposal(p, nil, errTooManyProposals)
 		return
@@ -76,7 +84,9 @@ func (h *Host) ProposeAndWait(ctx context.Context, groupID protocol.GroupID, dat
 }
 
 func newOutcomeUnknownError(groupID protocol.GroupID, reason string) error {
-	return protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "proposal to group %d may or may not be applied: %s", groupID, reason)
+	return protocol.Errorf(
+		protocol.Code_OUTCOME_UNKNOWN, "proposal to group %d may or may not be applied: %s", groupID, reason,
+	)
 }
 
 func (h *Host) completeProposal(p proposal, result any, err error) {
@@ -99,7 +109,8 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 		l.rejectQueuedProposals(g, errApplyBacklog)
 		return false
 	}
-	storage, entries := make([]raftpb.Entry, len(g.queuedProposals)), make([]*raftpb.Entry, len(g.queuedProposals))
+	storage := make([]raftpb.Entry, len(g.queuedProposals))
+	entries := make([]*raftpb.Entry, len(g.queuedProposals))
 	for i, p := range g.queuedProposals {
 		storage[i].Data, entries[i] = p.data, &storage[i]
 	}
@@ -122,7 +133,8 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 func (g *group) recordProposals(term uint64) {
 	firstIndex := g.log.GetLastIndex() + 1 - uint64(len(g.queuedProposals))
 	for i, p := range g.queuedProposals {
-		p.index, p.term = firstIndex+uint64(i), term
+		p.index = firstIndex + uint64(i)
+		p.term = term
 		g.proposals = append(g.proposals, p)
 	}
 	g.queuedProposals = resetSlice(g.queuedProposals)
@@ -138,7 +150,8 @@ func (l *eventLoop) rejectQueuedProposals(g *group, err error) {
 // takeProposals removes the first count proposals that are in the log.
 func (g *group) takeProposals(count int) []proposal {
 	taken := g.proposals[:count:count]
-	if g.proposals = g.proposals[count:]; len(g.proposals) == 0 {
+	g.proposals = g.proposals[count:]
+	if len(g.proposals) == 0 {
 		g.proposals = nil
 	}
 	return taken

@@ -73,7 +73,8 @@ type readTracker struct {
 }
 
 func (r *readTracker) initialize(h *Host) {
-	r.host, r.applyingGroups = h, map[*group]bool{}
+	r.host = h
+	r.applyingGroups = map[*group]bool{}
 	r.chunks = make(chan []completion, maxPendingReadCount/maxInlineCallbacks)
 	r.confirmation.initialize()
 }
@@ -145,7 +146,9 @@ func (h *Host) WaitForRead(ctx context.Context, groupID protocol.GroupID) error 
 	case err := <-completed:
 		return err
 	case <-ctx.Done():
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "read of group %d was not confirmed: %v", groupID, context.Cause(ctx))
+		return protocol.Errorf(
+			protocol.Code_UNAVAILABLE, "read of group %d was not confirmed: %v", groupID, context.Cause(ctx),
+		)
 	}
 }
 
@@ -176,8 +179,11 @@ func (r *readTracker) awaitApplyLocked(batch *readBatch) {
 	}
 	r.completeLocked(&readBatch{callbacks: batch.callbacks[:batch.rowReadCount]}, nil)
 	batch.callbacks = batch.callbacks[batch.rowReadCount:]
-	g.reads.confirmed = append(g.reads.confirmed, &readBatch{group: g, callbacks: batch.callbacks, index: batch.index, tick: batch.tick})
-	r.applyingGroups[g], batch.callbacks = true, nil
+	g.reads.confirmed = append(g.reads.confirmed, &readBatch{
+		group: g, callbacks: batch.callbacks, index: batch.index, tick: batch.tick,
+	})
+	r.applyingGroups[g] = true
+	batch.callbacks = nil
 }
 
 // completeConfirmedLocked completes, with err, the confirmed reads of g that match.
@@ -197,8 +203,11 @@ func (r *readTracker) completeConfirmedLocked(g *group, err error, matches func(
 func (r *readTracker) releaseApplied(tasks []*applyTask) {
 	r.mutex.Lock()
 	for _, task := range tasks {
-		if g := task.group; len(g.reads.confirmed) > 0 {
-			r.completeConfirmedLocked(g, nil, func(batch *readBatch) bool { return batch.index <= g.appliedIndex.Load() })
+		g := task.group
+		if len(g.reads.confirmed) > 0 {
+			r.completeConfirmedLocked(g, nil, func(batch *readBatch) bool {
+				return batch.index <= g.appliedIndex.Load()
+			})
 		}
 	}
 	r.unlockAndDeliver(true)
@@ -209,7 +218,9 @@ func (r *readTracker) releaseApplied(tasks []*applyTask) {
 func (r *readTracker) abandonGroup(g *group) {
 	r.mutex.Lock()
 	if len(g.reads.confirmed) > 0 {
-		r.completeConfirmedLocked(g, newNotLeaderError(g.GroupID, g.view.Load().leaderID), func(*readBatch) bool { return true })
+		r.completeConfirmedLocked(g, newNotLeaderError(g.GroupID, g.view.Load().leaderID), func(*readBatch) bool {
+			return true
+		})
 	}
 	r.unlockAndDeliver(false)
 }
@@ -218,7 +229,9 @@ func (r *readTracker) tick(tickCount int64) {
 	r.mutex.Lock()
 	r.retryRounds(tickCount)
 	for g := range r.applyingGroups {
-		r.completeConfirmedLocked(g, errReadTimeout, func(batch *readBatch) bool { return tickCount-batch.tick > requestTimeoutTicks })
+		r.completeConfirmedLocked(g, errReadTimeout, func(batch *readBatch) bool {
+			return tickCount-batch.tick > requestTimeoutTicks
+		})
 	}
 	r.unlockAndDeliver(false)
 }
@@ -239,7 +252,8 @@ func (r *readTracker) stop() {
 func (r *readTracker) unlockAndDeliver(mayRunInline bool) {
 	completions := r.completions
 	r.completions = nil
-	for len(completions) > 0 && !r.isStopped && (!mayRunInline || len(completions) > maxInlineCallbacks) && len(r.chunks) < cap(r.chunks) {
+	for len(completions) > 0 && !r.isStopped && (!mayRunInline || len(completions) > maxInlineCallbacks) &&
+		len(r.chunks) < cap(r.chunks) {
 		count := min(len(completions), callbackChunkSize)
 		r.chunks <- completions[:count]
 		completions = completions[count:]

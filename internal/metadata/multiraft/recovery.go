@@ -164,7 +164,9 @@ func commitEntries(batch *pebble.Batch, machine StateMachine, entries []*raftpb.
 
 // ActivateGroup durably makes a passive or empty replica the group's only voter, with a log that continues after
 // (index, term). It first calls rewriteRows, which a crash may interrupt. It does nothing if the replica is active.
-func (h *Host) ActivateGroup(groupID protocol.GroupID, replicaID, index, term uint64, rewriteRows func(*pebble.DB) error) error {
+func (h *Host) ActivateGroup(
+	groupID protocol.GroupID, replicaID, index, term uint64, rewriteRows func(*pebble.DB) error,
+) error {
 	return h.changeReplica(groupID, replicaID, func(g *group) error {
 		if g.appliedIndex.Load() >= index {
 			return nil

@@ -46,7 +46,10 @@ func (m *sequenceMachine) Load(reader pebble.Reader) (err error) {
 func (m *sequenceMachine) Apply(batch *pebble.Batch, _ uint64, data []byte) (any, error) {
 	time.Sleep(time.Duration(m.applyNanoseconds.Load()))
 	m.count++
-	return m.count, errors.Join(batch.Set(makeRowKey(m.prefix, m.count), data, nil), batch.Set(makeRowKey(m.prefix, 0), makeRowKey(nil, m.count), nil))
+	return m.count, errors.Join(
+		batch.Set(makeRowKey(m.prefix, m.count), data, nil),
+		batch.Set(makeRowKey(m.prefix, 0), makeRowKey(nil, m.count), nil),
+	)
 }
 
 func (m *sequenceMachine) Publish() {}
@@ -56,7 +59,9 @@ func newSequenceMachine(groupID protocol.GroupID) StateMachine {
 }
 
 func readHistory(t testing.TB, host *Host, groupID protocol.GroupID) (history []string) {
-	iterator, err := host.DB().NewIter(&pebble.IterOptions{LowerBound: makeRowKey(KeyPrefix(groupID), 1), UpperBound: getGroupSpan(groupID).End})
+	iterator, err := host.DB().NewIter(&pebble.IterOptions{
+		LowerBound: makeRowKey(KeyPrefix(groupID), 1), UpperBound: getGroupSpan(groupID).End,
+	})
 	require.NoError(t, err)
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		history = append(history, string(iterator.Value()))

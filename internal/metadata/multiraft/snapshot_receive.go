@@ -53,9 +53,14 @@ func (t *snapshotTransfers) acquire(h *Host, header chunkHeader) (*incomingSnaps
 	case snapshot != nil && snapshot.next == header:
 		delete(t.waiting, header.transferID)
 	case snapshot != nil || header.sequence != 0:
-		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "snapshot chunk %d of group %d is out of sequence", header.sequence, header.groupID)
+		return nil, protocol.Errorf(
+			protocol.Code_UNAVAILABLE, "snapshot chunk %d of group %d is out of sequence", header.sequence,
+			header.groupID,
+		)
 	case len(t.waiting)+t.activeCount >= maxIncomingSnapshots:
-		return nil, protocol.Errorf(protocol.Code_OVERLOADED, "this server is receiving %d snapshots", maxIncomingSnapshots)
+		return nil, protocol.Errorf(
+			protocol.Code_OVERLOADED, "this server is receiving %d snapshots", maxIncomingSnapshots,
+		)
 	default:
 		snapshot = &incomingSnapshot{host: h, next: header}
 	}
@@ -66,7 +71,8 @@ func (t *snapshotTransfers) acquire(h *Host, header chunkHeader) (*incomingSnaps
 func (t *snapshotTransfers) release(snapshot *incomingSnapshot, expectsChunk bool) {
 	t.mutex.Lock()
 	t.activeCount--
-	if expectsChunk = expectsChunk && t.waiting[snapshot.next.transferID] == nil; expectsChunk {
+	expectsChunk = expectsChunk && t.waiting[snapshot.next.transferID] == nil
+	if expectsChunk {
 		snapshot.next.sequence++
 		snapshot.updatedAt = time.Now()
 		t.waiting[snapshot.next.transferID] = snapshot
@@ -110,13 +116,18 @@ func (h *Host) ReceiveSnapshotChunk(chunk []byte) error {
 		return err
 	}
 	decoder := &codec.Decoder{Remaining: body}
-	header := chunkHeader{decoder.ReadUint32(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint()}
+	header := chunkHeader{
+		protocol.GroupID(decoder.ReadUint32()), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(),
+	}
 	if batch.kind != kindSnapshotChunk || decoder.Err != nil {
 		return newBatchError("kind %d with %d bytes is not a snapshot chunk", batch.kind, len(body))
 	}
 	g := h.getGroup(header.groupID)
 	if g == nil || g.ReplicaID != header.replicaID || h.nodeID.Load() == 0 || !h.beginTask() {
-		return protocol.Errorf(protocol.Code_UNAVAILABLE, "replica %#x of group %d is not running on this server", header.replicaID, header.groupID)
+		return protocol.Errorf(
+			protocol.Code_UNAVAILABLE, "replica %#x of group %d is not running on this server", header.replicaID,
+			header.groupID,
+		)
 	}
 	defer h.tasks.Done()
 	snapshot, err := h.snapshots.acquire(h, header)
@@ -124,8 +135,10 @@ func (h *Host) ReceiveSnapshotChunk(chunk []byte) error {
 		return err
 	}
 	isLast := batch.flags&flagLastChunk != 0
-	if err = snapshot.writeRows(decoder); err == nil && isLast {
-		if err = snapshot.closeTable(); err == nil {
+	err = snapshot.writeRows(decoder)
+	if err == nil && isLast {
+		err = snapshot.closeTable()
+		if err == nil {
 			err = h.changeLifecycle(func() error { return h.installSnapshot(g, snapshot) })
 		}
 	}
@@ -136,17 +149,25 @@ func (h *Host) ReceiveSnapshotChunk(chunk []byte) error {
 func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 	span := getGroupSpan(s.next.groupID)
 	for decoder.HasMore() || s.lastKey == nil {
-		key, value := decoder.ReadBytes(), decoder.ReadBytes()
+		key := decoder.ReadBytes()
+		value := decoder.ReadBytes()
 		isFirst := s.lastKey == nil
-		if decoder.Err != nil || isFirst != bytes.Equal(key, span.Start) || bytes.Compare(key, s.lastKey) <= 0 || bytes.Compare(key, span.End) >= 0 {
-			return newBatchError("snapshot of group %d has a row that is truncated, out of order or out of range", s.next.groupID)
+		if decoder.Err != nil || isFirst != bytes.Equal(key, span.Start) || bytes.Compare(key, s.lastKey) <= 0 ||
+			bytes.Compare(key, span.End) >= 0 {
+			return newBatchError(
+				"snapshot of group %d has a row that is truncated, out of order or out of range", s.next.groupID,
+			)
 		}
 		if isFirst {
-			if s.state, err = decodeAppliedState(value); err != nil || !s.state.isValid() {
-				return errors.Join(newBatchError("snapshot of group %d has an invalid applied state", s.next.groupID), err)
+			s.state, err = decodeAppliedState(value)
+			if err != nil || !s.state.isValid() {
+				return errors.Join(
+					newBatchError("snapshot of group %d has an invalid applied state", s.next.groupID), err,
+				)
 			}
 		}
-		if err := s.writeRow(key, value); err != nil {
+		err := s.writeRow(key, value)
+		if err != nil {
 			return fmt.Errorf("write snapshot of group %d: %w", s.next.groupID, err)
 		}
 		s.lastKey = append(s.lastKey[:0], key...)
@@ -167,7 +188,8 @@ func (s *incomingSnapshot) writeRow(key, value []byte) error {
 		writerOptions := h.databaseOptions.MakeWriterOptions(len(h.databaseOptions.Levels)-1, h.db.TableFormat())
 		s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	}
-	if err := s.writer.Set(key, value); err != nil || s.writer.Raw().EstimatedSize() < uint64(h.options.Sizes.MemTableBytes) {
+	err := s.writer.Set(key, value)
+	if err != nil || s.writer.Raw().EstimatedSize() < uint64(h.options.Sizes.MemTableBytes) {
 		return err
 	}
 	return s.closeTable()
@@ -199,7 +221,8 @@ func (h *Host) installSnapshot(g *group, snapshot *incomingSnapshot) error {
 		if g.node == nil {
 			return protocol.Errorf(protocol.Code_UNAVAILABLE, "group %d was removed from this server", g.GroupID)
 		}
-		if isNeeded = g.leadership == nil && snapshot.state.index > g.log.HardState().Commit; isNeeded {
+		isNeeded = g.leadership == nil && snapshot.state.index > g.log.HardState().Commit
+		if isNeeded {
 			h.loop.stopNode(g)
 		}
 		return nil
@@ -208,10 +231,12 @@ func (h *Host) installSnapshot(g *group, snapshot *incomingSnapshot) error {
 		return err
 	}
 	g.applying.Wait()
-	if _, err = h.flushGroupKeys(g.GroupID); err == nil {
+	_, err = h.flushGroupKeys(g.GroupID)
+	if err == nil {
 		_, err = h.db.IngestAndExcise(context.Background(), snapshot.paths, nil, nil, getGroupSpan(g.GroupID))
 	}
-	if err = errors.Join(err, h.Err()); err == nil {
+	err = errors.Join(err, h.Err())
+	if err == nil {
 		err = g.loadCaches(h.db)
 	}
 	if err != nil {

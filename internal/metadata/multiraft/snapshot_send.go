@@ -55,7 +55,8 @@ func (l *eventLoop) releaseSnapshotSlot() {
 	a := &l.snapshotAdmission
 	for a.activeCount--; len(a.waitingGroups) > 0; {
 		g := a.waitingGroups[0]
-		g.awaitsSnapshotSlot, a.waitingGroups = false, slices.Delete(a.waitingGroups, 0, 1)
+		g.awaitsSnapshotSlot = false
+		a.waitingGroups = slices.Delete(a.waitingGroups, 0, 1)
 		if g.leadership != nil {
 			l.stepLocal(g, raftpb.MsgBeat)
 			return
@@ -65,7 +66,9 @@ func (l *eventLoop) releaseSnapshotSlot() {
 
 // startSnapshot sends the snapshot that Raft asked for in the background, and reports the outcome.
 func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
-	h, leader, replicaID := l.host, g.leadership, message.GetTo()
+	h := l.host
+	leader := g.leadership
+	replicaID := message.GetTo()
 	if leader == nil {
 		return
 	}
@@ -80,7 +83,9 @@ func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
 				return
 			}
 			if err != nil {
-				h.options.Logger.Warn("snapshot was not sent", "group_id", g.GroupID, "peer_node_id", getNodeID(replicaID), "error", err)
+				h.options.Logger.Warn(
+					"snapshot was not sent", "group_id", g.GroupID, "peer_node_id", getNodeID(replicaID), "error", err,
+				)
 				g.node.ReportSnapshot(replicaID, raft.SnapshotFailure)
 				return
 			}
@@ -114,11 +119,13 @@ func (h *Host) sendSnapshot(g *group, term, replicaID uint64, sentBytes *atomic.
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	var chunk []byte
 	for sequence, transferID := uint64(0), newRandomID(); iterator.Valid(); sequence++ {
-		if view := g.view.Load(); !view.isElected || view.term != term {
+		view := g.view.Load()
+		if !view.isElected || view.term != term {
 			return newNotLeaderError(g.GroupID, view.leaderID)
 		}
 		chunk = codec.AppendUints(startBatch(chunk), uint64(g.GroupID), replicaID, transferID, sequence)
-		if chunk, err = appendRows(chunk, iterator, snapshotChunkBytes); err != nil {
+		chunk, err = appendRows(chunk, iterator, snapshotChunkBytes)
+		if err != nil {
 			return err
 		}
 		sentBytes.Add(int64(len(chunk)))
@@ -126,7 +133,8 @@ func (h *Host) sendSnapshot(g *group, term, replicaID uint64, sentBytes *atomic.
 		if !iterator.Valid() {
 			flags = flagLastChunk
 		}
-		if err := h.sendChunk(getNodeID(replicaID), h.finishBatch(chunk, getNodeID(replicaID), kindSnapshotChunk, flags)); err != nil {
+		err := h.sendChunk(getNodeID(replicaID), h.finishBatch(chunk, getNodeID(replicaID), kindSnapshotChunk, flags))
+		if err != nil {
 			return err
 		}
 	}

@@ -14,7 +14,8 @@ const (
 	spaceCheckInterval = time.Second
 	// The space is also measured each time that the log has grown by the capacity / spaceCheckDivisor.
 	spaceCheckDivisor = 256
-	// The slack is for the log and for the writes in flight: slackMemTableCount memtables, or an eighth of a small disk.
+	// The slack is for the log and for the writes in flight: slackMemTableCount memtables, or an eighth of a small
+	// disk.
 	slackMemTableCount = 8
 	// compactionMemTableCount exceeds the size of L0 plus the base level, the input of the largest compaction.
 	compactionMemTableCount = 64

@@ -41,10 +41,13 @@ func (h *Host) hasFile(name string) bool {
 // so a database without a log proves that the log was lost.
 func (h *Host) openLog() (*raftlog.Log, error) {
 	directory := h.getPath(logDirectoryName)
-	if err := filesystem.CreateDirectory(h.options.FS, directory); err != nil {
+	err := filesystem.CreateDirectory(h.options.FS, directory)
+	if err != nil {
 		return nil, err
 	}
-	log, err := raftlog.Open(raftlog.Options{FS: h.options.FS, Directory: directory, StoreID: h.storeID, SegmentBytes: h.options.Sizes.SegmentBytes})
+	log, err := raftlog.Open(raftlog.Options{
+		FS: h.options.FS, Directory: directory, StoreID: h.storeID, SegmentBytes: h.options.Sizes.SegmentBytes,
+	})
 	if err != nil || log.SyncCount() > 0 {
 		return log, err
 	}
@@ -52,7 +55,8 @@ func (h *Host) openLog() (*raftlog.Log, error) {
 		return nil, fmt.Errorf("%w: the database exists, but the Raft log is empty", ErrCorrupt)
 	}
 	frame := log.Seal()
-	if err := log.Write(frame); err != nil {
+	err = log.Write(frame)
+	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
 	log.Finish(frame)
@@ -60,15 +64,18 @@ func (h *Host) openLog() (*raftlog.Log, error) {
 }
 
 func (h *Host) openDatabase() (err error) {
-	if err := h.options.FS.RemoveAll(h.getPath(snapshotDirectoryName)); err != nil {
+	err = h.options.FS.RemoveAll(h.getPath(snapshotDirectoryName))
+	if err != nil {
 		return err
 	}
 	for _, name := range []string{snapshotDirectoryName, stateDirectoryName} {
-		if err := filesystem.CreateDirectory(h.options.FS, h.getPath(name)); err != nil {
+		err := filesystem.CreateDirectory(h.options.FS, h.getPath(name))
+		if err != nil {
 			return err
 		}
 	}
-	if err := filesystem.RemoveWriteAheadLogs(h.options.FS, h.getPath(stateDirectoryName)); err != nil {
+	err = filesystem.RemoveWriteAheadLogs(h.options.FS, h.getPath(stateDirectoryName))
+	if err != nil {
 		return err
 	}
 	h.databaseOptions = h.makeDatabaseOptions()
@@ -127,7 +134,8 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		options.Levels[level].IndexBlockSize = 64 << 10
 	}
 	// The upper levels hold few bytes and are rewritten often, so only the last is compressed.
-	compression, lastLevel := pebble.DBCompressionNone, len(options.Levels)-1
+	compression := pebble.DBCompressionNone
+	lastLevel := len(options.Levels) - 1
 	compression.Levels[lastLevel] = pebble.DBCompressionFastest.Levels[lastLevel]
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	options.EnsureDefaults()
@@ -183,7 +191,8 @@ func (raftLogger) Panic(values ...any)                { panic(fmt.Sprint(values.
 func (raftLogger) Panicf(format string, values ...any) {
 	causes := []error{fmt.Errorf(format, values...)}
 	for _, value := range values {
-		if err, isError := value.(error); isError {
+		err, isError := value.(error)
+		if isError {
 			causes = append(causes, err)
 		}
 	}

@@ -114,10 +114,13 @@ func TestRollbackIsWitnessed(t *testing.T) {
 		c.moveLeaders(1)
 		c.crash(2)
 		time.Sleep(time.Second)
-		storeID, oldMemory := c.getHost(3).StoreID(), cloneAfterCrash(c.nodes[2].memory)
+		storeID := c.getHost(3).StoreID()
+		oldMemory := cloneAfterCrash(c.nodes[2].memory)
 		c.commitEntries(1, 10)
 		syncCount := c.getHost(3).SyncCount()
-		require.Equal(t, syncCount, c.getHost(1).GetWitnessedCount(storeID), "the acknowledgement carries the count of its fsync")
+		require.Equal(
+			t, syncCount, c.getHost(1).GetWitnessedCount(storeID), "the acknowledgement carries the count of its fsync",
+		)
 		c.commitEntries(1, 10)
 		c.crash(3)
 
@@ -174,7 +177,9 @@ func TestOpenRefusesDamagedStore(t *testing.T) {
 }
 
 func TestReopenWithSameRegisterer(t *testing.T) {
-	options := Options{FS: vfs.NewMem(), Directory: "raft", Registerer: prometheus.NewRegistry(), Sizes: GetSmallSizes()}
+	options := Options{
+		FS: vfs.NewMem(), Directory: "raft", Registerer: prometheus.NewRegistry(), Sizes: GetSmallSizes(),
+	}
 	for range 2 {
 		host, err := Open(options)
 		require.NoError(t, err)
@@ -200,8 +205,10 @@ func openOnFillingDisk(t *testing.T) {
 			}
 			return nil
 		})
-		if host, err = Open(options); err == nil {
-			isOpen, err = true, host.Close()
+		host, err = Open(options)
+		if err == nil {
+			isOpen = true
+			err = host.Close()
 		} else {
 			require.ErrorContains(t, err, syscall.ENOSPC.Error())
 		}

@@ -92,10 +92,13 @@ func (l *eventLoop) isReplicaCatchingUp(g *group, index uint64) (isCatchingUp bo
 			nextIndex = progress.Match + 1
 		}
 		maxLogBytes := catchUpLogFactor * l.host.options.Sizes.MaxLogBytes
-		if sentBytes := g.leadership.snapshotBytes[replicaID]; sentBytes != nil {
+		sentBytes := g.leadership.snapshotBytes[replicaID]
+		if sentBytes != nil {
 			maxLogBytes += snapshotLogFactor * sentBytes.Load()
 		}
-		isCatchingUp = isCatchingUp || firstIndex <= nextIndex && nextIndex <= index && l.log.LiveBytes() <= maxLogBytes && l.isReplicaResponsive(g, replicaID)
+		isCatchingUp = isCatchingUp ||
+			(firstIndex <= nextIndex && nextIndex <= index && l.log.LiveBytes() <= maxLogBytes &&
+				l.isReplicaResponsive(g, replicaID))
 	})
 	return isCatchingUp
 }
@@ -118,21 +121,26 @@ func (l *eventLoop) dropOldestSegment() bool {
 	sizes := l.host.options.Sizes
 	liveBytes := l.log.LiveBytes()
 	isExpired := age > segmentRetention || liveBytes > sizes.MaxLogBytes
-	canDrop, needsFlush := true, false
+	canDrop := true
+	needsFlush := false
 	for _, g := range *l.host.groups.Load() {
 		index := g.log.GetLastIndexInOldestSegment()
-		if firstIndex, _ := g.log.FirstIndex(); index < firstIndex {
+		firstIndex, _ := g.log.FirstIndex()
+		if index < firstIndex {
 			continue
 		}
-		if commitIndex := g.log.HardState().Commit; index > commitIndex && (isExpired || age > flushDelay) && g.node != nil {
+		commitIndex := g.log.HardState().Commit
+		if index > commitIndex && (isExpired || age > flushDelay) && g.node != nil {
 			// A group without a quorum cannot apply its last entries.
-			if err := g.log.Relocate(commitIndex + 1); err != nil {
+			err := g.log.Relocate(commitIndex + 1)
+			if err != nil {
 				panic(err)
 			}
 			index = commitIndex
 		}
 		if index > g.flushedIndex {
-			canDrop, needsFlush = false, needsFlush || g.appliedIndex.Load() >= index
+			canDrop = false
+			needsFlush = needsFlush || g.appliedIndex.Load() >= index
 			continue
 		}
 		isRetained := !isExpired && ((age < getLogRetention(g)) || l.isNeededByReplicas(g, index))
@@ -142,7 +150,8 @@ func (l *eventLoop) dropOldestSegment() bool {
 	}
 	if canDrop {
 		l.log.DropOldestSegment()
-	} else if needsFlush && (isExpired || age > flushDelay || l.log.AppendedBytes()-l.truncation.flushedBytes > 2*sizes.MemTableBytes) {
+	} else if needsFlush &&
+		(isExpired || age > flushDelay || l.log.AppendedBytes()-l.truncation.flushedBytes > 2*sizes.MemTableBytes) {
 		l.startFlush()
 	}
 	return canDrop
@@ -158,7 +167,8 @@ func (l *eventLoop) startFlush() {
 	appliedIndexes := map[*group]uint64{}
 	for _, g := range *h.groups.Load() {
 		// Raft may still read the entries of a task that the loop has not collected.
-		if appliedIndexes[g] = g.dispatchedIndex; len(g.applyTasks) > 0 {
+		appliedIndexes[g] = g.dispatchedIndex
+		if len(g.applyTasks) > 0 {
 			appliedIndexes[g] = g.applyTasks[0].entries[0].GetIndex() - 1
 		}
 	}

@@ -75,7 +75,8 @@ func parseBatch(batch []byte) (header batchHeader, body []byte, err error) {
 	}
 	return batchHeader{
 		kind: batch[5], flags: batch[6], nodeID: GetSenderID(batch), storeID: binary.LittleEndian.Uint64(batch[11:]),
-		incarnation: binary.LittleEndian.Uint64(batch[19:]), syncCount: binary.LittleEndian.Uint64(batch[27:]), toNodeID: protocol.NodeID(binary.LittleEndian.Uint32(batch[35:])),
+		incarnation: binary.LittleEndian.Uint64(batch[19:]), syncCount: binary.LittleEndian.Uint64(batch[27:]),
+		toNodeID: protocol.NodeID(binary.LittleEndian.Uint32(batch[35:])),
 	}, batch[batchHeaderBytes:], nil
 }
 
@@ -91,7 +92,8 @@ func appendMessage(batch []byte, groupID protocol.GroupID, message *raftpb.Messa
 		typeAndReject |= 1
 	}
 	// The node IDs of both replicas follow from the batch, so only their sequences are sent.
-	batch = codec.AppendUints(batch, uint64(groupID), typeAndReject, uint64(uint32(message.GetTo())), uint64(uint32(message.GetFrom())),
+	batch = codec.AppendUints(batch, uint64(groupID), typeAndReject, uint64(uint32(message.GetTo())),
+		uint64(uint32(message.GetFrom())),
 		message.GetTerm(), message.GetLogTerm(), message.GetIndex(), commitIndex, message.GetRejectHint())
 	return appendEntries(codec.AppendBytes(batch, message.Context), message.Entries)
 }
@@ -119,14 +121,22 @@ func decodeMessages(body []byte, fromNodeID, toNodeID protocol.NodeID) ([]*incom
 	decoder := &codec.Decoder{Remaining: body}
 	var messages []*incomingMessage
 	for decoder.HasMore() {
-		m := &incomingMessage{groupID: decoder.ReadUint32()}
+		m := &incomingMessage{groupID: protocol.GroupID(decoder.ReadUint32())}
 		typeAndReject := decoder.ReadUint32()
-		m.messageType, m.isRejection = raftpb.MessageType(typeAndReject>>1), typeAndReject&1 != 0
-		m.to, m.from = protocol.NewReplicaID(toNodeID, uint32(decoder.ReadUint32())), protocol.NewReplicaID(fromNodeID, uint32(decoder.ReadUint32()))
-		m.term, m.logTerm, m.index, m.commit, m.rejectHint = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint()
+		m.messageType = raftpb.MessageType(typeAndReject >> 1)
+		m.isRejection = typeAndReject&1 != 0
+		m.to = protocol.NewReplicaID(toNodeID, decoder.ReadUint32())
+		m.from = protocol.NewReplicaID(fromNodeID, decoder.ReadUint32())
+		m.term = decoder.ReadUint()
+		m.logTerm = decoder.ReadUint()
+		m.index = decoder.ReadUint()
+		m.commit = decoder.ReadUint()
+		m.rejectHint = decoder.ReadUint()
 		m.message = raftpb.Message{
-			Type: &m.messageType, To: &m.to, From: &m.from, Term: &m.term, LogTerm: &m.logTerm, Index: &m.index, Commit: &m.commit,
-			Reject: &m.isRejection, RejectHint: &m.rejectHint, Context: decoder.ReadBytes(), Entries: decodeEntries(decoder, m.index+1),
+			Type: &m.messageType, To: &m.to, From: &m.from, Term: &m.term, LogTerm: &m.logTerm, Index: &m.index,
+			Commit: &m.commit,
+			Reject: &m.isRejection, RejectHint: &m.rejectHint, Context: decoder.ReadBytes(),
+			Entries: decodeEntries(decoder, m.index+1),
 		}
 		if decoder.Err != nil {
 			return nil, newBatchError("message %d: %v", len(messages), decoder.Err)
@@ -144,10 +154,13 @@ func decodeEntries(decoder *codec.Decoder, firstIndex uint64) []*raftpb.Entry {
 	if count == 0 {
 		return nil
 	}
-	storage, entries := make([]raftlog.EntryStorage, count), make([]*raftpb.Entry, count)
+	storage := make([]raftlog.EntryStorage, count)
+	entries := make([]*raftpb.Entry, count)
 	for i := range entries {
-		term, entryType := decoder.ReadUint(), raftpb.EntryType(decoder.ReadUint32())
-		if entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChangeV2 && entryType != entryTypeComparison {
+		term := decoder.ReadUint()
+		entryType := raftpb.EntryType(decoder.ReadUint32())
+		if entryType != raftpb.EntryNormal && entryType != raftpb.EntryConfChangeV2 &&
+			entryType != entryTypeComparison {
 			decoder.Fail()
 		}
 		entries[i] = storage[i].Initialize(firstIndex+uint64(i), term, entryType, decoder.ReadBytes())

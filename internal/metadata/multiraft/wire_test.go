@@ -17,8 +17,10 @@ import (
 func makeAppend() *raftpb.Message {
 	return &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(protocol.NewReplicaID(1, 7)), To: new(protocol.NewReplicaID(2, 9)),
-		Term: new(uint64(3)), LogTerm: new(uint64(2)), Index: new(uint64(10)), Commit: new(uint64(8)), Reject: new(true), RejectHint: new(uint64(5)),
-		Context: []byte("context"), Entries: []*raftpb.Entry{new(raftlog.EntryStorage).Initialize(11, 3, raftpb.EntryConfChangeV2, []byte("data"))},
+		Term: new(uint64(3)), LogTerm: new(uint64(2)), Index: new(uint64(10)), Commit: new(uint64(8)),
+		Reject: new(true), RejectHint: new(uint64(5)),
+		Context: []byte("context"),
+		Entries: []*raftpb.Entry{new(raftlog.EntryStorage).Initialize(11, 3, raftpb.EntryConfChangeV2, []byte("data"))},
 	}
 }
 
@@ -64,7 +66,10 @@ func FuzzSnapshotChunk(f *testing.F) {
 	f.Add(codec.AppendBytes(codec.AppendBytes(rows, makeRowKey(KeyPrefix(2), 1)), []byte("outside")))
 	f.Add(rows)
 	f.Fuzz(func(t *testing.T, rows []byte) {
-		host, err := Open(Options{FS: vfs.NewMem(), Directory: "raft", Transport: discardTransport{}, NewStateMachine: newSequenceMachine, Sizes: GetSmallSizes()})
+		host, err := Open(Options{
+			FS: vfs.NewMem(), Directory: "raft", Transport: discardTransport{}, NewStateMachine: newSequenceMachine,
+			Sizes: GetSmallSizes(),
+		})
 		require.NoError(t, err)
 		defer host.Close()
 		replicaID := protocol.NewReplicaID(1, 1)

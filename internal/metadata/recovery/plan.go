@@ -119,7 +119,9 @@ func (c *coordinator) buildPlan(s *survey) (*Plan, error) {
 		plan.Groups = append(plan.Groups, groupPlan)
 	}
 	if (len(plan.Groups) == 0) && (c.Backup == nil) && (len(s.view.Disks()) == 0) {
-		return nil, errors.New("the cluster has no disks; if its metadata servers have all started empty, pass --backup")
+		return nil, errors.New(
+			"the cluster has no disks; if its metadata servers have all started empty, pass --backup",
+		)
 	}
 	if len(missingShardIDs) > 0 {
 		return nil, fmt.Errorf("shards %v have no replica on the servers that answer, and no copy in a backup; "+

@@ -86,7 +86,7 @@ func PlanRecovery(ctx context.Context, options Options) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	s, err := c.surveyUntilSettled(ctx)
+	s, err := c.surveyUntilConclusive(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +107,7 @@ func RecoverGroups(ctx context.Context, options Options) error {
 }
 
 func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
-	s, err := c.surveyUntilSettled(ctx)
+	s, err := c.surveyUntilConclusive(ctx)
 	if err != nil {
 		return false, err
 	}
@@ -153,7 +153,9 @@ func (c *coordinator) assignControlGroup(ctx context.Context, s *survey, group G
 			view, _ = view.Apply(delta) // A delta at the view's epoch always applies.
 		}
 	}
-	recoveredMap, err := control.NewRecoveredMap(view.Delta(0), group.target.Node, c.newAssignment(group), c.WallClock())
+	recoveredMap, err := control.NewRecoveredMap(
+		view.Delta(0), group.target.Node, c.newAssignment(group), c.WallClock(),
+	)
 	if err != nil {
 		return fmt.Errorf("recover the control group on %s: %w", group.Server, err)
 	}

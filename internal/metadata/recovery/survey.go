@@ -21,8 +21,8 @@ const (
 	nodeTimeout = 5 * time.Second
 	// maxConcurrentNodes bounds the complete maps in transit.
 	maxConcurrentNodes = 64
-	// settleTimeout bounds the wait for failure detection, and for servers that are starting.
-	settleTimeout  = 30 * time.Second
+	// surveyTimeout bounds the wait for failure detection, and for servers that are starting.
+	surveyTimeout  = 30 * time.Second
 	surveyInterval = 250 * time.Millisecond
 )
 
@@ -55,14 +55,14 @@ type survey struct {
 	releaseError error
 }
 
-// surveyUntilSettled returns a survey from which it is safe to conclude which groups are lost.
-func (c *coordinator) surveyUntilSettled(ctx context.Context) (*survey, error) {
+// surveyUntilConclusive returns a survey from which it is safe to conclude which groups are lost.
+func (c *coordinator) surveyUntilConclusive(ctx context.Context) (*survey, error) {
 	for startTime := time.Now(); ; {
 		s, err := c.surveyNodes(ctx)
 		if err != nil {
 			return nil, err
 		}
-		isOverdue := time.Since(startTime) >= settleTimeout
+		isOverdue := time.Since(startTime) >= surveyTimeout
 		err = cmp.Or(s.releaseError, s.checkWitnesses(s.hasAnswered),
 			s.checkStores(c.installedEpoch), s.checkLostGroups())
 		if isOverdue || ((err == nil) && !s.hasJoiningServer()) {
@@ -162,7 +162,9 @@ func (c *coordinator) callNode(
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	payload, err := c.Router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: request, Response: response})
+	payload, err := c.Router.Pool().Call(ctx, address, rpc.Request{
+		Method: method, Message: request, Response: response,
+	})
 	payload.Release()
 	return err
 }
@@ -197,7 +199,9 @@ func (s *survey) indexReplicas() {
 			continue
 		}
 		for _, report := range holder.Replicas {
-			s.replicas[report.GroupId] = append(s.replicas[report.GroupId], replica{ReplicaReport: report, server: holder})
+			s.replicas[report.GroupId] = append(s.replicas[report.GroupId], replica{
+				ReplicaReport: report, server: holder,
+			})
 		}
 	}
 	for _, replicas := range s.replicas {
@@ -280,7 +284,8 @@ func (s *survey) checkStores(minEpoch uint64) error {
 		isClosed := isMetadata && (answered.GetReplicasResponse == nil)
 		isBehind := answered.GetIsEnrolled() && !answered.isForeign && (answered.AppliedEpoch < max(minEpoch, 1))
 		if isClosed || isBehind || s.isAwaitingEnrollment(answered) {
-			return fmt.Errorf("metadata server %q answers, but has not applied the cluster map; see its log, or stop it",
+			return fmt.Errorf("metadata server %q answers, but has not applied the cluster map; see its log, or "+
+				"stop it",
 				answered.name)
 		}
 	}

@@ -52,11 +52,13 @@ func (c *coordinator) installMap(ctx context.Context, s *survey) error {
 
 // replaceGenesis makes the nodes of another genesis restart with the present map, and waits until they answer again.
 func (c *coordinator) replaceGenesis(ctx context.Context, s *survey) error {
-	ctx, cancel := context.WithTimeout(ctx, settleTimeout)
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	request := &protocol.InstallMapRequest{Map: c.view.Delta(0), ReplacesGenesis: true}
 	var calls errgroup.Group
-	for _, target := range slices.DeleteFunc(slices.Clone(s.servers), func(other *server) bool { return !other.isForeign }) {
+	for _, target := range slices.DeleteFunc(slices.Clone(s.servers), func(other *server) bool {
+		return !other.isForeign
+	}) {
 		calls.Go(func() error {
 			for {
 				// The restart may precede the reply.
@@ -66,7 +68,9 @@ func (c *coordinator) replaceGenesis(ctx context.Context, s *survey) error {
 					return nil
 				}
 				if async.Sleep(ctx, surveyInterval) != nil {
-					return fmt.Errorf("node %q has not left its empty cluster: %w", target.name, errors.Join(ctx.Err(), err))
+					return fmt.Errorf(
+						"node %q has not left its empty cluster: %w", target.name, errors.Join(ctx.Err(), err),
+					)
 				}
 			}
 		})

@@ -62,7 +62,8 @@ func (a *adoption) verifyCandidates() error {
 func (a *adoption) buildSourceStripe(candidate movedFragment) *protocol.Stripe {
 	source := shard.RelocateFragments(a.stripe, a.planInPlace(candidate.id.AttemptID(), []movedFragment{candidate}))
 	// A descriptor names each disk once.
-	if index := slices.Index(a.stripe.DiskIds, candidate.diskID); index >= 0 {
+	index := slices.Index(a.stripe.DiskIds, candidate.diskID)
+	if index >= 0 {
 		source.DiskIds[index] = a.stripe.DiskIds[candidate.id.Index()]
 	}
 	return source

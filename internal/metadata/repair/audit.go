@@ -128,7 +128,8 @@ func (l *leader) auditDisks(disks diskSet, firstUnixMs int64, limiter *rate.Limi
 				}
 			}
 		}
-		if err := limiter.WaitN(l.ctx, tokenCount); err != nil {
+		err := limiter.WaitN(l.ctx, tokenCount)
+		if err != nil {
 			return err
 		}
 		inspections, err := l.inspectStripes(l.ctx, listStripes(records), checkScope{disks: disks})

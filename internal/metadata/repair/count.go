@@ -114,7 +114,8 @@ func (l *leader) fenceDisks(ctx context.Context, topology *topology) (drainingDi
 	// Only a removal in fencedDisks is final. An unapplied entry of an earlier count may set or lift any other fence.
 	fencedDisks := l.machine.GetStats().FencedDisks
 	for _, disk := range topology.view.Disks() {
-		switch state := topology.health[disk.Id].state; {
+		state := topology.health[disk.Id].state
+		switch {
 		case state == protocol.State_STATE_DRAINING:
 			fence.DrainingDiskIds = append(fence.DrainingDiskIds, disk.Id)
 		case state == protocol.State_STATE_REMOVED && fencedDisks[disk.Id] < state:

@@ -11,7 +11,7 @@ import (
 )
 
 // Demotion moves the oldest stripes from flash to hard disks. Its rate is proportional to the space by which flash
-// exceeds flashTargetRatio, so it settles at the rate of the writes. See journal/disk-classes.md.
+// exceeds flashTargetRatio, so it converges to the rate of the writes. See journal/disk-classes.md.
 
 const (
 	flashTargetRatio = 0.7

@@ -74,7 +74,10 @@ func (f *fixture) readObject(key string) error {
 	}
 	defer reader.Close()
 	content, err := io.ReadAll(reader)
-	require.True(f.t, bytes.HasPrefix(f.objects[key], content) && (err != nil || len(content) == len(f.objects[key])), "object %s has wrong bytes", key)
+	require.True(
+		f.t, bytes.HasPrefix(f.objects[key], content) && (err != nil || len(content) == len(f.objects[key])),
+		"object %s has wrong bytes", key,
+	)
 	return err
 }
 
@@ -100,8 +103,12 @@ func (f *fixture) checkCluster(verifyData bool) *admin.CheckResult {
 func (f *fixture) waitForStatus(timeout time.Duration, isExpected func(*admin.Status) bool) (status *admin.Status) {
 	f.t.Helper()
 	f.WaitUntil(timeout, func() (err error) {
-		if status, err = f.GetStatus(); err == nil && !isExpected(status) {
-			err = fmt.Errorf("unexpected status: %d degraded and %d unreadable stripes, repair %+v", status.DegradedStripeCount, status.UnreadableStripeCount, status.Repair)
+		status, err = f.GetStatus()
+		if err == nil && !isExpected(status) {
+			err = fmt.Errorf(
+				"unexpected status: %d degraded and %d unreadable stripes, repair %+v", status.DegradedStripeCount,
+				status.UnreadableStripeCount, status.Repair,
+			)
 		}
 		return err
 	})

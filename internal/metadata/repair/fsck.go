@@ -25,7 +25,9 @@ const (
 	flagScansRetained
 )
 
-func (s *Service) handleCheckShard(ctx context.Context, _ *rpc.Call, request *protocol.CheckShardRequest) (rpc.Message, error) {
+func (s *Service) handleCheckShard(
+	ctx context.Context, _ *rpc.Call, request *protocol.CheckShardRequest,
+) (rpc.Message, error) {
 	return s.serveRequest(ctx, func(ctx context.Context) (rpc.Message, error) {
 		err := s.validateShardID(request.ShardId)
 		if err != nil {
@@ -40,22 +42,30 @@ func (s *Service) handleCheckShard(ctx context.Context, _ *rpc.Call, request *pr
 }
 
 // checkPage checks one page. A fragment whose disk does not answer counts as missing.
-func (r replica) checkPage(ctx context.Context, request *protocol.CheckShardRequest) (*protocol.CheckShardResponse, error) {
-	if err := r.confirmLeadership(ctx); err != nil {
+func (r replica) checkPage(
+	ctx context.Context, request *protocol.CheckShardRequest,
+) (*protocol.CheckShardResponse, error) {
+	err := r.confirmLeadership(ctx)
+	if err != nil {
 		return nil, err
 	}
-	page := checkedPage{replica: r, scope: checkScope{verifyData: request.VerifyData}, size: checkPageSize, response: &protocol.CheckShardResponse{}}
+	page := checkedPage{
+		replica: r, scope: checkScope{verifyData: request.VerifyData}, size: checkPageSize,
+		response: &protocol.CheckShardResponse{},
+	}
 	if request.VerifyData {
 		page.size = verifiedCheckPageSize
 	}
 	if len(request.Cursor) > 0 {
-		page.flags, page.position = request.Cursor[0], request.Cursor[1:]
+		page.flags = request.Cursor[0]
+		page.position = request.Cursor[1:]
 	}
 	check := page.checkStripes
 	if page.flags&flagScansObjects != 0 {
 		check = page.checkObjects
 	}
-	if err := cmp.Or(check(ctx), r.confirmLeadership(ctx)); err != nil {
+	err = cmp.Or(check(ctx), r.confirmLeadership(ctx))
+	if err != nil {
 		return nil, err
 	}
 	return page.response, nil

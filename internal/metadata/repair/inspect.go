@@ -58,13 +58,16 @@ func (s checkScope) hasDisk(diskID protocol.DiskID) bool { return s.disks == nil
 // inspectStripes returns one inspection per stripe. A fragment may have been
 // deleted rightly since its stripe was read, so each finding is compared with
 // the shard afterwards: a dead stripe has none, and a moved one is checked again.
-func (r replica) inspectStripes(ctx context.Context, stripes []*protocol.Stripe, scope checkScope) ([]inspection, error) {
+func (r replica) inspectStripes(
+	ctx context.Context, stripes []*protocol.Stripe, scope checkScope,
+) ([]inspection, error) {
 	inspections := r.checkFragments(ctx, stripes, scope)
 	hasFinding := func(i inspection) bool { return i.damaged|i.unanswered != 0 }
 	if !slices.ContainsFunc(inspections, hasFinding) {
 		return inspections, ctx.Err()
 	}
-	if err := r.confirmLeadership(ctx); err != nil {
+	err := r.confirmLeadership(ctx)
+	if err != nil {
 		return nil, err
 	}
 	var movedIndexes []int
@@ -73,13 +76,15 @@ func (r replica) inspectStripes(ctx context.Context, stripes []*protocol.Stripe,
 		if !hasFinding(inspected) {
 			continue
 		}
-		switch present, err := r.findStripe(inspected.stripe); {
+		present, err := r.findStripe(inspected.stripe)
+		switch {
 		case err != nil:
 			return nil, err
 		case present == nil:
 			inspections[index] = inspection{stripe: inspected.stripe}
 		case !shard.HasSameLocations(present, inspected.stripe):
-			movedIndexes, movedStripes = append(movedIndexes, index), append(movedStripes, present)
+			movedIndexes = append(movedIndexes, index)
+			movedStripes = append(movedStripes, present)
 		default:
 			r.damagedFragments.Add(float64(inspected.damaged.CountFragments()))
 		}
@@ -119,13 +124,16 @@ func (t *topology) findOfflineSources(stripe *protocol.Stripe, scope checkScope)
 }
 
 func (r replica) checkFragments(ctx context.Context, stripes []*protocol.Stripe, scope checkScope) []inspection {
-	inspections, referencesByDisk := make([]inspection, len(stripes)), map[protocol.DiskID][]fragmentReference{}
+	inspections := make([]inspection, len(stripes))
+	referencesByDisk := map[protocol.DiskID][]fragmentReference{}
 	for index, stripe := range stripes {
 		inspections[index].stripe = stripe
 		offlineSources := r.topology.Load().findOfflineSources(stripe, scope)
 		for fragmentIndex, diskID := range stripe.DiskIds {
 			if scope.hasDisk(diskID) || offlineSources.HasIndex(fragmentIndex) {
-				referencesByDisk[diskID] = append(referencesByDisk[diskID], fragmentReference{&inspections[index], fragmentIndex})
+				referencesByDisk[diskID] = append(
+					referencesByDisk[diskID], fragmentReference{&inspections[index], fragmentIndex},
+				)
 			}
 		}
 	}
@@ -168,8 +176,11 @@ func (r replica) checkFragments(ctx context.Context, stripes []*protocol.Stripe,
 }
 
 // fetchChecksums returns nil if the disk does not answer.
-func (r replica) fetchChecksums(ctx context.Context, diskID protocol.DiskID, references []fragmentReference, verifyData bool) []uint64 {
-	request, response := &protocol.CheckFragmentsRequest{DiskId: diskID, VerifyData: verifyData}, &protocol.CheckFragmentsResponse{}
+func (r replica) fetchChecksums(
+	ctx context.Context, diskID protocol.DiskID, references []fragmentReference, verifyData bool,
+) []uint64 {
+	request := &protocol.CheckFragmentsRequest{DiskId: diskID, VerifyData: verifyData}
+	response := &protocol.CheckFragmentsResponse{}
 	for _, reference := range references {
 		fragmentID := reference.inspection.stripe.FragmentID(reference.fragmentIndex)
 		request.FragmentIds = append(request.FragmentIds, fragmentID[:]...)
@@ -189,7 +200,9 @@ func (r replica) fetchChecksums(ctx context.Context, diskID protocol.DiskID, ref
 			if topology.health[diskID].isUnreachable && !pool.IsResponsive(address) {
 				return nil
 			}
-			_, err := pool.Call(ctx, address, rpc.Request{Method: protocol.Method_CHECK_FRAGMENTS, Message: request, Response: response})
+			_, err := pool.Call(ctx, address, rpc.Request{
+				Method: protocol.Method_CHECK_FRAGMENTS, Message: request, Response: response,
+			})
 			if err == nil {
 				r.checkedFragments.Add(float64(len(references)))
 				return response.Checksums

@@ -27,7 +27,9 @@ func findProvisionalDisks(view *clustermap.View) diskSet {
 }
 
 // exceedsProvisionalLimit reports whether moving a fragment to targetID puts more than m on provisional disks.
-func (t *topology) exceedsProvisionalLimit(diskIDs []protocol.DiskID, fragmentIndex int, targetID protocol.DiskID) bool {
+func (t *topology) exceedsProvisionalLimit(
+	diskIDs []protocol.DiskID, fragmentIndex int, targetID protocol.DiskID,
+) bool {
 	if !t.provisionalDisks[targetID] {
 		return false
 	}

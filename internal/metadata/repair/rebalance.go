@@ -287,17 +287,19 @@ func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[protoc
 			}
 			p.excessBytes[stripe.DiskIds[plan.FragmentIndexes[0]]] -= float64(stripe.FragmentSize())
 			p.excessBytes[plan.DiskIds[0]] += float64(stripe.FragmentSize())
-			if err := p.limiter.WaitN(ctx, max(stripe.FragmentSize(), minMoveCostBytes)); err != nil {
+			err := p.limiter.WaitN(ctx, max(stripe.FragmentSize(), minMoveCostBytes))
+			if err != nil {
 				return err
 			}
-			err := group.startRebuild(ctx, plan, priorityMove, nil)
+			err = group.startRebuild(ctx, plan, priorityMove, nil)
 			if err != nil {
 				return err
 			}
 		}
 		return nil
 	})
-	if movedCount := group.waitForRebuilds(); movedCount > 0 {
+	movedCount := group.waitForRebuilds()
+	if movedCount > 0 {
 		p.logger.Info("moved fragments to emptier disks", "count", movedCount)
 		p.rebalanceBackoff.resumeTime = time.Now().Add(settings.ReadLease() * 3 / 2)
 	}

@@ -22,7 +22,9 @@ func TestRebalanceStartsOnlyForSignificantImbalance(t *testing.T) {
 	} {
 		clusterMap := &protocol.ClusterMap{Nodes: []*protocol.Node{{Epoch: 1, Id: 1}}}
 		for index, storedBytes := range test.storedBytes {
-			disk := &protocol.Disk{Epoch: 1, Id: protocol.DiskID(index + 1), NodeId: 1, CapacityBytes: 1000, StoredBytes: storedBytes}
+			disk := &protocol.Disk{
+				Epoch: 1, Id: protocol.DiskID(index + 1), NodeId: 1, CapacityBytes: 1000, StoredBytes: storedBytes,
+			}
 			clusterMap.Disks = append(clusterMap.Disks, disk)
 		}
 		topology := newTopology(clustermap.New(clusterMap))

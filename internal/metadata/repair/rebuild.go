@@ -89,7 +89,9 @@ func (h stripeHealth) computePriority() int {
 }
 
 // pickTarget is pickTargetInClass for the class of the fragment's present disk.
-func (l *leader) pickTarget(diskIDs []protocol.DiskID, fragmentIndex int, isExcluded func(diskID protocol.DiskID) bool) (protocol.DiskID, bool) {
+func (l *leader) pickTarget(
+	diskIDs []protocol.DiskID, fragmentIndex int, isExcluded func(diskID protocol.DiskID) bool,
+) (protocol.DiskID, bool) {
 	class := l.topology.Load().view.Disk(diskIDs[fragmentIndex]).GetClass()
 	return l.pickTargetInClass(class, diskIDs, fragmentIndex, isExcluded)
 }
@@ -98,20 +100,26 @@ func (l *leader) pickTarget(diskIDs []protocol.DiskID, fragmentIndex int, isExcl
 // It prefers a server with few rebuilds in flight: the valid targets are skewed toward
 // the lost disk's machine and rack, and their queue would hold every slot.
 func (l *leader) pickTargetInClass(
-	preferredClass protocol.DiskClass, diskIDs []protocol.DiskID, fragmentIndex int, isExcluded func(diskID protocol.DiskID) bool,
+	preferredClass protocol.DiskClass, diskIDs []protocol.DiskID, fragmentIndex int,
+	isExcluded func(diskID protocol.DiskID) bool,
 ) (diskID protocol.DiskID, isFound bool) {
-	topology, pool := l.topology.Load(), l.options.Router.Pool()
+	topology := l.topology.Load()
+	pool := l.options.Router.Pool()
 	otherDiskIDs := slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:])
 	bestCount := math.MaxInt
 	for range targetChoiceCount {
-		targets, err := topology.picker.PreferClass(preferredClass).Pick(1, otherDiskIDs, func(candidateID protocol.DiskID) bool {
-			return (isExcluded != nil && isExcluded(candidateID)) || !pool.IsResponsive(topology.getAddress(candidateID))
-		})
+		targets, err := topology.picker.PreferClass(preferredClass).Pick(1, otherDiskIDs,
+			func(candidateID protocol.DiskID) bool {
+				return (isExcluded != nil && isExcluded(candidateID)) ||
+					!pool.IsResponsive(topology.getAddress(candidateID))
+			})
 		if err != nil {
 			break
 		}
-		if count := l.rebuildLoad.getCount(topology.getAddress(targets[0])); count < bestCount {
-			diskID, bestCount = targets[0], count
+		count := l.rebuildLoad.getCount(topology.getAddress(targets[0]))
+		if count < bestCount {
+			diskID = targets[0]
+			bestCount = count
 		}
 	}
 	return diskID, diskID != 0
@@ -144,15 +152,20 @@ func (l *leader) planRepair(health stripeHealth) *protocol.ReplaceFragments {
 	if !health.isReadable() {
 		return nil
 	}
-	plan, diskIDs := &protocol.ReplaceFragments{Expected: health.stripe}, slices.Clone(health.stripe.DiskIds)
-	for _, fragments := range []protocol.FragmentSet{health.misplaced & health.unavailable, health.misplaced &^ health.unavailable} {
+	plan := &protocol.ReplaceFragments{Expected: health.stripe}
+	diskIDs := slices.Clone(health.stripe.DiskIds)
+	for _, fragments := range []protocol.FragmentSet{
+		health.misplaced & health.unavailable, health.misplaced &^ health.unavailable,
+	} {
 		for fragmentIndex := range diskIDs {
 			if !fragments.HasIndex(fragmentIndex) {
 				continue
 			}
-			if diskID, isFound := l.pickRepairTarget(diskIDs, fragmentIndex); isFound {
+			diskID, isFound := l.pickRepairTarget(diskIDs, fragmentIndex)
+			if isFound {
 				diskIDs[fragmentIndex] = diskID
-				plan.FragmentIndexes, plan.DiskIds = append(plan.FragmentIndexes, uint32(fragmentIndex)), append(plan.DiskIds, diskID)
+				plan.FragmentIndexes = append(plan.FragmentIndexes, uint32(fragmentIndex))
+				plan.DiskIds = append(plan.DiskIds, diskID)
 			}
 		}
 	}
@@ -241,8 +254,12 @@ func (g *rebuildGroup) startTask(ctx context.Context, priority int, task func() 
 // waitForRebuilds returns the number of plans that succeeded.
 func (g *rebuildGroup) waitForRebuilds() int {
 	g.running.Wait()
-	if failedCount := g.failedCount.Load(); failedCount > 0 && g.leader.ctx.Err() == nil {
-		g.leader.logger.Warn("rebuilds failed and will be retried", "purpose", g.purpose, "count", failedCount, "last_error", *g.lastError.Load())
+	failedCount := g.failedCount.Load()
+	if failedCount > 0 && g.leader.ctx.Err() == nil {
+		g.leader.logger.Warn(
+			"rebuilds failed and will be retried", "purpose", g.purpose, "count", failedCount, "last_error",
+			*g.lastError.Load(),
+		)
 	}
 	return int(g.succeededCount.Load())
 }
@@ -265,7 +282,9 @@ func (s *Service) countMove(plan *protocol.ReplaceFragments, purpose string) {
 // the placement rule among themselves.
 func (t *topology) checkTargets(plan *protocol.ReplaceFragments) error {
 	diskIDs := shard.RelocateFragments(plan.Expected, plan).DiskIds
-	keptDiskIDs := slices.DeleteFunc(diskIDs, func(diskID protocol.DiskID) bool { return slices.Contains(plan.DiskIds, diskID) })
+	keptDiskIDs := slices.DeleteFunc(diskIDs, func(diskID protocol.DiskID) bool {
+		return slices.Contains(plan.DiskIds, diskID)
+	})
 	excess := t.findExcessFragments(slices.Concat(keptDiskIDs, plan.DiskIds))
 	if excess>>len(keptDiskIDs) != 0 {
 		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED,

@@ -37,7 +37,8 @@ func (f *fixture) getRepairedCount() uint64 {
 func TestObjectsSurviveLossRepairAndSecondLoss(t *testing.T) {
 	useDefaultTimers := func(options *simcluster.Options) {
 		defaults := config.NewDevSettings()
-		options.Settings.RepairDelay, options.Settings.ReadLease = defaults.RepairDelay, defaults.ReadLease
+		options.Settings.RepairDelay = defaults.RepairDelay
+		options.Settings.ReadLease = defaults.ReadLease
 	}
 	runWithCluster(t, useDefaultTimers, func(_ *testing.T, f *fixture) {
 		f.putObject("two stripes", 17<<20)
@@ -55,9 +56,12 @@ func TestLossBeyondParityFailsClearlyAndRecovers(t *testing.T) {
 		time.Sleep(2 * repairDelay)
 		result := f.checkCluster(false)
 		require.NotZero(t, result.UnreadableObjectCount)
-		f.waitForStatus(time.Minute, func(status *admin.Status) bool { return status.UnreadableStripeCount == result.UnreadableObjectCount })
+		f.waitForStatus(time.Minute, func(status *admin.Status) bool {
+			return status.UnreadableStripeCount == result.UnreadableObjectCount
+		})
 		for key := range f.objects {
-			if err := f.readObject(key); slices.Contains(result.UnreadableObjects, bucket+"/"+key) {
+			err := f.readObject(key)
+			if slices.Contains(result.UnreadableObjects, bucket+"/"+key) {
 				require.ErrorIs(t, err, client.ErrUnreadable)
 			} else {
 				require.NoError(t, err)
@@ -75,7 +79,9 @@ func TestBriefOutageTriggersNoRebuild(t *testing.T) {
 		f.killStorageNodes(1)
 		degradedCount := f.checkCluster(false).DegradedStripeCount
 		require.NotZero(t, degradedCount)
-		f.waitForStatus(repairDelay/2, func(status *admin.Status) bool { return status.DegradedStripeCount == degradedCount })
+		f.waitForStatus(repairDelay/2, func(status *admin.Status) bool {
+			return status.DegradedStripeCount == degradedCount
+		})
 		require.NoError(t, f.getStorageNode(1).Start())
 		time.Sleep(2 * repairDelay)
 		f.waitUntilRepaired(time.Second)
@@ -89,14 +95,19 @@ func TestRepairWaitsForValidTargetAndSurvivesLeaderChange(t *testing.T) {
 		time.Sleep(2 * repairDelay)
 		require.Zero(t, f.getRepairedCount(), "no server may hold two fragments of a stripe")
 		f.GetLeader(0).Kill()
-		f.waitForStatus(time.Minute, func(status *admin.Status) bool { return status.DegradedStripeCount == objectCount })
+		f.waitForStatus(time.Minute, func(status *admin.Status) bool {
+			return status.DegradedStripeCount == objectCount
+		})
 		f.AddNode(config.RoleStorage)
 		f.waitUntilRepaired(time.Minute)
 	})
 }
 
 func TestLeastRedundantStripesAreRepairedFirst(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.Settings.ShardCount, options.StorageCount = 1, 10 }
+	configure := func(options *simcluster.Options) {
+		options.Settings.ShardCount = 1
+		options.StorageCount = 10
+	}
 	runWithCluster(t, configure, func(_ *testing.T, f *fixture) {
 		f.putObjects("more", 60)
 		f.requireRepairInOrderOfRedundancy()
@@ -109,8 +120,11 @@ func (f *fixture) requireRepairInOrderOfRedundancy() {
 	f.waitUntilRepaired(2 * repairDelay)
 	repairTimes := map[int][]int64{}
 	for key := range f.objects {
-		if replacements := f.lookUpStripe(key).Replacements; len(replacements) > 0 {
-			repairTimes[len(replacements)] = append(repairTimes[len(replacements)], protocol.AttemptID(replacements[0].AttemptId).UnixMilli())
+		replacements := f.lookUpStripe(key).Replacements
+		if len(replacements) > 0 {
+			repairTimes[len(replacements)] = append(
+				repairTimes[len(replacements)], protocol.AttemptID(replacements[0].AttemptId).UnixMilli(),
+			)
 		}
 	}
 	require.Less(f.t, slices.Max(repairTimes[2]), slices.Min(repairTimes[1]))
@@ -118,10 +132,13 @@ func (f *fixture) requireRepairInOrderOfRedundancy() {
 
 func TestDrainMovesVersionsUploadsAndGarbage(t *testing.T) {
 	runWithCluster(t, func(options *simcluster.Options) { options.StorageCount = 6 }, func(t *testing.T, f *fixture) {
-		ctx, partContent := t.Context(), testutil.GenerateBytes(objectBytes)
+		ctx := t.Context()
+		partContent := testutil.GenerateBytes(objectBytes)
 		upload, err := f.store.CreateUpload(ctx, bucket, "upload", client.UploadOptions{})
 		require.NoError(t, err)
-		staged, err := f.store.StagePart(ctx, bucket, "upload", upload.UploadID, 1, bytes.NewReader(partContent), client.PartOptions{})
+		staged, err := f.store.StagePart(
+			ctx, bucket, "upload", upload.UploadID, 1, bytes.NewReader(partContent), client.PartOptions{},
+		)
 		require.NoError(t, err)
 		part, err := staged.Finish(ctx, client.CommitOptions{})
 		require.NoError(t, err)
@@ -137,14 +154,18 @@ func TestDrainMovesVersionsUploadsAndGarbage(t *testing.T) {
 		time.Sleep(readLease)
 		require.Contains(t, f.getFragmentCounts(), "storage-1", "readers may still use the old copies")
 		f.waitForStatus(time.Minute, func(status *admin.Status) bool {
-			return !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.Name == "storage-1" })
+			return !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
+				return node.Name == "storage-1"
+			})
 		})
 		f.killStorageNodes(1, 2, 3)
 
 		content, err := io.ReadAll(io.NewSectionReader(reader, 0, objectBytes))
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(oldContent, content))
-		_, err = f.store.CompleteUpload(ctx, bucket, "upload", upload.UploadID, []client.PartInfo{part}, client.CompleteOptions{})
+		_, err = f.store.CompleteUpload(
+			ctx, bucket, "upload", upload.UploadID, []client.PartInfo{part}, client.CompleteOptions{},
+		)
 		require.NoError(t, err)
 		f.objects["upload"] = partContent
 		f.requireReadable()
@@ -156,10 +177,14 @@ func TestAddedServerReceivesItsShareOnce(t *testing.T) {
 		f.putObjects("more", 260)
 		name := f.AddNode(config.RoleStorage).Config.Name
 		time.Sleep(5 * repairDelay)
-		counts, share := f.getFragmentCounts(), float64(6*len(f.objects))/9
+		counts := f.getFragmentCounts()
+		share := float64(6*len(f.objects)) / 9
 		require.InDelta(t, share, counts[name], 0.15*share)
 		result := f.checkCluster(false)
-		require.Equal(t, []uint64{0, 0, 6 * result.ObjectCount}, []uint64{result.DegradedStripeCount, result.OrphanFragmentCount, result.FragmentCount})
+		require.Equal(
+			t, []uint64{0, 0, 6 * result.ObjectCount},
+			[]uint64{result.DegradedStripeCount, result.OrphanFragmentCount, result.FragmentCount},
+		)
 		time.Sleep(2 * repairDelay)
 		require.Equal(t, counts, f.getFragmentCounts())
 		f.requireReadable()
@@ -178,7 +203,8 @@ func TestEmptiedDiskIsRefilledWithoutDelay(t *testing.T) {
 
 func TestRolledBackDiskIsAuditedPromptly(t *testing.T) {
 	configure := func(options *simcluster.Options) {
-		options.StorageCount, options.Settings.RepairDelay.Duration = 6, time.Hour
+		options.StorageCount = 6
+		options.Settings.RepairDelay.Duration = time.Hour
 	}
 	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
 		time.Sleep(time.Minute) // The audit after the first election has ended.
@@ -226,36 +252,56 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 func (f *fixture) lookUpStripe(key string) *protocol.Stripe {
 	view, err := f.router.Refresh(f.t.Context())
 	require.NoError(f.t, err)
-	request, response := &protocol.LookupRequest{BucketId: view.BucketByName(bucket).Id, Key: key, Length: 1}, &protocol.LookupResponse{}
+	request := &protocol.LookupRequest{BucketId: view.BucketByName(bucket).Id, Key: key, Length: 1}
+	response := &protocol.LookupResponse{}
 	shardID := protocol.ComputeShardID(request.BucketId, key, view.Settings().ShardCount)
-	require.NoError(f.t, f.router.CallGroup(f.t.Context(), shardID, rpc.Request{Method: protocol.Method_LOOKUP, Message: request, Response: response}))
+	require.NoError(
+		f.t,
+		f.router.CallGroup(f.t.Context(), shardID, rpc.Request{
+			Method: protocol.Method_LOOKUP, Message: request, Response: response,
+		}),
+	)
 	return response.Stripes[0]
 }
 
 func TestReportsAreAuthorizedAndVerified(t *testing.T) {
-	runWithCluster(t, func(options *simcluster.Options) { options.Settings.ShardCount = 1 }, func(t *testing.T, f *fixture) {
+	runWithCluster(t, func(options *simcluster.Options) {
+		options.Settings.ShardCount = 1
+	}, func(t *testing.T, f *fixture) {
 		stripe := f.lookUpStripe("object-0")
 		fragmentID := stripe.FragmentID(0)
-		report := rpc.Request{Method: protocol.Method_REPORT_FRAGMENTS, Message: &protocol.ReportFragmentsRequest{DiskId: stripe.DiskIds[0], FragmentIds: fragmentID[:]}}
+		report := rpc.Request{
+			Method:  protocol.Method_REPORT_FRAGMENTS,
+			Message: &protocol.ReportFragmentsRequest{DiskId: stripe.DiskIds[0], FragmentIds: fragmentID[:]},
+		}
 		require.NoError(t, f.router.CallGroup(t.Context(), 0, report))
 		require.Zero(t, f.getRepairedCount(), "the fragment is intact")
 
-		key, err := admin.CreateKey(t.Context(), f.router, "other", false, []admin.Grant{{Bucket: "other", CanRead: true}})
+		key, err := admin.CreateKey(
+			t.Context(), f.router, "other", false, []admin.Grant{{Bucket: "other", CanRead: true}},
+		)
 		require.NoError(t, err)
 		clientConfig := f.NewClientConfig("other")
-		clientConfig.AccessKey, clientConfig.SecretKey = key.ID, key.Secret
+		clientConfig.AccessKey = key.ID
+		clientConfig.SecretKey = key.Secret
 		router, err := config.Client(clientConfig).NewRouter(nil)
 		require.NoError(t, err)
 		defer router.Close()
-		for _, request := range []rpc.Request{report, {Method: protocol.Method_CHECK_SHARD, Message: &protocol.CheckShardRequest{}}} {
-			require.Equal(t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(router.CallGroup(t.Context(), 0, request)))
+		for _, request := range []rpc.Request{
+			report, {Method: protocol.Method_CHECK_SHARD, Message: &protocol.CheckShardRequest{}},
+		} {
+			require.Equal(
+				t, protocol.Code_PERMISSION_DENIED, protocol.GetCode(router.CallGroup(t.Context(), 0, request)),
+			)
 		}
 	})
 }
 
 func TestCheckIgnoresFragmentsReclaimedWhileItRuns(t *testing.T) {
 	configure := func(options *simcluster.Options) {
-		options.StorageCount, options.Settings.ShardCount, options.Settings.ReadLease.Duration = 6, 1, time.Second
+		options.StorageCount = 6
+		options.Settings.ShardCount = 1
+		options.Settings.ReadLease.Duration = time.Second
 	}
 	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
 		// Verifying 256 objects takes four requests per disk, and the deletes overtake the last ones.
@@ -265,9 +311,13 @@ func TestCheckIgnoresFragmentsReclaimedWhileItRuns(t *testing.T) {
 			f.Network.SetDelay(node.Config.Name, leaderName, 1500*time.Millisecond)
 		}
 		var check errgroup.Group
-		response, start := &protocol.CheckShardResponse{}, time.Now()
+		response := &protocol.CheckShardResponse{}
+		start := time.Now()
 		check.Go(func() error {
-			return f.router.CallGroup(t.Context(), 0, rpc.Request{Method: protocol.Method_CHECK_SHARD, Message: &protocol.CheckShardRequest{VerifyData: true}, Response: response})
+			return f.router.CallGroup(t.Context(), 0, rpc.Request{
+				Method: protocol.Method_CHECK_SHARD, Message: &protocol.CheckShardRequest{VerifyData: true},
+				Response: response,
+			})
 		})
 		time.Sleep(100 * time.Millisecond)
 		for key := range f.objects {
@@ -275,14 +325,17 @@ func TestCheckIgnoresFragmentsReclaimedWhileItRuns(t *testing.T) {
 			require.NoError(t, err)
 		}
 		require.NoError(t, check.Wait())
-		require.GreaterOrEqual(t, time.Since(start), 4*1500*time.Millisecond, "the check must have scanned the stripes before the deletes")
+		require.GreaterOrEqual(
+			t, time.Since(start), 4*1500*time.Millisecond, "the check must have scanned the stripes before the deletes",
+		)
 		require.Zero(t, response.DegradedStripeCount)
 	})
 }
 
 func TestRepairProceedsUnderWrongLeaderClock(t *testing.T) {
 	configure := func(options *simcluster.Options) {
-		options.Settings.StageTimeout.Duration, options.Settings.WriteIDRetention.Duration = 10*time.Second, 20*time.Second
+		options.Settings.StageTimeout.Duration = 10 * time.Second
+		options.Settings.WriteIDRetention.Duration = 20 * time.Second
 	}
 	runWithCluster(t, configure, func(_ *testing.T, f *fixture) {
 		time.Sleep(time.Minute) // The horizon has passed the objects' IDs.
@@ -299,7 +352,8 @@ func TestRepairProceedsUnderWrongLeaderClock(t *testing.T) {
 func TestRepairDoesNotQueueOnOneServer(t *testing.T) {
 	const serverCount, fragmentBytes = 14, 64 << 10
 	configure := func(options *simcluster.Options) {
-		options.StorageCount, options.Settings.RepairRate = serverCount, fragmentBytes
+		options.StorageCount = serverCount
+		options.Settings.RepairRate = fragmentBytes
 		serverIndex := 0
 		options.ConfigureServer = func(server *config.Server) {
 			if server.Role == config.RoleStorage {
@@ -312,12 +366,14 @@ func TestRepairDoesNotQueueOnOneServer(t *testing.T) {
 		f.putObjects("more", 1400)
 		f.killStorageNodes(1)
 		f.waitUntilRepaired(20 * repairDelay)
-		totalCount, siblingCount := 0, 0
+		totalCount := 0
+		siblingCount := 0
 		for key := range f.objects {
 			stripe := f.lookUpStripe(key)
 			for _, replacement := range stripe.Replacements {
 				totalCount++
-				if view := f.router.View(); view.NodeByDisk(stripe.DiskIds[replacement.FragmentIndex]).Name == "storage-2" {
+				view := f.router.View()
+				if view.NodeByDisk(stripe.DiskIds[replacement.FragmentIndex]).Name == "storage-2" {
 					siblingCount++
 				}
 			}
@@ -329,12 +385,15 @@ func TestRepairDoesNotQueueOnOneServer(t *testing.T) {
 
 func TestCommitAfterTheAuditOfARolledBackDiskIsRepaired(t *testing.T) {
 	configure := func(options *simcluster.Options) {
-		options.StorageCount, options.Settings.RepairDelay.Duration = 6, time.Hour
+		options.StorageCount = 6
+		options.Settings.RepairDelay.Duration = time.Hour
 	}
 	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
 		oldDisk := f.getStorageNode(1).GetFileSystem().Clone()
 		f.objects["late"] = testutil.GenerateBytes(objectBytes)
-		staged, err := f.store.Stage(t.Context(), bucket, "late", bytes.NewReader(f.objects["late"]), client.PutOptions{})
+		staged, err := f.store.Stage(
+			t.Context(), bucket, "late", bytes.NewReader(f.objects["late"]), client.PutOptions{},
+		)
 		require.NoError(t, err)
 		f.getStorageNode(1).ReplaceDisk(oldDisk)
 		require.NoError(t, f.getStorageNode(1).Start())
@@ -352,7 +411,10 @@ func TestCheckCoversOpenUploads(t *testing.T) {
 		upload, err := f.store.CreateUpload(t.Context(), bucket, "upload", client.UploadOptions{})
 		require.NoError(t, err)
 		f.objects["upload"] = testutil.GenerateBytes(objectBytes)
-		staged, err := f.store.StagePart(t.Context(), bucket, "upload", upload.UploadID, 1, bytes.NewReader(f.objects["upload"]), client.PartOptions{})
+		staged, err := f.store.StagePart(
+			t.Context(), bucket, "upload", upload.UploadID, 1, bytes.NewReader(f.objects["upload"]),
+			client.PartOptions{},
+		)
 		require.NoError(t, err)
 		_, err = staged.Finish(t.Context(), client.CommitOptions{})
 		require.NoError(t, err)

@@ -37,7 +37,8 @@ func (s *Service) findLedReplica(shardID protocol.ShardID) (replica, error) {
 }
 
 func (r replica) checkTerm() error {
-	if status, _ := r.options.Host.GetStatus(r.shardID); !status.IsLeader || status.Term != r.term {
+	status, _ := r.options.Host.GetStatus(r.shardID)
+	if !status.IsLeader || status.Term != r.term {
 		return protocol.NewNotLeaderError(r.shardID, status.LeaderNodeID)
 	}
 	return nil
@@ -64,7 +65,8 @@ func (r replica) proposeCommand(ctx context.Context, command *protocol.Command) 
 	if err != nil {
 		return err
 	}
-	if refusal := result.(*protocol.CommandResult).Error; refusal != nil {
+	refusal := result.(*protocol.CommandResult).Error
+	if refusal != nil {
 		return refusal
 	}
 	return nil

@@ -16,7 +16,8 @@ type fragmentReport struct {
 }
 
 func (s *Service) handleReportFragments(call *rpc.Call, request *protocol.ReportFragmentsRequest) {
-	if err := s.queueReports(call.KeyID(), request); err != nil {
+	err := s.queueReports(call.KeyID(), request)
+	if err != nil {
 		call.Fail(err)
 	} else {
 		call.Reply(nil)
@@ -24,8 +25,12 @@ func (s *Service) handleReportFragments(call *rpc.Call, request *protocol.Report
 }
 
 func (s *Service) queueReports(keyID string, request *protocol.ReportFragmentsRequest) error {
-	if byteCount := len(request.FragmentIds); byteCount > maxQueuedReports*protocol.FragmentIDSize {
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "report has %d bytes of fragment IDs, the limit is %d fragments", byteCount, maxQueuedReports)
+	byteCount := len(request.FragmentIds)
+	if byteCount > maxQueuedReports*protocol.FragmentIDSize {
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "report has %d bytes of fragment IDs, the limit is %d fragments", byteCount,
+			maxQueuedReports,
+		)
 	}
 	fragmentIDs, err := protocol.ParseFragmentIDs(request.FragmentIds)
 	if err != nil {
@@ -66,8 +71,11 @@ func (s *Service) runReports() {
 		case <-s.ctx.Done():
 			return
 		case report := <-s.reports:
-			if err := report.leader.verifyReport(report); err != nil {
-				report.leader.logger.Debug("cannot verify a reported fragment", "fragment", report.fragmentID, "error", err)
+			err := report.leader.verifyReport(report)
+			if err != nil {
+				report.leader.logger.Debug(
+					"cannot verify a reported fragment", "fragment", report.fragmentID, "error", err,
+				)
 			}
 		}
 	}
@@ -77,10 +85,13 @@ func (s *Service) runReports() {
 func (l *leader) verifyReport(report fragmentReport) error {
 	stripe, err := l.machine.FindStripe(l.options.Host.DB(), report.fragmentID.AttemptID())
 	fragmentIndex := report.fragmentID.Index()
-	if fragmentIndex >= len(stripe.GetDiskIds()) || stripe.DiskIds[fragmentIndex] != report.diskID || stripe.FragmentID(fragmentIndex) != report.fragmentID {
+	if fragmentIndex >= len(stripe.GetDiskIds()) || stripe.DiskIds[fragmentIndex] != report.diskID ||
+		stripe.FragmentID(fragmentIndex) != report.fragmentID {
 		return err
 	}
-	inspections, err := l.inspectStripes(l.ctx, []*protocol.Stripe{stripe}, checkScope{disks: diskSet{report.diskID: true}, verifyData: true})
+	inspections, err := l.inspectStripes(
+		l.ctx, []*protocol.Stripe{stripe}, checkScope{disks: diskSet{report.diskID: true}, verifyData: true},
+	)
 	if err == nil {
 		l.handleDamage(l.ctx, inspections)
 	}

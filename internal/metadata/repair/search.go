@@ -170,7 +170,8 @@ func (s *search) matchPage(diskID protocol.DiskID, page *protocol.ListFragmentsR
 	for index, id := range ids {
 		missingID, isMissing := s.missingIDs[page.Checksums[index]]
 		// A search compares up to 2^50 pairs, so 64 bits of checksum alone could match by chance.
-		if !isMissing || id.Index() != missingID.Index() || id.AttemptID().KeyHash() != missingID.AttemptID().KeyHash() {
+		if !isMissing || id.Index() != missingID.Index() ||
+			id.AttemptID().KeyHash() != missingID.AttemptID().KeyHash() {
 			continue
 		}
 		stripe, err := s.machine.FindStripe(s.options.Host.DB(), missingID.AttemptID())

@@ -101,14 +101,22 @@ func (s *Service) registerMetrics() {
 	describe := func(name, help string) prometheus.CounterOpts {
 		return prometheus.CounterOpts{Name: "cpstore_metadata_repair_" + name + "_total", Help: help}
 	}
-	s.checkedFragments = factory.NewCounter(describe("checked_fragments", "Fragments that a storage server was asked about."))
-	s.damagedFragments = factory.NewCounter(describe("damage_findings", "Checks that found a referenced fragment missing or corrupt."))
+	s.checkedFragments = factory.NewCounter(describe(
+		"checked_fragments", "Fragments that a storage server was asked about.",
+	))
+	s.damagedFragments = factory.NewCounter(describe(
+		"damage_findings", "Checks that found a referenced fragment missing or corrupt.",
+	))
 	s.failedRebuilds = factory.NewCounter(describe("failed_rebuilds", "Rebuilds that failed and will be retried."))
 	s.scannedStripes = factory.NewCounter(describe("scanned_stripes", "Rows of stripes that scans have read."))
 	s.digestedFragments = factory.NewCounter(describe("digested_fragments", "Fragments that were audited by digest."))
-	s.movedFragments = factory.NewCounterVec(describe("fragments", "Fragments stored in a new location."), []string{"purpose"})
+	s.movedFragments = factory.NewCounterVec(
+		describe("fragments", "Fragments stored in a new location."), []string{"purpose"},
+	)
 	s.movedFragments.WithLabelValues(purposeRepair) // The series exists before the first repair.
-	s.movedBytes = factory.NewCounterVec(describe("bytes", "Bytes of fragments stored in a new location."), []string{"purpose"})
+	s.movedBytes = factory.NewCounterVec(
+		describe("bytes", "Bytes of fragments stored in a new location."), []string{"purpose"},
+	)
 }
 
 // Close stops all work. Afterwards nothing reads the host's database.
@@ -204,7 +212,8 @@ func (s *Service) runSupervisor() {
 }
 
 func (s *Service) updateTopology() {
-	previous, view := s.topology.Load(), s.options.Router.View()
+	previous := s.topology.Load()
+	view := s.options.Router.View()
 	if view.Epoch() == previous.view.Epoch() {
 		return
 	}
@@ -231,7 +240,8 @@ func (s *Service) updateLeaders() {
 		if s.leaders[shardID] != nil {
 			continue
 		}
-		if replica, err := s.findLedReplica(shardID); err == nil {
+		replica, err := s.findLedReplica(shardID)
+		if err == nil {
 			s.leaders[shardID] = startLeader(replica)
 		}
 	}

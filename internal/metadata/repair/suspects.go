@@ -57,7 +57,8 @@ func (l *leader) takeReachableSuspects() diskSet {
 	taken := diskSet{}
 	topology := l.topology.Load()
 	for diskID := range l.suspectDisks {
-		if health := topology.health[diskID]; !health.isUnreachable || health.isRemoved() {
+		health := topology.health[diskID]
+		if !health.isUnreachable || health.isRemoved() {
 			taken[diskID] = true
 			delete(l.suspectDisks, diskID)
 		}

@@ -107,7 +107,9 @@ func compareTopologies(previous, current *topology) (change topologyChange) {
 	change.isCountObsolete = previous.hasUnhealthyDisk && !current.hasUnhealthyDisk
 	change.hasHealthChanged = current.relabelEpoch > previous.relabelEpoch
 	for _, disk := range current.view.Disks() {
-		previousDisk, previousHealth, health := previous.view.Disk(disk.Id), previous.health[disk.Id], current.health[disk.Id]
+		previousDisk := previous.view.Disk(disk.Id)
+		previousHealth := previous.health[disk.Id]
+		health := current.health[disk.Id]
 		change.hasHealthChanged = change.hasHealthChanged || previousDisk == nil || health != previousHealth
 		change.isCountObsolete = change.isCountObsolete || (health.mustEvacuate() && !previousHealth.mustEvacuate())
 		// A cancellation and the next drain may arrive in one change, and invalidate the count of the first drain.

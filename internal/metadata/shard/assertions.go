@@ -33,7 +33,8 @@ func (c *checker) assert(condition bool, format string, arguments ...any) {
 func (c *checker) checkWrite(key rowKey, value []byte) {
 	table := c.getTable(key)
 	position := c.trimTable(key)
-	if queue := slices.Index(queueTables[:], table); queue >= 0 {
+	queue := slices.Index(queueTables[:], table)
+	if queue >= 0 {
 		processed := c.transaction.state.Cursors[queue].Processed
 		c.assert(bytes.Compare(position, processed) >= 0, "row %x is below its queue's cursor %x", key, processed)
 	}
@@ -106,7 +107,8 @@ func (c *checker) checkEntry() {
 			"bucket %d counts no object, but has %d bytes and row %v",
 			t.command.BucketId, bucket.GetObjectBytes(), version)
 	}
-	if stripe := version.GetStripe(); stripe != nil {
+	stripe := version.GetStripe()
+	if stripe != nil {
 		accepted := c.getAttempt(stripe.AttemptId).GetStripe()
 		c.assert(stripe.EqualVT(accepted), "key %q has stripe %v, its attempt has %v", t.command.Key, stripe, accepted)
 	}

@@ -62,18 +62,25 @@ func (t *transaction) isAttemptPending(attemptID []byte) bool {
 	if isIssueTimeFenced(t.state, decodeUnixMilli(attemptID)) {
 		return false
 	}
-	return !t.recentAttempts.mayHaveRow(attemptID) || (!t.getRow(t.makeAttemptKey(attemptID), nil) && !t.hasDeadRow(attemptID))
+	return !t.recentAttempts.mayHaveRow(attemptID) ||
+		(!t.getRow(t.makeAttemptKey(attemptID), nil) && !t.hasDeadRow(attemptID))
 }
 
 // fenceAttempt returns nil if the entry may accept an attempt that was staged on diskIDs.
 func (t *transaction) fenceAttempt(attemptID []byte, diskIDs []protocol.DiskID) *protocol.Error {
 	if !t.isAttemptPending(attemptID) || t.mayHaveLostAbort(attemptID) {
-		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "attempt %x was aborted, has expired or was already used", attemptID)
+		return protocol.Errorf(
+			protocol.Code_ATTEMPT_EXPIRED, "attempt %x was aborted, has expired or was already used", attemptID,
+		)
 	}
 	for _, diskID := range diskIDs {
-		if _, isFenced := t.stats.FencedDisks[diskID]; isFenced {
+		_, isFenced := t.stats.FencedDisks[diskID]
+		if isFenced {
 			t.recordDeadAttempt(attemptID)
-			return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED, "attempt %x uses disk %d, which is draining or removed", attemptID, diskID)
+			return protocol.Errorf(
+				protocol.Code_ATTEMPT_EXPIRED, "attempt %x uses disk %d, which is draining or removed", attemptID,
+				diskID,
+			)
 		}
 	}
 	// The attempt stays pending, since its retry is checked against a newer map.
@@ -136,7 +143,8 @@ func (t *transaction) queueAttemptDeletion(attempt *row.Attempt) (indexCost int)
 func listRepairAttempts(attempt *row.Attempt) []protocol.AttemptID {
 	var ids []protocol.AttemptID
 	addID := func(encoded []byte) {
-		if id := protocol.AttemptID(encoded); !bytes.Equal(id[:], attempt.Stripe.AttemptId) && !slices.Contains(ids, id) {
+		id := protocol.AttemptID(encoded)
+		if !bytes.Equal(id[:], attempt.Stripe.AttemptId) && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}
@@ -151,8 +159,10 @@ func listRepairAttempts(attempt *row.Attempt) []protocol.AttemptID {
 
 // isCopyRetained reports whether the stripe of attempt references a copy, or readers may still use it.
 func isCopyRetained(attempt *row.Attempt, diskID protocol.DiskID, fragmentID protocol.FragmentID) bool {
-	stripe, fragmentIndex := attempt.GetStripe(), fragmentID.Index()
-	if fragmentIndex < len(stripe.GetDiskIds()) && stripe.DiskIds[fragmentIndex] == diskID && stripe.FragmentID(fragmentIndex) == fragmentID {
+	stripe := attempt.GetStripe()
+	fragmentIndex := fragmentID.Index()
+	if fragmentIndex < len(stripe.GetDiskIds()) && stripe.DiskIds[fragmentIndex] == diskID &&
+		stripe.FragmentID(fragmentIndex) == fragmentID {
 		return true
 	}
 	return slices.ContainsFunc(attempt.GetRetiredCopies(), func(retired *row.Copy) bool {
@@ -161,8 +171,11 @@ func isCopyRetained(attempt *row.Attempt, diskID protocol.DiskID, fragmentID pro
 }
 
 // GetVerdicts returns the verdict on each of a disk's fragments, all of which belong to this shard.
-func (s *Shard) GetVerdicts(db *pebble.DB, diskID protocol.DiskID, fragmentIDs []protocol.FragmentID) ([]protocol.Verdict, error) {
-	verdicts, cached := make([]protocol.Verdict, len(fragmentIDs)), s.newCacheReader()
+func (s *Shard) GetVerdicts(
+	db *pebble.DB, diskID protocol.DiskID, fragmentIDs []protocol.FragmentID,
+) ([]protocol.Verdict, error) {
+	verdicts := make([]protocol.Verdict, len(fragmentIDs))
+	cached := s.newCacheReader()
 	for index := range fragmentIDs {
 		if isCopyRetained(cached.findOwner(fragmentIDs[index][:protocol.AttemptIDSize]), diskID, fragmentIDs[index]) {
 			verdicts[index] = protocol.Verdict_VERDICT_KEEP
@@ -188,7 +201,8 @@ func (r *reader) computeVerdict(
 	diskID protocol.DiskID, fragmentID protocol.FragmentID, getState func() *row.State,
 ) protocol.Verdict {
 	attemptID := fragmentID.AttemptID()
-	switch attempt := r.findOwner(attemptID[:]); {
+	attempt := r.findOwner(attemptID[:])
+	switch {
 	case isCopyRetained(attempt, diskID, fragmentID):
 		return protocol.Verdict_VERDICT_KEEP
 	case attempt != nil || r.hasDeadRow(attemptID[:]) || isIssueTimeFenced(getState(), attemptID.UnixMilli()):

@@ -23,14 +23,18 @@ func newBenchmarkReplica(b *testing.B) *replica {
 
 // encodePuts returns commits of 4+2 stripes to Zipf-distributed keys, at 20,000 a second of simulated time.
 func (r *replica) encodePuts(count int) [][]byte {
-	zipf, entries := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, 100_000), make([][]byte, count)
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, 100_000)
+	entries := make([][]byte, count)
 	for index := range entries {
 		r.nowUnixMs = testStartUnixMs + int64(index/20)
 		put := r.newPut(fmt.Sprintf("runs/2027/sample-%08d.bai", zipf.Uint64()))
 		commit := put.GetCommit()
 		commit.Object.Checksum = r.newUUID()
-		commit.Stripe.DataFragmentCount, commit.Stripe.DiskIds = 4, []protocol.DiskID{1, 2, 3, 4, 5, 6}
-		commit.Stripe.Checksums = []uint64{rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64()}
+		commit.Stripe.DataFragmentCount = 4
+		commit.Stripe.DiskIds = []protocol.DiskID{1, 2, 3, 4, 5, 6}
+		commit.Stripe.Checksums = []uint64{
+			rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(), rand.Uint64(),
+		}
 		entries[index] = r.encodeCommand(put)
 	}
 	return entries
@@ -89,7 +93,9 @@ func BenchmarkQueries(b *testing.B) {
 	}
 	for name, query := range map[string]func(*protocol.Command) error{
 		"Lookup": func(command *protocol.Command) error {
-			_, err := r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: command.Key, Length: wholeObject})
+			_, err := r.shard.Lookup(r.db, &protocol.LookupRequest{
+				BucketId: testBucketID, Key: command.Key, Length: wholeObject,
+			})
 			return err
 		},
 		"Verdict": func(command *protocol.Command) error {
@@ -109,7 +115,8 @@ func BenchmarkQueries(b *testing.B) {
 // BenchmarkLargestObject commits 70,000 stripes in 10,000 parts, and looks up one byte.
 func BenchmarkLargestObject(b *testing.B) {
 	r := newBenchmarkReplica(b)
-	uploadID, parts := r.createUpload("key", true), make([]*protocol.Part, protocol.MaxPartCount)
+	uploadID := r.createUpload("key", true)
+	parts := make([]*protocol.Part, protocol.MaxPartCount)
 	for index := range parts {
 		parts[index], _ = r.uploadPart(uploadID, uint32(index+1), 7)
 	}
@@ -118,7 +125,9 @@ func BenchmarkLargestObject(b *testing.B) {
 	r.requireOutcome(kindCommitted, completion)
 	commitTime := time.Since(start)
 	for b.Loop() {
-		request := &protocol.LookupRequest{BucketId: testBucketID, Key: "key", Offset: rand.N(completion.GetCommit().Object.Size), Length: 1}
+		request := &protocol.LookupRequest{
+			BucketId: testBucketID, Key: "key", Offset: rand.N(completion.GetCommit().Object.Size), Length: 1,
+		}
 		_, err := r.shard.Lookup(r.db, request)
 		require.NoError(b, err)
 	}
@@ -152,9 +161,11 @@ func BenchmarkStoredBytes(b *testing.B) {
 		r := newBenchmarkReplica(b)
 		for index := range rowCount {
 			key := fmt.Sprintf("runs/2027/run-%08d/sample-%08x.bam.bai", index, rand.Uint32())
-			writeID, checksum := protocol.NewUUIDv7(time.UnixMilli(r.nowUnixMs)), xxh3.HashString128(key).Bytes()
+			writeID := protocol.NewUUIDv7(time.UnixMilli(r.nowUnixMs))
+			checksum := xxh3.HashString128(key).Bytes()
 			r.requireOutcome(kindCommitted, newCommand(key, &protocol.Commit{
-				Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: 64 << 10, Checksum: checksum[:]}, Stripe: newStripe(r, key, 2, 3),
+				Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: 64 << 10, Checksum: checksum[:]},
+				Stripe: newStripe(r, key, 2, 3),
 			}))
 		}
 		b.ReportMetric(r.measureTables(b, tableVersions, tableAttempts)/rowCount, "B/object")
@@ -164,12 +175,15 @@ func BenchmarkStoredBytes(b *testing.B) {
 		const stripesPerObject = 100
 		r := newBenchmarkReplica(b)
 		for index := range rowCount / stripesPerObject {
-			key, part := fmt.Sprint(index), &protocol.Part{Number: 1, PartId: r.newUUID()}
+			key := fmt.Sprint(index)
+			part := &protocol.Part{Number: 1, PartId: r.newUUID()}
 			uploadID := r.createUpload(key, false)
 			for range stripesPerObject {
 				stripe := newStripe(r, key, 8, 3)
 				stripe.Size, stripe.Offset = 32<<20, part.Size
-				r.requireSuccess(newCommand(key, &protocol.AttachAttempt{UploadId: uploadID, PartId: part.PartId, Stripe: stripe}))
+				r.requireSuccess(newCommand(key, &protocol.AttachAttempt{
+					UploadId: uploadID, PartId: part.PartId, Stripe: stripe,
+				}))
 				part.Size += uint64(stripe.Size)
 			}
 			r.requireSuccess(newFinishPart(key, uploadID, part))

@@ -15,7 +15,8 @@ func (s *Shard) loadBuckets(r *reader) {
 	s.stats.undecidedSeals = map[protocol.BucketID]sealState{}
 	s.stats.policyEpochs = map[protocol.BucketID]uint64{}
 	for key, value := range r.scanPrefix(r.makeKey(tableBuckets)) {
-		bucketID, bucket := protocol.BucketID(binary.BigEndian.Uint32(r.trimTable(key))), &row.Bucket{}
+		bucketID := protocol.BucketID(binary.BigEndian.Uint32(r.trimTable(key)))
+		bucket := &row.Bucket{}
 		r.decodeRow(key, value, bucket)
 		s.buckets[bucketID] = bucket
 		s.stats.ObjectCount += bucket.ObjectCount
@@ -28,7 +29,9 @@ func (s *Shard) loadBuckets(r *reader) {
 }
 
 // ReadUsage returns this shard's counters of each bucket with an ID from firstID to lastID that has a row.
-func (s *Shard) ReadUsage(db *pebble.DB, firstID, lastID protocol.BucketID) (map[protocol.BucketID]*protocol.BucketUsage, error) {
+func (s *Shard) ReadUsage(db *pebble.DB, firstID, lastID protocol.BucketID) (
+	map[protocol.BucketID]*protocol.BucketUsage, error,
+) {
 	return runQuery(s, db, func(r *reader) (map[protocol.BucketID]*protocol.BucketUsage, error) {
 		usages := map[protocol.BucketID]*protocol.BucketUsage{}
 		end := r.makeKey(tableBuckets).addBucketID(lastID).computeEnd()
@@ -59,7 +62,8 @@ func (t *transaction) updateBucket(bucketID protocol.BucketID, change func(*row.
 // updateCounters accounts for the change from previous to next. Either may be nil.
 func (t *transaction) updateCounters(previous, next *protocol.Object) {
 	// Negative differences wrap around, and so do the sums.
-	countChange, byteChange := uint64(0), next.GetSize()-previous.GetSize()
+	countChange := uint64(0)
+	byteChange := next.GetSize() - previous.GetSize()
 	if next != nil {
 		countChange++
 	}

@@ -52,7 +52,9 @@ func newCachedRow(writeIndex uint64, key, value []byte, exists bool) *cachedRow 
 	if len(key)+len(value) > MaxCachedRowBytes {
 		return &cachedRow{writeIndex: writeIndex}
 	}
-	return &cachedRow{writeIndex: writeIndex, keyAndValue: slices.Concat(key, value), keyBytes: uint16(len(key)), exists: exists}
+	return &cachedRow{
+		writeIndex: writeIndex, keyAndValue: slices.Concat(key, value), keyBytes: uint16(len(key)), exists: exists,
+	}
 }
 
 func (c *cachedRow) getWriteIndex() uint64 {

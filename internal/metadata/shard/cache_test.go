@@ -24,7 +24,8 @@ func TestQueriesSeeNoUnpublishedRow(t *testing.T) {
 	_, firstVersion := r.putObject("key")
 	require.Equal(t, firstVersion, r.lookUpCachedVersion("key"))
 
-	put, batch := r.newPut("key"), r.db.NewIndexedBatch()
+	put := r.newPut("key")
+	batch := r.db.NewIndexedBatch()
 	defer batch.Close()
 	_, err := r.shard.Apply(batch, firstVersion+1, r.encodeCommand(put))
 	require.NoError(t, err)
@@ -48,7 +49,10 @@ func TestLoadDiscardsCachedRows(t *testing.T) {
 func TestLargeRowInvalidatesCachedRow(t *testing.T) {
 	r := newReplica(t)
 	r.putObject("key")
-	commit := &protocol.Commit{Write: r.newWrite(), Object: &protocol.Object{Size: MaxCachedRowBytes}, InlineData: make([]byte, MaxCachedRowBytes)}
+	commit := &protocol.Commit{
+		Write: r.newWrite(), Object: &protocol.Object{Size: MaxCachedRowBytes},
+		InlineData: make([]byte, MaxCachedRowBytes),
+	}
 	version := r.requireOutcome(kindCommitted, newCommand("key", commit)).Version
 	require.Equal(t, version, r.lookUpRange("key", 0, 0).Object.Version)
 }
@@ -65,7 +69,9 @@ func TestConcurrentLookupsCacheNoStaleRow(t *testing.T) {
 		readers.Go(func() {
 			for !isFinished.Load() {
 				minVersion := publishedVersions[keyIndex].Load()
-				response, _ := r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: fmt.Sprint(keyIndex)})
+				response, _ := r.shard.Lookup(r.db, &protocol.LookupRequest{
+					BucketId: testBucketID, Key: fmt.Sprint(keyIndex),
+				})
 				if !assert.GreaterOrEqual(t, response.GetObject().GetVersion(), minVersion) {
 					return
 				}

@@ -26,7 +26,8 @@ func (r *reader) getVersion(bucketID protocol.BucketID, key string) *row.Version
 func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 	write := t.locateWrite(t.command.BucketId, t.command.Key, commit.Write)
 	fingerprint := computeFingerprint(commit.Object, commit.Condition)
-	if isDecided, err := t.replayOutcome(write, fingerprint); err != nil {
+	isDecided, err := t.replayOutcome(write, fingerprint)
+	if err != nil {
 		return err
 	} else if isDecided {
 		t.releaseStagedContent(commit)
@@ -77,7 +78,8 @@ func (t *transaction) addReceipt(outcome *protocol.Outcome, commit *protocol.Com
 
 // checkContent fences a commit. For an upload it returns the parts to install.
 func (t *transaction) checkContent(commit *protocol.Commit) (*completion, *protocol.Error) {
-	if err := t.checkBucket(); err != nil {
+	err := t.checkBucket()
+	if err != nil {
 		return nil, err
 	}
 	if commit.Stripe != nil {
@@ -92,7 +94,9 @@ func (t *transaction) checkContent(commit *protocol.Commit) (*completion, *proto
 // acceptContent takes ownership of the commit's staged data and returns the new version.
 func (t *transaction) acceptContent(commit *protocol.Commit, completion *completion) *row.Version {
 	object := commit.Object
-	object.Version, object.ModifiedUnixMs, object.WriteId = t.index, t.getEventUnixMs(), commit.Write.Id
+	object.Version = t.index
+	object.ModifiedUnixMs = t.getEventUnixMs()
+	object.WriteId = commit.Write.Id
 	version := &row.Version{Object: object, InlineData: commit.InlineData, Stripe: commit.Stripe}
 	if commit.Stripe != nil {
 		t.saveAttempt(&row.Attempt{Stripe: commit.Stripe, Key: t.command.Key})
@@ -110,7 +114,8 @@ func (t *transaction) releaseStagedContent(commit *protocol.Commit) {
 		t.abortAttempt(commit.Stripe.AttemptId)
 	}
 	if len(commit.UploadId) > 0 {
-		if upload := t.getUpload(t.command.BucketId, t.command.Key, commit.UploadId); upload != nil && !upload.Upload.IsMultipart {
+		upload := t.getUpload(t.command.BucketId, t.command.Key, commit.UploadId)
+		if upload != nil && !upload.Upload.IsMultipart {
 			t.abortUpload(t.command.BucketId, upload)
 		}
 	}
@@ -154,7 +159,9 @@ func (t *transaction) replaceVersion(previous, next *row.Version) {
 }
 
 func newFailedOutcome(previous *row.Version) *protocol.Outcome {
-	return &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED, PreviousVersion: previous.GetObject().GetVersion()}
+	return &protocol.Outcome{
+		Kind: protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED, PreviousVersion: previous.GetObject().GetVersion(),
+	}
 }
 
 // newCommittedOutcome describes a write that has added or removed subject, which may be nil.
@@ -203,6 +210,7 @@ func (t *transaction) applySetTags(request *protocol.SetTags) *protocol.Error {
 			return nil
 		}
 	}
-	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "key has version %d and tags revision %d, expected %d and %d",
+	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"key has version %d and tags revision %d, expected %d and %d",
 		version.Object.Version, version.TagsRevision, request.Version, request.TagsRevision)
 }

@@ -17,12 +17,16 @@ func TestUploadRenewalExemptsNoAttemptFromHorizon(t *testing.T) {
 	r.requireSuccess(newAbortAttempt(stripe.AttemptId))
 	r.renewDuring(pastRetentionMs, uploadID, nil)
 	require.Empty(t, r.dumpRows(tableState, tableUploads, tableStageTimers), "the abort record has expired")
-	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, newCommand("key", &protocol.AttachAttempt{UploadId: uploadID, PartId: r.newUUID(), Stripe: stripe}))
+	r.requireRefusal(
+		protocol.Code_ATTEMPT_EXPIRED,
+		newCommand("key", &protocol.AttachAttempt{UploadId: uploadID, PartId: r.newUUID(), Stripe: stripe}),
+	)
 }
 
 func TestUploadRenewalExemptsNoWriteFromHorizon(t *testing.T) {
 	r := newReplica(t)
-	first, uploadID := r.newPut("key"), r.createUpload("key", false)
+	first := r.newPut("key")
+	uploadID := r.createUpload("key", false)
 	r.requireOutcome(kindCommitted, first)
 	part, _ := r.uploadPart(uploadID, 1, 1)
 	r.renewDuring(pastRetentionMs, uploadID, nil)
@@ -38,7 +42,9 @@ func TestResolveBelowHorizonReportsUnknown(t *testing.T) {
 	r.advanceTime(pastRetentionMs)
 	r.leaderSkewMs = -testYearMs
 	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, newResolve(put))
-	_, err := r.shard.GetOutcome(r.db, &protocol.GetOutcomeRequest{BucketId: testBucketID, Key: "key", Write: put.GetCommit().Write})
+	_, err := r.shard.GetOutcome(r.db, &protocol.GetOutcomeRequest{
+		BucketId: testBucketID, Key: "key", Write: put.GetCommit().Write,
+	})
 	require.Equal(t, protocol.Code_WRITE_ID_EXPIRED, protocol.GetCode(err))
 }
 
@@ -121,7 +127,8 @@ func TestExtendReadPostponesGarbageCollection(t *testing.T) {
 func TestReplaceMatchesFragmentIDAndDisk(t *testing.T) {
 	r := newReplica(t)
 	stripe, _ := r.putObject("key")
-	first, delayed := r.newReplace(stripe, 4), r.newReplace(stripe, 5)
+	first := r.newReplace(stripe, 4)
+	delayed := r.newReplace(stripe, 5)
 	r.requireSuccess(first)
 	r.requireSuccess(r.newReplace(r.lookUpStripe(), 1))
 	current := r.lookUpStripe()
@@ -208,7 +215,8 @@ func TestCommitOfWriteBelowHorizonIsRefused(t *testing.T) {
 func TestRetryReturnsRecordedCommit(t *testing.T) {
 	r := newReplica(t)
 	put := r.newPut("key")
-	first, retry := r.requireOutcome(kindCommitted, put), r.restagePut(put)
+	first := r.requireOutcome(kindCommitted, put)
+	retry := r.restagePut(put)
 	for _, duplicate := range []*protocol.Command{retry, put, newResolve(put)} {
 		require.True(t, first.EqualVT(r.requireOutcome(kindCommitted, duplicate)))
 	}

@@ -20,7 +20,8 @@ type DeleteQueue struct {
 }
 
 func (s *Shard) loadDisks(r *reader) {
-	s.stats.FencedDisks, s.deleteQueues = map[protocol.DiskID]protocol.State{}, map[protocol.DiskID]DeleteQueue{}
+	s.stats.FencedDisks = map[protocol.DiskID]protocol.State{}
+	s.deleteQueues = map[protocol.DiskID]DeleteQueue{}
 	s.hasDeleteQueuesChanged = true
 	s.deleteCache.clearRows()
 	for key, value := range r.scanPrefix(r.makeKey(tableFencedDisks)) {
@@ -42,7 +43,8 @@ func (s *Shard) countDeletes(diskID protocol.DiskID, sequence uint64, fragmentID
 	}
 	s.deleteCache.addRow(diskID, deleteRow{sequence, fragmentIDs}, !exists)
 	queue.FragmentCount += uint64(len(fragmentIDs) / protocol.FragmentIDSize)
-	s.deleteQueues[diskID], s.hasDeleteQueuesChanged = queue, true
+	s.deleteQueues[diskID] = queue
+	s.hasDeleteQueuesChanged = true
 }
 
 func (t *transaction) queueDelete(diskID protocol.DiskID, fragmentID []byte) {
@@ -139,7 +141,9 @@ func (t *transaction) unfenceDisks(diskIDs []protocol.DiskID) {
 // fragments above afterSequence, and the sequence number that acknowledges them
 // (afterSequence if there are none). It returns whole rows, so it exceeds limit
 // fragments only if the first row does; a row holds about 2,000 at most.
-func (s *Shard) ReadDeleteQueue(db *pebble.DB, diskID protocol.DiskID, afterSequence uint64, limit int) (fragmentIDs []byte, lastSequence uint64, err error) {
+func (s *Shard) ReadDeleteQueue(
+	db *pebble.DB, diskID protocol.DiskID, afterSequence uint64, limit int,
+) (fragmentIDs []byte, lastSequence uint64, err error) {
 	lastSequence = afterSequence
 	queue, exists := s.GetStats().DeleteQueues[diskID]
 	if !exists {

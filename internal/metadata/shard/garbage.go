@@ -67,13 +67,18 @@ func (t *transaction) retireVersion(bucketID protocol.BucketID, key string, vers
 }
 
 func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Error {
-	if err := t.checkReadAccess(extend); err != nil {
+	err := t.checkReadAccess(extend)
+	if err != nil {
 		return err
 	}
 	version := t.getVersion(t.command.BucketId, t.command.Key)
 	if version == nil || version.Object.Version != extend.Version {
-		if version = t.takeRetiredVersion(extend.Version); version == nil {
-			return protocol.Errorf(protocol.Code_READ_LEASE_EXPIRED, "version %d of key %q is no longer retained", extend.Version, t.command.Key)
+		version = t.takeRetiredVersion(extend.Version)
+		if version == nil {
+			return protocol.Errorf(
+				protocol.Code_READ_LEASE_EXPIRED, "version %d of key %q is no longer retained", extend.Version,
+				t.command.Key,
+			)
 		}
 		t.refreshStripe(version)
 		t.retireVersion(t.command.BucketId, t.command.Key, version)
@@ -84,9 +89,11 @@ func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Err
 
 // takeRetiredVersion removes and returns a superseded version of the command's key, if its slot is not yet due.
 func (t *transaction) takeRetiredVersion(versionNumber uint64) *row.Version {
-	widthMs, firstSlot := t.computeSlotWidthMs(), t.subtractFromShardTime(t.computeGarbageDelayMs())
+	widthMs := t.computeSlotWidthMs()
+	firstSlot := t.subtractFromShardTime(t.computeGarbageDelayMs())
 	for slot := t.computeCurrentSlot(); slot >= firstSlot; slot -= widthMs {
-		key, garbage := t.makeGarbageKey(slot, versionNumber), &row.Garbage{}
+		key := t.makeGarbageKey(slot, versionNumber)
+		garbage := &row.Garbage{}
 		if t.getRow(key, garbage) && t.matchesScope(garbage.Scope) {
 			t.deleteRow(key)
 			return garbage.Version
@@ -104,9 +111,11 @@ func (t *transaction) collectGarbage() {
 	t.processQueue(queueGarbage, end, func(position, value []byte, budget *int) bool {
 		garbage := &row.Garbage{}
 		t.decodeRow(position, value, garbage)
-		slot, id := binary.BigEndian.Uint64(position), binary.BigEndian.Uint64(position[8:])
+		slot := binary.BigEndian.Uint64(position)
+		id := binary.BigEndian.Uint64(position[8:])
 		isLastReference := t.releaseReference(garbage.Version)
-		switch stripe := garbage.Version.GetStripe(); {
+		stripe := garbage.Version.GetStripe()
+		switch {
 		case !isLastReference:
 		case garbage.Version == nil:
 			t.queueRetiredCopyDeletion(garbage.AttemptId, id)
@@ -135,7 +144,8 @@ func (t *transaction) makeReleaseKey(contentID uint64) rowKey {
 // processReleases must be a tick's last producer or consumer of releases, so that the cursor passes none.
 func (t *transaction) processReleases() {
 	t.processQueue(queueReleases, rowKey{}.addUint64(t.index+1), func(position, value []byte, budget *int) bool {
-		contentID, partID := binary.BigEndian.Uint64(position[8:]), position[16:]
+		contentID := binary.BigEndian.Uint64(position[8:])
+		partID := position[16:]
 		if contentID == refusedContentID {
 			stripe := &protocol.Stripe{}
 			isDecoded := t.decodeRow(position, value, stripe)

@@ -98,7 +98,8 @@ func (t *transaction) checkIssueTime(kind string, id []byte, issuedUnixMs int64)
 
 // findNewestTime returns the highest issue time among a table's keys below end, or 0.
 func (r *reader) findNewestTime(table table, end rowKey) int64 {
-	if key := r.findLastKey(r.makeKey(table), end); key != nil {
+	key := r.findLastKey(r.makeKey(table), end)
+	if key != nil {
 		return decodeUnixMilli(r.trimTable(key))
 	}
 	return 0

@@ -33,7 +33,8 @@ func TestUUIDv8CommitsOnceWithinRetentionWhateverTheClocks(t *testing.T) {
 			put := r.newPut("key")
 			write.IssuedUnixMs = r.nowUnixMs + skews.Draw(t, "clientSkewMs")
 			put.GetCommit().Write = write
-			if outcome := r.apply(put).Outcome; outcome != nil {
+			outcome := r.apply(put).Outcome
+			if outcome != nil {
 				versions[outcome.Version] = true
 			}
 			advanceWithSkew(testRetentionMs / (tryCount - 1))

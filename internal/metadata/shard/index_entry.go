@@ -14,7 +14,7 @@ import (
 //
 // Invariant: a disk's entries are exactly those that appendIndexEntries yields for the attempts below its watermark.
 //
-// The watermark trails the clock, so a commit, and a version that dies young, write no index row. IndexAttempts
+// The watermark trails the clock, so a commit, and a version that is soon replaced, write no index row. IndexAttempts
 // raises it, and writes one run of entries per disk for thousands of attempts. A later change to an indexed attempt
 // writes one change row per entry, without a read. CompactIndex merges runs and changes. See journal/disk-index.md.
 

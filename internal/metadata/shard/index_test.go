@@ -41,7 +41,9 @@ func (r *replica) compactIndex() (entryCount int) {
 }
 
 // scanDisks returns the attempt IDs of a complete ScanFilteredStripes, and its number of pages.
-func (r *replica) scanDisks(diskIDs []protocol.DiskID, filter StripeFilter, limit int) (attemptIDs [][]byte, pageCount int) {
+func (r *replica) scanDisks(
+	diskIDs []protocol.DiskID, filter StripeFilter, limit int,
+) (attemptIDs [][]byte, pageCount int) {
 	for cursor := []byte(nil); (pageCount == 0) || (cursor != nil); pageCount++ {
 		records, nextCursor, err := r.shard.ScanFilteredStripes(r.db, diskIDs, filter, cursor, limit)
 		require.NoError(r.t, err)
@@ -53,7 +55,9 @@ func (r *replica) scanDisks(diskIDs []protocol.DiskID, filter StripeFilter, limi
 	return attemptIDs, pageCount
 }
 
-func (r *replica) computeDigest(diskID protocol.DiskID, firstUnixMs, endUnixMs int64) (digest protocol.Digest, isComplete bool) {
+func (r *replica) computeDigest(
+	diskID protocol.DiskID, firstUnixMs, endUnixMs int64,
+) (digest protocol.Digest, isComplete bool) {
 	isComplete, err := r.shard.VisitFingerprints(r.db, diskID, firstUnixMs, endUnixMs, digest.AddFingerprint)
 	require.NoError(r.t, err)
 	return digest, isComplete

@@ -79,7 +79,8 @@ func (k rowKey) addScope(bucketID protocol.BucketID, key string) rowKey {
 // terminator {0, 0} sorts below every continuation.
 func (k rowKey) addEscaped(value string) rowKey {
 	for index := range len(value) {
-		if k = append(k, value[index]); value[index] == 0 {
+		k = append(k, value[index])
+		if value[index] == 0 {
 			k = append(k, 0xff)
 		}
 	}

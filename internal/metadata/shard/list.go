@@ -19,10 +19,15 @@ type ObjectIterator struct {
 }
 
 // NewObjectIterator returns an iterator over the keys that begin with prefix.
-func (s *Shard) NewObjectIterator(db pebble.Reader, bucketID protocol.BucketID, prefix string) (*ObjectIterator, error) {
-	i := &ObjectIterator{reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, "")}
-	if _, err := s.checkQueriedBucket(bucketID); err != nil {
-		return nil, err
+func (s *Shard) NewObjectIterator(
+	db pebble.Reader, bucketID protocol.BucketID, prefix string,
+) (*ObjectIterator, error) {
+	i := &ObjectIterator{
+		reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, ""),
+	}
+	_, checkErr := s.checkQueriedBucket(bucketID)
+	if checkErr != nil {
+		return nil, checkErr
 	}
 	var err error
 	i.iterator, err = s.newListingIterator(db, i.makeVersionKey(bucketID, prefix))
@@ -113,10 +118,12 @@ func (s *Shard) ListUploads(
 			if (upload.ContentId < deletionIndex) || (!upload.Upload.IsMultipart && !request.IncludesPuts) {
 				continue
 			}
-			if response.IsTruncated = len(response.Uploads) == int(min(request.Limit, protocol.MaxListEntries)); response.IsTruncated {
+			response.IsTruncated = len(response.Uploads) == int(min(request.Limit, protocol.MaxListEntries))
+			if response.IsTruncated {
 				break
 			}
-			upload.Upload.Attributes, upload.Upload.Tags = nil, nil
+			upload.Upload.Attributes = nil
+			upload.Upload.Tags = nil
 			response.Uploads = append(response.Uploads, upload.Upload)
 		}
 		return response, nil
@@ -136,8 +143,11 @@ func (s *Shard) ListParts(db *pebble.DB, request *protocol.ListPartsRequest) (*p
 		}
 		response := &protocol.ListPartsResponse{Upload: upload.Upload}
 		start := r.makeContentKey(upload.ContentId, sectionPartNumbers).addUint32(request.AfterNumber).computeEnd()
-		for key, value := range r.scanRange(start, r.makeContentKey(upload.ContentId, sectionPartNumbers).computeEnd()) {
-			if response.IsTruncated = len(response.Parts) == int(request.Limit); response.IsTruncated {
+		for key, value := range r.scanRange(
+			start, r.makeContentKey(upload.ContentId, sectionPartNumbers).computeEnd(),
+		) {
+			response.IsTruncated = len(response.Parts) == int(request.Limit)
+			if response.IsTruncated {
 				break
 			}
 			part := &protocol.Part{}

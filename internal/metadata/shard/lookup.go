@@ -13,11 +13,15 @@ import (
 // requested range; a range beyond the end has none. It ignores wait_ms and after_version.
 func (s *Shard) Lookup(db *pebble.DB, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	// Most lookups read one row, and need no snapshot.
-	response, err := runQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return s.lookUpKey(r, request, false) })
+	response, err := runQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) {
+		return s.lookUpKey(r, request, false)
+	})
 	if response != nil || err != nil {
 		return response, err
 	}
-	return runSnapshotQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) { return s.lookUpKey(r, request, true) })
+	return runSnapshotQuery(s, db, func(r *reader) (*protocol.LookupResponse, error) {
+		return s.lookUpKey(r, request, true)
+	})
 }
 
 // LookupCached is Lookup without any access to the database. It returns nil, nil if the cache does not suffice.
@@ -31,7 +35,9 @@ func (s *Shard) LookupCached(request *protocol.LookupRequest) (*protocol.LookupR
 }
 
 // lookUpKey returns nil, nil if the response needs several rows and r is not a snapshot.
-func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot bool) (*protocol.LookupResponse, error) {
+func (s *Shard) lookUpKey(
+	r *reader, request *protocol.LookupRequest, isSnapshot bool,
+) (*protocol.LookupResponse, error) {
 	if ((request.VersionId != 0) || request.DetectsTombstone) && !isSnapshot {
 		return nil, nil
 	}
@@ -40,7 +46,8 @@ func (s *Shard) lookUpKey(r *reader, request *protocol.LookupRequest, isSnapshot
 	case r.err != nil:
 		return nil, r.err
 	case version == nil:
-		if _, err := s.checkQueriedBucket(request.BucketId); err != nil {
+		_, err := s.checkQueriedBucket(request.BucketId)
+		if err != nil {
 			return nil, err
 		}
 		if request.VersionId != 0 {
@@ -75,7 +82,8 @@ func (r *reader) readRange(version *row.Version, offset, length uint64) *protoco
 		return response
 	}
 	response.InlineData = version.InlineData
-	switch size := version.Object.Size; {
+	size := version.Object.Size
+	switch {
 	case offset >= size:
 	case version.Stripe != nil:
 		response.Stripes = []*protocol.Stripe{version.Stripe}
@@ -88,14 +96,20 @@ func (r *reader) readRange(version *row.Version, offset, length uint64) *protoco
 // readStripes returns the first MaxLookupStripes stripes that overlap [offset, endOffset) of a committed content.
 func (r *reader) readStripes(contentID, offset, endOffset uint64) (stripes []*protocol.Stripe) {
 	extents := r.makeContentKey(contentID, sectionExtents)
-	for key, value := range r.scanRange(r.makeContentKey(contentID, sectionExtents).addUint64(offset+1), extents.computeEnd()) {
+	for key, value := range r.scanRange(
+		r.makeContentKey(contentID, sectionExtents).addUint64(offset+1), extents.computeEnd(),
+	) {
 		part := &protocol.Part{}
 		r.decodeRow(key, value, part)
 		partOffset := binary.BigEndian.Uint64(key[len(extents):]) - part.Size
-		for _, attemptID := range r.scanRange(r.makeStripeBounds(contentID, part.PartId, offset-min(offset, partOffset))) {
+		for _, attemptID := range r.scanRange(r.makeStripeBounds(
+			contentID, part.PartId, offset-min(offset, partOffset),
+		)) {
 			stripe := r.getAttempt(attemptID).GetStripe()
 			if stripe == nil {
-				r.recordError(protocol.Errorf(protocol.Code_INTERNAL, "content %d references attempt %x, which has no row", contentID, attemptID))
+				r.recordError(protocol.Errorf(
+					protocol.Code_INTERNAL, "content %d references attempt %x, which has no row", contentID, attemptID,
+				))
 				return nil
 			}
 			stripe.Offset += partOffset

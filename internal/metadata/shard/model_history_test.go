@@ -114,7 +114,8 @@ func (m *model) findRetainedIndex(key string, versionID uint64) int {
 }
 
 func (m *model) dropRetained(key string, versionID uint64) {
-	if index := m.findRetainedIndex(key, versionID); index >= 0 {
+	index := m.findRetainedIndex(key, versionID)
+	if index >= 0 {
 		m.histories[key] = slices.Delete(m.histories[key], index, index+1)
 	}
 }
@@ -128,7 +129,8 @@ func (m *model) pushRetained(key string, object modelObject, isMarker bool) {
 
 // retireCurrent removes the current version and any entry with nextID, before the latter is added.
 func (m *model) retireCurrent(key string, nextID uint64) {
-	if current, exists := m.objects[key]; exists {
+	current, exists := m.objects[key]
+	if exists {
 		m.pushRetained(key, current, false)
 	}
 	delete(m.objects, key)
@@ -164,7 +166,8 @@ func (m *model) restoreRetained(key string, index int) {
 // applyUndelete reports whether the command commits.
 func (m *model) applyUndelete(key string, versionID uint64) bool {
 	index := m.findRetainedIndex(key, versionID)
-	if _, exists := m.objects[key]; !exists && (versionID == 0) {
+	_, exists := m.objects[key]
+	if !exists && (versionID == 0) {
 		index = slices.IndexFunc(m.histories[key], func(entry modelRetained) bool { return !entry.isMarker })
 	}
 	if (index < 0) || m.histories[key][index].isMarker {
@@ -237,7 +240,9 @@ func (m *model) checkHistories() {
 	}
 	for _, entry := range m.listVersions("") {
 		object := entry.Object
-		description := []any{entry.Key, object.ResolveVersionID(), object.Version, object.IsDeleteMarker, entry.IsLatest}
+		description := []any{
+			entry.Key, object.ResolveVersionID(), object.Version, object.IsDeleteMarker, entry.IsLatest,
+		}
 		listed = append(listed, description)
 	}
 	require.Equal(m.t, expected, listed)

@@ -89,7 +89,8 @@ func (m *model) deliverCommand(command *protocol.Command) {
 	if result.Error.GetCode() == protocol.Code_STALE_MAP {
 		require.True(m.t, m.bucket.GetIsSealing() || m.bucket.GetIsDeleted(), result.Error.Message)
 	}
-	if attach := command.GetAttachAttempt(); attach != nil && result.Error == nil {
+	attach := command.GetAttachAttempt()
+	if attach != nil && result.Error == nil {
 		m.attached[fmt.Sprintf("%x %d", attach.PartId, attach.Stripe.Offset)] = attach.Stripe.AttemptId
 	}
 	for _, upload := range m.uploads {
@@ -104,14 +105,18 @@ func (m *model) deliverCommand(command *protocol.Command) {
 }
 
 func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcome) {
-	commit, deletion := command.GetCommit(), command.GetDelete()
-	writeID := command.Key + string(slices.Concat(command.GetWrite().GetId(), command.GetResolveWrite().GetWrite().GetId()))
-	if recorded := m.outcomes[writeID]; recorded != nil {
+	commit := command.GetCommit()
+	deletion := command.GetDelete()
+	writeID := command.Key +
+		string(slices.Concat(command.GetWrite().GetId(), command.GetResolveWrite().GetWrite().GetId()))
+	recorded := m.outcomes[writeID]
+	if recorded != nil {
 		require.True(m.t, recorded.EqualVT(outcome), "outcome changed from %v to %v", recorded, outcome)
 		return
 	}
 	m.outcomes[writeID] = outcome
-	condition, current := commit.GetCondition(), m.objects[command.Key].version
+	condition := commit.GetCondition()
+	current := m.objects[command.Key].version
 	switch {
 	case command.GetUndelete() != nil:
 		isAccepted := m.applyUndelete(command.Key, command.GetUndelete().VersionId)
@@ -187,7 +192,9 @@ func (m *model) applyImmutability(command *protocol.Command) (isAccepted bool) {
 func (m *model) sendCommit(command *protocol.Command, stagedStripes ...*protocol.Stripe) {
 	commit := command.GetCommit()
 	m.drawContent(commit.Object)
-	commit.Condition = drawElement(m, "condition", []*protocol.Condition{{IfAbsent: true}, {IfVersion: m.objects[command.Key].version}, nil})
+	commit.Condition = drawElement(m, "condition", []*protocol.Condition{
+		{IfAbsent: true}, {IfVersion: m.objects[command.Key].version}, nil,
+	})
 	if rapid.Bool().Draw(m.rapidT, "isV8") {
 		commit.Write = m.newWriteV8()
 	}
@@ -197,7 +204,8 @@ func (m *model) sendCommit(command *protocol.Command, stagedStripes ...*protocol
 // retryCommand stages the stripe of a sent command again, or resolves its write.
 func (m *model) retryCommand() {
 	command := drawElement(m, "command", m.sent).CloneVT()
-	switch commit, attach := command.GetCommit(), command.GetAttachAttempt(); {
+	commit, attach := command.GetCommit(), command.GetAttachAttempt()
+	switch {
 	case commit != nil && rapid.Bool().Draw(m.rapidT, "shouldResolve"):
 		m.sendCommand(newResolve(command))
 	case commit.GetStripe() != nil:
@@ -235,7 +243,9 @@ func (m *model) sendCompletion(upload *modelUpload) {
 		part := drawElement(m, "part", upload.parts)
 		parts[part.Number] = part
 	}
-	ordered := slices.SortedFunc(maps.Values(parts), func(a, b *protocol.Part) int { return int(a.Number) - int(b.Number) })
+	ordered := slices.SortedFunc(maps.Values(parts), func(a, b *protocol.Part) int {
+		return int(a.Number) - int(b.Number)
+	})
 	m.sendCommit(m.newCompletion(upload.key, upload.id, ordered...))
 }
 
@@ -243,14 +253,21 @@ func (m *model) sendReplacement() {
 	records, _, err := m.shard.ScanStripes(m.db, nil, 1000)
 	require.NoError(m.t, err)
 	stripe := drawElement(m, "stripe", records).Stripe
-	fragmentIndex, diskID := drawElement(m, "fragment", []uint32{0, 1}), drawElement(m, "disk", []protocol.DiskID{1, 2, 4, 5})
-	if index := slices.Index(stripe.DiskIds, diskID); index >= 0 {
+	fragmentIndex := drawElement(m, "fragment", []uint32{0, 1})
+	diskID := drawElement(m, "disk", []protocol.DiskID{1, 2, 4, 5})
+	index := slices.Index(stripe.DiskIds, diskID)
+	if index >= 0 {
 		fragmentIndex = uint32(index)
 	}
 	attemptID := m.newAttemptID("")
 	copy(attemptID[6:14], stripe.AttemptId[6:])
-	replace := &protocol.ReplaceFragments{Expected: stripe, AttemptId: attemptID, FragmentIndexes: []uint32{fragmentIndex}, DiskIds: []protocol.DiskID{diskID}}
-	m.staged = append(m.staged, fragmentCopy{diskID, protocol.NewFragmentID(protocol.AttemptID(attemptID), int(fragmentIndex))})
+	replace := &protocol.ReplaceFragments{
+		Expected: stripe, AttemptId: attemptID, FragmentIndexes: []uint32{fragmentIndex},
+		DiskIds: []protocol.DiskID{diskID},
+	}
+	m.staged = append(m.staged, fragmentCopy{
+		diskID, protocol.NewFragmentID(protocol.AttemptID(attemptID), int(fragmentIndex)),
+	})
 	m.sendCommand(newCommand("", replace))
 }
 
@@ -289,7 +306,10 @@ func (m *model) deleteAllKeys() {
 func (m *model) requireObject(expected modelObject, response *protocol.LookupResponse) []fragmentCopy {
 	require.Equal(m.t, expected.version, response.GetObject().GetVersion())
 	isSameAttempt := func(id []byte, stripe *protocol.Stripe) bool { return bytes.Equal(id, stripe.AttemptId) }
-	require.True(m.t, slices.EqualFunc(expected.attemptIDs, response.GetStripes(), isSameAttempt), "stripes are %v", response.GetStripes())
+	require.True(
+		m.t, slices.EqualFunc(expected.attemptIDs, response.GetStripes(), isSameAttempt), "stripes are %v",
+		response.GetStripes(),
+	)
 	return listCopies(response.GetStripes()...)
 }
 
@@ -299,7 +319,9 @@ func (m *model) extendRead(read *modelRead) {
 		require.Greater(m.t, m.nowUnixMs, read.expiryUnixMs, "a live lease was refused")
 		return
 	}
-	m.reads = append(m.reads, &modelRead{read.key, read.object, m.requireObject(read.object, result.Lookup), m.nowUnixMs + testLeaseMs})
+	m.reads = append(m.reads, &modelRead{
+		read.key, read.object, m.requireObject(read.object, result.Lookup), m.nowUnixMs + testLeaseMs,
+	})
 }
 
 func (m *model) receiveDeletes(copies []fragmentCopy) {
@@ -319,9 +341,11 @@ func (m *model) takeLease(key string, object modelObject, copies []fragmentCopy)
 // checkInvariants also takes a read lease on every current version.
 func (m *model) checkInvariants() {
 	for _, c := range m.staged {
-		previous, verdict := m.verdicts[c], m.getVerdict(c)
+		previous := m.verdicts[c]
+		verdict := m.getVerdict(c)
 		require.GreaterOrEqual(m.t, verdict, previous, "verdicts change from pending to keep to dead only")
-		if m.verdicts[c] = verdict; verdict == verdictKeep {
+		m.verdicts[c] = verdict
+		if verdict == verdictKeep {
 			m.undeleted[c] = true
 		}
 	}
@@ -332,7 +356,8 @@ func (m *model) checkInvariants() {
 			continue
 		}
 		copies := m.requireObject(m.objects[key], m.lookUpRange(key, 0, wholeObject))
-		if object, exists := m.objects[key]; exists {
+		object, exists := m.objects[key]
+		if exists {
 			m.takeLease(key, object, copies)
 		}
 	}
@@ -341,7 +366,10 @@ func (m *model) checkInvariants() {
 	}
 	for _, read := range m.reads {
 		for _, c := range read.copies {
-			require.True(m.t, m.nowUnixMs > read.expiryUnixMs || m.verdicts[c] == verdictKeep, "fragment %s is not retained under a lease", c.fragmentID)
+			require.True(
+				m.t, m.nowUnixMs > read.expiryUnixMs || m.verdicts[c] == verdictKeep,
+				"fragment %s is not retained under a lease", c.fragmentID,
+			)
 		}
 	}
 	require.Len(m.t, m.objects, int(m.shard.GetStats().ObjectCount))

@@ -23,16 +23,21 @@ func (p keyspace) locateWrite(bucketID protocol.BucketID, key string, write *pro
 	issuedUnixMs, isV7 := protocol.ParseUUIDv7Time(write.Id)
 	table := tableOutcomesV7
 	if !isV7 {
-		table, issuedUnixMs = tableOutcomesV8, write.IssuedUnixMs
+		table = tableOutcomesV8
+		issuedUnixMs = write.IssuedUnixMs
 	}
-	return writeRecord{id: write.Id, key: p.makeKey(table).addBytes(write.Id).addScope(bucketID, key), issuedUnixMs: issuedUnixMs, isV7: isV7}
+	return writeRecord{
+		id: write.Id, key: p.makeKey(table).addBytes(write.Id).addScope(bucketID, key), issuedUnixMs: issuedUnixMs,
+		isV7: isV7,
+	}
 }
 
 // computeFingerprint identifies what a write does, apart from where its bytes are. object is nil for a delete.
 func computeFingerprint(object *protocol.Object, condition *protocol.Condition) uint64 {
 	encoded := make([]byte, 0, 128)
 	for _, flag := range []bool{object != nil, condition.GetIfAbsent(), condition.GetIfExists()} {
-		if encoded = append(encoded, 0); flag {
+		encoded = append(encoded, 0)
+		if flag {
 			encoded[len(encoded)-1] = 1
 		}
 	}
@@ -45,7 +50,11 @@ func computeFingerprint(object *protocol.Object, condition *protocol.Condition) 
 }
 
 func newWriteExpiredError(write writeRecord) *protocol.Error {
-	return protocol.Errorf(protocol.Code_WRITE_ID_EXPIRED, "write ID %x was issued at Unix time %d ms, before the retention period, so its outcome is unknown", write.id, write.issuedUnixMs)
+	return protocol.Errorf(
+		protocol.Code_WRITE_ID_EXPIRED,
+		"write ID %x was issued at Unix time %d ms, before the retention period, so its outcome is unknown", write.id,
+		write.issuedUnixMs,
+	)
 }
 
 // findOutcome returns the recorded outcome, or nil if the write may still be decided.
@@ -76,7 +85,10 @@ func (t *transaction) replayOutcome(write writeRecord, fingerprint uint64) (isDe
 		return false, err
 	}
 	if recorded.Outcome.GetKind() != protocol.OutcomeKind_OUTCOME_KIND_ABORTED && recorded.Fingerprint != fingerprint {
-		return false, protocol.Errorf(protocol.Code_WRITE_ID_CONFLICT, "write ID %x was used with another operation, content or condition", write.id)
+		return false, protocol.Errorf(
+			protocol.Code_WRITE_ID_CONFLICT, "write ID %x was used with another operation, content or condition",
+			write.id,
+		)
 	}
 	t.result.Outcome = recorded.Outcome
 	return true, nil
@@ -106,10 +118,11 @@ func (t *transaction) makeExpiryKey(write writeRecord, issuedUnixMs int64) rowKe
 
 // expireOutcomes drops the UUIDv8 outcomes below the horizon.
 func (t *transaction) expireOutcomes() {
-	t.processQueue(queueOutcomeExpiries, rowKey{}.addUnixMilli(t.state.HorizonUnixMs), func(position, _ []byte, _ *int) bool {
-		t.deleteRow(t.makeKey(tableOutcomesV8).addBytes(position[unixMilliSize:]))
-		return true
-	})
+	t.processQueue(queueOutcomeExpiries, rowKey{}.addUnixMilli(t.state.HorizonUnixMs),
+		func(position, _ []byte, _ *int) bool {
+			t.deleteRow(t.makeKey(tableOutcomesV8).addBytes(position[unixMilliSize:]))
+			return true
+		})
 }
 
 func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protocol.Error {
@@ -123,13 +136,15 @@ func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protoco
 		return nil
 	}
 	if t.getRevision() >= protocol.Revision1 {
-		if err := t.checkBucket(); err != nil {
+		err := t.checkBucket()
+		if err != nil {
 			return err
 		}
 	}
 	if t.mayHaveLostOutcome(write) {
 		return protocol.Errorf(protocol.Code_WRITE_ID_EXPIRED,
-			"the outcome of write ID %x is unknown: shard %d was recovered from a copy that may lack it", write.id, t.id)
+			"the outcome of write ID %x is unknown: shard %d was recovered from a copy that may lack it", write.id,
+			t.id)
 	}
 	t.recordOutcome(write, 0, &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_ABORTED})
 	return nil
@@ -137,7 +152,8 @@ func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protoco
 
 // GetOutcome returns a write's recorded outcome, or one of kind UNRECORDED. It does not fence the write.
 func (s *Shard) GetOutcome(db *pebble.DB, request *protocol.GetOutcomeRequest) (*protocol.Outcome, error) {
-	if err := validateWrite(request.Write); err != nil {
+	err := validateWrite(request.Write)
+	if err != nil {
 		return nil, err
 	}
 	return runQuery(s, db, func(r *reader) (*protocol.Outcome, error) {
@@ -149,7 +165,8 @@ func (s *Shard) GetOutcome(db *pebble.DB, request *protocol.GetOutcomeRequest) (
 		if write.issuedUnixMs < s.GetStats().HorizonUnixMs {
 			return nil, newWriteExpiredError(write)
 		}
-		if _, err := s.checkQueriedBucket(request.BucketId); err != nil {
+		_, err := s.checkQueriedBucket(request.BucketId)
+		if err != nil {
 			return nil, err
 		}
 		return recorded.Outcome, nil

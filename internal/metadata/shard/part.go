@@ -42,14 +42,17 @@ func newClosedPartError(partID []byte) *protocol.Error {
 
 // openPart returns the row of a part. The row of a new part is stored by renewPart.
 func (t *transaction) openPart(upload *row.Upload, partID []byte) (part *row.Part, isNew bool, _ *protocol.Error) {
-	if part := t.getPart(upload, partID); part != nil {
+	part = t.getPart(upload, partID)
+	if part != nil {
 		return part, false, nil
 	}
 	if t.getClosedPart(upload, partID) != nil {
 		return nil, false, newClosedPartError(partID)
 	}
 	if upload.PartCount >= maxOpenParts {
-		return nil, false, newInvalidError("upload %x has reached the limit of %d finished and unfinished parts", upload.Upload.UploadId, maxOpenParts)
+		return nil, false, newInvalidError(
+			"upload %x has reached the limit of %d finished and unfinished parts", upload.Upload.UploadId, maxOpenParts,
+		)
 	}
 	upload.PartCount++
 	return &row.Part{}, true, nil
@@ -78,7 +81,8 @@ func (p keyspace) makeStripeBounds(contentID uint64, partID []byte, offset uint6
 // findOverlap returns the first attached attempt that overlaps stripe, or nil.
 func (t *transaction) findOverlap(upload *row.Upload, partID []byte, stripe *protocol.Stripe) *row.Attempt {
 	for _, attemptID := range t.scanRange(t.makeStripeBounds(upload.ContentId, partID, stripe.Offset)) {
-		if attempt := t.getAttempt(attemptID); attempt.GetStripe().GetOffset() < stripe.Offset+uint64(stripe.Size) {
+		attempt := t.getAttempt(attemptID)
+		if attempt.GetStripe().GetOffset() < stripe.Offset+uint64(stripe.Size) {
 			return attempt
 		}
 		break
@@ -104,9 +108,13 @@ func (t *transaction) applyAttachAttempt(attach *protocol.AttachAttempt) *protoc
 	case isSameRange && bytes.Equal(overlap.Stripe.AttemptId, stripe.AttemptId):
 		return nil
 	case part.Number != 0 || (overlap != nil && !isSameRange):
-		return protocol.Errorf(protocol.Code_INVALID_PART, "part %x is finished, or has a stripe that overlaps %d bytes at offset %d", attach.PartId, stripe.Size, stripe.Offset)
+		return protocol.Errorf(
+			protocol.Code_INVALID_PART, "part %x is finished, or has a stripe that overlaps %d bytes at offset %d",
+			attach.PartId, stripe.Size, stripe.Offset,
+		)
 	}
-	if err := t.fenceAttempt(stripe.AttemptId, stripe.DiskIds); err != nil {
+	err = t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)
+	if err != nil {
 		return err
 	}
 	t.queueAttemptDeletion(overlap)
@@ -116,11 +124,16 @@ func (t *transaction) applyAttachAttempt(attach *protocol.AttachAttempt) *protoc
 		part.EndOffset = max(part.EndOffset, endOffset)
 	}
 	t.saveAttempt(&row.Attempt{Stripe: stripe})
-	t.setBytes(t.makeContentKey(upload.ContentId, sectionStripes).addBytes(attach.PartId).addUint64(endOffset), stripe.AttemptId)
+	t.setBytes(
+		t.makeContentKey(upload.ContentId, sectionStripes).addBytes(attach.PartId).addUint64(endOffset),
+		stripe.AttemptId,
+	)
 	t.renewPart(upload, attach.PartId, part)
 	t.renewUpload(upload)
 	if isNew && upload.Upload.IsMultipart {
-		timer := &row.Timer{BucketId: t.command.BucketId, Key: t.command.Key, UploadId: attach.UploadId, PartId: attach.PartId}
+		timer := &row.Timer{
+			BucketId: t.command.BucketId, Key: t.command.Key, UploadId: attach.UploadId, PartId: attach.PartId,
+		}
 		t.startTimer(queueStageTimers, t.state.ShardTimeMs, t.index, timer)
 	}
 	return nil
@@ -140,17 +153,23 @@ func (t *transaction) applyFinishPart(finish *protocol.FinishPart) *protocol.Err
 	case err != nil:
 		return err
 	case part.AttachedBytes != finished.Size || part.EndOffset != finished.Size:
-		return protocol.Errorf(protocol.Code_INVALID_PART, "part %d has size %d, but its stripes hold %d bytes and end at offset %d",
+		return protocol.Errorf(protocol.Code_INVALID_PART,
+			"part %d has size %d, but its stripes hold %d bytes and end at offset %d",
 			finished.Number, finished.Size, part.AttachedBytes, part.EndOffset)
 	case part.Number == finished.Number:
 		return nil
 	case part.Number != 0:
-		return protocol.Errorf(protocol.Code_INVALID_PART, "part %x was finished with number %d, not %d", finished.PartId, part.Number, finished.Number)
+		return protocol.Errorf(
+			protocol.Code_INVALID_PART, "part %x was finished with number %d, not %d", finished.PartId, part.Number,
+			finished.Number,
+		)
 	}
-	if replaced := t.getFinishedPart(upload, finished.Number); replaced != nil {
+	replaced := t.getFinishedPart(upload, finished.Number)
+	if replaced != nil {
 		t.closePart(upload, replaced.PartId, &row.Part{Number: replaced.Number})
 	}
-	part.Number, finished.ModifiedUnixMs = finished.Number, t.command.LeaderUnixMs
+	part.Number = finished.Number
+	finished.ModifiedUnixMs = t.command.LeaderUnixMs
 	t.setRow(t.makeContentKey(upload.ContentId, sectionPartNumbers).addUint32(finished.Number), finished)
 	t.renewPart(upload, finished.PartId, part)
 	t.renewUpload(upload)
@@ -168,17 +187,22 @@ func (t *transaction) checkCompletion(commit *protocol.Commit) (*completion, *pr
 	if err != nil {
 		return nil, err
 	}
-	result, size := &completion{upload: upload}, uint64(0)
+	result := &completion{upload: upload}
+	size := uint64(0)
 	for _, named := range commit.Parts {
 		part := t.getFinishedPart(upload, named.Number)
 		if !bytes.Equal(part.GetPartId(), named.PartId) {
-			return nil, protocol.Errorf(protocol.Code_INVALID_PART, "part %d is not finished or was replaced", named.Number)
+			return nil, protocol.Errorf(
+				protocol.Code_INVALID_PART, "part %d is not finished or was replaced", named.Number,
+			)
 		}
 		result.parts = append(result.parts, part)
 		size += part.Size
 	}
 	if size != commit.Object.Size {
-		return nil, protocol.Errorf(protocol.Code_INVALID_PART, "parts hold %d bytes in an object of size %d", size, commit.Object.Size)
+		return nil, protocol.Errorf(
+			protocol.Code_INVALID_PART, "parts hold %d bytes in an object of size %d", size, commit.Object.Size,
+		)
 	}
 	return result, nil
 }
@@ -193,7 +217,8 @@ func (t *transaction) completeUpload(completion *completion, version *row.Versio
 	if len(version.Object.Tags) == 0 {
 		version.Object.Tags = upload.Tags
 	}
-	isUsed, endOffset := map[string]bool{}, uint64(0)
+	isUsed := map[string]bool{}
+	endOffset := uint64(0)
 	for _, part := range completion.parts {
 		isUsed[string(part.PartId)] = true
 		endOffset += part.Size
@@ -201,7 +226,8 @@ func (t *transaction) completeUpload(completion *completion, version *row.Versio
 	}
 	parts := t.makeContentKey(contentID, sectionParts)
 	for key := range t.scanPrefix(parts) {
-		if partID := key[len(parts):]; !isUsed[string(partID)] {
+		partID := key[len(parts):]
+		if !isUsed[string(partID)] {
 			t.queueRelease(contentID, partID)
 		}
 	}

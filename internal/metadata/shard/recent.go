@@ -43,7 +43,8 @@ func (r *recentIDs) addID(id []byte) {
 		r.slots[slot] = map[uint64]struct{}{}
 	}
 	r.slots[slot][xxh3.Hash(id)] = struct{}{}
-	if r.count++; r.count > maxRecentIDs {
+	r.count++
+	if r.count > maxRecentIDs {
 		r.evictBefore(1 << 48)
 	}
 }

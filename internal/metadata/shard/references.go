@@ -19,7 +19,8 @@ func (p keyspace) makeReferenceKey(version *row.Version) rowKey {
 // shareVersion marks version as shared, and returns a copy of it for an additional row.
 func (t *transaction) shareVersion(version *row.Version) *row.Version {
 	version.IsShared = true
-	if key := t.makeReferenceKey(version); key != nil {
+	key := t.makeReferenceKey(version)
+	if key != nil {
 		count := &row.Number{}
 		t.getRow(key, count)
 		count.Value++

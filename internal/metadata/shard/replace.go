@@ -16,7 +16,9 @@ func RelocateFragments(stripe *protocol.Stripe, replace *protocol.ReplaceFragmen
 	})
 	for index, fragmentIndex := range replace.FragmentIndexes {
 		stripe.DiskIds[fragmentIndex] = replace.DiskIds[index]
-		stripe.Replacements = append(stripe.Replacements, &protocol.Replacement{FragmentIndex: fragmentIndex, AttemptId: replace.AttemptId})
+		stripe.Replacements = append(
+			stripe.Replacements, &protocol.Replacement{FragmentIndex: fragmentIndex, AttemptId: replace.AttemptId},
+		)
 	}
 	return stripe
 }
@@ -39,7 +41,8 @@ func (t *transaction) applyReplaceFragments(replace *protocol.ReplaceFragments) 
 	if bytes.Equal(t.getAttempt(replace.AttemptId).GetOriginalAttemptId(), originalID) {
 		return nil
 	}
-	if err := t.fenceAttempt(replace.AttemptId, replace.DiskIds); err != nil {
+	err := t.fenceAttempt(replace.AttemptId, replace.DiskIds)
+	if err != nil {
 		return err
 	}
 	attempt := t.getAttempt(originalID)
@@ -49,12 +52,16 @@ func (t *transaction) applyReplaceFragments(replace *protocol.ReplaceFragments) 
 	}
 	if !HasSameLocations(attempt.Stripe, replace.Expected) {
 		t.recordDeadAttempt(replace.AttemptId)
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "stripe %x no longer has the expected locations", originalID)
+		return protocol.Errorf(
+			protocol.Code_PRECONDITION_FAILED, "stripe %x no longer has the expected locations", originalID,
+		)
 	}
 	previous := attempt.CloneVT()
 	for _, fragmentIndex := range replace.FragmentIndexes {
 		fragmentID := attempt.Stripe.FragmentID(int(fragmentIndex))
-		attempt.RetiredCopies = append(attempt.RetiredCopies, &row.Copy{FragmentId: fragmentID[:], DiskId: attempt.Stripe.DiskIds[fragmentIndex], RetiredIndex: t.index})
+		attempt.RetiredCopies = append(attempt.RetiredCopies, &row.Copy{
+			FragmentId: fragmentID[:], DiskId: attempt.Stripe.DiskIds[fragmentIndex], RetiredIndex: t.index,
+		})
 	}
 	t.queueGarbage(t.index, &row.Garbage{AttemptId: originalID})
 	attempt.Stripe = RelocateFragments(attempt.Stripe, replace)
@@ -91,7 +98,8 @@ func (t *transaction) saveRepairAttempts(previous, next *row.Attempt) {
 // garbage row is expensive to find, so all present garbage is marked as stale instead.
 func (t *transaction) updateEmbeddedStripe(attempt *row.Attempt) {
 	bucketID := protocol.AttemptID(attempt.Stripe.AttemptId).BucketID()
-	if version := t.getVersion(bucketID, attempt.Key); bytes.Equal(version.GetStripe().GetAttemptId(), attempt.Stripe.AttemptId) {
+	version := t.getVersion(bucketID, attempt.Key)
+	if bytes.Equal(version.GetStripe().GetAttemptId(), attempt.Stripe.AttemptId) {
 		version.Stripe = attempt.Stripe
 		t.setRow(t.makeVersionKey(bucketID, attempt.Key), version)
 	} else if t.state.StaleGarbageMs <= t.state.ShardTimeMs {

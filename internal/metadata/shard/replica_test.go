@@ -129,7 +129,8 @@ func (r *replica) applyEntries(entries ...[]byte) []*protocol.CommandResult {
 }
 
 func (r *replica) encodeCommand(command *protocol.Command) []byte {
-	command.LeaderUnixMs, command.IsWriteOnce = r.nowUnixMs+r.leaderSkewMs, r.isWriteOnce
+	command.LeaderUnixMs = r.nowUnixMs + r.leaderSkewMs
+	command.IsWriteOnce = r.isWriteOnce
 	command.Revision = r.revision
 	command.IsClockUnconfirmed = r.isClockUnconfirmed
 	command.BucketStamp = r.bucket.NewStamp()
@@ -214,11 +215,17 @@ func (r *replica) newAttemptID(key string) []byte {
 
 // newStripe returns a 2+1 stripe on disks 1, 2 and 3.
 func (r *replica) newStripe(key string) *protocol.Stripe {
-	return &protocol.Stripe{AttemptId: r.newAttemptID(key), Size: testStripeSize, DataFragmentCount: 2, DiskIds: []protocol.DiskID{1, 2, 3}, Checksums: []uint64{1, 2, 3}}
+	return &protocol.Stripe{
+		AttemptId: r.newAttemptID(key), Size: testStripeSize, DataFragmentCount: 2, DiskIds: []protocol.DiskID{1, 2, 3},
+		Checksums: []uint64{1, 2, 3},
+	}
 }
 
 func (r *replica) newPut(key string) *protocol.Command {
-	return newCommand(key, &protocol.Commit{Write: r.newWrite(), Object: &protocol.Object{Size: testStripeSize, Checksum: []byte("sum")}, Stripe: r.newStripe(key)})
+	return newCommand(key, &protocol.Commit{
+		Write: r.newWrite(), Object: &protocol.Object{Size: testStripeSize, Checksum: []byte("sum")},
+		Stripe: r.newStripe(key),
+	})
 }
 
 // restagePut returns put with the same write ID and a new attempt.
@@ -240,7 +247,10 @@ func (r *replica) newDelete(key string) *protocol.Command {
 
 // newReplace moves fragment 0 of a stripe to a disk.
 func (r *replica) newReplace(expected *protocol.Stripe, diskID protocol.DiskID) *protocol.Command {
-	return newCommand("", &protocol.ReplaceFragments{Expected: expected, AttemptId: r.newAttemptID("key"), FragmentIndexes: []uint32{0}, DiskIds: []protocol.DiskID{diskID}})
+	return newCommand("", &protocol.ReplaceFragments{
+		Expected: expected, AttemptId: r.newAttemptID("key"), FragmentIndexes: []uint32{0},
+		DiskIds: []protocol.DiskID{diskID},
+	})
 }
 
 func newAbortAttempt(attemptID []byte) *protocol.Command {
@@ -257,10 +267,12 @@ func newExtendRead(key string, version uint64) *protocol.Command {
 
 // newCommand wraps an operation message in the oneof field of its type.
 func newCommand(key string, operation interface{ ProtoReflect() protoreflect.Message }) *protocol.Command {
-	command, message := &protocol.Command{BucketId: testBucketID, Key: key}, operation.ProtoReflect()
+	command := &protocol.Command{BucketId: testBucketID, Key: key}
+	message := operation.ProtoReflect()
 	fields := command.ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
 	for index := range fields.Len() {
-		if field := fields.Get(index); field.Message() == message.Descriptor() {
+		field := fields.Get(index)
+		if field.Message() == message.Descriptor() {
 			command.ProtoReflect().Set(field, protoreflect.ValueOfMessage(message))
 		}
 	}
@@ -269,7 +281,9 @@ func newCommand(key string, operation interface{ ProtoReflect() protoreflect.Mes
 
 // lookUpRange returns nil for an absent key.
 func (r *replica) lookUpRange(key string, offset, length uint64) *protocol.LookupResponse {
-	response, err := r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: key, Offset: offset, Length: length, IncludeParts: true})
+	response, err := r.shard.Lookup(r.db, &protocol.LookupRequest{
+		BucketId: testBucketID, Key: key, Offset: offset, Length: length, IncludeParts: true,
+	})
 	if protocol.GetCode(err) != protocol.Code_NOT_FOUND {
 		require.NoError(r.t, err)
 	}
@@ -319,7 +333,9 @@ func (r *replica) drainDeletes() (copies []fragmentCopy) {
 			for id := range slices.Chunk(encoded, protocol.FragmentIDSize) {
 				copies = append(copies, fragmentCopy{diskID, protocol.FragmentID(id)})
 			}
-			r.requireSuccess(newCommand("", &protocol.AcknowledgeDeletes{DiskIds: []protocol.DiskID{diskID}, Sequences: []uint64{sequence}}))
+			r.requireSuccess(newCommand("", &protocol.AcknowledgeDeletes{
+				DiskIds: []protocol.DiskID{diskID}, Sequences: []uint64{sequence},
+			}))
 		}
 	}
 	return copies
@@ -330,7 +346,8 @@ func (r *replica) dumpRows(excluded ...table) (rows []string) {
 	source := reader{source: r.db}
 	for key, value := range source.scanRange(rowKey{0}, rowKey{0xff}) {
 		require.Equal(r.t, testPrefix, key[:len(testPrefix)])
-		if tag := table(key[len(testPrefix)]); !slices.Contains(excluded, tag) {
+		tag := table(key[len(testPrefix)])
+		if !slices.Contains(excluded, tag) {
 			rows = append(rows, fmt.Sprintf("%c %x: %x", tag, key[len(testPrefix)+1:], value))
 		}
 	}

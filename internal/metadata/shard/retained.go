@@ -129,7 +129,8 @@ func (t *transaction) removeRetainedNull() {
 	if countRetainedRows(t.buckets[bucketID]) == 0 {
 		return
 	}
-	if null := t.findRetained(bucketID, t.command.Key, protocol.NullVersionID); null != nil {
+	null := t.findRetained(bucketID, t.command.Key, protocol.NullVersionID)
+	if null != nil {
 		t.removeRetained(bucketID, t.command.Key, null)
 	}
 }
@@ -164,7 +165,8 @@ func (t *transaction) addRetained(version *row.Version) {
 	retained := &row.Retained{Version: version, RetiredMs: t.state.ShardTimeMs, RetiredUnixMs: t.getEventUnixMs()}
 	sequence := getSequence(version)
 	t.setRow(t.makeRetainedKey(bucketID, key, sequence), retained)
-	if versionID := version.Object.ResolveVersionID(); versionID != sequence {
+	versionID := version.Object.ResolveVersionID()
+	if versionID != sequence {
 		t.setRow(t.makeSequenceKey(bucketID, key, versionID), &row.Number{Value: sequence})
 	}
 	t.setBytes(t.makeRetirementKey(bucketID, retained.RetiredMs).addUint64(sequence), []byte(key))
@@ -183,7 +185,8 @@ func (t *transaction) removeRetained(bucketID protocol.BucketID, key string, ret
 	version := retained.Version
 	sequence := getSequence(version)
 	t.deleteRow(t.makeRetainedKey(bucketID, key, sequence))
-	if versionID := version.Object.ResolveVersionID(); versionID != sequence {
+	versionID := version.Object.ResolveVersionID()
+	if versionID != sequence {
 		t.deleteRow(t.makeSequenceKey(bucketID, key, versionID))
 	}
 	t.deleteRow(t.makeRetirementKey(bucketID, retained.RetiredMs).addUint64(sequence))

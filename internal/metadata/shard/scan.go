@@ -31,11 +31,15 @@ func newStripeRecord(attemptID []byte, attempt *row.Attempt) StripeRecord {
 // ScanStripes reads up to limit attempts, starting at cursor (nil at first), and
 // returns their stripes and the next cursor (nil at the end). Stripes never move
 // between keys, so a complete scan returns each one that exists throughout it.
-func (s *Shard) ScanStripes(db *pebble.DB, cursor []byte, limit int) (records []StripeRecord, nextCursor []byte, err error) {
+func (s *Shard) ScanStripes(db *pebble.DB, cursor []byte, limit int) (
+	records []StripeRecord, nextCursor []byte, err error,
+) {
 	nextCursor, err = runQuery(s, db, func(r *reader) ([]byte, error) {
 		for key, value := range r.scanRange(r.makeAttemptKey(cursor), r.makeKey(tableAttempts).computeEnd()) {
-			attemptID, attempt := slices.Clone(r.trimTable(key)), &row.Attempt{}
-			if limit--; limit < 0 {
+			attemptID := slices.Clone(r.trimTable(key))
+			attempt := &row.Attempt{}
+			limit--
+			if limit < 0 {
 				return attemptID, nil
 			}
 			if r.decodeRow(key, value, attempt) && attempt.Stripe != nil {
@@ -53,7 +57,9 @@ func (s *Shard) TakeScannedRowCount() int64 { return s.scannedRowCount.Swap(0) }
 
 // FindStripe returns the stripe that an original or a repair attempt belongs to, or nil if it has none.
 func (s *Shard) FindStripe(db *pebble.DB, attemptID protocol.AttemptID) (*protocol.Stripe, error) {
-	return runQuery(s, db, func(r *reader) (*protocol.Stripe, error) { return r.findOwner(attemptID[:]).GetStripe(), nil })
+	return runQuery(s, db, func(r *reader) (*protocol.Stripe, error) {
+		return r.findOwner(attemptID[:]).GetStripe(), nil
+	})
 }
 
 // ObjectRecord is a current or a retained version with all its stripes.

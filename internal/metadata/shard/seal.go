@@ -113,7 +113,8 @@ func (t *transaction) checkBucket() *protocol.Error {
 func (s *Shard) checkQueriedBucket(bucketID protocol.BucketID) (deletionIndex uint64, _ error) {
 	stamp := s.getBucket(bucketID).NewStamp()
 	state := s.GetStats().sealStates[bucketID].applyStamp(stamp, math.MaxUint64)
-	if err := state.checkOpen(bucketID, stamp); err != nil {
+	err := state.checkOpen(bucketID, stamp)
+	if err != nil {
 		return 0, err
 	}
 	return state.deletionIndex, nil

@@ -126,16 +126,22 @@ func New(groupID protocol.GroupID, options Options) *Shard {
 // Load replaces the cached state with that in source.
 func (s *Shard) Load(source pebble.Reader) error {
 	r := &reader{keyspace: s.keyPrefix, source: source}
-	s.state, s.stats = &row.State{}, Stats{}
-	s.isQueueDrained, s.appliedIndex = [len(queueTables)]bool{}, 0
+	s.state = &row.State{}
+	s.stats = Stats{}
+	s.isQueueDrained = [len(queueTables)]bool{}
+	s.appliedIndex = 0
 	s.rows.Store(newRowCache(s.cachedRowCount))
-	if r.getRow(r.makeKey(tableState), s.state) && (s.state.FormatVersion < 1 || s.state.FormatVersion > latestFormatVersion) {
-		return fmt.Errorf("load shard %d: format version is %d, expected 1 to %d", s.id, s.state.FormatVersion, latestFormatVersion)
+	if r.getRow(r.makeKey(tableState), s.state) &&
+		(s.state.FormatVersion < 1 || s.state.FormatVersion > latestFormatVersion) {
+		return fmt.Errorf(
+			"load shard %d: format version is %d, expected 1 to %d", s.id, s.state.FormatVersion, latestFormatVersion,
+		)
 	}
 	for len(s.state.Cursors) < len(queueTables) {
 		s.state.Cursors = append(s.state.Cursors, &row.Cursor{})
 	}
-	s.recentAttempts, s.recentWrites = loadRecentIDs(r, tableAttempts, tableDeadAttempts), loadRecentIDs(r, tableOutcomesV7)
+	s.recentAttempts = loadRecentIDs(r, tableAttempts, tableDeadAttempts)
+	s.recentWrites = loadRecentIDs(r, tableOutcomesV7)
 	s.loadBuckets(r)
 	s.loadDisks(r)
 	s.loadAudits(r)
@@ -150,7 +156,8 @@ func (s *Shard) Load(source pebble.Reader) error {
 func (s *Shard) Publish() {
 	if s.hasDeleteQueuesChanged {
 		s.deleteCache.publishRows()
-		s.stats.DeleteQueues, s.hasDeleteQueuesChanged = maps.Clone(s.deleteQueues), false
+		s.stats.DeleteQueues = maps.Clone(s.deleteQueues)
+		s.hasDeleteQueuesChanged = false
 	}
 	stats := s.stats
 	stats.Revision = s.getRevision()
@@ -158,8 +165,10 @@ func (s *Shard) Publish() {
 	stats.ClockUnixMs = s.state.ClockUnixMs
 	stats.BackupUnixMs = s.state.BackupUnixMs
 	stats.IsFollowedByBackup = s.isFollowedByBackup()
-	stats.LastTickIndex, stats.ShardTimeMs = s.state.TickIndex, s.state.ShardTimeMs
-	stats.HorizonUnixMs, stats.HasMoreWork = s.state.HorizonUnixMs, s.state.HasMoreWork
+	stats.LastTickIndex = s.state.TickIndex
+	stats.ShardTimeMs = s.state.ShardTimeMs
+	stats.HorizonUnixMs = s.state.HorizonUnixMs
+	stats.HasMoreWork = s.state.HasMoreWork
 	s.published.Store(&stats)
 	s.rows.Load().publishedIndex.Store(s.appliedIndex)
 	if len(s.changedKeys) > 0 && s.onKeysChanged != nil {
@@ -190,28 +199,36 @@ type transaction struct {
 // Apply executes a marshalled protocol.Command and returns a *protocol.CommandResult.
 // A refused or malformed command is a result; an error means that the store failed.
 func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, error) {
-	t := transaction{Shard: s, batch: batch, index: index, command: &protocol.Command{}, result: &protocol.CommandResult{}}
+	t := transaction{
+		Shard: s, batch: batch, index: index, command: &protocol.Command{}, result: &protocol.CommandResult{},
+	}
 	t.reader = reader{keyspace: s.keyPrefix, source: batch, cache: s.rows.Load(), isTransaction: true}
 	s.appliedIndex = index
-	if err := t.command.UnmarshalVT(data); err != nil {
+	err := t.command.UnmarshalVT(data)
+	if err != nil {
 		t.result.Error = newInvalidError("decode command: %v", err)
-	} else if err := checkRevision(t.command); err != nil {
-		t.err = err
-	} else if err := ValidateCommand(t.command); err != nil {
-		t.result.Error = newInvalidError("%v", err)
 	} else {
-		t.raiseRevision()
-		t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
-		t.applyBucketStamp()
-		t.applyRetentionPolicy()
-		t.result.Error = t.dispatchCommand()
-		t.releaseRefusedFragments()
-		t.flushDeletes()
-		if invariants.Enabled {
-			t.newChecker().checkEntry()
-		}
-		if (s.onApplied != nil) && (t.err == nil) {
-			s.onApplied(index, t.command, t.result)
+		err := checkRevision(t.command)
+		if err != nil {
+			t.err = err
+		} else {
+			if err := ValidateCommand(t.command); err != nil {
+				t.result.Error = newInvalidError("%v", err)
+			} else {
+				t.raiseRevision()
+				t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
+				t.applyBucketStamp()
+				t.applyRetentionPolicy()
+				t.result.Error = t.dispatchCommand()
+				t.releaseRefusedFragments()
+				t.flushDeletes()
+				if invariants.Enabled {
+					t.newChecker().checkEntry()
+				}
+				if (s.onApplied != nil) && (t.err == nil) {
+					s.onApplied(index, t.command, t.result)
+				}
+			}
 		}
 	}
 	if t.err != nil {
@@ -221,7 +238,8 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 }
 
 func (t *transaction) raiseRevision() {
-	if version := t.command.Revision + 1; version > t.state.FormatVersion {
+	version := t.command.Revision + 1
+	if version > t.state.FormatVersion {
 		t.state.FormatVersion = version
 		t.saveState()
 	}

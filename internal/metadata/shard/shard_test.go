@@ -64,11 +64,17 @@ func TestProbeNeverCommits(t *testing.T) {
 
 func TestCommandCannotAffectAttemptOfAnotherKey(t *testing.T) {
 	r := newReplica(t)
-	other, put := r.newStripe("other key"), r.newPut("key")
+	other := r.newStripe("other key")
+	put := r.newPut("key")
 	r.requireOutcome(kindAborted, newResolve(put))
 	put.GetCommit().Stripe = other
 	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, put)
-	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, newCommand("key", &protocol.AttachAttempt{UploadId: r.createUpload("key", false), PartId: r.newUUID(), Stripe: other}))
+	r.requireRefusal(
+		protocol.Code_INVALID_ARGUMENT,
+		newCommand("key", &protocol.AttachAttempt{
+			UploadId: r.createUpload("key", false), PartId: r.newUUID(), Stripe: other,
+		}),
+	)
 	r.requireVerdict(verdictPending, other)
 
 	accepted, _ := r.putObject("key")
@@ -81,7 +87,8 @@ func TestCommandCannotAffectAttemptOfAnotherKey(t *testing.T) {
 
 func TestSealOrdersGenerationsAndAbortsUploads(t *testing.T) {
 	r := newReplicaAtRevision(t, protocol.Revision0)
-	unseal, put := newCommand("", &protocol.UnsealBucket{Generation: 1}), r.newPut("key")
+	unseal := newCommand("", &protocol.UnsealBucket{Generation: 1})
+	put := r.newPut("key")
 	_, stripes := r.uploadPart(r.createUpload("key", true), 1, 1)
 	r.requireOutcome(kindCommitted, put)
 	r.requireRefusal(protocol.Code_BUCKET_NOT_EMPTY, newSeal(1))
@@ -96,7 +103,9 @@ func TestSealOrdersGenerationsAndAbortsUploads(t *testing.T) {
 	r.requireSuccess(newSeal(2))
 	r.requireSuccess(unseal)
 	r.reload()
-	for _, command := range []*protocol.Command{r.newPut("key"), r.newDelete("key"), newCreateUpload("key", r.newUUID(), true)} {
+	for _, command := range []*protocol.Command{
+		r.newPut("key"), r.newDelete("key"), newCreateUpload("key", r.newUUID(), true),
+	} {
 		r.requireRefusal(protocol.Code_STALE_MAP, command)
 	}
 	r.requireOutcome(kindCommitted, put)
@@ -303,9 +312,12 @@ func FuzzApply(f *testing.F) {
 		part, _ := r.uploadPart(uploadID, 1, 2)
 		return []*protocol.Command{
 			r.newPut("key"), r.newDelete("key"), newResolve(r.newPut("key")), r.newReplace(stripe, 4), r.newTick(1000),
-			newExtendRead("key", version), r.newAttach("key", uploadID, r.newUUID(), 0), newFinishPart("key", uploadID, part),
-			r.newCompletion("key", uploadID, part), newCreateUpload("key", r.newUUID(), false), newAbortAttempt(stripe.AttemptId),
-			newCommand("key", &protocol.Commit{}), newCommand("key", &protocol.CreateUpload{}), newCommand("", &protocol.ReplaceFragments{}),
+			newExtendRead("key", version), r.newAttach("key", uploadID, r.newUUID(), 0),
+			newFinishPart("key", uploadID, part),
+			r.newCompletion("key", uploadID, part), newCreateUpload("key", r.newUUID(), false),
+			newAbortAttempt(stripe.AttemptId),
+			newCommand("key", &protocol.Commit{}), newCommand("key", &protocol.CreateUpload{}),
+			newCommand("", &protocol.ReplaceFragments{}),
 			newSeal(3),
 		}
 	}
@@ -319,7 +331,8 @@ func FuzzApply(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte, shardRevision uint32) {
-		if command := new(protocol.Command); command.UnmarshalVT(data) == nil && command.Revision > protocol.LatestRevision {
+		command := new(protocol.Command)
+		if command.UnmarshalVT(data) == nil && command.Revision > protocol.LatestRevision {
 			t.Skip("TestUnknownCommandRevisionStopsTheReplica covers it")
 		}
 		r := newReplicaAtRevision(t, min(shardRevision, protocol.LatestRevision))

@@ -98,7 +98,8 @@ func (r *reader) scanRange(start, end rowKey) iter.Seq2[[]byte, []byte] {
 		// NextPrefix seeks past the shadowed values of a hot key; Next would visit each.
 		for isValid := iterator.First(); isValid; isValid = iterator.NextPrefix() {
 			value, err := iterator.ValueAndErr()
-			if r.recordError(err); err != nil || !yield(iterator.Key(), value) {
+			r.recordError(err)
+			if err != nil || !yield(iterator.Key(), value) {
 				return
 			}
 		}
@@ -151,8 +152,11 @@ func (t *transaction) updateCaches(key rowKey, value []byte, exists bool) {
 	table := t.getTable(key)
 	if isCachedTable(table) {
 		t.cache.getSlot(key).Store(newCachedRow(t.index, key, value, exists))
-	} else if queue := slices.Index(queueTables[:], table); queue >= 0 && exists {
-		t.isQueueDrained[queue] = false
+	} else {
+		queue := slices.Index(queueTables[:], table)
+		if queue >= 0 && exists {
+			t.isQueueDrained[queue] = false
+		}
 	}
 }
 

@@ -46,7 +46,8 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	}
 	state.WriteIdRetentionMs = tick.WriteIdRetentionMs
 	t.advanceClock(elapsedMs)
-	state.TickIndex, state.HasMoreWork = t.index, false
+	state.TickIndex = t.index
+	state.HasMoreWork = false
 	if state.ShardTimeMs-state.TrimMs >= min(maxTrimIntervalMs, state.WriteIdRetentionMs/8) {
 		state.TrimMs = state.ShardTimeMs
 		t.advanceHorizon()
@@ -76,7 +77,8 @@ func (t *transaction) processQueue(queue queue, end []byte, process func(positio
 	}
 	// A row that process adds to the queue clears the flag again.
 	t.isQueueDrained[queue] = true
-	cursor, budget := t.state.Cursors[queue], maxRowsPerQueue
+	cursor := t.state.Cursors[queue]
+	budget := maxRowsPerQueue
 	table := queueTables[queue]
 	for key, value := range t.scanRange(t.makeKey(table).addBytes(cursor.Processed), t.makeKey(table).computeEnd()) {
 		position := t.trimTable(key)
@@ -85,7 +87,8 @@ func (t *transaction) processQueue(queue queue, end []byte, process func(positio
 			return
 		}
 		if budget <= 0 || !process(position, value, &budget) {
-			t.isQueueDrained[queue], t.state.HasMoreWork = false, true
+			t.isQueueDrained[queue] = false
+			t.state.HasMoreWork = true
 			return
 		}
 		budget--

@@ -14,7 +14,9 @@ const maxSkippedMarkerCount = 10_000
 
 // computeVersionFingerprint is computeFingerprint for an operation on one version.
 func computeVersionFingerprint(operation string, versionID uint64, condition *protocol.Condition) uint64 {
-	return xxh3.HashSeed(binary.BigEndian.AppendUint64([]byte(operation), versionID), computeFingerprint(nil, condition))
+	return xxh3.HashSeed(
+		binary.BigEndian.AppendUint64([]byte(operation), versionID), computeFingerprint(nil, condition),
+	)
 }
 
 // decideWrite records the result of decide for the key's current version, unless the command's write has an outcome.
@@ -24,7 +26,8 @@ func (t *transaction) decideWrite(fingerprint uint64, decide func(*row.Version) 
 	if isDecided || (err != nil) {
 		return err
 	}
-	if err := t.checkBucket(); err != nil {
+	err = t.checkBucket()
+	if err != nil {
 		return err
 	}
 	t.recordOutcome(write, fingerprint, decide(t.getVersion(t.command.BucketId, t.command.Key)))

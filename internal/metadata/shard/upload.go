@@ -15,12 +15,16 @@ func (r *reader) getUpload(bucketID protocol.BucketID, key string, uploadID []by
 }
 
 func newUploadNotFoundError(uploadID []byte) *protocol.Error {
-	return protocol.Errorf(protocol.Code_UPLOAD_NOT_FOUND, "upload %.16x does not exist: it may have been completed, aborted or idle for too long", uploadID)
+	return protocol.Errorf(
+		protocol.Code_UPLOAD_NOT_FOUND,
+		"upload %.16x does not exist: it may have been completed, aborted or idle for too long", uploadID,
+	)
 }
 
 // openUpload returns an upload of the command's key that may be changed.
 func (t *transaction) openUpload(uploadID []byte) (*row.Upload, *protocol.Error) {
-	if err := t.checkBucket(); err != nil {
+	err := t.checkBucket()
+	if err != nil {
 		return nil, err
 	}
 	upload := t.getUpload(t.command.BucketId, t.command.Key, uploadID)
@@ -50,23 +54,30 @@ func (t *transaction) makeClosedUploadKey(bucketID protocol.BucketID, key string
 }
 
 func (t *transaction) applyCreateUpload(request *protocol.Upload) *protocol.Error {
-	bucketID, key, issuedUnixMs := t.command.BucketId, t.command.Key, decodeUnixMilli(request.UploadId)
-	if _, err := t.openUpload(request.UploadId); err.GetCode() != protocol.Code_UPLOAD_NOT_FOUND {
+	bucketID := t.command.BucketId
+	key := t.command.Key
+	issuedUnixMs := decodeUnixMilli(request.UploadId)
+	_, err := t.openUpload(request.UploadId)
+	if err.GetCode() != protocol.Code_UPLOAD_NOT_FOUND {
 		return err
 	}
 	if issuedUnixMs < t.state.HorizonUnixMs || t.getRow(t.makeClosedUploadKey(bucketID, key, request.UploadId), nil) {
 		return newUploadNotFoundError(request.UploadId)
 	}
-	if err := t.checkIssueTime("upload", request.UploadId, issuedUnixMs); err != nil {
+	err = t.checkIssueTime("upload", request.UploadId, issuedUnixMs)
+	if err != nil {
 		return err
 	}
-	request.Key, request.CreatedUnixMs = key, t.getEventUnixMs()
+	request.Key = key
+	request.CreatedUnixMs = t.getEventUnixMs()
 	t.renewUpload(&row.Upload{Upload: request, ContentId: t.index})
 	queue := queueStageTimers
 	if request.IsMultipart {
 		queue = queueMultipartTimers
 	}
-	t.startTimer(queue, t.state.ShardTimeMs, t.index, &row.Timer{BucketId: bucketID, Key: key, UploadId: request.UploadId})
+	t.startTimer(
+		queue, t.state.ShardTimeMs, t.index, &row.Timer{BucketId: bucketID, Key: key, UploadId: request.UploadId},
+	)
 	return nil
 }
 
@@ -79,7 +90,8 @@ func (t *transaction) applyRenewUpload(renew *protocol.RenewUpload) *protocol.Er
 	if len(renew.PartId) == 0 {
 		return nil
 	}
-	if part := t.getPart(upload, renew.PartId); part != nil {
+	part := t.getPart(upload, renew.PartId)
+	if part != nil {
 		t.renewPart(upload, renew.PartId, part)
 	} else if t.getClosedPart(upload, renew.PartId) != nil {
 		return newClosedPartError(renew.PartId)
@@ -91,17 +103,21 @@ func (t *transaction) applyRenewUpload(renew *protocol.RenewUpload) *protocol.Er
 // Its error tells the caller that this entry aborted nothing.
 func (t *transaction) applyAbortUpload(abort *protocol.AbortUpload) *protocol.Error {
 	if t.getRevision() >= protocol.Revision1 {
-		if err := t.checkBucket(); err != nil {
+		err := t.checkBucket()
+		if err != nil {
 			return err
 		}
 	}
-	bucketID, key := t.command.BucketId, t.command.Key
-	if upload := t.getUpload(bucketID, key, abort.UploadId); upload != nil {
+	bucketID := t.command.BucketId
+	key := t.command.Key
+	upload := t.getUpload(bucketID, key, abort.UploadId)
+	if upload != nil {
 		t.abortUpload(bucketID, upload)
 		return nil
 	}
 	closed := &row.ClosedUpload{}
-	if !t.getRow(t.makeClosedUploadKey(bucketID, key, abort.UploadId), closed) && t.checkIssueTime("upload", abort.UploadId, decodeUnixMilli(abort.UploadId)) == nil {
+	if !t.getRow(t.makeClosedUploadKey(bucketID, key, abort.UploadId), closed) &&
+		t.checkIssueTime("upload", abort.UploadId, decodeUnixMilli(abort.UploadId)) == nil {
 		t.closeUpload(bucketID, &protocol.Upload{Key: key, UploadId: abort.UploadId}, closed)
 	}
 	if closed.IsAborted {
@@ -145,7 +161,8 @@ func (t *transaction) expireTimers(queue queue, timeoutMs uint64) {
 		var part *row.Part
 		lastActiveMs := upload.LastActiveMs
 		if len(timer.PartId) > 0 {
-			if part = t.getPart(upload, timer.PartId); part == nil || part.Number != 0 {
+			part = t.getPart(upload, timer.PartId)
+			if part == nil || part.Number != 0 {
 				return true
 			}
 			lastActiveMs = part.LastActiveMs

@@ -13,7 +13,9 @@ import (
 )
 
 func newCreateUpload(key string, uploadID []byte, isMultipart bool) *protocol.Command {
-	return newCommand(key, &protocol.CreateUpload{Upload: &protocol.Upload{UploadId: uploadID, IsMultipart: isMultipart}})
+	return newCommand(key, &protocol.CreateUpload{
+		Upload: &protocol.Upload{UploadId: uploadID, IsMultipart: isMultipart},
+	})
 }
 
 func (r *replica) createUpload(key string, isMultipart bool) []byte {
@@ -73,7 +75,8 @@ func TestLookupReturnsExactlyOverlappingStripes(t *testing.T) {
 	var stripes []*protocol.Stripe
 	for index, stripeCount := range []int{0, 3, 0, 1, 2, 0} {
 		part, partStripes := r.uploadPart(uploadID, uint32(2*index+1), stripeCount)
-		parts, stripes = append(parts, part), append(stripes, partStripes...)
+		parts = append(parts, part)
+		stripes = append(stripes, partStripes...)
 	}
 	r.requireOutcome(kindCommitted, r.newCompletion("key", uploadID, parts...))
 	require.Len(t, r.lookUpRange("key", 0, 0).Parts, len(parts))
@@ -81,13 +84,17 @@ func TestLookupReturnsExactlyOverlappingStripes(t *testing.T) {
 		for _, length := range []uint64{0, 1, 100, 101, 201, wholeObject} {
 			var expected []*protocol.Stripe
 			for index, stripe := range stripes {
-				if start := uint64(index * testStripeSize); length > 0 && offset < start+testStripeSize && (start <= offset || start-offset < length) {
+				start := uint64(index * testStripeSize)
+				if length > 0 && offset < start+testStripeSize && (start <= offset || start-offset < length) {
 					stripe.Offset = start
 					expected = append(expected, stripe)
 				}
 			}
 			actual := r.lookUpRange("key", offset, length).Stripes
-			require.True(t, slices.EqualFunc(expected, actual, (*protocol.Stripe).EqualVT), "offset %d, length %d: %v", offset, length, actual)
+			require.True(
+				t, slices.EqualFunc(expected, actual, (*protocol.Stripe).EqualVT), "offset %d, length %d: %v", offset,
+				length, actual,
+			)
 		}
 	}
 }
@@ -142,7 +149,8 @@ func TestReplacedAndUnusedPartsAreCollectedWithoutLease(t *testing.T) {
 
 func TestFinishPartRequiresExactCover(t *testing.T) {
 	r := newReplica(t)
-	uploadID, part := r.createUpload("key", false), &protocol.Part{Number: 1, PartId: r.newUUID(), Size: testStripeSize}
+	uploadID := r.createUpload("key", false)
+	part := &protocol.Part{Number: 1, PartId: r.newUUID(), Size: testStripeSize}
 	last := r.newAttach("key", uploadID, part.PartId, testStripeSize)
 	r.requireSuccess(last)
 	r.requireSuccess(last)
@@ -153,14 +161,17 @@ func TestFinishPartRequiresExactCover(t *testing.T) {
 	r.requireSuccess(r.newAttach("key", uploadID, part.PartId, 0))
 
 	r.requireSuccess(r.newAttach("key", uploadID, part.PartId, testStripeSize))
-	require.Equal(t, listCopies(last.GetAttachAttempt().Stripe), r.drainDeletes(), "the restaged stripe replaces the first")
+	require.Equal(
+		t, listCopies(last.GetAttachAttempt().Stripe), r.drainDeletes(), "the restaged stripe replaces the first",
+	)
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, last)
 	r.requireSuccess(newFinishPart("key", uploadID, part))
 }
 
 func TestAbortedUploadIsNeverCreatedAgain(t *testing.T) {
 	r := newReplica(t)
-	createdID, delayedID := r.createUpload("key", true), r.newUUID()
+	createdID := r.createUpload("key", true)
+	delayedID := r.newUUID()
 	for range 2 {
 		r.requireSuccess(newCommand("key", &protocol.AbortUpload{UploadId: createdID}))
 		r.requireRefusal(protocol.Code_UPLOAD_NOT_FOUND, newCommand("key", &protocol.AbortUpload{UploadId: delayedID}))
@@ -200,7 +211,9 @@ func TestOnlyMultipartUploadSurvivesFailedPrecondition(t *testing.T) {
 		r.requireOutcome(kindFailed, completion)
 		r.applyTick(0)
 		r.requireVerdict(expected, stripes...)
-		require.Equal(t, isMultipart, r.apply(r.newCompletion("key", uploadID, part)).Outcome.GetKind() == kindCommitted)
+		require.Equal(
+			t, isMultipart, r.apply(r.newCompletion("key", uploadID, part)).Outcome.GetKind() == kindCommitted,
+		)
 	}
 }
 
@@ -217,7 +230,8 @@ func TestListUploadsPagesInKeyOrder(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, key, response.Uploads[0].Key)
 		require.Equal(t, index < len(keys)-1, response.IsTruncated)
-		request.AfterKey, request.AfterUploadId = key, response.Uploads[0].UploadId
+		request.AfterKey = key
+		request.AfterUploadId = response.Uploads[0].UploadId
 	}
 	request = &protocol.ListUploadsRequest{BucketId: testBucketID, AfterKey: "a", Limit: 1}
 	response, err := r.shard.ListUploads(r.db, request, allKeys{})
@@ -233,7 +247,9 @@ func TestListPartsPagesFinishedParts(t *testing.T) {
 	}
 	r.attachPart(uploadID, 400, 1)
 	for afterNumber, expected := range map[uint32]uint32{0: 255, 255: 256, 256: 300} {
-		response, err := r.shard.ListParts(r.db, &protocol.ListPartsRequest{BucketId: testBucketID, Key: "key", UploadId: uploadID, AfterNumber: afterNumber, Limit: 1})
+		response, err := r.shard.ListParts(r.db, &protocol.ListPartsRequest{
+			BucketId: testBucketID, Key: "key", UploadId: uploadID, AfterNumber: afterNumber, Limit: 1,
+		})
 		require.NoError(t, err)
 		require.Equal(t, expected, response.Parts[0].Number)
 		require.Equal(t, expected != 300, response.IsTruncated)
@@ -262,7 +278,9 @@ func TestLookupIsConsistentUnderConcurrentReclamation(t *testing.T) {
 	var readers errgroup.Group
 	readers.Go(func() error {
 		for !isStopped.Load() {
-			response, err := r.shard.Lookup(r.db, &protocol.LookupRequest{BucketId: testBucketID, Key: "key", Length: wholeObject})
+			response, err := r.shard.Lookup(r.db, &protocol.LookupRequest{
+				BucketId: testBucketID, Key: "key", Length: wholeObject,
+			})
 			if len(response.GetStripes()) != stripeCount {
 				return fmt.Errorf("lookup returned %d stripes: %w", len(response.GetStripes()), err)
 			}

@@ -21,7 +21,8 @@ func newInvalidError(format string, arguments ...any) *protocol.Error {
 // ValidateCommand checks everything that does not depend on the shard's state.
 // The leader calls it before proposing; Apply calls it again.
 func ValidateCommand(command *protocol.Command) error {
-	if err := checkRevision(command); err != nil {
+	err := checkRevision(command)
+	if err != nil {
 		return err
 	}
 	switch operation := command.GetOperation().(type) {
@@ -39,7 +40,10 @@ func ValidateCommand(command *protocol.Command) error {
 	case *protocol.Command_RecordBackup:
 		return validateRecordBackup(command)
 	case *protocol.Command_AcknowledgeDeletes:
-		if diskCount, sequenceCount := len(operation.AcknowledgeDeletes.GetDiskIds()), len(operation.AcknowledgeDeletes.GetSequences()); diskCount != sequenceCount {
+		diskCount, sequenceCount := len(operation.AcknowledgeDeletes.GetDiskIds()), len(
+			operation.AcknowledgeDeletes.GetSequences(),
+		)
+		if diskCount != sequenceCount {
 			return newInvalidError("acknowledgement has %d disks and %d sequences", diskCount, sequenceCount)
 		}
 		return nil
@@ -71,14 +75,24 @@ func validateKeyOperation(command *protocol.Command) error {
 		return validateWrite(operation.ResolveWrite.GetWrite())
 	case *protocol.Command_CreateUpload:
 		upload := operation.CreateUpload.GetUpload()
-		return cmp.Or(validateUploadID(upload.GetUploadId()), validateMetadata(upload.GetAttributes(), upload.GetTags()))
+		return cmp.Or(
+			validateUploadID(upload.GetUploadId()), validateMetadata(upload.GetAttributes(), upload.GetTags()),
+		)
 	case *protocol.Command_AttachAttempt:
 		attach := operation.AttachAttempt
-		return cmp.Or(validateUploadID(attach.GetUploadId()), validatePartID(attach.GetPartId()), validateNewStripe(command, attach.GetStripe()))
+		return cmp.Or(
+			validateUploadID(attach.GetUploadId()), validatePartID(attach.GetPartId()),
+			validateNewStripe(command, attach.GetStripe()),
+		)
 	case *protocol.Command_FinishPart:
-		return cmp.Or(validateUploadID(operation.FinishPart.GetUploadId()), validatePart(operation.FinishPart.GetPart()))
+		return cmp.Or(
+			validateUploadID(operation.FinishPart.GetUploadId()), validatePart(operation.FinishPart.GetPart()),
+		)
 	case *protocol.Command_RenewUpload:
-		return cmp.Or(validateUploadID(operation.RenewUpload.GetUploadId()), validateLength("part ID", len(operation.RenewUpload.GetPartId()), protocol.UUIDSize))
+		return cmp.Or(
+			validateUploadID(operation.RenewUpload.GetUploadId()),
+			validateLength("part ID", len(operation.RenewUpload.GetPartId()), protocol.UUIDSize),
+		)
 	case *protocol.Command_AbortUpload:
 		return validateUploadID(operation.AbortUpload.GetUploadId())
 	case *protocol.Command_SetTags:
@@ -104,33 +118,45 @@ func validateLength(name string, length, limit int) error {
 }
 
 func validateMetadata(attributes, tags []byte) error {
-	return cmp.Or(validateLength("attributes field", len(attributes), protocol.MaxAttributesBytes), validateLength("tags field", len(tags), protocol.MaxAttributesBytes))
+	return cmp.Or(
+		validateLength("attributes field", len(attributes), protocol.MaxAttributesBytes),
+		validateLength("tags field", len(tags), protocol.MaxAttributesBytes),
+	)
 }
 
 func validateDigests(checksum []byte, etag string) error {
-	return cmp.Or(validateLength("checksum", len(checksum), maxChecksumBytes), validateLength("ETag", len(etag), protocol.MaxETagBytes))
+	return cmp.Or(
+		validateLength("checksum", len(checksum), maxChecksumBytes),
+		validateLength("ETag", len(etag), protocol.MaxETagBytes),
+	)
 }
 
 func validateCondition(condition *protocol.Condition) error {
-	return validateLength("ETag condition", max(len(condition.GetIfEtag()), len(condition.GetIfNotEtag())), protocol.MaxETagBytes)
+	return validateLength(
+		"ETag condition", max(len(condition.GetIfEtag()), len(condition.GetIfNotEtag())), protocol.MaxETagBytes,
+	)
 }
 
 func validateWrite(write *protocol.Write) error {
 	id := write.GetId()
-	if _, isV7 := protocol.ParseUUIDv7Time(id); isV7 {
+	_, isV7 := protocol.ParseUUIDv7Time(id)
+	if isV7 {
 		return nil
 	}
 	if len(id) != protocol.UUIDSize || id[6]>>4 != 8 {
 		return newInvalidError("write ID %.32x is neither a UUIDv7 nor a UUIDv8", id)
 	}
 	if write.IssuedUnixMs <= 0 || write.IssuedUnixMs > maxUnixMs {
-		return newInvalidError("write ID %x is a UUIDv8 with issued_unix_ms %d, expected its issue time", id, write.IssuedUnixMs)
+		return newInvalidError(
+			"write ID %x is a UUIDv8 with issued_unix_ms %d, expected its issue time", id, write.IssuedUnixMs,
+		)
 	}
 	return nil
 }
 
 func validateUploadID(id []byte) error {
-	if _, isV7 := protocol.ParseUUIDv7Time(id); !isV7 {
+	_, isV7 := protocol.ParseUUIDv7Time(id)
+	if !isV7 {
 		return newInvalidError("upload ID %.32x is not a UUIDv7", id)
 	}
 	return nil
@@ -155,14 +181,18 @@ func validatePart(part *protocol.Part) error {
 // validateNewStripe also binds the attempt to the command's key, so that a
 // client can neither accept nor abort an attempt of another key.
 func validateNewStripe(command *protocol.Command, stripe *protocol.Stripe) error {
-	if err := stripe.Validate(); err != nil {
+	err := stripe.Validate()
+	if err != nil {
 		return err
 	}
 	if len(stripe.Replacements) > 0 {
 		return newInvalidError("a new stripe has %d replacements, expected none", len(stripe.Replacements))
 	}
-	if id := protocol.AttemptID(stripe.AttemptId); id.BucketID() != command.BucketId || id.KeyHash() != protocol.HashKey(command.BucketId, command.Key) {
-		return newInvalidError("attempt %s was not created for key %.100q of bucket %d", id, command.Key, command.BucketId)
+	id := protocol.AttemptID(stripe.AttemptId)
+	if id.BucketID() != command.BucketId || id.KeyHash() != protocol.HashKey(command.BucketId, command.Key) {
+		return newInvalidError(
+			"attempt %s was not created for key %.100q of bucket %d", id, command.Key, command.BucketId,
+		)
 	}
 	return nil
 }
@@ -170,18 +200,23 @@ func validateNewStripe(command *protocol.Command, stripe *protocol.Stripe) error
 func validateCommit(command *protocol.Command, commit *protocol.Commit) error {
 	object := commit.GetObject()
 	if object == nil || object.Size > protocol.MaxObjectBytes {
-		return newInvalidError("commit has no object, or its size %d exceeds %d", object.GetSize(), protocol.MaxObjectBytes)
+		return newInvalidError(
+			"commit has no object, or its size %d exceeds %d", object.GetSize(), protocol.MaxObjectBytes,
+		)
 	}
 	// Replicas of revision 0 ignore the receipt.
 	if command.Revision >= protocol.Revision1 && len(commit.Receipt) > protocol.MaxReceiptBytes {
 		return validateLength("receipt", len(commit.Receipt), protocol.MaxReceiptBytes)
 	}
-	return cmp.Or(validateWrite(commit.Write), validateCondition(commit.Condition), validateDigests(object.Checksum, object.Etag),
+	return cmp.Or(validateWrite(commit.Write), validateCondition(commit.Condition),
+		validateDigests(object.Checksum, object.Etag),
 		validateMetadata(object.Attributes, object.Tags), validateContent(command, commit))
 }
 
 func validateContent(command *protocol.Command, commit *protocol.Commit) error {
-	object, hasUpload, hasInlineData := commit.Object, len(commit.UploadId) > 0, len(commit.InlineData) > 0
+	object := commit.Object
+	hasUpload := len(commit.UploadId) > 0
+	hasInlineData := len(commit.InlineData) > 0
 	switch {
 	case hasUpload && (commit.Stripe != nil || hasInlineData), commit.Stripe != nil && hasInlineData:
 		return newInvalidError("commit has more than one of inline_data, stripe and upload_id")
@@ -191,7 +226,10 @@ func validateContent(command *protocol.Command, commit *protocol.Commit) error {
 		return newInvalidError("commit has parts and no upload_id")
 	case commit.Stripe != nil:
 		if uint64(commit.Stripe.Size) != object.Size || commit.Stripe.Offset != 0 {
-			return newInvalidError("stripe has size %d at offset %d in an object of size %d", commit.Stripe.Size, commit.Stripe.Offset, object.Size)
+			return newInvalidError(
+				"stripe has size %d at offset %d in an object of size %d", commit.Stripe.Size, commit.Stripe.Offset,
+				object.Size,
+			)
 		}
 		return validateNewStripe(command, commit.Stripe)
 	case hasInlineData && uint64(len(commit.InlineData)) != object.Size:
@@ -201,15 +239,19 @@ func validateContent(command *protocol.Command, commit *protocol.Commit) error {
 }
 
 func validateCommitParts(commit *protocol.Commit) error {
-	if partCount := int(commit.Object.PartCount); len(commit.Parts) == 0 || (partCount != 0 && partCount != len(commit.Parts)) {
+	partCount := int(commit.Object.PartCount)
+	if len(commit.Parts) == 0 || (partCount != 0 && partCount != len(commit.Parts)) {
 		return newInvalidError("commit names %d parts and has part_count %d", len(commit.Parts), partCount)
 	}
 	for index, part := range commit.Parts {
-		if err := validatePart(part); err != nil {
+		err := validatePart(part)
+		if err != nil {
 			return err
 		}
 		if index > 0 && part.Number <= commit.Parts[index-1].Number {
-			return newInvalidError("part %d follows part %d, expected ascending numbers", part.Number, commit.Parts[index-1].Number)
+			return newInvalidError(
+				"part %d follows part %d, expected ascending numbers", part.Number, commit.Parts[index-1].Number,
+			)
 		}
 	}
 	return nil
@@ -217,7 +259,8 @@ func validateCommitParts(commit *protocol.Commit) error {
 
 func validateAttemptIDs(ids [][]byte) error {
 	for _, id := range ids {
-		if _, err := protocol.ParseAttemptID(id); err != nil {
+		_, err := protocol.ParseAttemptID(id)
+		if err != nil {
 			return err
 		}
 	}
@@ -226,19 +269,25 @@ func validateAttemptIDs(ids [][]byte) error {
 
 func validateReplacement(replace *protocol.ReplaceFragments) error {
 	id, err := protocol.ParseAttemptID(replace.GetAttemptId())
-	if err := cmp.Or(err, replace.GetExpected().Validate()); err != nil {
+	err = cmp.Or(err, replace.GetExpected().Validate())
+	if err != nil {
 		return err
 	}
-	if original := protocol.AttemptID(replace.Expected.AttemptId); id == original || id.BucketID() != original.BucketID() || id.KeyHash() != original.KeyHash() {
+	original := protocol.AttemptID(replace.Expected.AttemptId)
+	if id == original || id.BucketID() != original.BucketID() || id.KeyHash() != original.KeyHash() {
 		return newInvalidError("attempt %s is not a new attempt for the key of attempt %s", id, original)
 	}
 	if len(replace.FragmentIndexes) == 0 || len(replace.FragmentIndexes) != len(replace.DiskIds) {
-		return newInvalidError("replacement has %d fragment indexes and %d disks", len(replace.FragmentIndexes), len(replace.DiskIds))
+		return newInvalidError(
+			"replacement has %d fragment indexes and %d disks", len(replace.FragmentIndexes), len(replace.DiskIds),
+		)
 	}
 	var isReplaced [protocol.MaxStripeFragments]bool
 	for _, fragmentIndex := range replace.FragmentIndexes {
 		if int(fragmentIndex) >= len(replace.Expected.DiskIds) || isReplaced[fragmentIndex] {
-			return newInvalidError("fragment index %d is repeated or not below %d", fragmentIndex, len(replace.Expected.DiskIds))
+			return newInvalidError(
+				"fragment index %d is repeated or not below %d", fragmentIndex, len(replace.Expected.DiskIds),
+			)
 		}
 		isReplaced[fragmentIndex] = true
 	}
@@ -246,7 +295,9 @@ func validateReplacement(replace *protocol.ReplaceFragments) error {
 }
 
 func validateTick(tick *protocol.Tick) error {
-	for _, durationMs := range []uint64{tick.GetReadLeaseMs(), tick.GetStageTimeoutMs(), tick.GetMultipartTimeoutMs(), tick.GetWriteIdRetentionMs()} {
+	for _, durationMs := range []uint64{
+		tick.GetReadLeaseMs(), tick.GetStageTimeoutMs(), tick.GetMultipartTimeoutMs(), tick.GetWriteIdRetentionMs(),
+	} {
 		if durationMs == 0 || durationMs > maxUnixMs {
 			return newInvalidError("tick has a timer of %d ms, expected 1 to %d", durationMs, maxUnixMs)
 		}

@@ -71,9 +71,11 @@ func TestPageShowsClockSkew(t *testing.T) {
 
 func TestPageWithoutHistoryOrReports(t *testing.T) {
 	status := newTestStatus(8, 3, 16)
-	status.History, status.Map.Disks = nil, nil
+	status.History = nil
+	status.Map.Disks = nil
 	for _, group := range status.Groups {
-		group.LeaderNodeId, group.Report = 0, nil
+		group.LeaderNodeId = 0
+		group.Report = nil
 	}
 	statusCode, body := fetchPage(t, startPage(t, status, nil), http.MethodGet, "admin", testSecret)
 	require.Equal(t, http.StatusOK, statusCode)

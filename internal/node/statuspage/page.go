@@ -114,7 +114,8 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 		UsedRatio:   admin.ComputeUsedRatio(status.Capacity.TotalBytes, status.Capacity.FreeBytes),
 		Plots:       buildPlots(status.Details.History),
 	}
-	racks, servers := map[string]*rack{}, map[protocol.NodeID]*server{}
+	racks := map[string]*rack{}
+	servers := map[protocol.NodeID]*server{}
 	for _, node := range status.Nodes {
 		entry := &server{NodeStatus: node, Condition: classifyNode(node), Hue: computeHue(node.ID)}
 		if status.IsPartial && (node.Role == "gateway") {
@@ -151,7 +152,9 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 		if group.GroupId == protocol.ControlGroupID {
 			name = "control group"
 		}
-		p.Shards = append(p.Shards, shard{Name: name, Leader: servers[group.LeaderNodeId], IsUnderReplicated: group.IsUnderReplicated})
+		p.Shards = append(p.Shards, shard{
+			Name: name, Leader: servers[group.LeaderNodeId], IsUnderReplicated: group.IsUnderReplicated,
+		})
 	}
 	for _, key := range keys {
 		if !key.IsRevoked {

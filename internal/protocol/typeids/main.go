@@ -7,12 +7,12 @@ package main
 
 import (
 	"bytes"
+	"fmt"
 	"go/ast"
 	"go/format"
 	"go/parser"
 	"go/token"
 	"go/types"
-	"log"
 	"os"
 	"regexp"
 	"strings"
@@ -122,7 +122,8 @@ func main() {
 	for _, path := range os.Args[1:] {
 		err := rewriteFile(path)
 		if err != nil {
-			log.Fatal(err)
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
 		}
 	}
 }

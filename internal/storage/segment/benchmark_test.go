@@ -21,8 +21,10 @@ import (
 )
 
 var (
-	benchmarkDirectory = flag.String("segment.directory", "", "parent of the benchmarks' stores (default: the temporary directory)")
-	benchmarkDuration  = flag.Duration("segment.duration", 2*time.Second, "length of each BenchmarkWrite case")
+	benchmarkDirectory = flag.String(
+		"segment.directory", "", "parent of the benchmarks' stores (default: the temporary directory)",
+	)
+	benchmarkDuration = flag.Duration("segment.duration", 2*time.Second, "length of each BenchmarkWrite case")
 )
 
 // benchmarkStoreCount stores share one file system, as in a development cluster.
@@ -34,7 +36,9 @@ func openBenchmarkStores(b *testing.B, count int) []*Store {
 	b.Cleanup(func() { assert.NoError(b, os.RemoveAll(directory)) })
 	stores := make([]*Store, count)
 	for i := range stores {
-		stores[i], err = Open(Options{FS: filesystem.NewOS(), Directory: directory + "/" + strconv.Itoa(i), ClusterID: testClusterID})
+		stores[i], err = Open(Options{
+			FS: filesystem.NewOS(), Directory: directory + "/" + strconv.Itoa(i), ClusterID: testClusterID,
+		})
 		require.NoError(b, err)
 		b.Cleanup(func() { assert.NoError(b, stores[i].Close()) })
 	}
@@ -80,7 +84,8 @@ type deleteSchedule struct {
 }
 
 func (r *writeRun) runWriter(store *Store, size int, schedule *deleteSchedule) {
-	fragment, result := newFragment(0, size), make(chan error, 1)
+	fragment := newFragment(0, size)
+	result := make(chan error, 1)
 	var latencies []time.Duration
 	for start := time.Now(); start.Before(r.deadline); start = time.Now() {
 		fragment.ID = newID(int(r.lastNumber.Add(1)))
@@ -128,7 +133,8 @@ func countAllocatedBytes(store *Store) (totalBytes int64) {
 
 func (r *writeRun) measure() {
 	stores := openBenchmarkStores(r.b, benchmarkStoreCount)
-	start, startCPUTime := time.Now(), getProcessCPUTime()
+	start := time.Now()
+	startCPUTime := getProcessCPUTime()
 	r.deadline = start.Add(*benchmarkDuration)
 	var running sync.WaitGroup
 	for _, store := range stores {
@@ -142,12 +148,16 @@ func (r *writeRun) measure() {
 		}
 	}
 	running.Wait()
-	cpuTime, elapsed, count := getProcessCPUTime()-startCPUTime, time.Since(start), float64(len(r.latencies))
+	cpuTime := getProcessCPUTime() - startCPUTime
+	elapsed := time.Since(start)
+	count := float64(len(r.latencies))
 	var commitCount, writtenBytes, storedBytes, allocatedBytes float64
 	for _, store := range stores {
 		stats := store.GetStats()
-		commitCount, writtenBytes = commitCount+float64(stats.CommitCount), writtenBytes+float64(stats.WrittenBytes)
-		storedBytes, allocatedBytes = storedBytes+float64(stats.StoredBytes), allocatedBytes+float64(countAllocatedBytes(store))
+		commitCount += float64(stats.CommitCount)
+		writtenBytes += float64(stats.WrittenBytes)
+		storedBytes += float64(stats.StoredBytes)
+		allocatedBytes += float64(countAllocatedBytes(store))
 	}
 	slices.Sort(r.latencies)
 	for unit, value := range map[string]float64{
@@ -229,7 +239,10 @@ func openLargeIndex(b *testing.B) *Store {
 	for first := 0; first < largeIndexEntryCount; first += len(changes) {
 		for i := range changes {
 			stored := location{segmentID: uint32(first+i)/8192 + 1, dataPage: uint32(i) + 1, size: 32 << 10}
-			changes[i] = change{id: newRealisticID(first + i), next: entry{location: stored, seed: rand.Uint64(), table: make([]byte, 8)}}
+			changes[i] = change{
+				id:   newRealisticID(first + i),
+				next: entry{location: stored, seed: rand.Uint64(), table: make([]byte, 8)},
+			}
 		}
 		store.index.apply(changes, 0)
 		for hasChanges := true; hasChanges; hasChanges, _, _ = store.index.getBacklog() {

@@ -77,7 +77,10 @@ func (x *index) loadCheckpoint(storeID uint64) error {
 		if len(key) != 5 || len(value) != segmentRowSize {
 			return false, newRowError(key)
 		}
-		usage := segmentUsage{fragmentCount: byteOrder.Uint64(value), storedBytes: byteOrder.Uint64(value[8:]), endPage: byteOrder.Uint32(value[16:])}
+		usage := segmentUsage{
+			fragmentCount: byteOrder.Uint64(value), storedBytes: byteOrder.Uint64(value[8:]),
+			endPage: byteOrder.Uint32(value[16:]),
+		}
 		x.segments[binary.BigEndian.Uint32(key[1:])] = usage
 		x.total.fragmentCount += usage.fragmentCount
 		x.total.storedBytes += usage.storedBytes

@@ -46,7 +46,7 @@ func (l *commitLoop) run() {
 	l.isClosed = true
 	l.mutex.Unlock()
 	l.commitQueued()
-	l.useCommitter((*committer).finishSegment)
+	l.runWithCommitter((*committer).finishSegment)
 }
 
 // waitForRequests returns false if the store is closing or has failed.
@@ -63,7 +63,7 @@ func (l *commitLoop) waitForRequests() bool {
 // commitQueued returns when both lanes are empty.
 func (l *commitLoop) commitQueued() {
 	for hasCommitted := true; hasCommitted; {
-		l.useCommitter(func(c *committer) {
+		l.runWithCommitter(func(c *committer) {
 			c.requests, c.hasLargeBacklog = l.takeRequests(c.requests)
 			hasCommitted = len(c.requests) > 0
 			if hasCommitted {
@@ -74,8 +74,8 @@ func (l *commitLoop) commitQueued() {
 	}
 }
 
-// useCommitter waits for the running commit, and starts no other until action has returned.
-func (l *commitLoop) useCommitter(action func(*committer)) {
+// runWithCommitter waits for the running commit, and starts no other until action has returned.
+func (l *commitLoop) runWithCommitter(action func(*committer)) {
 	c := <-l.idleCommitter
 	action(c)
 	l.idleCommitter <- c
@@ -134,7 +134,7 @@ func (l *commitLoop) addRequestLocked(request writeRequest) error {
 func (l *commitLoop) reserveSegment() *committer {
 	target := newCommitter(l.store)
 	target.isRewriting = true
-	l.useCommitter(func(c *committer) {
+	l.runWithCommitter(func(c *committer) {
 		c.sealSegment()
 		target.position = l.store.index.openSegment()
 	})

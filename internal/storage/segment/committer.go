@@ -58,11 +58,13 @@ func newCommitter(store *Store) *committer {
 
 // commit answers every request.
 func (c *committer) commit(requests []writeRequest) {
-	c.appended, c.waiting = c.appended[:0], c.waiting[:0]
+	c.appended = c.appended[:0]
+	c.waiting = c.waiting[:0]
 	clear(c.indexByID)
 	for i := range requests {
 		request := &requests[i]
-		if mustWait, err := c.admit(request); mustWait {
+		mustWait, err := c.admit(request)
+		if mustWait {
 			c.waiting = append(c.waiting, request)
 		} else {
 			request.done(err)
@@ -81,14 +83,19 @@ func (c *committer) commit(requests []writeRequest) {
 // whether the answer is the commit's; if not, the answer is the returned error.
 func (c *committer) admit(request *writeRequest) (mustWait bool, err error) {
 	var existing entry
-	if i, isInCommit := c.indexByID[request.ID]; isInCommit {
+	i, isInCommit := c.indexByID[request.ID]
+	switch {
+	case isInCommit:
 		first := c.appended[i]
-		existing = entry{location: location{size: uint32(len(first.Data))}, seed: first.ChecksumSeed, table: first.ChecksumTable}
+		existing = entry{
+			location: location{size: uint32(len(first.Data))}, seed: first.ChecksumSeed, table: first.ChecksumTable,
+		}
 		mustWait = true
-	} else if c.store.ctx.Err() != nil {
+	case c.store.ctx.Err() != nil:
 		return false, c.store.newOfflineError()
-	} else if !request.moved.isPresent() {
-		if existing, err = c.store.index.get(request.ID); err != nil {
+	case !request.moved.isPresent():
+		existing, err = c.store.index.get(request.ID)
+		if err != nil {
 			return false, err
 		}
 	}
@@ -97,7 +104,8 @@ func (c *committer) admit(request *writeRequest) (mustWait bool, err error) {
 		c.appended = append(c.appended, request)
 		return true, nil
 	}
-	if int(existing.size) != len(request.Data) || existing.seed != request.ChecksumSeed || !bytes.Equal(existing.table, request.ChecksumTable) {
+	if int(existing.size) != len(request.Data) || existing.seed != request.ChecksumSeed ||
+		!bytes.Equal(existing.table, request.ChecksumTable) {
 		return false, protocol.Errorf(protocol.Code_ALREADY_EXISTS, "fragment %s exists with other content", request.ID)
 	}
 	if mustWait {
@@ -109,10 +117,11 @@ func (c *committer) admit(request *writeRequest) (mustWait bool, err error) {
 // appendFragments makes the admitted fragments durable, and then visible.
 func (c *committer) appendFragments() error {
 	s := c.store
-	if _, _, isFull := s.index.getBacklog(); isFull {
+	_, _, isFull := s.index.getBacklog()
+	if isFull {
 		return s.newBacklogError()
 	}
-	isFull := !c.isRewriting && (getOffset(c.position.getPage()) >= s.options.SegmentBytes)
+	isFull = !c.isRewriting && (getOffset(c.position.getPage()) >= s.options.SegmentBytes)
 	if isFull {
 		c.sealSegment()
 	}
@@ -124,14 +133,17 @@ func (c *committer) appendFragments() error {
 	}
 	end := c.layOutCommit()
 	defer clear(c.vector)
-	offset, size := getOffset(c.position.getPage()), getOffset(end.getPage()-c.position.getPage())
-	if err := c.prepareSegment(size); err != nil {
+	offset := getOffset(c.position.getPage())
+	size := getOffset(end.getPage() - c.position.getPage())
+	err := c.prepareSegment(size)
+	if err != nil {
 		return err
 	}
-	if err := c.writeDurably(offset); err != nil {
+	err = c.writeDurably(offset)
+	if err != nil {
 		return err
 	}
-	err := c.file.checkReachable(offset + size)
+	err = c.file.checkReachable(offset + size)
 	if err != nil {
 		return err
 	}
@@ -177,11 +189,13 @@ func (c *committer) writeDurably(offset int64) error {
 		return nil
 	}
 	// After a failed sync the page cache may hold data that the device lacks, which a restart must not find.
-	if truncateErr := c.file.Truncate(offset); !isFull || truncateErr != nil {
+	truncateErr := c.file.Truncate(offset)
+	if !isFull || truncateErr != nil {
 		return c.store.fail(errors.Join(err, truncateErr))
 	}
 	// The next commit reuses these pages, so no trace of this one may survive a crash.
-	if err := c.file.SyncData(); err != nil {
+	err = c.file.SyncData()
+	if err != nil {
 		return c.store.fail(err)
 	}
 	c.budgetBytes = 0
@@ -190,8 +204,10 @@ func (c *committer) writeDurably(offset int64) error {
 
 // layOutCommit fills records and vector, and returns the position after the commit.
 func (c *committer) layOutCommit() Position {
-	c.records, c.vector = c.records[:0], c.vector[:0]
-	segmentID, page := c.position.getSegmentID(), c.position.getPage()
+	c.records = c.records[:0]
+	c.vector = c.vector[:0]
+	segmentID := c.position.getSegmentID()
+	page := c.position.getPage()
 	previousHeader := c.committedHeader
 	for groupIndex, remaining := 0, c.appended; len(remaining) > 0; groupIndex++ {
 		if groupIndex == len(c.headerPages) {
@@ -202,13 +218,18 @@ func (c *committer) layOutCommit() Position {
 		firstRecord := len(c.records)
 		for space := headerRecordSpace; len(remaining) > 0; remaining = remaining[1:] {
 			request := remaining[0]
-			if space -= recordPrefixSize + len(request.ChecksumTable); space < 0 {
+			space -= recordPrefixSize + len(request.ChecksumTable)
+			if space < 0 {
 				break
 			}
 			next.size = uint32(len(request.Data))
-			c.records = append(c.records, record{request.ID, entry{location: next, seed: request.ChecksumSeed, table: slices.Clone(request.ChecksumTable)}})
+			c.records = append(c.records, record{
+				request.ID,
+				entry{location: next, seed: request.ChecksumSeed, table: slices.Clone(request.ChecksumTable)},
+			})
 			c.vector = append(c.vector, request.Data)
-			if padding := request.getPaddedSize() - len(request.Data); padding > 0 {
+			padding := request.getPaddedSize() - len(request.Data)
+			if padding > 0 {
 				c.vector = append(c.vector, zeroPage[:padding])
 			}
 			next.dataPage = next.getEndPage()

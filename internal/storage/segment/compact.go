@@ -36,7 +36,9 @@ func (x *index) findSparseSegment() (segmentID uint32, changedAt time.Time, isFo
 	for candidateID, usage := range x.segments {
 		isSparse := (usage.fragmentCount > 0) && (usage.estimateCopyBytes()*compactionRatio < getOffset(usage.endPage))
 		if isSparse && x.isSealedLocked(candidateID) && (!isFound || usage.changedAt.Before(changedAt)) {
-			segmentID, changedAt, isFound = candidateID, usage.changedAt, true
+			segmentID = candidateID
+			changedAt = usage.changedAt
+			isFound = true
 		}
 	}
 	return segmentID, changedAt, isFound
@@ -75,7 +77,8 @@ func (m *maintainer) compactSegment() error {
 	if !isFound {
 		return nil
 	}
-	if delay := compactionDelay - time.Since(changedAt); delay > 0 {
+	delay := compactionDelay - time.Since(changedAt)
+	if delay > 0 {
 		m.compactionTimer = time.After(delay)
 		return nil
 	}

@@ -22,11 +22,13 @@ func (m *maintainer) deleteFragments(ids []protocol.FragmentID) error {
 		return s.newOfflineError()
 	}
 	// On a full disk, only deletes can let the checkpoint finish.
-	if _, _, isFull := s.index.getBacklog(); isFull && s.GetStats().FreeBytes > 0 {
+	_, _, isFull := s.index.getBacklog()
+	if isFull && s.GetStats().FreeBytes > 0 {
 		return s.newBacklogError()
 	}
 	if len(m.log.unwritten) > maxUnwrittenBytes {
-		if err := m.log.flush(); err != nil {
+		err := m.log.flush()
+		if err != nil {
 			return s.classifyWriteError(err)
 		}
 	}
@@ -45,7 +47,8 @@ func (m *maintainer) deleteFragments(ids []protocol.FragmentID) error {
 	m.applyDeletes(changes, logNumber)
 	if filesystem.IsFull(err) {
 		// The fragments are dead, so punching them before their tombstones are durable loses nothing.
-		if err = m.reclaimNow(func(*deadSpace) bool { return true }); err == nil {
+		err = m.reclaimNow(func(*deadSpace) bool { return true })
+		if err == nil {
 			err = m.log.flush()
 		}
 	}
@@ -110,12 +113,16 @@ func (l *deleteLog) flush() error {
 			return err
 		}
 		l.lastNumber++
-		l.file, l.size, l.numbers = file, 0, append(l.numbers, l.lastNumber)
+		l.file = file
+		l.size = 0
+		l.numbers = append(l.numbers, l.lastNumber)
 	}
-	if err := l.file.appendVector([][]byte{l.unwritten}, l.size); err != nil {
+	err := l.file.appendVector([][]byte{l.unwritten}, l.size)
+	if err != nil {
 		return err
 	}
-	if err := l.file.SyncData(); err != nil {
+	err = l.file.SyncData()
+	if err != nil {
 		return l.store.fail(err)
 	}
 	l.size += int64(len(l.unwritten))

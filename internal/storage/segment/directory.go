@@ -78,7 +78,8 @@ func (s *Store) prepareDirectory() error {
 		return err
 	}
 	for _, name := range []string{segmentsDirectory, deletesDirectory, summariesDirectory} {
-		if err := fileSystem.MkdirAll(s.joinPath(name), 0o700); err != nil {
+		err := fileSystem.MkdirAll(s.joinPath(name), 0o700)
+		if err != nil {
 			return err
 		}
 	}
@@ -100,8 +101,12 @@ func (s *Store) openIdentity() error {
 }
 
 func (s *Store) formatDirectory() ([]byte, error) {
-	if names, _ := s.options.FS.List(s.joinPath(segmentsDirectory)); len(names) > 0 {
-		return nil, fmt.Errorf("the directory has %d segment files but no %s file; empty it to use it as a new disk", len(names), formatName)
+	names, _ := s.options.FS.List(s.joinPath(segmentsDirectory))
+	if len(names) > 0 {
+		return nil, fmt.Errorf(
+			"the directory has %d segment files but no %s file; empty it to use it as a new disk", len(names),
+			formatName,
+		)
 	}
 	var random [16]byte
 	rand.Read(random[:])
@@ -135,7 +140,8 @@ func (s *Store) listFiles(directory string) ([]uint32, error) {
 	}
 	numbers := make([]uint32, len(names))
 	for i, name := range names {
-		if _, err := fmt.Sscanf(name, "%d-", &numbers[i]); err != nil || name != s.formatFileName(numbers[i]) {
+		_, err := fmt.Sscanf(name, "%d-", &numbers[i])
+		if err != nil || name != s.formatFileName(numbers[i]) {
 			return nil, fmt.Errorf("%s does not belong to store %016x", s.joinPath(directory, name), s.identity.StoreID)
 		}
 	}

@@ -44,7 +44,8 @@ func (c *fileCache) acquireIfOpen(segmentID uint32) *segmentFile {
 
 // acquire returns an open segment, which the caller must release.
 func (c *fileCache) acquire(segmentID uint32) (*segmentFile, error) {
-	if file := c.acquireIfOpen(segmentID); file != nil {
+	file := c.acquireIfOpen(segmentID)
+	if file != nil {
 		return file, nil
 	}
 	c.mutex.Lock()
@@ -54,7 +55,7 @@ func (c *fileCache) acquire(segmentID uint32) (*segmentFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &segmentFile{DataFile: opened, cache: c, referenceCount: 1}
+	file = &segmentFile{DataFile: opened, cache: c, referenceCount: 1}
 	var evicted *segmentFile
 	c.mutex.Lock()
 	// A file that was unlinked meanwhile would keep its space for as long as it was cached.

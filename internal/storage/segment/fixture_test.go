@@ -47,7 +47,10 @@ func newFragment(number, size int) Fragment {
 	if size > 0 {
 		data[0] |= 1
 	}
-	return Fragment{ID: newID(number), ChecksumSeed: uint64(number), ChecksumTable: checksum.AppendTable(nil, uint64(number), data), Data: data}
+	return Fragment{
+		ID: newID(number), ChecksumSeed: uint64(number), ChecksumTable: checksum.AppendTable(nil, uint64(number), data),
+		Data: data,
+	}
 }
 
 func newFragments(count, size int) []Fragment {

@@ -67,7 +67,10 @@ func appendLocation(encoded []byte, l location) []byte {
 }
 
 func parseLocation(encoded []byte) location {
-	return location{byteOrder.Uint32(encoded), byteOrder.Uint32(encoded[4:]), byteOrder.Uint32(encoded[8:]), byteOrder.Uint32(encoded[12:])}
+	return location{
+		byteOrder.Uint32(encoded), byteOrder.Uint32(encoded[4:]), byteOrder.Uint32(encoded[8:]),
+		byteOrder.Uint32(encoded[12:]),
+	}
 }
 
 // entry is the index value of a fragment. The zero entry means that it is absent.
@@ -156,7 +159,8 @@ func hashHeader(header []byte, salt uint64, position Position) uint64 {
 // parseHeader returns the group that begins with page, if either copy of its header is intact.
 func parseHeader(page []byte, salt uint64, position Position) (group, bool) {
 	for header := range slices.Chunk(page[:pageSize], headerCopySize) {
-		if byteOrder.Uint32(header) == headerMagic && byteOrder.Uint64(header[headerChecksumAt:]) == hashHeader(header, salt, position) {
+		if byteOrder.Uint32(header) == headerMagic &&
+			byteOrder.Uint64(header[headerChecksumAt:]) == hashHeader(header, salt, position) {
 			return parseRecords(header[:headerChecksumAt], position)
 		}
 	}
@@ -165,7 +169,9 @@ func parseHeader(page []byte, salt uint64, position Position) (group, bool) {
 
 func parseRecords(header []byte, position Position) (group, bool) {
 	parsed := group{commitPage: byteOrder.Uint32(header[4:])}
-	next := location{segmentID: position.getSegmentID(), headerPage: position.getPage(), dataPage: position.getPage() + 1}
+	next := location{
+		segmentID: position.getSegmentID(), headerPage: position.getPage(), dataPage: position.getPage() + 1,
+	}
 	remaining := header[headerPrefixSize:]
 	for range byteOrder.Uint32(header[8:]) {
 		if len(remaining) < recordPrefixSize {
@@ -177,10 +183,14 @@ func parseRecords(header []byte, position Position) (group, bool) {
 			return group{}, false
 		}
 		parsed.records = append(parsed.records, record{
-			id:    protocol.FragmentID(remaining),
-			entry: entry{location: next, seed: byteOrder.Uint64(remaining[recordPrefixSize-8:]), table: slices.Clone(remaining[recordPrefixSize:end])},
+			id: protocol.FragmentID(remaining),
+			entry: entry{
+				location: next, seed: byteOrder.Uint64(remaining[recordPrefixSize-8:]),
+				table: slices.Clone(remaining[recordPrefixSize:end]),
+			},
 		})
-		next.dataPage, remaining = next.getEndPage(), remaining[end:]
+		next.dataPage = next.getEndPage()
+		remaining = remaining[end:]
 	}
 	parsed.previousHeader = slices.Clone(remaining)
 	return parsed, len(parsed.records) > 0
@@ -203,7 +213,8 @@ func parseTombstones(contents []byte, salt uint64) []tombstone {
 	var tombstones []tombstone
 	for ; len(contents) >= tombstoneSize; contents = contents[tombstoneSize:] {
 		parsed := tombstone{protocol.FragmentID(contents), parseLocation(contents[protocol.FragmentIDSize:])}
-		if byteOrder.Uint64(contents[tombstoneSize-8:]) == xxh3.HashSeed(contents[:tombstoneSize-8], salt) && parsed.isValid() {
+		if byteOrder.Uint64(contents[tombstoneSize-8:]) == xxh3.HashSeed(contents[:tombstoneSize-8], salt) &&
+			parsed.isValid() {
 			tombstones = append(tombstones, parsed)
 		}
 	}

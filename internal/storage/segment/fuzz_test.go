@@ -27,22 +27,32 @@ func FuzzRecovery(f *testing.F) {
 			if isIndexLost {
 				require.NoError(t, crashed.RemoveAll(store.joinPath(indexDirectory)))
 			}
-			paths := []string{store.getFilePath(segmentsDirectory, 1), store.getFilePath(segmentsDirectory, 2), store.getFilePath(deletesDirectory, 1)}
-			damagedPath, start := paths[int(fileIndex)%len(paths)], int64(offset%(400<<10))
+			paths := []string{
+				store.getFilePath(segmentsDirectory, 1), store.getFilePath(segmentsDirectory, 2),
+				store.getFilePath(deletesDirectory, 1),
+			}
+			damagedPath := paths[int(fileIndex)%len(paths)]
+			start := int64(offset % (400 << 10))
 			file, err := crashed.OpenDataFile(damagedPath)
 			require.NoError(t, err)
 			require.NoError(t, file.WriteVectorAt([][]byte{damage}, start))
-			overlaps := func(offset, size int64) bool { return offset < start+int64(len(damage)) && start < offset+size }
+			overlaps := func(offset, size int64) bool {
+				return offset < start+int64(len(damage)) && start < offset+size
+			}
 
 			recovered := openTestStore(t, crashed)
 			defer recovered.Close()
 			for _, fragment := range fragments[1:] {
 				path, headerOffset, dataOffset := findPage(t, store, fragment)
-				isHeaderLost := overlaps(headerOffset, headerCopySize) && overlaps(headerOffset+headerCopySize, headerCopySize)
-				if path != damagedPath || !isHeaderLost && !overlaps(dataOffset, int64(len(fragment.Data))) {
+				isHeaderLost := overlaps(headerOffset, headerCopySize) &&
+					overlaps(headerOffset+headerCopySize, headerCopySize)
+				if path != damagedPath || (!isHeaderLost && !overlaps(dataOffset, int64(len(fragment.Data)))) {
 					requirePresence(t, recovered, true, fragment)
-				} else if _, err := recovered.Verify(fragment.ID); err == nil {
-					requirePresence(t, recovered, true, fragment)
+				} else {
+					_, err := recovered.Verify(fragment.ID)
+					if err == nil {
+						requirePresence(t, recovered, true, fragment)
+					}
 				}
 			}
 		})
@@ -58,10 +68,12 @@ func FuzzParsers(f *testing.F) {
 	f.Add(appendEntry(nil, valid.entry))
 	f.Add(appendTombstone(nil, 0, tombstone{valid.id, valid.location}))
 	f.Fuzz(func(t *testing.T, input []byte) {
-		page, position := make([]byte, pageSize), newPosition(1, 2)
+		page := make([]byte, pageSize)
+		position := newPosition(1, 2)
 		copy(page[:headerChecksumAt], input)
 		byteOrder.PutUint64(page[headerChecksumAt:], hashHeader(page, 0, position))
-		if parsed, isHeader := parseHeader(page, 0, position); isHeader {
+		parsed, isHeader := parseHeader(page, 0, position)
+		if isHeader {
 			encodeHeader(page, 0, parsed)
 			reparsed, _ := parseHeader(page, 0, position)
 			require.Equal(t, parsed, reparsed)

@@ -33,7 +33,9 @@ func decodeVersion1Identity(contents []byte) (identity, error) {
 		versionErr := statefile.NewVersionError(stored.Version, stateFileVersion)
 		return identity{}, fmt.Errorf("%w; %w", statefile.ErrCorrupt, versionErr)
 	}
-	checksum := xxh3.HashString(fmt.Sprintf("%d %s %d %d", stored.Version, stored.ClusterID, stored.StoreID, stored.Salt))
+	checksum := xxh3.HashString(fmt.Sprintf(
+		"%d %s %d %d", stored.Version, stored.ClusterID, stored.StoreID, stored.Salt,
+	))
 	if (err != nil) || (stored.Version != 1) || (stored.Checksum != checksum) {
 		return identity{}, statefile.ErrCorrupt
 	}

@@ -158,7 +158,8 @@ func (x *index) load(id protocol.FragmentID, shouldCache bool) (entry, error) {
 		x.mutex.Lock()
 		defer x.mutex.Unlock()
 		// A change since the first check is still in memory unless a checkpoint ended.
-		if _, hasChanged := x.getLocked(id); !hasChanged && checkpointCount == x.checkpointCount {
+		_, hasChanged := x.getLocked(id)
+		if !hasChanged && checkpointCount == x.checkpointCount {
 			x.cacheLocked(id, found)
 		}
 	}
@@ -221,7 +222,8 @@ func (x *index) countLocked(l location, sign int64, now time.Time) {
 		counters.fragmentCount += uint64(sign)
 		counters.storedBytes += uint64(sign * int64(l.size))
 	}
-	usage.endPage, usage.changedAt = max(usage.endPage, l.getEndPage()), now
+	usage.endPage = max(usage.endPage, l.getEndPage())
+	usage.changedAt = now
 	x.segments[l.segmentID] = usage
 	x.changedSegments[l.segmentID] = struct{}{}
 }

@@ -175,7 +175,8 @@ func (m *maintainer) startCheckpoint() {
 		return
 	}
 	done := make(chan struct{})
-	m.checkpointDone, m.checkpointTimer = done, nil
+	m.checkpointDone = done
+	m.checkpointTimer = nil
 	go func() {
 		defer close(done)
 		m.check(write())
@@ -186,10 +187,12 @@ func (m *maintainer) startCheckpoint() {
 // It replaces the delete logs whose dead space has been durably reclaimed.
 func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 	s := m.store
-	if err := m.reclaimNow(func(pending *deadSpace) bool { return pending.logNumber == notLogged }); err != nil {
+	err = m.reclaimNow(func(pending *deadSpace) bool { return pending.logNumber == notLogged })
+	if err != nil {
 		return nil, err
 	}
-	if err := m.syncReclamation(); err != nil {
+	err = m.syncReclamation()
+	if err != nil {
 		return nil, err
 	}
 	firstKeptLogNumber := m.log.lastNumber + 1
@@ -209,10 +212,12 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 		m.deleteCount = 0
 	}
 	return func() error {
-		if err := s.index.writeCheckpoint(frozen); err != nil {
+		err := s.index.writeCheckpoint(frozen)
+		if err != nil {
 			return err
 		}
-		if err := s.removeDeleteLogs(logNumbers); err != nil {
+		err = s.removeDeleteLogs(logNumbers)
+		if err != nil {
 			return err
 		}
 		if shouldCompact {
@@ -225,7 +230,8 @@ func (m *maintainer) prepareCheckpoint() (write func() error, err error) {
 func (m *maintainer) stop() {
 	m.runQueuedDeletes()
 	m.waitForCheckpoint()
-	if hasChanges, _, _ := m.store.index.getBacklog(); hasChanges {
+	hasChanges, _, _ := m.store.index.getBacklog()
+	if hasChanges {
 		m.startCheckpoint()
 		m.waitForCheckpoint()
 	}

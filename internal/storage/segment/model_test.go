@@ -42,7 +42,8 @@ func (m *storeModel) write(t *rapid.T) {
 		if m.sizes[number] == 0 {
 			m.sizes[number] = size
 		}
-		fragments, isConflict = append(fragments, newFragment(number, size)), append(isConflict, m.sizes[number] != size)
+		fragments = append(fragments, newFragment(number, size))
+		isConflict = append(isConflict, m.sizes[number] != size)
 	}
 	for i, err := range writeAll(m.store, fragments...) {
 		if isConflict[i] {
@@ -97,7 +98,11 @@ func (m *storeModel) checkUnconfirmed(t *rapid.T, presentIDs []protocol.Fragment
 }
 
 func (m *storeModel) wait(t *rapid.T) {
-	time.Sleep(rapid.SampledFrom([]time.Duration{2 * reclaimDelay, 2 * checkpointDelay, 3 * compactionDelay}).Draw(t, "duration") + time.Millisecond)
+	time.Sleep(
+		rapid.SampledFrom([]time.Duration{
+			2 * reclaimDelay, 2 * checkpointDelay, 3 * compactionDelay,
+		}).Draw(t, "duration") + time.Millisecond,
+	)
 	waitForRewrites(m.store)
 	require.Equal(t, countLiveBytes(t, m.store), getSegmentBytes(m.memory))
 }
@@ -123,12 +128,14 @@ func (m *storeModel) check(t *rapid.T) {
 	var expectedBytes uint64
 	for _, number := range slices.Sorted(maps.Keys(m.sizes)) {
 		requirePresence(t, m.store, true, newFragment(number, m.sizes[number]))
-		expectedIDs, expectedBytes = append(expectedIDs, newID(number)), expectedBytes+uint64(m.sizes[number])
+		expectedIDs = append(expectedIDs, newID(number))
+		expectedBytes += uint64(m.sizes[number])
 	}
 	for cursor, isFirst := []byte(nil), true; isFirst || len(cursor) > 0; isFirst = false {
 		ids, next, err := m.store.ScanFragments(cursor, 3)
 		require.NoError(t, err)
-		scannedIDs, cursor = append(scannedIDs, ids...), next
+		scannedIDs = append(scannedIDs, ids...)
+		cursor = next
 	}
 	require.Equal(t, expectedIDs, scannedIDs)
 	m.checkUnconfirmed(t, expectedIDs)
@@ -159,7 +166,8 @@ func TestConcurrentOperationsKeepFragmentsIntact(t *testing.T) {
 			workers.Go(func() {
 				random := rand.New(rand.NewPCG(workerIndex, 0))
 				for range 1500 {
-					switch fragment := fragments[random.IntN(len(fragments))]; random.IntN(20) {
+					fragment := fragments[random.IntN(len(fragments))]
+					switch random.IntN(20) {
 					case 0:
 						time.Sleep(time.Duration(random.IntN(120)) * time.Second)
 					case 1, 2, 3:
@@ -167,7 +175,8 @@ func TestConcurrentOperationsKeepFragmentsIntact(t *testing.T) {
 					case 4, 5, 6:
 						assert.NoError(t, store.Delete(listIDs(fragment)))
 					case 7, 8, 9:
-						if _, data := store.ReadCached(fragment.ID, allBlocks); data != nil {
+						_, data := store.ReadCached(fragment.ID, allBlocks)
+						if data != nil {
 							assert.Equal(t, fragment.Data, data.Bytes)
 						}
 					default:

@@ -75,7 +75,9 @@ func (s *Store) Prefetch(id protocol.FragmentID, selected BlockRange) (table []b
 		file.release()
 		return nil, nil
 	}
-	return found.table, &CachedBlocks{Descriptor: cached.GetDescriptor(), Offset: offset, Length: size, Release: file.release}
+	return found.table, &CachedBlocks{
+		Descriptor: cached.GetDescriptor(), Offset: offset, Length: size, Release: file.release,
+	}
 }
 
 // hasMoved reports whether found, which was looked up at removalCount, may have been punched since.
@@ -98,7 +100,8 @@ func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCach
 		}
 		offset, size := blocks.locate(found.location)
 		if size <= 0 {
-			return entry{}, nil, protocol.Errorf(protocol.Code_INVALID_RANGE, "fragment %s has %d bytes, so %d blocks from block %d select nothing",
+			return entry{}, nil, protocol.Errorf(protocol.Code_INVALID_RANGE,
+				"fragment %s has %d bytes, so %d blocks from block %d select nothing",
 				id, found.size, blocks.Count, blocks.First)
 		}
 		data, err := s.readExtent(found.segmentID, offset, size, shouldCache)
@@ -173,7 +176,8 @@ func (s *Store) Verify(id protocol.FragmentID) (size int, err error) {
 	data.Release()
 	isCorrupt := err != nil
 	if found.isPresent() && (found.isCorrupt != isCorrupt) && (s.checkWritable() == nil) {
-		if err := s.submit(task{action: func() error { return s.markCorrupt(id, found.location, isCorrupt) }}); err != nil {
+		err := s.submit(task{action: func() error { return s.markCorrupt(id, found.location, isCorrupt) }})
+		if err != nil {
 			return 0, err
 		}
 	}
@@ -186,9 +190,12 @@ func (s *Store) readVerified(id protocol.FragmentID, shouldCache bool) (entry, *
 	if err != nil {
 		return found, nil, err
 	}
-	if err := checksum.VerifyBlocks(found.table, found.seed, 0, data.Bytes); err != nil {
+	err = checksum.VerifyBlocks(found.table, found.seed, 0, data.Bytes)
+	if err != nil {
 		data.Release()
-		return found, nil, protocol.Errorf(protocol.Code_CORRUPT, "fragment %s on disk %s: %v", id, s.options.Directory, err)
+		return found, nil, protocol.Errorf(
+			protocol.Code_CORRUPT, "fragment %s on disk %s: %v", id, s.options.Directory, err,
+		)
 	}
 	return found, data, nil
 }

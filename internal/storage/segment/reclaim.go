@@ -19,7 +19,8 @@ type pageRange struct{ start, end uint32 }
 
 // countPrefix returns the number of leading locations that match.
 func countPrefix(locations []location, isMatch func(location) bool) int {
-	if count := slices.IndexFunc(locations, func(l location) bool { return !isMatch(l) }); count >= 0 {
+	count := slices.IndexFunc(locations, func(l location) bool { return !isMatch(l) })
+	if count >= 0 {
 		return count
 	}
 	return len(locations)
@@ -27,8 +28,10 @@ func countPrefix(locations []location, isMatch func(location) bool) int {
 
 // reclaimSegment returns a segment's dead space to the file system. It can be repeated, also after a crash.
 func (m *maintainer) reclaimSegment(segmentID uint32) error {
-	s, pending := m.store, cmp.Or(m.deadSpace[segmentID], &deadSpace{})
-	if err := m.unlinkOrPunch(segmentID, pending.locations); err != nil {
+	s := m.store
+	pending := cmp.Or(m.deadSpace[segmentID], &deadSpace{})
+	err := m.unlinkOrPunch(segmentID, pending.locations)
+	if err != nil {
 		return err
 	}
 	if !s.index.state.RetainsHoles {
@@ -95,7 +98,8 @@ func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []location) erro
 func (m *maintainer) planHoles(deadCopies []location) ([]pageRange, error) {
 	var holes []pageRange
 	addHole := func(start, end uint32) {
-		if last := len(holes) - 1; last >= 0 && start <= holes[last].end {
+		last := len(holes) - 1
+		if last >= 0 && start <= holes[last].end {
 			holes[last].end = max(holes[last].end, end)
 		} else {
 			holes = append(holes, pageRange{start, end})
@@ -136,7 +140,8 @@ func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
 	m.store.index.retainSpace(segmentID, 0)
 	return m.store.files.use(segmentID, func(file filesystem.DataFile) error {
 		for _, hole := range holes {
-			if err := file.PunchHole(getOffset(hole.start), getOffset(hole.end-hole.start)); err != nil {
+			err := file.PunchHole(getOffset(hole.start), getOffset(hole.end-hole.start))
+			if err != nil {
 				return err
 			}
 		}
@@ -149,13 +154,15 @@ func (m *maintainer) syncReclamation() error {
 	m.store.activeSyncCount.Add(1)
 	defer m.store.activeSyncCount.Add(-1)
 	if m.hasUnsyncedUnlinks {
-		if err := filesystem.SyncDirectory(m.store.options.FS, m.store.joinPath(segmentsDirectory)); err != nil {
+		err := filesystem.SyncDirectory(m.store.options.FS, m.store.joinPath(segmentsDirectory))
+		if err != nil {
 			return err
 		}
 		m.hasUnsyncedUnlinks = false
 	}
 	for segmentID := range m.punchedSegments {
-		if err := m.store.syncSegment(segmentID); ignoreNotExist(err) != nil {
+		err := m.store.syncSegment(segmentID)
+		if ignoreNotExist(err) != nil {
 			return err
 		}
 		delete(m.punchedSegments, segmentID)
@@ -165,7 +172,8 @@ func (m *maintainer) syncReclamation() error {
 
 func (s *Store) syncSegment(segmentID uint32) error {
 	return s.files.use(segmentID, func(file filesystem.DataFile) error {
-		if err := file.SyncData(); err != nil {
+		err := file.SyncData()
+		if err != nil {
 			return s.fail(err)
 		}
 		return nil

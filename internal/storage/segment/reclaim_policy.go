@@ -80,14 +80,16 @@ func (m *maintainer) reclaimNow(isSelected func(*deadSpace) bool) error {
 	// A segment whose fragments were deleted while it was active has no dead space left when it is sealed.
 	for ; m.activeSegmentID < index.getFirstUnsealedID(); m.activeSegmentID++ {
 		if index.isRemovable(m.activeSegmentID) {
-			if err := m.reclaimSegment(m.activeSegmentID); err != nil {
+			err := m.reclaimSegment(m.activeSegmentID)
+			if err != nil {
 				return err
 			}
 		}
 	}
 	for segmentID, pending := range m.deadSpace {
 		if isSelected(pending) || index.isRemovable(segmentID) {
-			if err := m.reclaimSegment(segmentID); err != nil {
+			err := m.reclaimSegment(segmentID)
+			if err != nil {
 				return err
 			}
 		}
@@ -99,7 +101,8 @@ func (m *maintainer) reclaimNow(isSelected func(*deadSpace) bool) error {
 // yields to deletes and checkpoints, and sets reclaimTimer to continue at once.
 func (m *maintainer) reclaimDueDeadSpace() error {
 	deadline := time.Now().Add(reclaimDelay)
-	if err := m.reclaimNow(func(*deadSpace) bool { return false }); err != nil {
+	err := m.reclaimNow(func(*deadSpace) bool { return false })
+	if err != nil {
 		return err
 	}
 	var totalBytes uint64
@@ -111,7 +114,8 @@ func (m *maintainer) reclaimDueDeadSpace() error {
 		return cmp.Or(m.deadSpace[a].createdAt.Compare(m.deadSpace[b].createdAt), cmp.Compare(a, b))
 	}
 	for _, segmentID := range slices.SortedFunc(maps.Keys(m.deadSpace), oldestFirst) {
-		pending, start := m.deadSpace[segmentID], time.Now()
+		pending := m.deadSpace[segmentID]
+		start := time.Now()
 		// The credit lets a pass punch several segments before the duty limit applies.
 		if m.store.isHardDisk() || m.punchDebtEnd.Sub(start) > reclaimDelay {
 			isLarge := pending.totalBytes >= largeDeadSpaceBytes*uint64(len(pending.locations))

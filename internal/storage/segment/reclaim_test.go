@@ -156,7 +156,8 @@ func TestCompactionEmptiesSparseSegments(t *testing.T) {
 	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
 		var survivors, dead []Fragment
 		for i := range 5 {
-			survivors, dead = append(survivors, newFragment(i, 2000)), append(dead, newFragment(100+i, 256<<10))
+			survivors = append(survivors, newFragment(i, 2000))
+			dead = append(dead, newFragment(100+i, 256<<10))
 			writeEach(t, store, survivors[i], dead[i])
 		}
 		writeEach(t, store, newFragment(1000, 1))

@@ -11,14 +11,18 @@ import (
 // recoverStore brings the index from its checkpoint up to date. Without a
 // checkpoint, that is a rebuild from the segments. Writing resumes in a new segment.
 func (m *maintainer) recoverStore() error {
-	s, x := m.store, m.store.index
+	s := m.store
+	x := m.store.index
 	segmentIDs, err := s.listDurableSegments()
 	if err != nil {
 		return err
 	}
 	removedLogNumber := s.readRemovedLogNumber()
 	if !x.state.IsRebuilding && x.state.LogNumber < removedLogNumber {
-		return fmt.Errorf("%w: it ends at delete log %d, but log %d has been removed", ErrIndexCorrupt, x.state.LogNumber, removedLogNumber)
+		return fmt.Errorf(
+			"%w: it ends at delete log %d, but log %d has been removed", ErrIndexCorrupt, x.state.LogNumber,
+			removedLogNumber,
+		)
 	}
 	m.log.lastNumber = max(x.state.LogNumber, removedLogNumber)
 	// Sealed segments are considered for removal below, not by reclaimNow.
@@ -32,7 +36,8 @@ func (m *maintainer) recoverStore() error {
 			}
 		}
 		if segmentID >= x.state.Position.getSegmentID() {
-			if err := m.replaySegment(max(x.state.Position, newPosition(segmentID, 0))); err != nil {
+			err := m.replaySegment(max(x.state.Position, newPosition(segmentID, 0)))
+			if err != nil {
 				return fmt.Errorf("replay segment %d: %w", segmentID, err)
 			}
 			lastSegmentID = segmentID
@@ -143,7 +148,8 @@ func (s *Store) syncBeforeReplay(path string) error {
 // A tombstone names a location, so applying an old one again is harmless.
 func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
 	s := m.store
-	if m.log.numbers, err = s.listFiles(deletesDirectory); err != nil {
+	m.log.numbers, err = s.listFiles(deletesDirectory)
+	if err != nil {
 		return 0, err
 	}
 	for _, number := range m.log.numbers {

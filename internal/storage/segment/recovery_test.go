@@ -93,7 +93,8 @@ func (w *workload) run(memory *filesystem.Memory) error {
 			return err
 		}
 		steps(store)
-		if err := errors.Join(store.Err(), store.Close()); err != nil {
+		err = errors.Join(store.Err(), store.Close())
+		if err != nil {
 			return err
 		}
 	}
@@ -150,7 +151,9 @@ func (w *workload) recordCrashes(memory *filesystem.Memory, crashes *[]crash, pr
 			w.mutex.Lock()
 			defer w.mutex.Unlock()
 			for _, probability := range probabilities {
-				*crashes = append(*crashes, crash{memory.PartialCrashClone(random, probability), append([]expectation(nil), w.expectations...)})
+				*crashes = append(*crashes, crash{
+					memory.PartialCrashClone(random, probability), append([]expectation(nil), w.expectations...),
+				})
 			}
 		}
 		return nil
@@ -167,7 +170,8 @@ func TestCrashAtEveryWritePoint(t *testing.T) { runWithEachBlockSize(t, crashAtE
 
 func crashAtEveryWritePoint(t *testing.T, newMemory func() *filesystem.Memory) {
 	synctest.Test(t, func(t *testing.T) {
-		memory, w := newMemory(), newWorkload()
+		memory := newMemory()
+		w := newWorkload()
 		var crashes []crash
 		w.recordCrashes(memory, &crashes, 0, 0.5, 0.95, 1)
 		require.NoError(t, w.run(memory))
@@ -193,7 +197,8 @@ func TestFailureAtEveryWritePoint(t *testing.T) { runWithEachBlockSize(t, failAt
 func failAtEveryWritePoint(t *testing.T, newMemory func() *filesystem.Memory) {
 	for failingIndex, hasFailed := int64(1), true; hasFailed; failingIndex++ {
 		synctest.Test(t, func(t *testing.T) {
-			memory, w := newMemory(), newWorkload()
+			memory := newMemory()
+			w := newWorkload()
 			var operationCount atomic.Int64
 			var isFatal atomic.Bool
 			memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
@@ -204,7 +209,8 @@ func failAtEveryWritePoint(t *testing.T, newMemory func() *filesystem.Memory) {
 				return nil
 			})
 			err := w.run(memory)
-			if hasFailed = operationCount.Load() >= failingIndex; !hasFailed {
+			hasFailed = operationCount.Load() >= failingIndex
+			if !hasFailed {
 				require.NoError(t, err)
 			} else if isFatal.Load() && err != nil {
 				require.ErrorIs(t, err, syscall.EIO)
@@ -229,7 +235,8 @@ func TestFailedSyncTakesStoreOffline(t *testing.T) {
 				}
 				return nil
 			})
-			writeErr, deleteErr := writeAll(store, fragments[2])[0], store.Delete(listIDs(fragments[0]))
+			writeErr := writeAll(store, fragments[2])[0]
+			deleteErr := store.Delete(listIDs(fragments[0]))
 			require.Equal(t, directory == segmentsDirectory, writeErr != nil)
 			require.Equal(t, directory != indexDirectory, deleteErr != nil)
 			<-store.Done()
@@ -271,7 +278,8 @@ func TestRecoveryContinuesAfterDamage(t *testing.T) {
 
 // newClosedStore returns the disk of a finished workload.
 func newClosedStore(t *testing.T) (*filesystem.Memory, *workload) {
-	memory, w := filesystem.NewMemory(), newWorkload()
+	memory := filesystem.NewMemory()
+	w := newWorkload()
 	require.NoError(t, w.run(memory))
 	return memory, w
 }
@@ -297,7 +305,8 @@ func TestDamagedIndexIsRebuilt(t *testing.T) {
 				for _, fragment := range w.fragments {
 					_, _ = store.GetChecksum(fragment.ID)
 				}
-				if err := errors.Join(store.Err(), store.Close()); err != nil {
+				err := errors.Join(store.Err(), store.Close())
+				if err != nil {
 					require.ErrorIs(t, err, ErrIndexCorrupt)
 				}
 				w.requireRecovery(t, memory, w.expectations)

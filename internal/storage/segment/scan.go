@@ -66,7 +66,8 @@ func (s *Store) findLiveRecords(g group, limit int) ([]record, error) {
 			return nil, err
 		}
 		if current.location == r.location {
-			if live = append(live, r); len(live) == limit {
+			live = append(live, r)
+			if len(live) == limit {
 				break
 			}
 		}
@@ -91,14 +92,18 @@ func (s *Store) scanGroups(start Position, endPage uint32, visit func(group) (bo
 				return nil
 			}
 			pageCount = searchPageCount
-			for contents := chunk.Bytes[:count]; len(contents) >= pageSize; contents, page = contents[pageSize:], page+1 {
-				if found, isHeader := parseHeader(contents, s.identity.Salt, newPosition(segmentID, page)); isHeader {
-					if shouldContinue, err := visit(found); !shouldContinue || err != nil {
+			for contents := chunk.Bytes[:count]; len(contents) >= pageSize; contents = contents[pageSize:] {
+				found, isHeader := parseHeader(contents, s.identity.Salt, newPosition(segmentID, page))
+				if isHeader {
+					shouldContinue, err := visit(found)
+					if !shouldContinue || err != nil {
 						return err
 					}
-					page, pageCount = found.getEndPage(), 1
+					page = found.getEndPage()
+					pageCount = 1
 					break
 				}
+				page++
 			}
 		}
 		return nil

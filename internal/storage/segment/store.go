@@ -253,7 +253,9 @@ func (s *Store) newFullError() error {
 }
 
 func (s *Store) newBacklogError() error {
-	return protocol.Errorf(protocol.Code_OVERLOADED, "disk %s is waiting for a checkpoint of its index", s.options.Directory)
+	return protocol.Errorf(
+		protocol.Code_OVERLOADED, "disk %s is waiting for a checkpoint of its index", s.options.Directory,
+	)
 }
 
 // classifyWriteError fails the store unless err is a lack of space or of file descriptors, which can pass.
@@ -281,7 +283,9 @@ func (s *Store) GetStats() Stats {
 
 // GetCounters is GetStats without the system call, and so without CapacityBytes and FreeBytes.
 func (s *Store) GetCounters() Stats {
-	stats := Stats{CommitCount: s.commitCount.Load(), WrittenBytes: s.writtenBytes.Load(), ReclaimedBytes: s.reclaimedBytes.Load()}
+	stats := Stats{
+		CommitCount: s.commitCount.Load(), WrittenBytes: s.writtenBytes.Load(), ReclaimedBytes: s.reclaimedBytes.Load(),
+	}
 	stats.UnreclaimedBytes = s.deletedBytes.Load() - stats.ReclaimedBytes
 	stats.ScannedRowCount = s.scannedRowCount.Load()
 	stats.FragmentCount, stats.StoredBytes = s.index.getTotals()

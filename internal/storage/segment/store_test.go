@@ -23,7 +23,9 @@ func TestStoreOnRealFileSystem(t *testing.T) {
 	options := Options{FS: filesystem.NewOS(), Directory: t.TempDir() + "/new/disk", ClusterID: testClusterID}
 	store, err := Open(options)
 	require.NoError(t, err)
-	fragments := []Fragment{newFragment(1, 1), newFragment(2, 32<<10), newFragment(3, protocol.MaxFragmentBytes), newFragment(4, 70_000)}
+	fragments := []Fragment{
+		newFragment(1, 1), newFragment(2, 32<<10), newFragment(3, protocol.MaxFragmentBytes), newFragment(4, 70_000),
+	}
 	require.NoError(t, errors.Join(writeAll(store, fragments...)...))
 	require.NoError(t, store.Delete(listIDs(fragments[2])))
 	_, err = Open(options)
@@ -56,7 +58,12 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 		return func(memory *filesystem.Memory) error {
 			require.NoError(t, memory.Remove(store.joinPath(formatCopyName)))
 			contents, err := filesystem.ReadFile(memory, formatPath)
-			return errors.Join(err, filesystem.ReplaceFile(memory, formatPath, []byte(strings.Replace(string(contents), old, replacement, 1))))
+			return errors.Join(
+				err,
+				filesystem.ReplaceFile(
+					memory, formatPath, []byte(strings.Replace(string(contents), old, replacement, 1)),
+				),
+			)
 		}
 	}
 	for expected, damage := range map[string]func(*filesystem.Memory) error{
@@ -82,7 +89,8 @@ func TestOpenRefusesForeignDirectories(t *testing.T) {
 
 func TestWriteRefusesInvalidFragments(t *testing.T) {
 	runWithStore(t, func(t *testing.T, _ *filesystem.Memory, store *Store) {
-		shortTable, corrupt := newFragment(1, 70_000), newFragment(2, 70_000)
+		shortTable := newFragment(1, 70_000)
+		corrupt := newFragment(2, 70_000)
 		shortTable.ChecksumTable = shortTable.ChecksumTable[:checksum.EntrySize]
 		corrupt.Data[69_999] ^= 1
 		results := writeAll(store, newFragment(3, 0), newFragment(4, protocol.MaxFragmentBytes+1), shortTable, corrupt)
@@ -96,7 +104,8 @@ func TestWriteRefusesInvalidFragments(t *testing.T) {
 
 func TestFragmentIsNeverOverwritten(t *testing.T) {
 	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
-		original, conflicting := newFragment(1, 5000), newFragment(2, 5000)
+		original := newFragment(1, 5000)
+		conflicting := newFragment(2, 5000)
 		conflicting.ID = original.ID
 		requireFirstWins := func() {
 			results := writeAll(store, original, conflicting, original)
@@ -124,7 +133,8 @@ func TestReadSelectsBlocks(t *testing.T) {
 		fragment := newFragment(1, 2*checksum.BlockSize+10)
 		writeEach(t, store, fragment)
 		for blocks, expected := range map[BlockRange][]byte{
-			{0, 1}: fragment.Data[:checksum.BlockSize], {1, 1 << 31}: fragment.Data[checksum.BlockSize:], {2, 1}: fragment.Data[2*checksum.BlockSize:],
+			{0, 1}: fragment.Data[:checksum.BlockSize], {1, 1 << 31}: fragment.Data[checksum.BlockSize:],
+			{2, 1}: fragment.Data[2*checksum.BlockSize:],
 		} {
 			_, data, err := store.Read(fragment.ID, blocks)
 			require.NoError(t, err)
@@ -147,7 +157,8 @@ func TestSmallWriteOvertakesQueuedLargeWrites(t *testing.T) {
 		// This creates the segment, so the held sync is a commit's and not the directory's.
 		writeEach(t, store, newFragment(1001, 100))
 		release := holdSegmentSyncs(memory)
-		large, completed := newFragment(0, protocol.MaxFragmentBytes), make(chan int, 100)
+		large := newFragment(0, protocol.MaxFragmentBytes)
+		completed := make(chan int, 100)
 		queuedCount := 0
 		for isAccepted := true; isAccepted; queuedCount++ {
 			large.ID = newID(queuedCount)

@@ -64,7 +64,9 @@ func (s *Store) ScanUnconfirmed(cursor []byte, limit int) (fragments []Unconfirm
 // requestedAt precedes the request for their verdicts. A fragment that was written since then stays unconfirmed: it may
 // be a duplicate write that followed the delete of the judged copy, and no shard repeats that delete.
 func (s *Store) Confirm(ids []protocol.FragmentID, requestedAt Uptime) error {
-	return s.updateFragments(ids, func(id protocol.FragmentID) error { return s.index.confirmFragment(id, requestedAt) })
+	return s.updateFragments(ids, func(id protocol.FragmentID) error {
+		return s.index.confirmFragment(id, requestedAt)
+	})
 }
 
 // updateFragments runs update on the maintainer, so that no delete comes between its check and its change.

@@ -80,13 +80,18 @@ func (s *Store) checkWrite(fragment Fragment) error {
 func validateFragment(fragment Fragment) error {
 	size := len(fragment.Data)
 	if size == 0 || size > protocol.MaxFragmentBytes {
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "fragment %s has %d bytes, expected 1 to %d", fragment.ID, size, protocol.MaxFragmentBytes)
+		return protocol.Errorf(
+			protocol.Code_INVALID_ARGUMENT, "fragment %s has %d bytes, expected 1 to %d", fragment.ID, size,
+			protocol.MaxFragmentBytes,
+		)
 	}
 	if len(fragment.ChecksumTable) != getTableSize(size) {
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "fragment %s has a checksum table of %d bytes, expected %d",
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"fragment %s has a checksum table of %d bytes, expected %d",
 			fragment.ID, len(fragment.ChecksumTable), getTableSize(size))
 	}
-	if err := checksum.VerifyBlocks(fragment.ChecksumTable, fragment.ChecksumSeed, 0, fragment.Data); err != nil {
+	err := checksum.VerifyBlocks(fragment.ChecksumTable, fragment.ChecksumSeed, 0, fragment.Data)
+	if err != nil {
 		return protocol.Errorf(protocol.Code_CORRUPT, "fragment %s: %v", fragment.ID, err)
 	}
 	return nil

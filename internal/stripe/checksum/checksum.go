@@ -49,7 +49,10 @@ func HashTable(table []byte) uint64 { return max(xxh3.Hash(table), 1) }
 // The caller checks the length of data.
 func VerifyBlocks(table []byte, seed uint64, firstBlock int, data []byte) error {
 	if (firstBlock+CountBlocks(len(data)))*EntrySize > len(table) {
-		return protocol.Errorf(protocol.Code_CORRUPT, "checksum table of %d bytes does not cover %d bytes at block %d", len(table), len(data), firstBlock)
+		return protocol.Errorf(
+			protocol.Code_CORRUPT, "checksum table of %d bytes does not cover %d bytes at block %d", len(table),
+			len(data), firstBlock,
+		)
 	}
 	for blockIndex := firstBlock; len(data) > 0; blockIndex++ {
 		length := min(len(data), BlockSize)

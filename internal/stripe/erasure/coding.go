@@ -19,7 +19,8 @@ var coders [protocol.MaxStripeFragments + 1][protocol.MaxStripeFragments + 1]ato
 // getCoder requires counts that Settings.Validate or Stripe.Validate accepts.
 func getCoder(dataCount, parityCount int) reedsolomon.Encoder {
 	slot := &coders[dataCount][parityCount]
-	if cached := slot.Load(); cached != nil {
+	cached := slot.Load()
+	if cached != nil {
 		return *cached
 	}
 	// Callers run stripes in parallel, so goroutines within one stripe would only add wake-ups.
@@ -86,7 +87,8 @@ func Reconstruct(fragments []*buffer.Buffer, dataCount int, indexes []int) error
 		if fragments[index] == nil {
 			fragments[index] = buffer.Get(size)
 			// The coder writes into the capacity of an empty shard.
-			shards[index], isRequired[index] = fragments[index].Bytes[:0], true
+			shards[index] = fragments[index].Bytes[:0]
+			isRequired[index] = true
 		}
 	}
 	return getCoder(dataCount, len(fragments)-dataCount).ReconstructSome(shards, isRequired)

@@ -17,7 +17,9 @@ import (
 func ignoreBlock(int, int, []byte) {}
 
 func drawData(t *rapid.T) []byte {
-	size := rapid.OneOf(rapid.IntRange(1, 100), rapid.IntRange(1, 1<<20), rapid.SampledFrom([]int{1 << 16, 1<<17 + 1, 1<<19 - 1})).Draw(t, "size")
+	size := rapid.OneOf(
+		rapid.IntRange(1, 100), rapid.IntRange(1, 1<<20), rapid.SampledFrom([]int{1 << 16, 1<<17 + 1, 1<<19 - 1}),
+	).Draw(t, "size")
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{rapid.Byte().Draw(t, "seed")}).Read(data)
 	return data
@@ -26,14 +28,17 @@ func drawData(t *rapid.T) []byte {
 func TestAnyKFragmentsReconstructTheOthers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		data := drawData(t)
-		dataCount, parityCount := rapid.IntRange(1, 20).Draw(t, "k"), rapid.IntRange(1, 5).Draw(t, "m")
+		dataCount := rapid.IntRange(1, 20).Draw(t, "k")
+		parityCount := rapid.IntRange(1, 5).Draw(t, "m")
 		fragments, scratch := Encode(data, dataCount, parityCount, ignoreBlock)
 		defer scratch.Release()
 		joined := slices.Concat(fragments[:dataCount]...)
 		require.True(t, bytes.Equal(data, joined[:len(data)]), "the code is not systematic")
 		require.Equal(t, make([]byte, len(joined)-len(data)), joined[len(data):], "padding")
 
-		lostIndexes := rapid.SliceOfNDistinct(rapid.IntRange(0, len(fragments)-1), 1, parityCount, rapid.ID).Draw(t, "lost")
+		lostIndexes := rapid.SliceOfNDistinct(
+			rapid.IntRange(0, len(fragments)-1), 1, parityCount, rapid.ID,
+		).Draw(t, "lost")
 		requiredIndexes := lostIndexes[:rapid.IntRange(1, len(lostIndexes)).Draw(t, "required")]
 		survivors := make([]*buffer.Buffer, len(fragments))
 		for index, fragment := range fragments {
@@ -73,8 +78,13 @@ func TestExtentsCoverARangeWithOnlyItsBlocks(t *testing.T) {
 			var blocks []byte
 			lastBlockSize := 0
 			for _, fragment := range fragments[extent.FirstFragment:][:extent.FragmentCount] {
-				for block := range slices.Chunk(fragment[extent.FirstBlock*checksum.BlockSize:min(len(fragment), (extent.FirstBlock+extent.BlockCount)*checksum.BlockSize)], checksum.BlockSize) {
-					blocks, lastBlockSize = append(blocks, block...), len(block)
+				for block := range slices.Chunk(
+					fragment[extent.FirstBlock*checksum.BlockSize:min(
+						len(fragment), (extent.FirstBlock+extent.BlockCount)*checksum.BlockSize,
+					)], checksum.BlockSize,
+				) {
+					blocks = append(blocks, block...)
+					lastBlockSize = len(block)
 				}
 			}
 			require.Positive(t, extent.Length)
@@ -82,7 +92,10 @@ func TestExtentsCoverARangeWithOnlyItsBlocks(t *testing.T) {
 			require.LessOrEqual(t, len(blocks), maxBytes)
 			require.Less(t, extent.Skip, checksum.BlockSize, "the first block is not needed")
 			require.Less(t, len(blocks)-extent.Skip-extent.Length, lastBlockSize, "the last block is not needed")
-			require.True(t, bytes.Equal(data[offset:][:extent.Length], blocks[extent.Skip:][:extent.Length]), "extent %+v", extent)
+			require.True(
+				t, bytes.Equal(data[offset:][:extent.Length], blocks[extent.Skip:][:extent.Length]), "extent %+v",
+				extent,
+			)
 			offset += extent.Length
 		}
 	})
@@ -104,7 +117,9 @@ func TestChooseDataFragmentCount(t *testing.T) {
 			MinFragmentBytes:  rapid.Uint32Range(1, protocol.MaxFragmentBytes/2).Draw(t, "minFragmentBytes"),
 		}
 		size := rapid.IntRange(minCodedBytes, int(settings.DataFragmentCount)*protocol.MaxFragmentBytes).Draw(t, "size")
-		stripe := &protocol.Stripe{Size: uint32(size), DataFragmentCount: uint32(ChooseDataFragmentCount(size, settings))}
+		stripe := &protocol.Stripe{
+			Size: uint32(size), DataFragmentCount: uint32(ChooseDataFragmentCount(size, settings)),
+		}
 		require.GreaterOrEqual(t, stripe.DataFragmentCount, uint32(2))
 		require.LessOrEqual(t, stripe.FragmentSize(), protocol.MaxFragmentBytes)
 	})

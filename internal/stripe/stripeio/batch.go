@@ -94,26 +94,35 @@ type batch struct {
 }
 
 func (b *batch) initialize(pool *rpc.Pool, tracker *tracker, callCount, requestBytes int) {
-	b.pool, b.tracker, b.startedAt = pool, tracker, time.Now()
+	b.pool = pool
+	b.tracker = tracker
+	b.startedAt = time.Now()
 	b.requestBytes = requestBytes
 	b.hedgeDelay = tracker.getHedgeDelay(requestBytes, false)
-	b.calls, b.completed = make([]*call, 0, callCount), make([]*call, 0, callCount)
+	b.calls = make([]*call, 0, callCount)
+	b.completed = make([]*call, 0, callCount)
 	b.wake = make(chan struct{}, 1)
 }
 
 // start sends request to started.cacheNode, or else to the server that holds started.diskID.
 func (b *batch) start(view *clustermap.View, started *call, request rpc.Request) {
-	started.startedAt, started.isInFlight = time.Now(), true
+	started.startedAt = time.Now()
+	started.isInFlight = true
 	b.calls = append(b.calls, started)
 	node := cmp.Or(started.cacheNode, view.NodeByDisk(started.diskID))
 	if node == nil {
-		b.complete(started, nil, protocol.Errorf(protocol.Code_STALE_MAP, "the disk is not in the cluster map at epoch %d", view.Epoch()))
+		b.complete(
+			started, nil,
+			protocol.Errorf(protocol.Code_STALE_MAP, "the disk is not in the cluster map at epoch %d", view.Epoch()),
+		)
 		return
 	}
 	started.nodeID = node.Id
 	request.Deadline = b.deadline
 	request.CallLog = b.callLog
-	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) { b.complete(started, payload, err) })
+	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) {
+		b.complete(started, payload, err)
+	})
 }
 
 func (b *batch) complete(completed *call, payload *buffer.Buffer, err error) {
@@ -204,7 +213,8 @@ func (b *batch) getCheckDelay() time.Duration {
 
 // checkDeadline returns an error once ctx has ended or, if it has no deadline, timeout has passed.
 func (b *batch) checkDeadline(ctx context.Context, timeout time.Duration) error {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline && time.Since(b.startedAt) >= timeout {
+	_, hasDeadline := ctx.Deadline()
+	if !hasDeadline && time.Since(b.startedAt) >= timeout {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "timed out after %s", timeout)
 	}
 	return context.Cause(ctx)

@@ -64,20 +64,29 @@ func runWithServers(t *testing.T, test func(f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{t: t, network: simnet.New(), fragments: map[copyID]*storedFragment{}}
 		clusterMap := &protocol.ClusterMap{
-			Epoch:    1,
-			Settings: &protocol.Settings{Epoch: 1, ShardCount: 1, DataFragmentCount: 4, ParityFragmentCount: 2, MinFragmentBytes: 32 << 10},
-			Groups:   []*protocol.Group{{Epoch: 1, Replicas: []*protocol.Replica{{Id: protocol.NewReplicaID(metadataNodeID, 1)}}}},
+			Epoch: 1,
+			Settings: &protocol.Settings{
+				Epoch: 1, ShardCount: 1, DataFragmentCount: 4, ParityFragmentCount: 2, MinFragmentBytes: 32 << 10,
+			},
+			Groups: []*protocol.Group{
+				{Epoch: 1, Replicas: []*protocol.Replica{{Id: protocol.NewReplicaID(metadataNodeID, 1)}}},
+			},
 		}
 		for id := protocol.NodeID(1); id <= metadataNodeID; id++ {
-			clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{Epoch: 1, Id: id, Name: getHostName(id), Address: getHostName(id) + ":1"})
+			clusterMap.Nodes = append(clusterMap.Nodes, &protocol.Node{
+				Epoch: 1, Id: id, Name: getHostName(id), Address: getHostName(id) + ":1",
+			})
 			if id != metadataNodeID {
-				clusterMap.Disks = append(clusterMap.Disks, &protocol.Disk{Epoch: 1, Id: protocol.DiskID(id), NodeId: id})
+				clusterMap.Disks = append(clusterMap.Disks, &protocol.Disk{
+					Epoch: 1, Id: protocol.DiskID(id), NodeId: id,
+				})
 				f.latencies[id] = normalLatency
 			}
 			f.startServer(id)
 		}
 		router := routing.New(routing.Options{
-			ClusterID: "test", MetadataAddresses: []string{"absent:1"}, Credential: rpc.Credential{KeyID: "key", Secret: "secret"}, Network: f.network.Host("client"),
+			ClusterID: "test", MetadataAddresses: []string{"absent:1"},
+			Credential: rpc.Credential{KeyID: "key", Secret: "secret"}, Network: f.network.Host("client"),
 		})
 		t.Cleanup(router.Close)
 		router.Install(clusterMap)
@@ -87,40 +96,50 @@ func runWithServers(t *testing.T, test func(f *fixture)) {
 }
 
 func (f *fixture) startServer(id protocol.NodeID) {
-	server := rpc.NewServer(rpc.ServerOptions{ClusterID: "test", GetSecrets: func(context.Context, string) ([]string, error) { return []string{"secret"}, nil }})
-	rpc.Handle(server, protocol.Method_WRITE_FRAGMENT, rpc.AccessKey, func(ctx context.Context, call *rpc.Call, request *protocol.WriteFragmentRequest) (rpc.Message, error) {
-		return nil, f.serveRequest(ctx, id, func() error {
-			stored := &storedFragment{table: request.ChecksumTable, data: slices.Clone(call.Payload().Bytes)}
-			f.fragments[copyID{request.DiskId, protocol.FragmentID(request.FragmentId)}] = stored
-			return nil
-		})
-	})
-	rpc.HandleAsync(server, protocol.Method_READ_FRAGMENT, rpc.AccessKey, func(call *rpc.Call, request *protocol.ReadFragmentRequest) {
-		go func() {
-			err := f.serveRequest(call.Context(), id, func() error {
-				stored := f.fragments[copyID{request.DiskId, protocol.FragmentID(request.FragmentId)}]
-				if stored == nil {
-					return protocol.Errorf(protocol.Code_NOT_FOUND, "fragment not found")
-				}
-				if request.HasAlternative && f.queueLengths[id] > 0 {
-					call.Reply(&protocol.ReadFragmentResponse{QueueLength: f.queueLengths[id]})
-					return nil
-				}
-				data := stored.data[request.FirstBlock*checksum.BlockSize : min(int(request.FirstBlock+request.BlockCount)*checksum.BlockSize, len(stored.data))]
-				f.readBytes += len(data)
-				stored.readCount++
-				call.ReplyPayload(&protocol.ReadFragmentResponse{ChecksumTable: stored.table}, buffer.Wrap(slices.Clone(data)))
+	server := rpc.NewServer(rpc.ServerOptions{ClusterID: "test",
+		GetSecrets: func(context.Context, string) ([]string, error) {
+			return []string{"secret"}, nil
+		}})
+	rpc.Handle(server, protocol.Method_WRITE_FRAGMENT, rpc.AccessKey,
+		func(ctx context.Context, call *rpc.Call, request *protocol.WriteFragmentRequest) (rpc.Message, error) {
+			return nil, f.serveRequest(ctx, id, func() error {
+				stored := &storedFragment{table: request.ChecksumTable, data: slices.Clone(call.Payload().Bytes)}
+				f.fragments[copyID{request.DiskId, protocol.FragmentID(request.FragmentId)}] = stored
 				return nil
 			})
-			if err != nil {
-				call.Fail(err)
-			}
-		}()
-	})
-	rpc.Handle(server, protocol.Method_REPORT_FRAGMENTS, rpc.AccessKey, func(_ context.Context, _ *rpc.Call, request *protocol.ReportFragmentsRequest) (rpc.Message, error) {
-		f.update(func() { f.reports = append(f.reports, request) })
-		return nil, nil
-	})
+		})
+	rpc.HandleAsync(server, protocol.Method_READ_FRAGMENT, rpc.AccessKey,
+		func(call *rpc.Call, request *protocol.ReadFragmentRequest) {
+			go func() {
+				err := f.serveRequest(call.Context(), id, func() error {
+					stored := f.fragments[copyID{request.DiskId, protocol.FragmentID(request.FragmentId)}]
+					if stored == nil {
+						return protocol.Errorf(protocol.Code_NOT_FOUND, "fragment not found")
+					}
+					if request.HasAlternative && f.queueLengths[id] > 0 {
+						call.Reply(&protocol.ReadFragmentResponse{QueueLength: f.queueLengths[id]})
+						return nil
+					}
+					data := stored.data[request.FirstBlock*checksum.BlockSize : min(
+						int(request.FirstBlock+request.BlockCount)*checksum.BlockSize, len(stored.data),
+					)]
+					f.readBytes += len(data)
+					stored.readCount++
+					call.ReplyPayload(
+						&protocol.ReadFragmentResponse{ChecksumTable: stored.table}, buffer.Wrap(slices.Clone(data)),
+					)
+					return nil
+				})
+				if err != nil {
+					call.Fail(err)
+				}
+			}()
+		})
+	rpc.Handle(server, protocol.Method_REPORT_FRAGMENTS, rpc.AccessKey,
+		func(_ context.Context, _ *rpc.Call, request *protocol.ReportFragmentsRequest) (rpc.Message, error) {
+			f.update(func() { f.reports = append(f.reports, request) })
+			return nil, nil
+		})
 	listener, err := f.network.Host(getHostName(id)).Listen(getHostName(id) + ":1")
 	require.NoError(f.t, err)
 	go func() { _ = server.Serve(listener) }()
@@ -130,7 +149,9 @@ func (f *fixture) startServer(id protocol.NodeID) {
 func (f *fixture) serveRequest(ctx context.Context, id protocol.NodeID, serve func() error) (err error) {
 	var latency time.Duration
 	f.update(func() {
-		f.requestCount, latency, err = f.requestCount+1, f.latencies[id], f.failures[id]
+		f.requestCount++
+		latency = f.latencies[id]
+		err = f.failures[id]
 		if f.drawLatency != nil {
 			latency = f.drawLatency(latency)
 		}
@@ -157,7 +178,10 @@ func (f *fixture) update(change func()) {
 
 // countRequests returns the number of fragment requests that run caused.
 func (f *fixture) countRequests(run func()) (requestCount int) {
-	f.update(func() { f.requestCount, f.readBytes = 0, 0 })
+	f.update(func() {
+		f.requestCount = 0
+		f.readBytes = 0
+	})
 	run()
 	synctest.Wait()
 	f.update(func() { requestCount = f.requestCount })

@@ -41,5 +41,6 @@ func (r *reading) getQueueLength(fragmentIndex int) uint32 {
 
 // hasAlternative holds for at most one request of each fragment. A hot fragment is in memory, and waits for no disk.
 func (r *reading) hasAlternative(fragmentIndex int) bool {
-	return r.isOnHardDisk(fragmentIndex) && r.acceptsParity() && r.copyCount <= 1 && r.getQueueLength(fragmentIndex) == 0
+	return r.isOnHardDisk(fragmentIndex) && r.acceptsParity() && r.copyCount <= 1 &&
+		r.getQueueLength(fragmentIndex) == 0
 }

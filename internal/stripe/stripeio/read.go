@@ -44,14 +44,20 @@ type reading struct {
 
 // ReadFragments returns whole fragments, copied or decoded, and verified against
 // stripe.Checksums. The caller releases the buffers.
-func (t *Transfer) ReadFragments(ctx context.Context, stripe *protocol.Stripe, fragmentIndexes []int) ([]*buffer.Buffer, error) {
-	if err := stripe.Validate(); err != nil {
+func (t *Transfer) ReadFragments(
+	ctx context.Context, stripe *protocol.Stripe, fragmentIndexes []int,
+) ([]*buffer.Buffer, error) {
+	err := stripe.Validate()
+	if err != nil {
 		return nil, err
 	}
 	var required protocol.FragmentSet
 	for _, index := range fragmentIndexes {
 		if index < 0 || index >= len(stripe.DiskIds) || required.HasIndex(index) {
-			return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "fragment indexes are %v, expected distinct values below %d", fragmentIndexes, len(stripe.DiskIds))
+			return nil, protocol.Errorf(
+				protocol.Code_INVALID_ARGUMENT, "fragment indexes are %v, expected distinct values below %d",
+				fragmentIndexes, len(stripe.DiskIds),
+			)
 		}
 		required |= 1 << index
 	}
@@ -62,10 +68,15 @@ func (t *Transfer) ReadFragments(ctx context.Context, stripe *protocol.Stripe, f
 	fragments := make([]*buffer.Buffer, len(fragmentIndexes))
 	for position, index := range fragmentIndexes {
 		fragments[position] = blocks[index]
-		table := checksum.AppendTable(nil, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), index), blocks[index].Bytes)
+		table := checksum.AppendTable(
+			nil, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), index), blocks[index].Bytes,
+		)
 		if checksum.HashTable(table) != stripe.Checksums[index] {
 			ReleaseAll(blocks)
-			return nil, protocol.Errorf(protocol.Code_CORRUPT, "decoded fragment %s differs from the stripe descriptor", stripe.FragmentID(index))
+			return nil, protocol.Errorf(
+				protocol.Code_CORRUPT, "decoded fragment %s differs from the stripe descriptor",
+				stripe.FragmentID(index),
+			)
 		}
 	}
 	return fragments, nil
@@ -134,7 +145,8 @@ func (r *reading) run(ctx context.Context) error {
 		if r.required&lost != 0 && len(r.blocks)-lost.CountFragments() < dataCount {
 			return r.describeFailures()
 		}
-		if err := r.checkDeadline(ctx, r.transfer.Timeout); err != nil {
+		err := r.checkDeadline(ctx, r.transfer.Timeout)
+		if err != nil {
 			return fmt.Errorf("read fragments: %w", err)
 		}
 		r.hedgeStragglers()
@@ -267,7 +279,8 @@ func (r *reading) recordCall(read *call) {
 		// The replacement displaces a hedge. It is sent even without budget, since each disk fails a read only once.
 		r.acquireBudget(1)
 	}
-	if code := protocol.GetCode(read.err); code == protocol.Code_CORRUPT || code == protocol.Code_NOT_FOUND {
+	code := protocol.GetCode(read.err)
+	if code == protocol.Code_CORRUPT || code == protocol.Code_NOT_FOUND {
 		r.reportFragment(read)
 	}
 }
@@ -283,7 +296,8 @@ func (r *reading) reportFragment(bad *call) {
 	}
 	shardID := bad.fragmentID.AttemptID().ShardID(r.view.Settings().ShardCount)
 	for _, replica := range r.view.Group(shardID).GetReplicas() {
-		if node := r.view.Node(replica.NodeID()); node != nil {
+		node := r.view.Node(replica.NodeID())
+		if node != nil {
 			r.pool.Send(node.Address, request)
 		}
 	}
@@ -312,7 +326,9 @@ func (r *reading) describeFailures() error {
 		if isRefusal(read.err) || protocol.GetCode(read.err) == protocol.Code_OVERLOADED {
 			return fmt.Errorf("read fragment %s from disk %d: %w", read.fragmentID, read.diskID, read.err)
 		}
-		descriptions = append(descriptions, fmt.Sprintf("fragment %d on disk %d: %v", read.fragmentIndex, read.diskID, read.err))
+		descriptions = append(
+			descriptions, fmt.Sprintf("fragment %d on disk %d: %v", read.fragmentIndex, read.diskID, read.err),
+		)
 	}
 	return fmt.Errorf("%w: the stripe at offset %d needs %d of its %d fragments (%s)",
 		ErrUnreadable, r.stripe.Offset, r.stripe.DataFragmentCount, len(r.blocks), strings.Join(descriptions, "; "))

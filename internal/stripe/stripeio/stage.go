@@ -58,7 +58,8 @@ type staging struct {
 // them, and the storage servers collect the other copies.
 func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data []byte) (*protocol.Stripe, error) {
 	settings := t.router.View().Settings()
-	dataCount, parityCount := erasure.ChooseDataFragmentCount(len(data), settings), int(settings.ParityFragmentCount)
+	dataCount := erasure.ChooseDataFragmentCount(len(data), settings)
+	parityCount := int(settings.ParityFragmentCount)
 	span := tracing.StartSpan(ctx, "encode")
 	fragments, tables, scratch := encodeStripe(attemptID, data, dataCount, parityCount)
 	span.End()
@@ -83,7 +84,8 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 	span = tracing.StartSpan(ctx, "write_fragments")
 	defer span.EndWait(s.callLog) // It runs after close, which logs the unanswered calls.
 	defer s.close()
-	if err := s.run(ctx); err != nil {
+	err := s.run(ctx)
+	if err != nil {
 		return nil, fmt.Errorf("stage %d+%d fragments: %w", dataCount, parityCount, err)
 	}
 	s.recordSuccess()
@@ -101,12 +103,14 @@ func (s *staging) getTable(fragmentIndex int) []byte {
 func (s *staging) run(ctx context.Context) error {
 	for {
 		if !time.Now().Before(s.retryAt) {
-			if err := s.startUnassigned(); err != nil {
+			err := s.startUnassigned()
+			if err != nil {
 				return s.addLastFailure(err)
 			}
 		}
 		maxDelay := s.getCheckDelay()
-		if retryDelay := time.Until(s.retryAt); retryDelay > 0 {
+		retryDelay := time.Until(s.retryAt)
+		if retryDelay > 0 {
 			maxDelay = min(maxDelay, retryDelay)
 		}
 		for _, completed := range s.wait(ctx, s.missingCount, maxDelay) {
@@ -118,7 +122,8 @@ func (s *staging) run(ctx context.Context) error {
 		if s.refusalCount > s.parityCount {
 			return s.lastFailure
 		}
-		if err := s.checkDeadline(ctx, s.transfer.Timeout); err != nil {
+		err := s.checkDeadline(ctx, s.transfer.Timeout)
+		if err != nil {
 			return s.addLastFailure(err)
 		}
 		s.hedgeStragglers()
@@ -177,9 +182,10 @@ func (s *staging) avoidClassOf(fullDiskID protocol.DiskID) {
 func (s *staging) startUnassigned() error {
 	pickers := s.transfer.getPickers()
 	if len(s.calls) == 0 {
-		diskIDs, _ := pickers.primary.PreferClass(s.class).Pick(len(s.fragments), nil, func(diskID protocol.DiskID) bool {
-			return s.transfer.getHealth(pickers.view, s.tracker, diskID) == down
-		})
+		diskIDs, _ := pickers.primary.PreferClass(s.class).Pick(len(s.fragments), nil,
+			func(diskID protocol.DiskID) bool {
+				return s.transfer.getHealth(pickers.view, s.tracker, diskID) == down
+			})
 		s.replaceSlowDisks(pickers, diskIDs, nil)
 		for index, diskID := range diskIDs {
 			s.startWrite(pickers, index, diskID)
@@ -190,7 +196,9 @@ func (s *staging) startUnassigned() error {
 		return s.scheduleRetry(protocol.Errorf(protocol.Code_UNAVAILABLE, "storage servers keep failing the writes"))
 	}
 	for index, diskID := range s.stripe.DiskIds {
-		if diskID != 0 || slices.ContainsFunc(s.calls, func(c *call) bool { return c.isInFlight && c.fragmentIndex == index }) {
+		if diskID != 0 || slices.ContainsFunc(s.calls, func(c *call) bool {
+			return c.isInFlight && c.fragmentIndex == index
+		}) {
 			continue
 		}
 		diskID, err := s.pickDisk(pickers, index, down)
@@ -216,7 +224,9 @@ func (s *staging) scheduleRetry(cause error) error {
 // pickDisk returns a disk for one fragment that is as healthy as possible, and no
 // worse than worstHealth. The placement rule holds whichever writes in flight win.
 func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth health) (protocol.DiskID, error) {
-	keptDiskIDs := slices.DeleteFunc(slices.Clone(s.stripe.DiskIds), func(diskID protocol.DiskID) bool { return diskID == 0 })
+	keptDiskIDs := slices.DeleteFunc(slices.Clone(s.stripe.DiskIds), func(diskID protocol.DiskID) bool {
+		return diskID == 0
+	})
 	for _, call := range s.calls {
 		if call.isInFlight && call.fragmentIndex != fragmentIndex && s.stripe.DiskIds[call.fragmentIndex] == 0 {
 			keptDiskIDs = append(keptDiskIDs, call.diskID)
@@ -235,7 +245,9 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 			return diskIDs[0], nil
 		}
 		if allowedHealth == worstHealth {
-			return 0, protocol.Errorf(protocol.Code_UNAVAILABLE, "too few storage servers are usable in distinct failure domains")
+			return 0, protocol.Errorf(
+				protocol.Code_UNAVAILABLE, "too few storage servers are usable in distinct failure domains",
+			)
 		}
 	}
 }
@@ -298,7 +310,9 @@ func (s *staging) hedgeStragglers() {
 
 func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID protocol.DiskID) {
 	attemptID := protocol.AttemptID(s.stripe.AttemptId)
-	write := &call{fragmentIndex: fragmentIndex, diskID: diskID, fragmentID: protocol.NewFragmentID(attemptID, fragmentIndex)}
+	write := &call{
+		fragmentIndex: fragmentIndex, diskID: diskID, fragmentID: protocol.NewFragmentID(attemptID, fragmentIndex),
+	}
 	s.start(pickers.view, write, rpc.Request{
 		Method: protocol.Method_WRITE_FRAGMENT,
 		Message: &protocol.WriteFragmentRequest{

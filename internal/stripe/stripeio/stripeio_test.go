@@ -32,7 +32,9 @@ func TestHealthyTransfersSendOnlyTheNeededRequests(t *testing.T) {
 }
 
 func TestStageReplacesFailedServers(t *testing.T) {
-	for _, code := range []protocol.Code{protocol.Code_DISK_FULL, protocol.Code_DISK_OFFLINE, protocol.Code_OVERLOADED, protocol.Code_UNAUTHENTICATED} {
+	for _, code := range []protocol.Code{
+		protocol.Code_DISK_FULL, protocol.Code_DISK_OFFLINE, protocol.Code_OVERLOADED, protocol.Code_UNAUTHENTICATED,
+	} {
 		runWithServers(t, func(f *fixture) {
 			f.network.Crash(getHostName(1))
 			f.update(func() { f.failures[2] = protocol.Errorf(code, "injected") })
@@ -85,7 +87,8 @@ func (f *fixture) setLatencies(latency time.Duration) {
 
 // runLoad starts one put and one get every millisecond, and returns their sorted latencies.
 func (f *fixture) runLoad(stripes []*protocol.Stripe, pairCount int) (putLatencies, getLatencies []time.Duration) {
-	putLatencies, getLatencies = make([]time.Duration, pairCount), make([]time.Duration, pairCount)
+	putLatencies = make([]time.Duration, pairCount)
+	getLatencies = make([]time.Duration, pairCount)
 	var group sync.WaitGroup
 	for index := range pairCount {
 		group.Go(func() {
@@ -124,7 +127,10 @@ func TestSlowAndPausedServersAreHedged(t *testing.T) {
 		f.network.Stall(getHostName(2))
 		var puts, gets []time.Duration
 		requestCount := f.countRequests(func() { puts, gets = f.runLoad(stripes, 1500) })
-		f.t.Logf("%d requests; put p90 %s, p99 %s, max %s; get p90 %s, p99 %s, max %s", requestCount, puts[1350], puts[1485], puts[1499], gets[1350], gets[1485], gets[1499])
+		f.t.Logf(
+			"%d requests; put p90 %s, p99 %s, max %s; get p90 %s, p99 %s, max %s", requestCount, puts[1350], puts[1485],
+			puts[1499], gets[1350], gets[1485], gets[1499],
+		)
 		require.Less(f.t, max(puts[1499], gets[1499]), 300*time.Millisecond)
 		require.Less(f.t, max(puts[1350], gets[1350]), 2*normalLatency, "the slow servers were not avoided")
 	})
@@ -205,7 +211,9 @@ func TestTransfersEndAtTheTimeoutOrTheDeadline(t *testing.T) {
 
 func TestReadDecodesAroundEveryKindOfDamageAndReportsIt(t *testing.T) {
 	damages := map[string]func(f *fixture, stripe *protocol.Stripe, index int){
-		"flipped bit": func(f *fixture, stripe *protocol.Stripe, index int) { f.getFragment(stripe, index).data[9] ^= 1 },
+		"flipped bit": func(f *fixture, stripe *protocol.Stripe, index int) {
+			f.getFragment(stripe, index).data[9] ^= 1
+		},
 		"truncated": func(f *fixture, stripe *protocol.Stripe, index int) {
 			stored := f.getFragment(stripe, index)
 			stored.data = stored.data[:checksum.BlockSize]
@@ -213,7 +221,9 @@ func TestReadDecodesAroundEveryKindOfDamageAndReportsIt(t *testing.T) {
 		"consistent with another table": func(f *fixture, stripe *protocol.Stripe, index int) {
 			stored := f.getFragment(stripe, index)
 			stored.data[9] ^= 1
-			stored.table = checksum.AppendTable(nil, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), index), stored.data)
+			stored.table = checksum.AppendTable(
+				nil, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), index), stored.data,
+			)
 		},
 		"misplaced": func(f *fixture, stripe *protocol.Stripe, index int) {
 			*f.getFragment(stripe, index) = *f.getFragment(stripe, 5)
@@ -254,7 +264,9 @@ func TestReadFragmentsRebuildsDataAndParity(t *testing.T) {
 		fragments, err := f.transfer.ReadFragments(f.t.Context(), stripe, indexes)
 		require.NoError(f.t, err)
 		for position, index := range indexes {
-			require.True(f.t, slices.Equal(f.getFragment(stripe, index).data, fragments[position].Bytes), "fragment %d", index)
+			require.True(
+				f.t, slices.Equal(f.getFragment(stripe, index).data, fragments[position].Bytes), "fragment %d", index,
+			)
 		}
 
 		stripe.Checksums[5]++

@@ -85,7 +85,8 @@ func (t *Transfer) PreconnectServers() {
 func (t *Transfer) GetHedgeCount() int64 { return t.hedgeCount.Load() }
 
 func (t *Transfer) getPickers() *pickers {
-	view, cached := t.router.View(), t.pickers.Load()
+	view := t.router.View()
+	cached := t.pickers.Load()
 	if cached == nil || cached.view != view {
 		cached = &pickers{
 			view, placement.NewPicker(view), placement.NewFallbackPicker(view), placement.NewCacheRing(view),
@@ -124,5 +125,6 @@ func (t *Transfer) getServerHealth(tracker *tracker, node *protocol.Node) health
 // isRefusal reports whether err concerns the caller's access, so that no other server would accept the request.
 func isRefusal(err error) bool {
 	code := protocol.GetCode(err)
-	return code == protocol.Code_PERMISSION_DENIED || code == protocol.Code_UNAUTHENTICATED || code == protocol.Code_BUCKET_NOT_FOUND
+	return code == protocol.Code_PERMISSION_DENIED || code == protocol.Code_UNAUTHENTICATED ||
+		code == protocol.Code_BUCKET_NOT_FOUND
 }

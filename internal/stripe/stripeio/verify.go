@@ -11,5 +11,7 @@ func verifyBlocks(stripe *protocol.Stripe, fragmentIndex, firstBlock int, table,
 	if checksum.HashTable(table) != stripe.Checksums[fragmentIndex] {
 		return protocol.Errorf(protocol.Code_CORRUPT, "checksum table differs from the stripe descriptor")
 	}
-	return checksum.VerifyBlocks(table, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), fragmentIndex), firstBlock, data)
+	return checksum.VerifyBlocks(
+		table, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), fragmentIndex), firstBlock, data,
+	)
 }

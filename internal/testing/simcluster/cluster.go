@@ -73,7 +73,10 @@ func Start(t testing.TB, configure func(*Options)) *Cluster {
 	if configure != nil {
 		configure(&options)
 	}
-	c := &Cluster{Network: simnet.New(), t: t, options: options, inventory: inventory.Inventory{TLS: &options.TLS, Settings: options.Settings}}
+	c := &Cluster{
+		Network: simnet.New(), t: t, options: options,
+		inventory: inventory.Inventory{TLS: &options.TLS, Settings: options.Settings},
+	}
 	c.addedCounts = map[string]int{}
 	for _, role := range slices.Concat(
 		slices.Repeat([]string{config.RoleMetadata}, options.MetadataCount),
@@ -133,7 +136,9 @@ func (c *Cluster) RemoveNode(name string) {
 func (c *Cluster) addServer(role string) {
 	c.addedCounts[role]++
 	name := fmt.Sprintf("%s-%d", role, c.addedCounts[role])
-	server := config.Server{Name: name, Role: role, Address: name + ":7400", DataDirectory: DataDirectory, CacheSize: 8 << 20}
+	server := config.Server{
+		Name: name, Role: role, Address: name + ":7400", DataDirectory: DataDirectory, CacheSize: 8 << 20,
+	}
 	if c.options.ConfigureServer != nil {
 		c.options.ConfigureServer(&server)
 	}
@@ -151,7 +156,10 @@ func (c *Cluster) applyInventory() {
 		simulated.Config.MetadataAddresses = deployment.Client.MetadataAddresses
 	}
 	for _, nodeConfig := range deployment.Nodes[len(c.nodes):] {
-		simulated := &Node{Config: nodeConfig, cluster: c, fileSystem: cmp.Or(c.options.FileSystems[nodeConfig.Name], filesystem.NewMemory())}
+		simulated := &Node{
+			Config: nodeConfig, cluster: c,
+			fileSystem: cmp.Or(c.options.FileSystems[nodeConfig.Name], filesystem.NewMemory()),
+		}
 		c.nodes = append(c.nodes, simulated)
 	}
 }
@@ -160,7 +168,9 @@ func (c *Cluster) applyInventory() {
 func (c *Cluster) ListNodes(role string) []*Node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(simulated *Node) bool { return role != "" && simulated.Config.Role != role })
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(simulated *Node) bool {
+		return role != "" && simulated.Config.Role != role
+	})
 }
 
 // GetNode returns the node with a name.
@@ -239,7 +249,8 @@ func (c *Cluster) WaitUntilReady() {
 	c.t.Helper()
 	c.WaitUntil(readinessTimeout, func() error {
 		for _, simulated := range c.ListNodes("") {
-			if running := simulated.GetRunning(); running != nil && !running.IsReady() {
+			running := simulated.GetRunning()
+			if running != nil && !running.IsReady() {
 				return fmt.Errorf("node %s is not ready", simulated.Config.Name)
 			}
 		}

@@ -43,7 +43,8 @@ func (n *Node) startProcess() error {
 		WallClock: func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
 		Logger:    n.cluster.newLogger(),
 	}
-	if configure := n.cluster.options.ConfigureEnvironment; configure != nil {
+	configure := n.cluster.options.ConfigureEnvironment
+	if configure != nil {
 		configure(n.Config.Name, &environment)
 	}
 	running, err := node.Start(n.Config, environment)
@@ -58,7 +59,8 @@ func (n *Node) startProcess() error {
 // closeOnFailure acts like the exit of a failed process. A failed Pebble retries its
 // compactions without a pause until it is closed, which would stop simulated time.
 func (n *Node) closeOnFailure(running *node.Node) (closeNow func()) {
-	requested, closed := make(chan struct{}), make(chan struct{})
+	requested := make(chan struct{})
+	closed := make(chan struct{})
 	go func() {
 		defer close(closed)
 		select {
@@ -116,7 +118,8 @@ func (n *Node) ReplaceDisk(fileSystem *filesystem.Memory) {
 
 // Shutdown stops the server gracefully.
 func (n *Node) Shutdown() (err error) {
-	if running := n.GetRunning(); running != nil {
+	running := n.GetRunning()
+	if running != nil {
 		err = running.Shutdown()
 	}
 	n.Kill()

@@ -63,7 +63,8 @@ type pipe struct {
 // scheduleArrivalLocked returns when byteCount bytes that are written to p now can be read.
 func (n *Network) scheduleArrivalLocked(p *pipe, byteCount int) time.Time {
 	departureTime := time.Now()
-	if bytesPerSecond := n.bandwidths[p.link]; bytesPerSecond > 0 {
+	bytesPerSecond := n.bandwidths[p.link]
+	if bytesPerSecond > 0 {
 		transmissionTime := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
 		departureTime = departureTime.Add(max(time.Until(p.idleTime), 0) + transmissionTime)
 		p.idleTime = departureTime
@@ -76,14 +77,20 @@ func (n *Network) scheduleArrivalLocked(p *pipe, byteCount int) time.Time {
 	return departureTime.Add(n.getDelayLocked(p.link))
 }
 
-func (p *pipe) reset() { p.segments, p.byteCount, p.isReset = nil, 0, true }
+func (p *pipe) reset() {
+	p.segments = nil
+	p.byteCount = 0
+	p.isReset = true
+}
 
 // take moves data of the first segment to target.
 func (p *pipe) take(target []byte) int {
 	first := &p.segments[0]
 	byteCount := copy(target, first.data)
-	if first.data = first.data[byteCount:]; len(first.data) == 0 {
-		first.data, p.segments = nil, p.segments[1:]
+	first.data = first.data[byteCount:]
+	if len(first.data) == 0 {
+		first.data = nil
+		p.segments = p.segments[1:]
 	}
 	p.byteCount -= byteCount
 	p.changed.broadcast()
@@ -100,17 +107,23 @@ type connection struct {
 }
 
 func newConnectionPair(dialer *Host, l *listener) (client, server *connection) {
-	toServer, toClient := &pipe{link: link{dialer.name, l.host.name}}, &pipe{link: link{l.host.name, dialer.name}}
+	toServer := &pipe{link: link{dialer.name, l.host.name}}
+	toClient := &pipe{link: link{l.host.name, dialer.name}}
 	clientAddress := net.JoinHostPort(dialer.name, "0")
-	client = &connection{host: dialer, localAddress: clientAddress, remoteAddress: l.address, incoming: toClient, outgoing: toServer}
-	server = &connection{host: l.host, localAddress: l.address, remoteAddress: clientAddress, incoming: toServer, outgoing: toClient}
+	client = &connection{
+		host: dialer, localAddress: clientAddress, remoteAddress: l.address, incoming: toClient, outgoing: toServer,
+	}
+	server = &connection{
+		host: l.host, localAddress: l.address, remoteAddress: clientAddress, incoming: toServer, outgoing: toClient,
+	}
 	dialer.network.connections[client], dialer.network.connections[server] = struct{}{}, struct{}{}
 	return client, server
 }
 
 // canReceiveLocked reports whether data, a close or a reset from the peer can arrive.
 func (c *connection) canReceiveLocked() bool {
-	n, l := c.host.network, c.incoming.link
+	n := c.host.network
+	l := c.incoming.link
 	return !n.isBlockedLocked(l) && !n.stalledHosts[l.from] && !n.stalledHosts[l.to]
 }
 
@@ -119,7 +132,7 @@ func (c *connection) checkLocked(operation string, deadline time.Time) error {
 	switch {
 	case c.incoming.isReaderClosed:
 		return newOpError(operation, c.remoteAddress, net.ErrClosed)
-	case c.isResetLocally || c.incoming.isReset && c.canReceiveLocked():
+	case c.isResetLocally || (c.incoming.isReset && c.canReceiveLocked()):
 		return newOpError(operation, c.remoteAddress, syscall.ECONNRESET)
 	case !deadline.IsZero() && !time.Now().Before(deadline):
 		return newOpError(operation, c.remoteAddress, os.ErrDeadlineExceeded)
@@ -128,11 +141,13 @@ func (c *connection) checkLocked(operation string, deadline time.Time) error {
 }
 
 func (c *connection) Read(target []byte) (int, error) {
-	mutex, p := &c.host.network.mutex, c.incoming
+	mutex := &c.host.network.mutex
+	p := c.incoming
 	mutex.Lock()
 	defer mutex.Unlock()
 	for {
-		if err := c.checkLocked("read", c.readDeadline); err != nil {
+		err := c.checkLocked("read", c.readDeadline)
+		if err != nil {
 			return 0, err
 		}
 		wakeTime := c.readDeadline
@@ -152,11 +167,13 @@ func (c *connection) Read(target []byte) (int, error) {
 }
 
 func (c *connection) Write(data []byte) (writeCount int, err error) {
-	n, p := c.host.network, c.outgoing
+	n := c.host.network
+	p := c.outgoing
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for writeCount < len(data) {
-		if err := c.checkLocked("write", c.writeDeadline); err != nil {
+		err := c.checkLocked("write", c.writeDeadline)
+		if err != nil {
 			return writeCount, err
 		}
 		if p.isReaderClosed && c.canReceiveLocked() {
@@ -183,7 +200,8 @@ func (c *connection) Close() error {
 }
 
 func (c *connection) closeLocked() {
-	c.incoming.isReaderClosed, c.outgoing.isWriterClosed = true, true
+	c.incoming.isReaderClosed = true
+	c.outgoing.isWriterClosed = true
 	c.incoming.changed.broadcast()
 	c.outgoing.changed.broadcast()
 	delete(c.host.network.connections, c)

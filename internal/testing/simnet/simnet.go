@@ -164,11 +164,12 @@ func (n *Network) crashLocked(name string) {
 
 func (n *Network) isBlockedLocked(l link) bool {
 	return n.poweredOffHosts[l.from] || n.poweredOffHosts[l.to] ||
-		l.from != l.to && (n.blockedLinks[l] || n.isolatedHosts[l.from] || n.isolatedHosts[l.to])
+		(l.from != l.to && (n.blockedLinks[l] || n.isolatedHosts[l.from] || n.isolatedHosts[l.to]))
 }
 
 func (n *Network) getDelayLocked(l link) time.Duration {
-	if delay, isSet := n.delays[l]; isSet {
+	delay, isSet := n.delays[l]
+	if isSet {
 		return delay
 	}
 	return n.defaultDelay
@@ -202,7 +203,8 @@ func (h *Host) Listen(address string) (net.Listener, error) {
 		return nil, newOpError("listen", address, syscall.EADDRINUSE)
 	}
 	l := &listener{host: h, address: address}
-	n.listeners[address], n.addressOwners[address] = l, h.name
+	n.listeners[address] = l
+	n.addressOwners[address] = h.name
 	return l, nil
 }
 
@@ -213,7 +215,8 @@ func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
 	defer n.mutex.Unlock()
 	for {
 		owner := n.addressOwners[address]
-		switch l := n.listeners[address]; {
+		l := n.listeners[address]
+		switch {
 		case ctx.Err() != nil:
 			return nil, newOpError("dial", address, ctx.Err())
 		case h.isCrashedLocked():
@@ -268,7 +271,8 @@ func (l *listener) closeLocked() {
 	for _, c := range l.backlog {
 		c.closeLocked()
 	}
-	l.isClosed, l.backlog = true, nil
+	l.isClosed = true
+	l.backlog = nil
 	delete(l.host.network.listeners, l.address)
 	l.changed.broadcast()
 }

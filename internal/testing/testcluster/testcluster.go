@@ -36,7 +36,8 @@ func Main(m *testing.M) int {
 	Executable = filepath.Join(directory, "cpstore")
 	build := exec.Command("go", "build", "-o", Executable, "github.com/curlew-genomics/cpstore/cmd/cpstore")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := build.CombinedOutput(); err != nil {
+	output, err := build.CombinedOutput()
+	if err != nil {
 		fmt.Fprintf(os.Stderr, "build cpstore: %v\n%s", err, output)
 		return 1
 	}
@@ -49,7 +50,8 @@ func ReservePorts(t testing.TB) int {
 	const firstPort, blockSize, blockCount = 20_000, 101, 120
 	for _, blockIndex := range rand.Perm(blockCount) {
 		basePort := firstPort + blockIndex*blockSize
-		if listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", basePort+blockSize-1)); err == nil {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", basePort+blockSize-1))
+		if err == nil {
 			t.Cleanup(func() { listener.Close() })
 			return basePort
 		}
@@ -136,9 +138,11 @@ func (c *Cluster) GetStatus() (status admin.Status) {
 // RunCommand runs command to its end and captures its output.
 func RunCommand(t testing.TB, command *exec.Cmd) Output {
 	var stdout, stderr bytes.Buffer
-	command.Stdout, command.Stderr = &stdout, &stderr
+	command.Stdout = &stdout
+	command.Stderr = &stderr
 	err := command.Run()
-	if _, hasExited := errors.AsType[*exec.ExitError](err); !hasExited {
+	_, hasExited := errors.AsType[*exec.ExitError](err)
+	if !hasExited {
 		require.NoError(t, err)
 	}
 	return Output{ExitCode: command.ProcessState.ExitCode(), Stdout: stdout.String(), Stderr: stderr.String()}

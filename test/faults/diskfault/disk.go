@@ -81,7 +81,8 @@ func (f *faultyFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	}
 	rules := f.disk.rules.Load()
 	if rules.IsFull || rules.isInFullDirectory(path) {
-		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+		usage.AvailBytes = 0
+		usage.UsedBytes = usage.TotalBytes
 	}
 	return usage, err
 }
@@ -99,13 +100,16 @@ func (f *faultyFS) wrapFile(path string, open func() (vfs.File, error)) (vfs.Fil
 }
 
 func (f *faultyFS) wrapWritableFile(path string, open func() (vfs.File, error)) (vfs.File, error) {
-	if err := f.disk.checkWritable("open", path); err != nil {
+	err := f.disk.checkWritable("open", path)
+	if err != nil {
 		return nil, err
 	}
 	return f.wrapFile(path, open)
 }
 
-func (f *faultyFS) wrapDataFile(path string, open func(string) (filesystem.DataFile, error)) (filesystem.DataFile, error) {
+func (f *faultyFS) wrapDataFile(
+	path string, open func(string) (filesystem.DataFile, error),
+) (filesystem.DataFile, error) {
 	var inner filesystem.DataFile
 	changes, err := f.journal.openFile(path, func() (err error) {
 		inner, err = open(path)
@@ -118,20 +122,25 @@ func (f *faultyFS) wrapDataFile(path string, open func(string) (filesystem.DataF
 }
 
 func (f *faultyFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if _, err := f.Stat(path); err == nil {
-		if err := f.Remove(path); err != nil {
+	_, err := f.Stat(path)
+	if err == nil {
+		err := f.Remove(path)
+		if err != nil {
 			return nil, err
 		}
 	}
 	return f.wrapWritableFile(path, func() (vfs.File, error) { return f.FS.Create(path, category) })
 }
 
-func (f *faultyFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+func (f *faultyFS) OpenReadWrite(
+	path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
 	return f.wrapWritableFile(path, func() (vfs.File, error) { return f.FS.OpenReadWrite(path, category, options...) })
 }
 
 func (f *faultyFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.Rename(oldPath, newPath); err != nil {
+	err := f.Rename(oldPath, newPath)
+	if err != nil {
 		return nil, err
 	}
 	return f.OpenReadWrite(newPath, category)
@@ -142,7 +151,8 @@ func (f *faultyFS) OpenDir(path string) (vfs.File, error) {
 }
 
 func (f *faultyFS) CreateDataFile(path string) (filesystem.DataFile, error) {
-	if err := f.disk.checkWritable("open", path); err != nil {
+	err := f.disk.checkWritable("open", path)
+	if err != nil {
 		return nil, err
 	}
 	return f.wrapDataFile(path, f.FS.CreateDataFile)
@@ -204,7 +214,8 @@ func (h *handle) syncFile(sync func() error) error {
 // writeFile calls write with the offset and the length that the rules allow.
 func (h *handle) writeFile(offset, length int64, write func(offset, length int64) error) error {
 	h.owner.disk.waitWhileHung(h.path, false)
-	if err := h.owner.disk.checkWritable("write", h.path); err != nil {
+	err := h.owner.disk.checkWritable("write", h.path)
+	if err != nil {
 		return err
 	}
 	rules := h.getRules()

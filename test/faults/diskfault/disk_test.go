@@ -20,7 +20,8 @@ func TestCutPowerDropsOnlyUnsyncedChanges(t *testing.T) {
 		0: {"data": "synced", "replaced": "old"},
 		1: {"data": "sXXced and more", "replaced": "new", "created": ""},
 	} {
-		directory, journal := t.TempDir(), NewJournal()
+		directory := t.TempDir()
+		journal := NewJournal()
 		fileSystem := NewDisk().Wrap(filesystem.NewOS(), journal)
 		getPath := func(name string) string { return filepath.Join(directory, name) }
 		data, err := fileSystem.CreateDataFile(getPath("data"))
@@ -56,7 +57,8 @@ func TestCutPowerDropsOnlyUnsyncedChanges(t *testing.T) {
 }
 
 func TestRulesAndFlipsChangeFiles(t *testing.T) {
-	disk, memory := NewDisk(), filesystem.NewMemory()
+	disk := NewDisk()
+	memory := filesystem.NewMemory()
 	file, err := disk.Wrap(memory, nil).CreateDataFile("/data")
 	require.NoError(t, err)
 	const offset = 100 * filesystem.PageSize

@@ -64,7 +64,8 @@ func (j *Journal) runRecorded(action func() error, record func()) error {
 }
 
 func (j *Journal) getListLocked(path string) *changeList {
-	if path = filepath.Clean(path); j.changesByPath[path] == nil {
+	path = filepath.Clean(path)
+	if j.changesByPath[path] == nil {
 		j.changesByPath[path] = &changeList{path: path}
 	}
 	return j.changesByPath[path]
@@ -81,7 +82,8 @@ func (j *Journal) openFile(path string, open func() error) (list *changeList, er
 	}
 	_, statErr := os.Stat(path)
 	err = j.runRecorded(open, func() {
-		if list = j.getListLocked(path); statErr != nil {
+		list = j.getListLocked(path)
+		if statErr != nil {
 			j.addEntryChangeLocked(path, func() error { return os.Remove(path) })
 		}
 	})
@@ -94,7 +96,9 @@ func (j *Journal) removePath(path string, remove func() error) error {
 
 // forgetLocked makes durable the changes at and below path, and the earlier ones of its directory.
 func (j *Journal) forgetLocked(path string) {
-	maps.DeleteFunc(j.changesByPath, func(listed string, _ *changeList) bool { return listed == path || strings.HasPrefix(listed, path+"/") })
+	maps.DeleteFunc(j.changesByPath, func(listed string, _ *changeList) bool {
+		return listed == path || strings.HasPrefix(listed, path+"/")
+	})
 	directory := j.getListLocked(filepath.Dir(path))
 	directory.changes, directory.durableCount = nil, directory.durableCount+len(directory.changes)
 }
@@ -105,7 +109,8 @@ func (j *Journal) renamePath(oldPath, newPath string, rename func() error) error
 	}
 	replacedData, replacedErr := os.ReadFile(newPath)
 	return j.runRecorded(rename, func() {
-		if info, err := os.Stat(newPath); err != nil || info.IsDir() {
+		info, err := os.Stat(newPath)
+		if err != nil || info.IsDir() {
 			j.forgetLocked(oldPath)
 			return
 		}
@@ -116,7 +121,8 @@ func (j *Journal) renamePath(oldPath, newPath string, rename func() error) error
 		}
 		list.path, j.changesByPath[newPath] = newPath, list
 		j.addEntryChangeLocked(newPath, func() error {
-			if err := os.Rename(newPath, oldPath); err != nil || replacedErr != nil {
+			err := os.Rename(newPath, oldPath)
+			if err != nil || replacedErr != nil {
 				return err
 			}
 			return os.WriteFile(newPath, replacedData, 0o600)
@@ -132,17 +138,20 @@ func (j *Journal) writeRange(list *changeList, offset, length int64, write func(
 	path := list.path
 	j.mutex.Unlock()
 	recorded := change{offset: offset, length: length}
-	if info, err := os.Stat(path); err == nil {
+	info, err := os.Stat(path)
+	if err == nil {
 		recorded.previousSize = info.Size()
 	}
-	if overlap := min(length, recorded.previousSize-offset); overlap > 0 {
+	overlap := min(length, recorded.previousSize-offset)
+	if overlap > 0 {
 		previous, err := os.Open(path)
 		if err != nil {
 			return err
 		}
 		recorded.previousData = make([]byte, overlap)
 		_, err = previous.ReadAt(recorded.previousData, offset)
-		if err := errors.Join(err, previous.Close()); err != nil {
+		err = errors.Join(err, previous.Close())
+		if err != nil {
 			return err
 		}
 	}
@@ -157,7 +166,8 @@ func (j *Journal) countChanges(list *changeList) (count int) {
 func (j *Journal) markDurable(list *changeList, count int) {
 	_ = j.runRecorded(func() error { return nil }, func() {
 		if count > list.durableCount {
-			list.changes, list.durableCount = slices.Delete(list.changes, 0, count-list.durableCount), count
+			list.changes = slices.Delete(list.changes, 0, count-list.durableCount)
+			list.durableCount = count
 		}
 	})
 }
@@ -172,15 +182,18 @@ func (j *Journal) CutPower(survivalProbability float64) (writeCount int, err err
 		switch {
 		case len(list.changes) == 0:
 		case list.changes[0].undoEntry == nil:
-			writeCount, err = writeCount+len(list.changes), errors.Join(err, list.undoWrites(isDropped))
+			writeCount += len(list.changes)
+			err = errors.Join(err, list.undoWrites(isDropped))
 		default:
-			if index := slices.IndexFunc(list.changes, func(change) bool { return isDropped() }); index >= 0 {
+			index := slices.IndexFunc(list.changes, func(change) bool { return isDropped() })
+			if index >= 0 {
 				entryChanges = append(entryChanges, list.changes[index:]...)
 			}
 		}
 	}
 	for _, undone := range slices.Backward(entryChanges) {
-		if undoErr := undone.undoEntry(); !errors.Is(undoErr, fs.ErrNotExist) {
+		undoErr := undone.undoEntry()
+		if !errors.Is(undoErr, fs.ErrNotExist) {
 			err = errors.Join(err, undoErr)
 		}
 	}
@@ -207,18 +220,23 @@ func (l *changeList) undoWrites(isDropped func() bool) error {
 	// A page keeps all of its writes or none.
 	isDroppedByPage := map[int64]bool{}
 	for _, undone := range slices.Backward(l.changes) {
-		previous := append(undone.previousData, make([]byte, undone.length-int64(len(undone.previousData)))...) //nolint:gocritic // The change is not used again.
+		//nolint:gocritic // The change is not used again.
+		previous := append(undone.previousData, make([]byte, undone.length-int64(len(undone.previousData)))...)
 		for offset := undone.offset; len(previous) > 0; {
-			page, count := offset/filesystem.PageSize, min(int64(len(previous)), filesystem.PageSize-offset%filesystem.PageSize)
-			if _, isDecided := isDroppedByPage[page]; !isDecided {
+			page := offset / filesystem.PageSize
+			count := min(int64(len(previous)), filesystem.PageSize-offset%filesystem.PageSize)
+			_, isDecided := isDroppedByPage[page]
+			if !isDecided {
 				isDroppedByPage[page] = isDropped()
 			}
 			if isDroppedByPage[page] {
-				if _, err := file.WriteAt(previous[:count], offset); err != nil {
+				_, err := file.WriteAt(previous[:count], offset)
+				if err != nil {
 					return err
 				}
 			}
-			offset, previous = offset+count, previous[count:]
+			offset += count
+			previous = previous[count:]
 		}
 	}
 	return file.Truncate(size)

@@ -137,7 +137,9 @@ var mutants = []mutant{
 		faultKinds:       "total-power-loss",
 		simulatedFlags:   []string{"-duration=0s"},
 		expectedPromises: []history.Promise{history.Durability},
-		substitutions:    []substitution{{"internal/storage/segment/committer.go", "\t\terr = c.file.SyncData()\n", ""}},
+		substitutions: []substitution{
+			{"internal/storage/segment/committer.go", "\t\terr = c.file.SyncData()\n", ""},
+		},
 	},
 	{
 		name:             "leader-fsync",
@@ -185,7 +187,7 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.ExactlyOnce, history.Monotonicity, history.Linearizability},
 		substitutions: []substitution{
 			{"internal/metadata/control/bucket.go", "(tombstone != nil) && !tombstone.IsIdRetired", "false"},
-			{"internal/metadata/shard/outcome.go", "t.checkBucket(); err != nil {", "t.checkBucket(); false {"},
+			{"internal/metadata/shard/outcome.go", "t.checkBucket()\n\t\tif ", "t.checkBucket(); if false && "},
 		},
 	},
 	{
@@ -236,7 +238,10 @@ var mutants = []mutant{
 		expectedPromises: []history.Promise{history.Healing},
 		// Each batch omits the first entry of each disk.
 		substitutions: []substitution{
-			{"internal/metadata/shard/index_write.go", "diskID, entriesByDisk[diskID])", "diskID, entriesByDisk[diskID][1:])"},
+			{
+				"internal/metadata/shard/index_write.go", "diskID, entriesByDisk[diskID])",
+				"diskID, entriesByDisk[diskID][1:])",
+			},
 			{"internal/metadata/shard/index_read.go", "Assert(isMatched ||", "Assert(true ||"},
 		},
 	},

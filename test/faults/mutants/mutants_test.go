@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
@@ -39,7 +40,7 @@ func (m mutant) writeOverlay(t *testing.T) string {
 		require.NoError(t, err)
 		source, err := os.ReadFile(cmp.Or(replacements[path], path))
 		require.NoError(t, err)
-		require.Equal(t, 1, strings.Count(string(source), change.original),
+		assert.Equal(t, 1, strings.Count(string(source), change.original),
 			"mutant %s: occurrences of %q in %s", m.name, change.original, change.path)
 		mutated := strings.Replace(string(source), change.original, change.replacement, 1)
 		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
@@ -63,7 +64,8 @@ func (m mutant) buildExecutable(t *testing.T, packagePath string, verb ...string
 	path := filepath.Join(t.TempDir(), "mutant")
 	flags := []string{"-tags", "assertions", "-overlay", m.writeOverlay(t), "-o", path, packagePath}
 	build := exec.Command("go", slices.Concat(verb, flags)...)
-	build.Dir, build.Env = moduleRoot, append(os.Environ(), "CGO_ENABLED=0")
+	build.Dir = moduleRoot
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path

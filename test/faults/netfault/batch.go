@@ -75,7 +75,8 @@ func splitBatch(batch []byte) (messages []raftMessage) {
 
 func describeChange(data []byte) string {
 	change := new(raftpb.ConfChangeV2)
-	if err := proto.Unmarshal(data, change); err != nil {
+	err := proto.Unmarshal(data, change)
+	if err != nil {
 		panic(fmt.Errorf("decode a configuration entry: %w", err))
 	}
 	_, isEnteringJoint := change.EnterJoint()

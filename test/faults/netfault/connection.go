@@ -76,7 +76,8 @@ func (c *connection) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	sent := data
-	if duplicates := c.duplicator.observeSent(data, rule, c.links.random); len(duplicates) > 0 {
+	duplicates := c.duplicator.observeSent(data, rule, c.links.random)
+	if len(duplicates) > 0 {
 		sent = slices.Concat(data, duplicates)
 	}
 	sent = c.filterSent(sent, rule.Batches)
@@ -124,10 +125,11 @@ func (c *connection) deliverQueue(next segment) {
 		_ = c.SetWriteDeadline(time.Time{})
 		c.mutex.Lock()
 		c.queue[0], c.queue, c.queuedBytes = segment{}, c.queue[1:], c.queuedBytes-len(next.data)
-		if isEmpty = len(c.queue) == 0; !isEmpty {
+		isEmpty = len(c.queue) == 0
+		if !isEmpty {
 			next = c.queue[0]
 		}
-		if err != nil || isEmpty && c.isClosed {
+		if err != nil || (isEmpty && c.isClosed) {
 			c.Conn.Close()
 		}
 		c.mutex.Unlock()

@@ -50,22 +50,27 @@ func (s *frameScanner) isAtBoundary() bool {
 // scan passes on each frame's header, and then the pieces of its body.
 func (s *frameScanner) scan(data []byte, onHeader, onBody func([]byte)) {
 	for len(data) > 0 && !s.isForeign {
-		if count := min(s.remainingBytes, len(data)); count > 0 {
+		count := min(s.remainingBytes, len(data))
+		if count > 0 {
 			onBody(data[:count])
-			data, s.remainingBytes = data[count:], s.remainingBytes-count
+			data = data[count:]
+			s.remainingBytes -= count
 			continue
 		}
 		headerBytes := frameHeaderBytes
 		if s.handshakeCount < handshakeMessageCount {
 			headerBytes = handshakeHeaderBytes
 		}
-		count := min(headerBytes-len(s.header), len(data))
-		if s.header, data = append(s.header, data[:count]...), data[count:]; len(s.header) < headerBytes {
+		count = min(headerBytes-len(s.header), len(data))
+		s.header, data = append(s.header, data[:count]...), data[count:]
+		if len(s.header) < headerBytes {
 			return
 		}
 		if headerBytes == handshakeHeaderBytes {
 			s.handshakeCount++
-			s.isForeign, s.remainingBytes = string(s.header[:4]) != handshakeMagic, int(binary.BigEndian.Uint16(s.header[6:]))
+			s.isForeign, s.remainingBytes = string(s.header[:4]) != handshakeMagic, int(
+				binary.BigEndian.Uint16(s.header[6:]),
+			)
 		} else {
 			s.remainingBytes = getBodyBytes(s.header)
 			onHeader(s.header)
@@ -98,10 +103,14 @@ func (d *duplicator) observeSent(data []byte, rule Rule, random simnet.Random) (
 	d.sent.scan(data, func(header []byte) {
 		d.copying = nil
 		kind := binary.BigEndian.Uint16(header)
-		if rule.DuplicateProbability == 0 || kind > kindOneWay || len(d.held) == maxHeldDuplicateCount || random.Float64() >= rule.DuplicateProbability {
+		if rule.DuplicateProbability == 0 || kind > kindOneWay || len(d.held) == maxHeldDuplicateCount ||
+			random.Float64() >= rule.DuplicateProbability {
 			return
 		}
-		d.copying = &duplicate{frame: slices.Clone(header), dueTime: time.Now().Add(time.Duration(math.Pow(random.Float64(), 4) * float64(rule.MaxDuplicateDelay)))}
+		d.copying = &duplicate{
+			frame:   slices.Clone(header),
+			dueTime: time.Now().Add(time.Duration(math.Pow(random.Float64(), 4) * float64(rule.MaxDuplicateDelay))),
+		}
 		if kind == kindRequest {
 			d.copying.awaitedCallID = binary.BigEndian.Uint64(header[callIDOffset:])
 		}

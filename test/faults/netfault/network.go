@@ -63,7 +63,8 @@ func (l *Links) SetSeed(seed uint64) { l.random.SetSeed(seed) }
 
 // SetRules replaces every rule, for open connections too.
 func (l *Links) SetRules(byAddress map[string]Rule) {
-	if previous := l.rules.Swap(&ruleSet{byAddress, make(chan struct{})}); previous != nil {
+	previous := l.rules.Swap(&ruleSet{byAddress, make(chan struct{})})
+	if previous != nil {
 		close(previous.replaced)
 	}
 }
@@ -72,7 +73,8 @@ func (l *Links) SetRules(byAddress map[string]Rule) {
 func (l *Links) waitForRule(address string, done <-chan struct{}, isPassable func(Rule) bool) (Rule, bool) {
 	for {
 		rules := l.rules.Load()
-		if rule := rules.byAddress[address]; isPassable(rule) {
+		rule := rules.byAddress[address]
+		if isPassable(rule) {
 			return rule, true
 		}
 		select {
@@ -92,12 +94,17 @@ type network struct {
 }
 
 func (n network) Dial(ctx context.Context, address string) (net.Conn, error) {
-	if _, isOpen := n.links.waitForRule(address, ctx.Done(), func(rule Rule) bool { return !rule.IsSendBlocked && !rule.IsReceiveBlocked }); !isOpen {
+	_, isOpen := n.links.waitForRule(address, ctx.Done(), func(rule Rule) bool {
+		return !rule.IsSendBlocked && !rule.IsReceiveBlocked
+	})
+	if !isOpen {
 		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()}
 	}
 	inner, err := n.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return &connection{Conn: inner, links: n.links, address: address, closed: make(chan struct{}), dequeued: make(chan struct{}, 1)}, nil
+	return &connection{
+		Conn: inner, links: n.links, address: address, closed: make(chan struct{}), dequeued: make(chan struct{}, 1),
+	}, nil
 }

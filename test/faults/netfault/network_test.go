@@ -35,7 +35,8 @@ func connectToServer(t *testing.T, links *Links, registerHandlers func(*rpc.Serv
 	return pool
 }
 
-// TestRulesAffectCalls uses the real transport, so it also fails if the duplicator no longer understands the wire format.
+// TestRulesAffectCalls uses the real transport, so it also fails if the duplicator no longer understands the wire
+// format.
 func TestRulesAffectCalls(t *testing.T) {
 	for name, test := range map[string]struct {
 		rule Rule

@@ -48,7 +48,9 @@ func newBucketSet(options Options) bucketSet {
 		recreated: &bucket{name: prefix + "recreated", deletionRequests: make(chan struct{}, 1)},
 		sequences: &bucket{name: prefix + "sequences"},
 		expiring:  &bucket{name: prefix + "expiring"},
-		retained:  &bucket{name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack},
+		retained: &bucket{
+			name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack,
+		},
 	}
 }
 
@@ -90,10 +92,11 @@ func (w *Workload) createBuckets() error {
 		}
 	}
 	update := client.BucketUpdate{LifecycleRules: &[]client.LifecycleRule{{ObjectAge: expiryAge}}}
-	if err := caller.native.UpdateBucket(caller.ctx, set.expiring.name, update); err != nil {
+	err := caller.native.UpdateBucket(caller.ctx, set.expiring.name, update)
+	if err != nil {
 		return err
 	}
-	_, err := caller.native.Put(caller.ctx, w.buckets.writeOnce.name, pinnedKey, strings.NewReader(""),
+	_, err = caller.native.Put(caller.ctx, w.buckets.writeOnce.name, pinnedKey, strings.NewReader(""),
 		client.PutOptions{})
 	return err
 }

@@ -33,8 +33,8 @@ type key struct {
 	mutex      sync.Mutex
 	operations []history.Operation
 	usedSizes  map[int64]bool
-	// isSettledByID tells for each write ID whether its complete outcome is known.
-	isSettledByID  map[client.WriteID]bool
+	// isResolvedByID tells for each write ID whether its complete outcome is known.
+	isResolvedByID map[client.WriteID]bool
 	finishedWrites []write
 	// newest is the first reply with the highest version.
 	newest history.Operation
@@ -68,8 +68,8 @@ func (k *key) addFinishedWrite(finished write) {
 	k.finishedWrites = append(k.finishedWrites, finished)
 }
 
-// pickSettledWrite draws a finished write, more often a recent one. isFound is false if its outcome is unknown.
-func (k *key) pickSettledWrite(random *rand.Rand) (picked write, isFound bool) {
+// pickResolvedWrite draws a finished write, more often a recent one. isFound is false if its outcome is unknown.
+func (k *key) pickResolvedWrite(random *rand.Rand) (picked write, isFound bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	writeCount := len(k.finishedWrites)
@@ -78,22 +78,22 @@ func (k *key) pickSettledWrite(random *rand.Rand) (picked write, isFound bool) {
 	}
 	laterCount := int(float64(writeCount) * math.Pow(random.Float64(), 3))
 	picked = k.finishedWrites[writeCount-1-laterCount]
-	return picked, k.isSettledByID[picked.WriteID]
+	return picked, k.isResolvedByID[picked.WriteID]
 }
 
 // trackWrite notes a reply about a write ID, and reports whether it is the first.
 func (k *key) trackWrite(operation history.Operation) (isFirst bool) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	wasSettled, isTracked := k.isSettledByID[operation.WriteID]
-	k.isSettledByID[operation.WriteID] = wasSettled || hasCompleteOutcome(operation)
+	wasResolved, isTracked := k.isResolvedByID[operation.WriteID]
+	k.isResolvedByID[operation.WriteID] = wasResolved || hasCompleteOutcome(operation)
 	return !isTracked
 }
 
-func (k *key) isSettled(writeID client.WriteID) bool {
+func (k *key) isResolved(writeID client.WriteID) bool {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.isSettledByID[writeID]
+	return k.isResolvedByID[writeID]
 }
 
 // takeHistory retires the key and returns its history.
@@ -114,7 +114,7 @@ func (k *key) resetHistory() {
 	k.operations = nil
 	k.finishedWrites = nil
 	k.usedSizes = map[int64]bool{}
-	k.isSettledByID = map[client.WriteID]bool{}
+	k.isResolvedByID = map[client.WriteID]bool{}
 	k.contentIDsByWriteID = map[client.WriteID]client.WriteID{}
 }
 
@@ -197,7 +197,8 @@ func (s *keySpace) acquireKey(random *rand.Rand, zipf *rand.Zipf) (acquired *key
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var chosen *group
-	if isCold = len(s.coldGroups) > 0 && random.IntN(8) == 0; isCold {
+	isCold = len(s.coldGroups) > 0 && random.IntN(8) == 0
+	if isCold {
 		chosen = s.coldGroups[random.IntN(len(s.coldGroups))]
 	} else {
 		slotIndex := s.drawSlotIndex(zipf)
@@ -208,8 +209,10 @@ func (s *keySpace) acquireKey(random *rand.Rand, zipf *rand.Zipf) (acquired *key
 			(*slot).remainingCallCount = parent.drawHotCallCount(random)
 		}
 		chosen = *slot
-		if chosen.remainingCallCount--; chosen.remainingCallCount == 0 {
-			s.coldGroups, *slot = append(s.coldGroups, chosen), nil
+		chosen.remainingCallCount--
+		if chosen.remainingCallCount == 0 {
+			s.coldGroups = append(s.coldGroups, chosen)
+			*slot = nil
 		}
 	}
 	chosen.userCount.Add(1)
@@ -269,5 +272,7 @@ func (s *keySpace) addColdGroup(added *group) {
 func (s *keySpace) listGroups() []*group {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.DeleteFunc(slices.Concat(s.coldGroups, s.hotGroups[:]), func(listed *group) bool { return listed == nil })
+	return slices.DeleteFunc(slices.Concat(s.coldGroups, s.hotGroups[:]), func(listed *group) bool {
+		return listed == nil
+	})
 }

@@ -15,11 +15,17 @@ import (
 )
 
 // recordLookup ends a call that describes one version, and reports an undocumented error.
-func (w *Workload) recordLookup(k *key, variant string, operation history.Operation, info client.ObjectInfo, err error) history.Result {
+func (w *Workload) recordLookup(
+	k *key, variant string, operation history.Operation, info client.ObjectInfo, err error,
+) history.Result {
 	w.endCall(&operation)
-	switch operation.Result = history.Unknown; {
+	operation.Result = history.Unknown
+	switch {
 	case err == nil:
-		operation.Result, operation.Version, operation.WriteID, operation.Size = history.Found, info.Version, info.WriteID, info.Size
+		operation.Result = history.Found
+		operation.Version = info.Version
+		operation.WriteID = info.WriteID
+		operation.Size = info.Size
 		if k.hasDerivedWriteIDs {
 			operation.WriteID = client.WriteID{}
 		}
@@ -84,12 +90,19 @@ func (w *Workload) ReadRandomObjects(random *rand.Rand) (err error) {
 }
 
 // readObject gets an object or a range, and verifies every byte. An absent key is no error.
-func (w *Workload) readObject(ctx context.Context, target store, k *key, byteRange *client.Range) (isFound bool, err error) {
-	start, operation := time.Now(), w.startCall(history.Operation{Kind: history.Get}, target)
+func (w *Workload) readObject(
+	ctx context.Context, target store, k *key, byteRange *client.Range,
+) (isFound bool, err error) {
+	start := time.Now()
+	operation := w.startCall(history.Operation{Kind: history.Get}, target)
 	info, body, err := target.open(ctx, k, byteRange)
-	variant, offset, end := "get", int64(0), info.Size
+	variant := "get"
+	offset := int64(0)
+	end := info.Size
 	if byteRange != nil {
-		variant, offset, end = "range get", byteRange.Offset, min(byteRange.Offset+byteRange.Length, info.Size)
+		variant = "range get"
+		offset = byteRange.Offset
+		end = min(byteRange.Offset+byteRange.Length, info.Size)
 	}
 	if w.recordLookup(k, variant, operation, info, err) == history.Absent {
 		return false, nil
@@ -97,7 +110,8 @@ func (w *Workload) readObject(ctx context.Context, target store, k *key, byteRan
 		return false, err
 	}
 	defer body.Close()
-	if err = verifyBody(body, k.getContent(info.WriteID, info.Size), offset, end); err != nil {
+	err = verifyBody(body, k.getContent(info.WriteID, info.Size), offset, end)
+	if err != nil {
 		w.countEvent("interrupted body")
 		w.checkReadError(k, start, false, errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()))
 	}
@@ -110,8 +124,10 @@ func verifyBody(body io.Reader, content payload.Value, offset, end int64) error 
 	defer scratch.Release()
 	verifier := payload.NewVerifier(content, offset)
 	_, err := io.CopyBuffer(verifier, body, scratch.Bytes)
-	if verifier.Offset() > end || err == nil && verifier.Offset() < end {
-		return fmt.Errorf("%w: the range [%d, %d) ended at offset %d", payload.ErrWrongContent, offset, end, verifier.Offset())
+	if verifier.Offset() > end || (err == nil && verifier.Offset() < end) {
+		return fmt.Errorf(
+			"%w: the range [%d, %d) ended at offset %d", payload.ErrWrongContent, offset, end, verifier.Offset(),
+		)
 	}
 	return err
 }
@@ -120,11 +136,13 @@ func verifyBody(body io.Reader, content payload.Value, offset, end int64) error 
 // whether the client can reach the shard: one that could throughout must keep its lease.
 func (w *Workload) runSlowRead(random *rand.Rand, k *key) {
 	const piecesPerLease = 8
-	caller, lease := w.pickSession(random), w.options.Settings.ReadLease.Duration
+	caller := w.pickSession(random)
+	lease := w.options.Settings.ReadLease.Duration
 	pieceCount := int64(piecesPerLease + random.IntN(piecesPerLease*(MaxHoldFactor-1)))
 	ctx, cancel := context.WithTimeout(caller.ctx, MaxHoldFactor*lease+longTimeout)
 	defer cancel()
-	start, operation := time.Now(), w.startCall(history.Operation{Kind: history.Get}, caller.native)
+	start := time.Now()
+	operation := w.startCall(history.Operation{Kind: history.Get}, caller.native)
 	reader, err := caller.native.Get(ctx, k.getBucketName(), k.name, client.GetOptions{})
 	var info client.ObjectInfo
 	if err == nil {
@@ -134,7 +152,8 @@ func (w *Workload) runSlowRead(random *rand.Rand, k *key) {
 	if w.recordLookup(k, "slow get", operation, info, err) != history.Found {
 		return
 	}
-	isLive, lastProbeTime := true, start
+	isLive := true
+	lastProbeTime := start
 	for index := range pieceCount {
 		if !w.sleep(lease / piecesPerLease) {
 			return
@@ -142,9 +161,16 @@ func (w *Workload) runSlowRead(random *rand.Rand, k *key) {
 		probeTime := time.Now()
 		isLive = w.statKey(ctx, caller.native, k).IsDefinite() && isLive && time.Since(lastProbeTime) < lease/3
 		lastProbeTime = probeTime
-		offset, end := info.Size*index/pieceCount, info.Size*(index+1)/pieceCount
-		if err := verifyBody(io.NewSectionReader(reader, offset, end-offset), k.getContent(info.WriteID, info.Size), offset, end); err != nil {
-			w.checkReadError(k, start, isLive && time.Since(lastProbeTime) < lease/3, errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()))
+		offset := info.Size * index / pieceCount
+		end := info.Size * (index + 1) / pieceCount
+		err := verifyBody(
+			io.NewSectionReader(reader, offset, end-offset), k.getContent(info.WriteID, info.Size), offset, end,
+		)
+		if err != nil {
+			w.checkReadError(
+				k, start, isLive && time.Since(lastProbeTime) < lease/3,
+				errors.Join(fmt.Errorf("version %d: %w", info.Version, err), ctx.Err()),
+			)
 			return
 		}
 	}
@@ -170,8 +196,10 @@ func (w *Workload) runWait(random *rand.Rand, k *key) {
 
 // listPage lists a group from a random key on. The page is an observation of every key in its span.
 func (w *Workload) listPage(ctx context.Context, random *rand.Rand, target store, listed *group) {
-	keys, options := listed.keys[:], client.ListOptions{Prefix: listed.prefix, Limit: 1 + random.IntN(2*keysPerGroup)}
-	if skippedCount := random.IntN(2*keysPerGroup) - keysPerGroup; skippedCount > 0 {
+	keys := listed.keys[:]
+	options := client.ListOptions{Prefix: listed.prefix, Limit: 1 + random.IntN(2*keysPerGroup)}
+	skippedCount := random.IntN(2*keysPerGroup) - keysPerGroup
+	if skippedCount > 0 {
 		keys, options.StartAfter = keys[skippedCount:], keys[skippedCount-1].name
 	}
 	operation := w.startCall(history.Operation{Kind: history.List}, target)
@@ -187,8 +215,12 @@ func (w *Workload) listPage(ctx context.Context, random *rand.Rand, target store
 			break
 		}
 		observed := operation
-		if observed.Result = history.Absent; len(entries) > 0 && entries[0].Key == k.name {
-			observed.Result, observed.Version, observed.WriteID, observed.Size = history.Found, entries[0].Version, entries[0].WriteID, entries[0].Size
+		observed.Result = history.Absent
+		if len(entries) > 0 && entries[0].Key == k.name {
+			observed.Result = history.Found
+			observed.Version = entries[0].Version
+			observed.WriteID = entries[0].WriteID
+			observed.Size = entries[0].Size
 			entries = entries[1:]
 		}
 		if index == 0 {
@@ -198,6 +230,8 @@ func (w *Workload) listPage(ctx context.Context, random *rand.Rand, target store
 		}
 	}
 	if len(entries) > 0 || len(page.Entries) > options.Limit {
-		w.AddViolation(history.Listing, "the listing %+v has misordered, unknown or surplus keys: %+v", options, page.Entries)
+		w.AddViolation(
+			history.Listing, "the listing %+v has misordered, unknown or surplus keys: %+v", options, page.Entries,
+		)
 	}
 }

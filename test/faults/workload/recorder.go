@@ -46,12 +46,15 @@ type recorder struct {
 }
 
 func (r *recorder) startCall(operation history.Operation, target store) history.Operation {
-	operation.Client, operation.CallUnixMs, operation.Call = target.getName(), time.Now().UnixMilli(), r.clock.Add(1)
+	operation.Client = target.getName()
+	operation.CallUnixMs = time.Now().UnixMilli()
+	operation.Call = r.clock.Add(1)
 	return operation
 }
 
 func (r *recorder) endCall(operation *history.Operation) {
-	operation.Return, operation.ReturnUnixMs = r.clock.Add(1), time.Now().UnixMilli()
+	operation.Return = r.clock.Add(1)
+	operation.ReturnUnixMs = time.Now().UnixMilli()
 }
 
 // addOperation also makes a cheap check that ends the faults at once, since the full check waits for retirement.
@@ -68,8 +71,12 @@ func (r *recorder) addOperation(k *key, operation history.Operation) {
 	}
 	if operation.Version > k.newest.Version {
 		k.newest = operation
-	} else if operation.Result == history.Found && operation.Version < k.newest.Version && operation.Call > k.newest.Return {
-		r.AddViolation(history.Monotonicity, "%s of %s saw version %d after version %d", operation.Kind, k.name, operation.Version, k.newest.Version)
+	} else if operation.Result == history.Found && operation.Version < k.newest.Version &&
+		operation.Call > k.newest.Return {
+		r.AddViolation(
+			history.Monotonicity, "%s of %s saw version %d after version %d", operation.Kind, k.name, operation.Version,
+			k.newest.Version,
+		)
 	}
 }
 
@@ -102,7 +109,8 @@ func (r *recorder) AddViolation(promise history.Promise, format string, argument
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.report.ViolationCount++
-	if r.violationCounts[promise]++; r.violationCounts[promise] <= maxKeptViolationCount {
+	r.violationCounts[promise]++
+	if r.violationCounts[promise] <= maxKeptViolationCount {
 		violation := history.NewViolation(promise, format, arguments...)
 		violation.Message = time.Now().UTC().Format("15:04:05.000 ") + violation.Message
 		r.report.Violations = append(r.report.Violations, violation)
@@ -130,8 +138,11 @@ func (r *recorder) checkGroup(checked *group) {
 	definiteCalls := map[int64]bool{}
 	for _, k := range checked.keys {
 		operations := k.takeHistory()
-		if violation := history.CheckKey(operations, checkTimeout); violation != nil {
-			r.AddViolation(violation.Promise, "key %s: %s; history: %s", k.name, violation.Message, r.saveHistory(k, operations))
+		violation := history.CheckKey(operations, checkTimeout)
+		if violation != nil {
+			r.AddViolation(
+				violation.Promise, "key %s: %s; history: %s", k.name, violation.Message, r.saveHistory(k, operations),
+			)
 		}
 		for _, operation := range operations {
 			if operation.Result.IsDefinite() && (operation.Kind != history.Event) {
@@ -155,7 +166,8 @@ func (r *recorder) saveHistory(k *key, operations []history.Operation) string {
 		lines = append(append(lines, line...), '\n')
 	}
 	path := filepath.Join(r.outputDirectory, strings.ReplaceAll(k.name, "/", "-")+".jsonl")
-	if err := os.WriteFile(path, lines, 0o600); err != nil {
+	err := os.WriteFile(path, lines, 0o600)
+	if err != nil {
 		return err.Error()
 	}
 	return path

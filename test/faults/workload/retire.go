@@ -24,7 +24,7 @@ const (
 // hasCompleteOutcome reports whether a reply tells the checker all that it needs about a write ID.
 func hasCompleteOutcome(operation history.Operation) bool {
 	return operation.Result == history.Committed || operation.Result == history.Aborted ||
-		operation.Result == history.PreconditionFailed && operation.HasPreviousVersion
+		(operation.Result == history.PreconditionFailed && operation.HasPreviousVersion)
 }
 
 // hasShortRetention reports whether a write ID may expire before its key retires.
@@ -32,25 +32,26 @@ func (w *Workload) hasShortRetention() bool {
 	return w.options.Settings.WriteIDRetention.Duration <= time.Hour
 }
 
-// settleKey resolves each write ID that lacks a complete outcome, and again a sample of the others.
-func (w *Workload) settleKey(ctx context.Context, random *rand.Rand, target nativeStore, k *key) error {
+// resolveWritesOfKey resolves each write ID that lacks a complete outcome, and again a sample of the others.
+func (w *Workload) resolveWritesOfKey(ctx context.Context, random *rand.Rand, target nativeStore, k *key) error {
 	k.mutex.Lock()
-	isSettledByID := maps.Clone(k.isSettledByID)
+	isResolvedByID := maps.Clone(k.isResolvedByID)
 	k.mutex.Unlock()
-	for writeID, isSettled := range isSettledByID {
-		if isSettled && random.IntN(16) != 0 {
+	for writeID, isResolved := range isResolvedByID {
+		if isResolved && random.IntN(16) != 0 {
 			continue
 		}
 		err := w.resolveWrite(ctx, target, k, writeID)
-		if isExpected := isSettled && w.hasShortRetention() && errors.Is(err, client.ErrWriteIDExpired); err != nil && !isExpected {
+		isExpected := isResolved && w.hasShortRetention() && errors.Is(err, client.ErrWriteIDExpired)
+		if err != nil && !isExpected {
 			return err
 		}
 	}
 	return nil
 }
 
-// settleBeforeExpiry resolves a write in the background if its outcome could be forgotten before the key retires.
-func (w *Workload) settleBeforeExpiry(k *key, writeID client.WriteID) {
+// resolveBeforeExpiry resolves a write in the background if its outcome could be forgotten before the key retires.
+func (w *Workload) resolveBeforeExpiry(k *key, writeID client.WriteID) {
 	if !w.hasShortRetention() {
 		return
 	}
@@ -59,7 +60,8 @@ func (w *Workload) settleBeforeExpiry(k *key, writeID client.WriteID) {
 	w.goroutines.Go(func() {
 		defer k.group.userCount.Add(-1)
 		deadline := time.Now().Add(retention)
-		for w.sleep(retention / 16); !k.isSettled(writeID) && time.Now().Before(deadline); time.Sleep(rand.N(time.Second)) {
+		for w.sleep(retention / 16); !k.isResolved(writeID) &&
+			time.Now().Before(deadline); time.Sleep(rand.N(time.Second)) {
 			caller := w.sessions[rand.IntN(len(w.sessions))].Load()
 			ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 			err := w.resolveWrite(ctx, caller.native, k, writeID)
@@ -75,10 +77,12 @@ func (w *Workload) verifyGroup(random *rand.Rand, verified *group) (presentKeys 
 	for _, k := range verified.keys {
 		ctx, cancel := context.WithTimeout(caller.ctx, longTimeout)
 		isFound := false
-		if err = w.settleKey(ctx, random, caller.native, k); err == nil {
+		err = w.resolveWritesOfKey(ctx, random, caller.native, k)
+		if err == nil {
 			isFound, err = w.readObject(ctx, caller.native, k, nil)
 		}
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return nil, err
 		}
 		if isFound {
@@ -158,7 +162,8 @@ func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group)
 	_ = calls.Wait() // Failures are violations.
 }
 
-// VerifyObjects resolves the open writes and reads every remaining object. It requires Stop, and returns the object count.
+// VerifyObjects resolves the open writes and reads every remaining object. It requires Stop, and returns the object
+// count.
 func (w *Workload) VerifyObjects() int64 {
 	w.removeBucket(w.buckets.sequences)
 	w.removeRetainedBucket()
@@ -181,19 +186,23 @@ func (w *Workload) RetireObjects() {
 	w.stopWatchers()
 	w.removeBucket(w.buckets.recreated)
 	w.removeWriteOnceBucket()
-	if err := w.abortUploads(w.sessions[0].Load()); err != nil {
+	err := w.abortUploads(w.sessions[0].Load())
+	if err != nil {
 		w.AddViolation(history.Progress, "abort the unfinished uploads: %v", err)
 	}
 }
 
 func (w *Workload) abortUploads(caller *session) error {
 	for {
-		page, err := caller.native.ListUploads(caller.ctx, w.options.Bucket, client.ListUploadsOptions{Prefix: w.options.Prefix})
+		page, err := caller.native.ListUploads(
+			caller.ctx, w.options.Bucket, client.ListUploadsOptions{Prefix: w.options.Prefix},
+		)
 		if err != nil || len(page.Uploads) == 0 {
 			return err
 		}
 		for _, upload := range page.Uploads {
-			if err := caller.native.AbortUpload(caller.ctx, w.options.Bucket, upload.Key, upload.UploadID); err != nil && !errors.Is(err, client.ErrUploadNotFound) {
+			err := caller.native.AbortUpload(caller.ctx, w.options.Bucket, upload.Key, upload.UploadID)
+			if err != nil && !errors.Is(err, client.ErrUploadNotFound) {
 				return err
 			}
 		}

@@ -18,7 +18,7 @@ import (
 type session struct {
 	native nativeStore
 	s3     s3Store
-	// ctx ends when the client dies.
+	// ctx ends when the client is killed.
 	ctx   context.Context
 	close func()
 }
@@ -69,7 +69,8 @@ func (w *Workload) newSession(name string) (*session, error) {
 func (w *Workload) KillClient(index int) error {
 	replacement, err := w.newSession(w.options.ClientNames[index])
 	if err == nil {
-		if killed := w.sessions[index].Swap(replacement); killed != nil {
+		killed := w.sessions[index].Swap(replacement)
+		if killed != nil {
 			killed.close()
 		}
 	}
@@ -93,7 +94,8 @@ const longTimeout = 10 * time.Second
 // newCallContext draws a timeout. Short ones leave outcomes unknown, and keep the workers calling during an outage.
 func (s *session) newCallContext(random *rand.Rand) (context.Context, context.CancelFunc) {
 	timeout := 200 * time.Millisecond
-	switch draw := random.IntN(100); {
+	draw := random.IntN(100)
+	switch {
 	case draw < 2:
 		timeout = time.Duration(random.Int64N(int64(8 * time.Millisecond)))
 	case draw < 5:

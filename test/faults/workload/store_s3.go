@@ -124,7 +124,8 @@ func classifyResponse(method string, statusCode int, body string) error {
 		return client.ErrBucketNotFound
 	case strings.Contains(body, "NoSuchUpload"):
 		return client.ErrUploadNotFound
-	case strings.Contains(body, "RequestTimeTooSkewed"), statusCode == http.StatusForbidden && method == http.MethodHead,
+	case strings.Contains(body, "RequestTimeTooSkewed"),
+		statusCode == http.StatusForbidden && method == http.MethodHead,
 		strings.Contains(body, "RequestTimeout"), strings.Contains(body, "IncompleteBody"):
 		return client.ErrUnavailable
 	}
@@ -198,10 +199,12 @@ func (s s3Store) remove(ctx context.Context, k *key, options client.DeleteOption
 
 func parseObjectInfo(header http.Header) (info client.ObjectInfo, err error) {
 	sizeText := header.Get("Content-Length")
-	if _, totalText, isRange := strings.Cut(header.Get("Content-Range"), "/"); isRange {
+	_, totalText, isRange := strings.Cut(header.Get("Content-Range"), "/")
+	if isRange {
 		sizeText = totalText
 	}
-	if _, err = fmt.Sscan(header.Get(versionHeader)+" "+sizeText, &info.Version, &info.Size); err == nil {
+	_, err = fmt.Sscan(header.Get(versionHeader)+" "+sizeText, &info.Version, &info.Size)
+	if err == nil {
 		// client.ParseWriteID refuses a derived ID.
 		err = (*uuid.UUID)(&info.WriteID).UnmarshalText([]byte(header.Get(writeIDHeader)))
 	}
@@ -251,7 +254,10 @@ func (s s3Store) list(ctx context.Context, bucket string, options client.ListOpt
 		IsTruncated bool
 		Contents    []client.ListEntry
 	}
-	query := url.Values{"list-type": {"2"}, "prefix": {options.Prefix}, "start-after": {options.StartAfter}, "max-keys": {strconv.Itoa(options.Limit)}}
+	query := url.Values{
+		"list-type": {"2"}, "prefix": {options.Prefix}, "start-after": {options.StartAfter},
+		"max-keys": {strconv.Itoa(options.Limit)},
+	}
 	_, err := s.send(ctx, s3Request{method: http.MethodGet, path: bucket, query: query, document: &result})
 	return client.Page{Entries: result.Contents, IsTruncated: result.IsTruncated}, err
 }

@@ -68,7 +68,8 @@ func (u *undoClient) runSteps() {
 		}
 		// The oldest versions are the closest to their expiry.
 		version := u.versions[u.random.IntN(1+u.random.IntN(len(u.versions)))]
-		switch draw := u.random.IntN(8); {
+		draw := u.random.IntN(8)
+		switch {
 		case draw < 2:
 			u.putVersion()
 		case draw == 2:
@@ -173,9 +174,12 @@ func (u *undoClient) forgetVersion(version *undoVersion) {
 func (u *undoClient) recordExpiry(version *undoVersion) {
 	if version.retiredAfter.IsZero() {
 		u.AddViolation(history.Durability, "the current version of %s, with ID %s, is absent", u.key.name, version.id)
-	} else if age := time.Since(version.retiredAfter); age < u.getRetention() {
-		u.AddViolation(history.Retention, "version ID %s of %s is absent after %s, but the retention is %s",
-			version.id, u.key.name, age, u.getRetention())
+	} else {
+		age := time.Since(version.retiredAfter)
+		if age < u.getRetention() {
+			u.AddViolation(history.Retention, "version ID %s of %s is absent after %s, but the retention is %s",
+				version.id, u.key.name, age, u.getRetention())
+		}
 	}
 	u.countEvent("retained version expired")
 	u.forgetVersion(version)
@@ -199,7 +203,8 @@ func (u *undoClient) verifyVersion(version *undoVersion) error {
 	}
 	if err == nil {
 		defer reader.Close()
-		if info := reader.Info(); (info.VersionID != version.id) || (isCurrent && (info.Version != u.lastVersion)) {
+		info := reader.Info()
+		if (info.VersionID != version.id) || (isCurrent && (info.Version != u.lastVersion)) {
 			u.AddViolation(history.Linearizability, "a get of %s returned version %d with ID %s, expected ID %s",
 				u.key.name, info.Version, info.VersionID, version.id)
 		}

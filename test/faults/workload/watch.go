@@ -112,7 +112,7 @@ func (c *watcher) restoreProgress(saved watchProgress) {
 	c.progress = saved.clone()
 }
 
-// consumeEvents resumes the watch on a random client, and reads it until ctx ends or that client dies.
+// consumeEvents resumes the watch on a random client, and reads it until ctx ends or that client is killed.
 func (c *watcher) consumeEvents(ctx context.Context) {
 	caller := c.pickSession(c.random)
 	options := client.WatchOptions{Prefix: c.options.Prefix, Suffix: c.suffix, Cursor: c.progress.cursor}

@@ -67,8 +67,11 @@ type Workload struct {
 func Start(options Options) (*Workload, error) {
 	newSlots := func() chan struct{} { return make(chan struct{}, max(options.WorkerCount/2, 8)) }
 	w := &Workload{
-		recorder: recorder{outputDirectory: options.OutputDirectory, violationCounts: map[history.Promise]int{}, report: Report{Counts: map[string]int64{}}},
-		options:  options, keys: keySpace{prefix: options.Prefix, maxColdGroupCount: options.ColdGroupCount},
+		recorder: recorder{
+			outputDirectory: options.OutputDirectory, violationCounts: map[history.Promise]int{},
+			report: Report{Counts: map[string]int64{}},
+		},
+		options: options, keys: keySpace{prefix: options.Prefix, maxColdGroupCount: options.ColdGroupCount},
 		sessions: make([]atomic.Pointer[session], len(options.ClientNames)), stopped: make(chan struct{}),
 		slowReadSlots: newSlots(), heldPutSlots: newSlots(), waitSlots: newSlots(), retirementSlots: newSlots(),
 		sequenceSlots: newSlots(), buckets: newBucketSet(options),
@@ -78,7 +81,8 @@ func Start(options Options) (*Workload, error) {
 	w.keys.hotBuckets = w.buckets.listHotBuckets()
 	w.burstStarted.Store(new(make(chan struct{})))
 	for index := range w.sessions {
-		if err := w.KillClient(index); err != nil {
+		err := w.KillClient(index)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -155,7 +159,8 @@ func forkRandom(random *rand.Rand) *rand.Rand {
 func (w *Workload) runWorker(random *rand.Rand) {
 	zipf := rand.NewZipf(random, zipfExponent, 1, keysPerGroup-1)
 	for !w.isStopped() {
-		if burstStarted := *w.burstStarted.Load(); w.options.ThinkTime > 0 && w.burstCallCount.Add(-1) < 0 {
+		burstStarted := *w.burstStarted.Load()
+		if w.options.ThinkTime > 0 && w.burstCallCount.Add(-1) < 0 {
 			select {
 			case <-time.After(time.Duration(random.ExpFloat64() * float64(w.options.ThinkTime))):
 			case <-burstStarted:
@@ -176,7 +181,8 @@ func (w *Workload) runWorker(random *rand.Rand) {
 			w.runCall(random, k)
 		}
 		releaseKey(k)
-		if surplus := w.keys.takeSurplusGroup(random); surplus != nil && !w.runBeside(random, w.retirementSlots, surplus, func(random *rand.Rand) {
+		surplus := w.keys.takeSurplusGroup(random)
+		if surplus != nil && !w.runBeside(random, w.retirementSlots, surplus, func(random *rand.Rand) {
 			if w.retireGroup(random, surplus) != nil {
 				w.keys.addColdGroup(surplus)
 			}
@@ -187,7 +193,9 @@ func (w *Workload) runWorker(random *rand.Rand) {
 }
 
 // runBeside runs task on its own goroutine, as a user of a group, unless slots is full.
-func (w *Workload) runBeside(random *rand.Rand, slots chan struct{}, used *group, task func(*rand.Rand)) (isStarted bool) {
+func (w *Workload) runBeside(
+	random *rand.Rand, slots chan struct{}, used *group, task func(*rand.Rand),
+) (isStarted bool) {
 	select {
 	case slots <- struct{}{}:
 	default:
@@ -204,7 +212,8 @@ func (w *Workload) runBeside(random *rand.Rand, slots chan struct{}, used *group
 }
 
 func (w *Workload) runCall(random *rand.Rand, k *key) {
-	switch draw := random.IntN(100); {
+	draw := random.IntN(100)
+	switch {
 	case draw < 24:
 		w.runWrite(random, w.newWrite(random, k, history.Put))
 	case draw < 29:
@@ -216,7 +225,9 @@ func (w *Workload) runCall(random *rand.Rand, k *key) {
 	case draw < 32:
 		// A rarely written key keeps a late commit's version until it is read.
 		k = k.group.keys[random.IntN(keysPerGroup)]
-		w.runBeside(random, w.heldPutSlots, k.group, func(random *rand.Rand) { w.runHeldPut(random, w.newWrite(random, k, history.Put), w.drawHold(random)) })
+		w.runBeside(random, w.heldPutSlots, k.group, func(random *rand.Rand) {
+			w.runHeldPut(random, w.newWrite(random, k, history.Put), w.drawHold(random))
+		})
 	case draw < 34:
 		w.runBeside(random, w.slowReadSlots, k.group, func(random *rand.Rand) { w.runSlowRead(random, k) })
 	case draw < 36:
@@ -235,7 +246,9 @@ func (w *Workload) runCall(random *rand.Rand, k *key) {
 			w.listPage(ctx, random, caller.pickStore(random), k.group)
 		}
 	case draw < 66:
-		w.runRead(random, k, &client.Range{Offset: random.Int64N(1 << (1 + random.IntN(17))), Length: 1 + random.Int64N(96<<10)})
+		w.runRead(random, k, &client.Range{
+			Offset: random.Int64N(1 << (1 + random.IntN(17))), Length: 1 + random.Int64N(96<<10),
+		})
 	default:
 		w.runRead(random, k, nil)
 	}
@@ -244,5 +257,7 @@ func (w *Workload) runCall(random *rand.Rand, k *key) {
 // drawHold returns a delay well before the abort, around it, or well after it.
 func (w *Workload) drawHold(random *rand.Rand) time.Duration {
 	factors := [][2]float64{{0.05, 0.5}, {0.95, 1.2}, {1.2, 2}}[random.IntN(3)]
-	return time.Duration((factors[0] + random.Float64()*(factors[1]-factors[0])) * float64(w.options.Settings.StageTimeout.Duration))
+	return time.Duration(
+		(factors[0] + random.Float64()*(factors[1]-factors[0])) * float64(w.options.Settings.StageTimeout.Duration),
+	)
 }

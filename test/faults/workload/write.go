@@ -30,7 +30,8 @@ type write struct {
 
 func (w *Workload) drawSize(random *rand.Rand) int64 {
 	settings := w.options.Settings
-	switch draw := random.IntN(10_000); {
+	draw := random.IntN(10_000)
+	switch {
 	case draw < 1500:
 		return random.Int64N(int64(settings.InlineLimit)+2) * int64(min(draw%10, 1))
 	case draw < 2000:
@@ -48,8 +49,11 @@ func (w *Workload) drawSize(random *rand.Rand) int64 {
 }
 
 func (w *Workload) newWrite(random *rand.Rand, k *key, kind history.Kind) write {
-	created := write{key: k, Operation: history.Operation{Kind: kind, WriteID: w.pickSession(random).native.NewWriteID()}}
-	switch draw := random.IntN(10); {
+	created := write{
+		key: k, Operation: history.Operation{Kind: kind, WriteID: w.pickSession(random).native.NewWriteID()},
+	}
+	draw := random.IntN(10)
+	switch {
 	case draw < 3:
 		created.IfVersion = k.seenVersion.Load()
 	case draw == 3:
@@ -95,7 +99,8 @@ func (r write) getVariant() string {
 // runWrite tries a write, and then may repeat or resolve it. Retirement resolves what remains unknown.
 func (w *Workload) runWrite(random *rand.Rand, request write) {
 	defer request.key.addFinishedWrite(request)
-	if draw := random.IntN(100); draw < 4 {
+	draw := random.IntN(100)
+	if draw < 4 {
 		var racer sync.WaitGroup
 		defer racer.Wait()
 		racerRandom := forkRandom(random)
@@ -110,7 +115,8 @@ func (w *Workload) runWrite(random *rand.Rand, request write) {
 	}
 	for tryCount := 1; tryCount <= 4; tryCount++ {
 		isDefinite := w.tryWrite(random, request).IsDefinite()
-		switch draw := random.IntN(100); {
+		draw := random.IntN(100)
+		switch {
 		case isDefinite && draw >= 4, draw >= 70:
 			return
 		case draw%3 == 0:
@@ -121,7 +127,7 @@ func (w *Workload) runWrite(random *rand.Rand, request write) {
 
 // runLateRetry repeats or resolves an earlier write of k, whose outcome must not have changed.
 func (w *Workload) runLateRetry(random *rand.Rand, k *key) {
-	request, isFound := k.pickSettledWrite(random)
+	request, isFound := k.pickResolvedWrite(random)
 	if !isFound {
 		return
 	}
@@ -150,14 +156,17 @@ func (w *Workload) tryWrite(random *rand.Rand, request write) history.Result {
 }
 
 func (w *Workload) sendWrite(ctx context.Context, target store, request write) history.Result {
-	operation, options := w.startCall(request.Operation, target), request.getPutOptions()
+	operation := w.startCall(request.Operation, target)
+	options := request.getPutOptions()
 	var err error
-	switch source := request.newSource(); {
+	source := request.newSource()
+	switch {
 	case request.Kind == history.Delete:
 		var outcome client.Outcome
 		deleteOptions := client.DeleteOptions{Identity: options.Identity, Condition: options.Condition}
 		outcome, err = target.remove(ctx, request.key, deleteOptions)
-		operation.Version, operation.PreviousVersion = outcome.Version, outcome.PreviousVersion
+		operation.Version = outcome.Version
+		operation.PreviousVersion = outcome.PreviousVersion
 		operation.HasPreviousVersion = outcome.Kind == client.OutcomeCommitted
 	case request.partSize > 0:
 		var parts []*io.SectionReader
@@ -190,8 +199,10 @@ func (w *Workload) recordWrite(k *key, variant string, operation history.Operati
 		w.lastCommitTime.Store(time.Now().UnixNano())
 	case errors.Is(err, client.ErrPreconditionFailed):
 		operation.Result = history.PreconditionFailed
-		if failure, isNative := errors.AsType[*client.Error](err); isNative {
-			operation.PreviousVersion, operation.HasPreviousVersion = failure.CurrentVersion, true
+		failure, isNative := errors.AsType[*client.Error](err)
+		if isNative {
+			operation.PreviousVersion = failure.CurrentVersion
+			operation.HasPreviousVersion = true
 		}
 	case errors.Is(err, client.ErrWriteAborted):
 		operation.Result = history.Aborted
@@ -219,7 +230,7 @@ func (w *Workload) recordWriteCall(k *key, variant string, operation history.Ope
 	w.recordCall(k, variant, operation, err)
 	isFirstReply := k.trackWrite(operation)
 	if isFirstReply && !hasCompleteOutcome(operation) && !k.hasDerivedWriteIDs {
-		w.settleBeforeExpiry(k, operation.WriteID)
+		w.resolveBeforeExpiry(k, operation.WriteID)
 	}
 }
 
@@ -231,19 +242,28 @@ func (w *Workload) tryResolve(random *rand.Rand, request write) {
 }
 
 var resultsByOutcome = map[client.OutcomeKind]history.Result{
-	client.OutcomeCommitted: history.Committed, client.OutcomeAborted: history.Aborted, client.OutcomePreconditionFailed: history.PreconditionFailed,
+	client.OutcomeCommitted: history.Committed, client.OutcomeAborted: history.Aborted,
+	client.OutcomePreconditionFailed: history.PreconditionFailed,
 }
 
 func (w *Workload) resolveWrite(ctx context.Context, target nativeStore, k *key, writeID client.WriteID) error {
-	operation := w.startCall(history.Operation{Kind: history.Resolve, WriteID: writeID, Result: history.Unknown}, target)
+	operation := w.startCall(
+		history.Operation{Kind: history.Resolve, WriteID: writeID, Result: history.Unknown}, target,
+	)
 	outcome, err := target.Resolve(ctx, k.getBucketName(), k.name, writeID)
 	w.endCall(&operation)
 	isDocumented := isClockRefusal(err) ||
 		isAnyOf(err, client.ErrOutcomeUnknown, client.ErrWriteIDExpired, client.ErrClosed, client.ErrBucketNotFound)
-	if result, isFinal := resultsByOutcome[outcome.Kind]; err == nil && isFinal {
-		operation.Result, operation.Version, operation.PreviousVersion, operation.HasPreviousVersion = result, outcome.Version, outcome.PreviousVersion, true
+	result, isFinal := resultsByOutcome[outcome.Kind]
+	if err == nil && isFinal {
+		operation.Result = result
+		operation.Version = outcome.Version
+		operation.PreviousVersion = outcome.PreviousVersion
+		operation.HasPreviousVersion = true
 	} else if !isDocumented {
-		w.AddViolation(history.Contract, "resolve of %s returned the outcome %s and the error %v", k.name, outcome.Kind, err)
+		w.AddViolation(
+			history.Contract, "resolve of %s returned the outcome %s and the error %v", k.name, outcome.Kind, err,
+		)
 	}
 	w.recordWriteCall(k, "resolve", operation, err)
 	return err
@@ -256,7 +276,10 @@ func (w *Workload) runTruncatedPut(random *rand.Rand, request write) {
 	ctx, cancel := caller.newCallContext(random)
 	defer cancel()
 	request.Size = request.key.reserveSize(request.Size + 1)
-	source := io.MultiReader(io.LimitReader(request.newSource(), max(request.Size-1-random.Int64N(1024), 0)), iotest.ErrReader(errSourceFailed))
+	source := io.MultiReader(
+		io.LimitReader(request.newSource(), max(request.Size-1-random.Int64N(1024), 0)),
+		iotest.ErrReader(errSourceFailed),
+	)
 	operation := w.startCall(request.Operation, target)
 	_, err := target.put(ctx, request.key, source, request.getPutOptions())
 	if err == nil {

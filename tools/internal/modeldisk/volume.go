@@ -1,4 +1,5 @@
-// Package modeldisk provides file systems on block devices with a modelled timing. It needs root, FUSE and loop devices.
+// Package modeldisk provides file systems on block devices with a modelled timing. It needs root, FUSE and loop
+// devices.
 package modeldisk
 
 import (

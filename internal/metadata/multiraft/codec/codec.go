@@ -7,8 +7,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"math"
-
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // ErrMalformed reports a field that is truncated or out of range.
@@ -49,7 +47,10 @@ type Decoder struct {
 func (d *Decoder) HasMore() bool { return len(d.Remaining) > 0 }
 
 // Fail sets Err and discards the remaining bytes.
-func (d *Decoder) Fail() { d.Remaining, d.Err = nil, ErrMalformed }
+func (d *Decoder) Fail() {
+	d.Remaining = nil
+	d.Err = ErrMalformed
+}
 
 // ReadUint reads a varint.
 func (d *Decoder) ReadUint() uint64 {
@@ -63,13 +64,13 @@ func (d *Decoder) ReadUint() uint64 {
 }
 
 // ReadUint32 reads a varint that must fit in 32 bits.
-func (d *Decoder) ReadUint32() protocol.GroupID {
+func (d *Decoder) ReadUint32() uint32 {
 	value := d.ReadUint()
 	if value > math.MaxUint32 {
 		d.Fail()
 		return 0
 	}
-	return protocol.GroupID(value)
+	return uint32(value)
 }
 
 // ReadCount reads the number of following elements, each of at least minElementBytes.

@@ -73,7 +73,8 @@ func parseFrame(data []byte, seed uint32) (header frameHeader, payload []byte, i
 		firstSegment:    binary.LittleEndian.Uint32(data[13:]),
 		payloadChecksum: binary.LittleEndian.Uint32(data[17:]),
 	}
-	if int(header.payloadBytes) > len(data)-frameHeaderBytes || binary.LittleEndian.Uint32(data[21:]) != codec.ComputeChecksum(seed, data[:21]) {
+	if int(header.payloadBytes) > len(data)-frameHeaderBytes ||
+		binary.LittleEndian.Uint32(data[21:]) != codec.ComputeChecksum(seed, data[:21]) {
 		return header, nil, false
 	}
 	payload = data[frameHeaderBytes:][:header.payloadBytes]

@@ -55,8 +55,13 @@ type EntryStorage struct {
 
 // Initialize returns the entry with the given fields.
 func (s *EntryStorage) Initialize(index, term uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
-	s.index, s.term, s.entryType = index, term, entryType
-	s.entry.Index, s.entry.Term, s.entry.Type, s.entry.Data = &s.index, &s.term, &s.entryType, data
+	s.index = index
+	s.term = term
+	s.entryType = entryType
+	s.entry.Index = &s.index
+	s.entry.Term = &s.term
+	s.entry.Type = &s.entryType
+	s.entry.Data = data
 	return &s.entry
 }
 
@@ -86,7 +91,9 @@ func (g *Group) Save(hardState HardState, entries []*raftpb.Entry) {
 	g.discardSuffix(firstIndex)
 	g.log.appendRecord(recordEntries, uint64(g.GroupID), firstIndex, uint64(len(entries)))
 	for _, entry := range entries {
-		frame.data = codec.AppendBytes(codec.AppendUints(frame.data, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
+		frame.data = codec.AppendBytes(
+			codec.AppendUints(frame.data, entry.GetTerm(), uint64(entry.GetType())), entry.Data,
+		)
 		position := makePosition(frame.segmentNumber, frame.offset+int64(len(frame.data)-len(entry.Data)))
 		g.addLocation(entry.GetTerm(), entry.GetType(), entry.Data, position)
 	}
@@ -95,11 +102,15 @@ func (g *Group) Save(hardState HardState, entries []*raftpb.Entry) {
 }
 
 func (g *Group) addLocation(term uint64, entryType raftpb.EntryType, data []byte, position uint64) {
-	g.locations = append(g.locations, location{term, position, uint32(len(data)), codec.ComputeChecksum(0, data), entryType})
+	g.locations = append(g.locations, location{
+		term, position, uint32(len(data)), codec.ComputeChecksum(0, data), entryType,
+	})
 }
 
 func (g *Group) appendDescriptor(frame *Frame) {
-	frame.data = codec.AppendList(codec.AppendUints(frame.data, recordGroup, uint64(g.GroupID), g.ReplicaID), g.InitialVoters)
+	frame.data = codec.AppendList(
+		codec.AppendUints(frame.data, recordGroup, uint64(g.GroupID), g.ReplicaID), g.InitialVoters,
+	)
 }
 
 func (g *Group) appendHardState() {
@@ -110,7 +121,8 @@ func (g *Group) appendHardState() {
 // entry (index, term). It is required after Open, AddGroup and a snapshot.
 func (g *Group) Reconcile(index, term uint64) error {
 	if len(g.locations) == 0 {
-		g.truncatedIndex, g.truncatedTerm = index, term
+		g.truncatedIndex = index
+		g.truncatedTerm = term
 	}
 	if g.truncatedIndex > index || g.hardState.Commit > max(index, g.GetLastIndex()) {
 		return fmt.Errorf("%w: group %d has applied index %d and commit index %d, but its log holds indexes %d to %d",
@@ -118,24 +130,31 @@ func (g *Group) Reconcile(index, term uint64) error {
 	}
 	if g.truncatedIndex == index {
 		g.truncatedTerm = term
-	} else if storedTerm, err := g.Term(index); err != nil || storedTerm != term {
-		g.log.appendRecord(recordReset, uint64(g.GroupID))
-		g.requiredCount = g.log.RequiredCount()
-		g.discardEntries(index, term)
-	} else if g.truncatedTerm == 0 {
-		// Recovery does not know the term before the first entry, so that entry takes its role.
-		g.truncate(g.truncatedIndex + 1)
+	} else {
+		storedTerm, err := g.Term(index)
+		if err != nil || storedTerm != term {
+			g.log.appendRecord(recordReset, uint64(g.GroupID))
+			g.requiredCount = g.log.RequiredCount()
+			g.discardEntries(index, term)
+		} else if g.truncatedTerm == 0 {
+			// Recovery does not know the term before the first entry, so that entry takes its role.
+			g.truncate(g.truncatedIndex + 1)
+		}
 	}
 	g.hardState.Commit = max(g.hardState.Commit, index)
 	if g.hardState.Term < term {
-		g.hardState.Term, g.hardState.Vote = term, raft.None
+		g.hardState.Term = term
+		g.hardState.Vote = raft.None
 	}
 	return nil
 }
 
 func (g *Group) discardEntries(truncatedIndex, truncatedTerm uint64) {
 	g.log.cachedBytes -= countCachedBytes(g.cache)
-	g.truncatedIndex, g.truncatedTerm, g.locations, g.cache = truncatedIndex, truncatedTerm, nil, nil
+	g.truncatedIndex = truncatedIndex
+	g.truncatedTerm = truncatedTerm
+	g.locations = nil
+	g.cache = nil
 }
 
 // discardSuffix removes the entries from firstIndex on.
@@ -157,7 +176,8 @@ func (g *Group) truncate(index uint64) {
 	}
 	g.EvictEntries(index)
 	g.truncatedTerm = g.getLocation(index).term
-	if g.locations = g.locations[index-g.truncatedIndex:]; len(g.locations) == 0 {
+	g.locations = g.locations[index-g.truncatedIndex:]
+	if len(g.locations) == 0 {
 		g.locations = nil
 	}
 	g.truncatedIndex = index
@@ -167,7 +187,9 @@ func (g *Group) getLocation(index uint64) *location { return &g.locations[index-
 
 // getLastIndexBefore returns the last index whose data starts before position.
 func (g *Group) getLastIndexBefore(position uint64) uint64 {
-	return g.truncatedIndex + uint64(sort.Search(len(g.locations), func(i int) bool { return g.locations[i].position >= position }))
+	return g.truncatedIndex + uint64(sort.Search(len(g.locations), func(i int) bool {
+		return g.locations[i].position >= position
+	}))
 }
 
 // GetLastIndexInOldestSegment returns the index up to which Log.DropOldestSegment would truncate.
@@ -190,7 +212,8 @@ func (g *Group) HasCachedEntries() bool { return len(g.cache) > 0 }
 // EvictEntries removes the synced entries up to and including index from the cache.
 func (g *Group) EvictEntries(index uint64) {
 	index = min(index, g.getLastIndexBefore(g.log.syncedEnd+1))
-	if firstCached := g.getFirstCachedIndex(); index >= firstCached {
+	firstCached := g.getFirstCachedIndex()
+	if index >= firstCached {
 		count := index - firstCached + 1
 		g.log.cachedBytes -= countCachedBytes(g.cache[:count])
 		g.cache = append([]*raftpb.Entry(nil), g.cache[count:]...)
@@ -235,7 +258,8 @@ func (g *Group) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	const maxEncodingOverheadBytes = 32
 	for index, totalBytes := low, uint64(0); index < high; index++ {
-		if totalBytes += uint64(g.getLocation(index).dataBytes) + maxEncodingOverheadBytes; totalBytes > maxBytes && index > low {
+		totalBytes += uint64(g.getLocation(index).dataBytes) + maxEncodingOverheadBytes
+		if totalBytes > maxBytes && index > low {
 			high = index
 		}
 	}
@@ -251,14 +275,16 @@ func (g *Group) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 }
 
 func (g *Group) readEntries(low, high uint64) ([]*raftpb.Entry, error) {
-	storage, entries := make([]EntryStorage, high-low), make([]*raftpb.Entry, high-low)
+	storage := make([]EntryStorage, high-low)
+	entries := make([]*raftpb.Entry, high-low)
 	for i := range entries {
 		index := low + uint64(i)
 		location := g.getLocation(index)
 		var data []byte
 		if location.dataBytes > 0 {
 			data = make([]byte, location.dataBytes)
-			if err := g.log.readAt(data, location.position); err != nil {
+			err := g.log.readAt(data, location.position)
+			if err != nil {
 				return nil, fmt.Errorf("read entry %d of group %d: %w", index, g.GroupID, err)
 			}
 		}

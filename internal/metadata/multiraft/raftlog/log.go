@@ -166,7 +166,8 @@ func (l *Log) getLastSegment() *segment { return l.segments[len(l.segments)-1] }
 // startSegment begins a segment with a checkpoint of everything but entries, so
 // that older segments are needed only for their entries.
 func (l *Log) startSegment() {
-	l.mustRotate, l.rotatedAt = false, time.Now()
+	l.mustRotate = false
+	l.rotatedAt = time.Now()
 	number := uint32(1)
 	if len(l.segments) > 0 {
 		l.getLastSegment().sealedAt = l.rotatedAt
@@ -174,7 +175,8 @@ func (l *Log) startSegment() {
 	}
 	l.segments = append(l.segments, &segment{number: number})
 	if len(l.spares) > 0 {
-		l.open.recycledNumber, l.spares = l.spares[0], l.spares[1:]
+		l.open.recycledNumber = l.spares[0]
+		l.spares = l.spares[1:]
 	}
 	for replica := range l.removed {
 		l.appendRecord(recordRemoval, uint64(replica.GroupID), replica.ReplicaID)
@@ -195,7 +197,8 @@ func (l *Log) Seal() *Frame {
 	l.sealedCount++
 	frame.header = frameHeader{version: formatVersion, syncCount: l.sealedCount, firstSegment: l.segments[0].number}
 	removalCount := min(l.countExcessSpares(), maxRemovalsPerFrame)
-	frame.removedNumbers, l.spares = l.spares[:removalCount], l.spares[removalCount:]
+	frame.removedNumbers = l.spares[:removalCount]
+	l.spares = l.spares[removalCount:]
 	l.getLastSegment().size += int64(len(frame.data))
 	l.appendedBytes += int64(len(frame.data))
 	return frame
@@ -257,7 +260,8 @@ func (s *segment) closeReader() {
 func (l *Log) readAt(data []byte, position uint64) (err error) {
 	segment := l.segments[uint32(position>>32)-l.segments[0].number]
 	if segment.reader == nil {
-		if segment.reader, err = l.options.FS.Open(l.options.getSegmentPath(segment.number)); err != nil {
+		segment.reader, err = l.options.FS.Open(l.options.getSegmentPath(segment.number))
+		if err != nil {
 			return err
 		}
 	}

@@ -81,7 +81,10 @@ func requireModel(t *testing.T, model logModel, log *Log) {
 		entries, err := group.Entries(group.truncatedIndex+1, expected.lastIndex+1, math.MaxUint64)
 		require.NoError(t, err)
 		for _, entry := range entries {
-			require.True(t, expected.entries[entry.GetIndex()] == formatEntry(entry), "entry %d of group %d", entry.GetIndex(), groupID)
+			require.True(
+				t, expected.entries[entry.GetIndex()] == formatEntry(entry), "entry %d of group %d", entry.GetIndex(),
+				groupID,
+			)
 		}
 	}
 }
@@ -89,8 +92,10 @@ func requireModel(t *testing.T, model logModel, log *Log) {
 // changeRandomly makes one change to both log and model.
 func changeRandomly(t *testing.T, random *rand.Rand, log *Log, model logModel) {
 	groupID := protocol.GroupID(random.Uint32N(3))
-	group, expected := log.Groups()[groupID], model[groupID]
-	switch action := random.IntN(40); {
+	group := log.Groups()[groupID]
+	expected := model[groupID]
+	action := random.IntN(40)
+	switch {
 	case group == nil:
 		expected = groupModel{replicaID: random.Uint64(), entries: map[uint64]string{}}
 		log.AddGroup(Replica{groupID, expected.replicaID}, nil)
@@ -98,9 +103,11 @@ func changeRandomly(t *testing.T, random *rand.Rand, log *Log, model logModel) {
 		log.RemoveGroup(group)
 		delete(model, groupID)
 		return
-	case action == 1 && len(group.locations) > 0 && expected.appliedIndex < expected.lastIndex: // a conflicting snapshot
+		// a conflicting snapshot
+	case action == 1 && len(group.locations) > 0 && expected.appliedIndex < expected.lastIndex:
 		expected.hardState.Term++
-		expected.appliedIndex, expected.lastIndex, expected.entries = expected.appliedIndex+1, expected.appliedIndex+1, map[uint64]string{}
+		expected.appliedIndex, expected.lastIndex, expected.entries = expected.appliedIndex+
+			1, expected.appliedIndex+1, map[uint64]string{}
 		expected.hardState.Commit = expected.appliedIndex
 		group.Save(expected.hardState, nil)
 		require.NoError(t, group.Reconcile(expected.appliedIndex, expected.hardState.Term))
@@ -116,7 +123,12 @@ func changeRandomly(t *testing.T, random *rand.Rand, log *Log, model logModel) {
 		var entries []*raftpb.Entry
 		for range 1 + random.IntN(4) {
 			expected.lastIndex++
-			entries = append(entries, makeEntry(expected.lastIndex, expected.hardState.Term, strings.Repeat("x", random.IntN(3)*random.IntN(1500))))
+			entries = append(
+				entries,
+				makeEntry(
+					expected.lastIndex, expected.hardState.Term, strings.Repeat("x", random.IntN(3)*random.IntN(1500)),
+				),
+			)
 			expected.entries[expected.lastIndex] = formatEntry(entries[len(entries)-1])
 		}
 		group.Save(expected.hardState, entries)
@@ -126,7 +138,8 @@ func changeRandomly(t *testing.T, random *rand.Rand, log *Log, model logModel) {
 
 func dropAppliedSegments(log *Log, model logModel) {
 	for {
-		if _, isFull := log.GetOldestSegmentAge(); !isFull {
+		_, isFull := log.GetOldestSegmentAge()
+		if !isFull {
 			return
 		}
 		for groupID, group := range log.Groups() {
@@ -151,11 +164,14 @@ func TestCrashAtEveryWrite(t *testing.T) {
 				renameCount++
 			}
 			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
-				clones = append(clones, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}))
+				clones = append(
+					clones, memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}),
+				)
 			}
 			return nil
 		})))
-		model, models := logModel{}, []logModel{{}} // models is indexed by sync count
+		model := logModel{}
+		models := []logModel{{}} // models is indexed by sync count
 		for range 100 {
 			for range 1 + random.IntN(5) {
 				changeRandomly(t, random, log, model)
@@ -194,7 +210,8 @@ func writeFrames(t *testing.T, log *Log, frameCount uint64) (positions []uint64)
 func flipByte(t *testing.T, fs vfs.FS, position uint64) {
 	file, err := fs.OpenReadWrite("log/"+formatSegmentName(uint32(position>>32)), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	data, offset := []byte{0}, int64(uint32(position))
+	data := []byte{0}
+	offset := int64(uint32(position))
 	_, readErr := file.ReadAt(data, offset)
 	_, writeErr := file.WriteAt([]byte{data[0] ^ 1}, offset)
 	require.NoError(t, errors.Join(readErr, writeErr, file.Close()))
@@ -249,7 +266,9 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 
 func FuzzReplayFrame(f *testing.F) {
 	descriptor := codec.AppendUints(nil, recordGroup, 1, 1, 0)
-	f.Add(slices.Concat(descriptor, codec.AppendUints(nil, recordEntries, 1, 5, 1, 1, 0, 1, 9, recordHardState, 1, 1, 1, 1)))
+	f.Add(slices.Concat(
+		descriptor, codec.AppendUints(nil, recordEntries, 1, 5, 1, 1, 0, 1, 9, recordHardState, 1, 1, 1, 1),
+	))
 	f.Add(slices.Concat(descriptor, codec.AppendUints(nil, recordReset, 1, recordRemoval, 1, 1, recordWitness, 2, 2)))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		log := &Log{groups: map[protocol.GroupID]*Group{}, removed: map[Replica]bool{}, witness: map[uint64]uint64{}}

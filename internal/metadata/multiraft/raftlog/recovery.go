@@ -27,7 +27,8 @@ func Open(options Options) (*Log, error) {
 		options: options, writer: segmentWriter{options: options}, mustRotate: true, syncedFirstSegment: 1,
 		groups: map[protocol.GroupID]*Group{}, removed: map[Replica]bool{}, witness: map[uint64]uint64{},
 	}
-	if err := l.recoverSegments(); err != nil {
+	err := l.recoverSegments()
+	if err != nil {
 		return nil, fmt.Errorf("open Raft log %s: %w", options.Directory, err)
 	}
 	return l, nil
@@ -40,16 +41,19 @@ func (l *Log) recoverSegments() error {
 	}
 	lastNumber := numbers[len(numbers)-1]
 	// Only the last frame can be missing from the device, after a process crash or a failed sync.
-	if err := filesystem.SyncAndEvict(l.options.FS, l.options.getSegmentPath(lastNumber)); err != nil {
+	err = filesystem.SyncAndEvict(l.options.FS, l.options.getSegmentPath(lastNumber))
+	if err != nil {
 		return err
 	}
 	frames, err := l.readSegment(lastNumber)
 	if err == nil && len(frames) == 0 {
 		// The first frame of a new segment is torn. Its predecessor must be intact.
-		if err := l.options.FS.Remove(l.options.getSegmentPath(lastNumber)); err != nil {
-			return err
+		removeErr := l.options.FS.Remove(l.options.getSegmentPath(lastNumber))
+		if removeErr != nil {
+			return removeErr
 		}
-		if lastNumber--; lastNumber == 0 {
+		lastNumber--
+		if lastNumber == 0 {
 			return filesystem.SyncDirectory(l.options.FS, l.options.Directory)
 		}
 		frames, err = l.readLiveSegment(numbers, lastNumber)
@@ -64,7 +68,8 @@ func (l *Log) recoverSegments() error {
 		}
 	}
 	for number := l.syncedFirstSegment; number <= lastNumber; number++ {
-		if err := l.replaySegment(numbers, number); err != nil {
+		err := l.replaySegment(numbers, number)
+		if err != nil {
 			return err
 		}
 	}
@@ -100,9 +105,14 @@ func (l *Log) readSegment(number uint32) ([]storedFrame, error) {
 			offset++
 			continue
 		case offset != validEnd:
-			return nil, fmt.Errorf("%w: segment %d has an invalid frame at offset %d and a valid one at offset %d", ErrCorrupt, number, validEnd, offset)
+			return nil, fmt.Errorf(
+				"%w: segment %d has an invalid frame at offset %d and a valid one at offset %d", ErrCorrupt, number,
+				validEnd, offset,
+			)
 		case header.version != formatVersion:
-			return nil, fmt.Errorf("segment %d has format version %d, expected %d", number, header.version, formatVersion)
+			return nil, fmt.Errorf(
+				"segment %d has format version %d, expected %d", number, header.version, formatVersion,
+			)
 		}
 		frames = append(frames, storedFrame{header, payload, makePosition(number, int64(offset+frameHeaderBytes))})
 		offset += frameHeaderBytes + len(payload)
@@ -113,7 +123,8 @@ func (l *Log) readSegment(number uint32) ([]storedFrame, error) {
 
 // readLiveSegment reads a segment that must exist and hold at least one frame.
 func (l *Log) readLiveSegment(numbers []uint32, number uint32) ([]storedFrame, error) {
-	if _, isPresent := slices.BinarySearch(numbers, number); !isPresent {
+	_, isPresent := slices.BinarySearch(numbers, number)
+	if !isPresent {
 		return nil, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, number)
 	}
 	frames, err := l.readSegment(number)
@@ -130,9 +141,13 @@ func (l *Log) replaySegment(numbers []uint32, number uint32) error {
 	}
 	for _, frame := range frames {
 		if l.syncCount != 0 && frame.header.syncCount != l.syncCount+1 {
-			return fmt.Errorf("%w: segment %d has frame %d, expected frame %d", ErrCorrupt, number, frame.header.syncCount, l.syncCount+1)
+			return fmt.Errorf(
+				"%w: segment %d has frame %d, expected frame %d", ErrCorrupt, number, frame.header.syncCount,
+				l.syncCount+1,
+			)
 		}
-		if err := l.replayFrame(frame); err != nil {
+		err := l.replayFrame(frame)
+		if err != nil {
 			return fmt.Errorf("%w: frame %d in segment %d: %w", ErrCorrupt, frame.header.syncCount, number, err)
 		}
 		l.syncCount, l.sealedCount = frame.header.syncCount, frame.header.syncCount
@@ -149,7 +164,8 @@ func (l *Log) replayFrame(frame storedFrame) error {
 	for decoder.HasMore() {
 		recordType := decoder.ReadUint()
 		if recordType == recordWitness {
-			storeID, syncCount := decoder.ReadUint(), decoder.ReadUint()
+			storeID := decoder.ReadUint()
+			syncCount := decoder.ReadUint()
 			l.witness[storeID] = syncCount
 			continue
 		}
@@ -157,7 +173,8 @@ func (l *Log) replayFrame(frame storedFrame) error {
 		group := l.groups[groupID]
 		switch {
 		case recordType == recordGroup:
-			replica, initialVoters := Replica{groupID, decoder.ReadUint()}, decoder.ReadList()
+			replica := Replica{groupID, decoder.ReadUint()}
+			initialVoters := decoder.ReadList()
 			if group == nil {
 				l.groups[groupID] = &Group{log: l, Replica: replica, InitialVoters: initialVoters}
 			}
@@ -189,7 +206,9 @@ func (g *Group) replayEntries(decoder *codec.Decoder, frameEnd uint64) {
 	}
 	g.discardSuffix(firstIndex)
 	for range decoder.ReadCount(3) {
-		term, entryType, data := decoder.ReadUint(), raftpb.EntryType(decoder.ReadUint32()), decoder.ReadBytes()
+		term := decoder.ReadUint()
+		entryType := raftpb.EntryType(decoder.ReadUint32())
+		data := decoder.ReadBytes()
 		g.addLocation(term, entryType, data, frameEnd-uint64(len(decoder.Remaining)+len(data)))
 	}
 }

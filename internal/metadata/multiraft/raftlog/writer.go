@@ -21,11 +21,13 @@ type segmentWriter struct {
 }
 
 func (w *segmentWriter) writeFrame(frame *Frame) error {
-	if err := w.writeAndSync(frame); err != nil {
+	err := w.writeAndSync(frame)
+	if err != nil {
 		return fmt.Errorf("write Raft log segment %s: %w", w.options.getSegmentPath(frame.segmentNumber), err)
 	}
 	for _, number := range frame.removedNumbers {
-		if err := w.options.FS.Remove(w.options.getSegmentPath(number)); err != nil {
+		err := w.options.FS.Remove(w.options.getSegmentPath(number))
+		if err != nil {
 			return fmt.Errorf("remove obsolete Raft log segment: %w", err)
 		}
 	}
@@ -34,27 +36,33 @@ func (w *segmentWriter) writeFrame(frame *Frame) error {
 
 func (w *segmentWriter) writeAndSync(frame *Frame) error {
 	if frame.offset == 0 {
-		if err := w.openSegment(frame); err != nil {
+		err := w.openSegment(frame)
+		if err != nil {
 			return err
 		}
 	}
-	header, payload := frame.header, frame.data[frameHeaderBytes:]
-	header.payloadBytes, header.payloadChecksum = uint32(len(payload)), codec.ComputeChecksum(0, payload)
+	header := frame.header
+	payload := frame.data[frameHeaderBytes:]
+	header.payloadBytes = uint32(len(payload))
+	header.payloadChecksum = codec.ComputeChecksum(0, payload)
 	header.encode(frame.data, computeSeed(w.options.StoreID, frame.segmentNumber, frame.offset))
 	end := frame.offset + int64(len(frame.data))
 	extendsFile := end > w.file.GetSize()
-	if _, err := w.file.WriteAt(frame.data, frame.offset); err != nil {
+	_, err := w.file.WriteAt(frame.data, frame.offset)
+	if err != nil {
 		return err
 	}
 	if extendsFile && (end < w.options.SegmentBytes) {
 		if w.zeros == nil {
 			w.zeros = make([]byte, w.options.SegmentBytes/growthStepsPerSegment)
 		}
-		if _, err := w.file.WriteAt(w.zeros, end); err != nil {
+		_, err := w.file.WriteAt(w.zeros, end)
+		if err != nil {
 			return err
 		}
 	}
-	if err := w.file.SyncData(); err != nil || frame.offset != 0 {
+	err = w.file.SyncData()
+	if err != nil || frame.offset != 0 {
 		return err
 	}
 	return filesystem.SyncDirectory(w.options.FS, w.options.Directory)
@@ -63,16 +71,19 @@ func (w *segmentWriter) writeAndSync(frame *Frame) error {
 func (w *segmentWriter) openSegment(frame *Frame) error {
 	// The new segment is opened by its path, so it would not reveal a replaced directory.
 	if w.file != nil {
-		if err := w.file.CheckPath(); err != nil {
+		err := w.file.CheckPath()
+		if err != nil {
 			return err
 		}
 	}
-	if err := w.closeFile(); err != nil {
+	err := w.closeFile()
+	if err != nil {
 		return err
 	}
 	path := w.options.getSegmentPath(frame.segmentNumber)
 	if frame.recycledNumber != 0 {
-		if err := w.options.FS.Rename(w.options.getSegmentPath(frame.recycledNumber), path); err != nil {
+		err := w.options.FS.Rename(w.options.getSegmentPath(frame.recycledNumber), path)
+		if err != nil {
 			return err
 		}
 	}

@@ -44,10 +44,13 @@ func printReport(report faults.Report, err error) error {
 	if err != nil {
 		return err
 	}
-	if err := json.NewEncoder(os.Stdout).Encode(report); err != nil || report.ViolationCount == 0 {
+	err = json.NewEncoder(os.Stdout).Encode(report)
+	if err != nil || report.ViolationCount == 0 {
 		return err
 	}
-	return fmt.Errorf("seed %d has %d violations, the first: %w", report.Seed, report.ViolationCount, report.Violations[0])
+	return fmt.Errorf(
+		"seed %d has %d violations, the first: %w", report.Seed, report.ViolationCount, report.Violations[0],
+	)
 }
 
 func newLocalCommand() *cobra.Command {
@@ -60,7 +63,9 @@ func newLocalCommand() *cobra.Command {
 	}
 	addRunFlags(command, &options.Options)
 	command.Flags().IntVar(&options.BasePort, "base-port", 15000, "first of 100 loopback ports")
-	command.Flags().DurationVar(&options.Lease, "lease", 2*time.Second, "read lease and stage timeout; the repair delay is twice as long")
+	command.Flags().DurationVar(
+		&options.Lease, "lease", 2*time.Second, "read lease and stage timeout; the repair delay is twice as long",
+	)
 	command.Flags().Uint32Var(&options.ShardCount, "shards", 0, "number of shards; by default the seed selects it")
 	command.Flags().StringSliceVar(&options.StopPromises, "stop-after", nil,
 		"promises whose violation skips the final checks")
@@ -77,7 +82,8 @@ func newExternalCommand() *cobra.Command {
 		Use: "external --config FILE", Short: "Load and check an existing cluster while something else injects faults",
 		Long: "The faults should end with --duration. SIGINT or SIGTERM ends the load early, and the checks still run.",
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.Config, err = client.LoadConfig(configPath); err != nil {
+			options.Config, err = client.LoadConfig(configPath)
+			if err != nil {
 				return err
 			}
 			return printReport(faults.RunExternal(command.Context(), options))
@@ -86,9 +92,15 @@ func newExternalCommand() *cobra.Command {
 	addRunFlags(command, &options.Options)
 	command.Flags().StringVar(&configPath, "config", "", "client configuration file")
 	command.Flags().StringSliceVar(&options.S3Addresses, "s3-endpoints", nil, "HOST:PORT of S3 gateways")
-	command.Flags().BoolVar(&options.MayLoseQuorum, "allow-unreadable", false, "the faults may take out more than m storage servers at a time")
+	command.Flags().BoolVar(
+		&options.MayLoseQuorum, "allow-unreadable", false,
+		"the faults may take out more than m storage servers at a time",
+	)
 	command.Flags().DurationVar(&options.MaxStall, "max-stall", time.Minute, "longest acceptable time without a commit")
-	command.Flags().BoolVar(&options.RunsFsck, "fsck", false, "at the end, wait until every server is up, nothing is degraded and no orphan is left")
+	command.Flags().BoolVar(
+		&options.RunsFsck, "fsck", false,
+		"at the end, wait until every server is up, nothing is degraded and no orphan is left",
+	)
 	cobra.CheckErr(command.MarkFlagRequired("config"))
 	return command
 }
@@ -102,7 +114,9 @@ func newSumCommand() *cobra.Command {
 
 func newNodeCommand() *cobra.Command {
 	var configPath string
-	command := &cobra.Command{Use: "node --config FILE", Hidden: true, RunE: func(*cobra.Command, []string) error { return faults.RunNode(configPath) }}
+	command := &cobra.Command{Use: "node --config FILE", Hidden: true, RunE: func(*cobra.Command, []string) error {
+		return faults.RunNode(configPath)
+	}}
 	command.Flags().StringVar(&configPath, "config", "", "node configuration file")
 	return command
 }
