@@ -66,6 +66,7 @@ func TestRecoveryAdoptsFragmentsOnServersAddedSinceTheCopy(t *testing.T) {
 		f.putFullStripes("key-", 40)
 		time.Sleep(time.Minute)
 		backup := f.copyMetadata()
+		require.Positive(t, f.readCopiedHorizon(backup, 0))
 		added := f.addStorageNodes(7)
 		f.retireStorageNodes(1, 2, 3, 4, 5)
 		f.retireStorageNodes(7)

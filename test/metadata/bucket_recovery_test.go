@@ -20,9 +20,10 @@ import (
 )
 
 // pruneTombstone creates and deletes other buckets until the map drops the tombstone with bucketID.
-func (f *fixture) pruneTombstone(bucketID protocol.BucketID) {
+func (f *fixture) pruneTombstone(bucketID protocol.BucketID, beforeBatch func()) {
 	const batchSize = 128
 	for firstIndex := 0; f.refreshView().Bucket(bucketID) != nil; firstIndex += batchSize {
+		beforeBatch()
 		var calls errgroup.Group
 		for index := range batchSize {
 			calls.Go(func() error {
@@ -81,10 +82,14 @@ func TestPrunedBucketKeepsItsOutcomesAcrossRecoveries(t *testing.T) {
 	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
 		bucketID := f.refreshView().BucketByName(bucketName).Id
 		f.requireOutcomeAfterRecreation(func() {
-			f.pruneTombstone(bucketID)
-			for range 2 {
-				f.restoreMetadata(f.copyMetadata())
-			}
+			var backupDisk *filesystem.Memory
+			f.pruneTombstone(bucketID, func() {
+				backupDisk = filesystem.NewMemory()
+				f.updateBackup(backupDisk)
+			})
+			// The first recovery finds the archived tombstone only in the backup's log. The second finds it in rows.
+			f.restoreMetadata(f.updateBackup(backupDisk))
+			f.restoreMetadata(f.copyMetadata())
 		})
 	})
 }

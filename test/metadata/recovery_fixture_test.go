@@ -6,11 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
@@ -55,6 +58,17 @@ func (f *fixture) updateBackup(fileSystem *filesystem.Memory) *backup.Reader {
 }
 
 func (f *fixture) copyMetadata() *backup.Reader { return f.updateBackup(filesystem.NewMemory()) }
+
+// readCopiedHorizon returns the ID horizon of a shard's copy in source.
+func (f *fixture) readCopiedHorizon(source *backup.Reader, shardID protocol.ShardID) (unixMs int64) {
+	db, err := pebble.Open("", &pebble.Options{FS: filesystem.NewMemory()})
+	require.NoError(f.t, err)
+	defer db.Close()
+	machine := shard.New(shardID, shard.Options{KeyPrefix: multiraft.KeyPrefix(shardID)})
+	_, err = source.MaterializeGroup(f.t.Context(), shardID, db, machine)
+	require.NoError(f.t, err)
+	return machine.GetStats().HorizonUnixMs
+}
 
 // emptyNodes restarts nodes with empty disks.
 func (f *fixture) emptyNodes(nodes ...*simcluster.Node) {

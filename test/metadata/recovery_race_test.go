@@ -69,6 +69,7 @@ func TestInterruptedRestoreIsRepeatable(t *testing.T) {
 		f.requireContents()
 		f.emptyNodes(f.listMetadataNodes()[2])
 		f.WaitUntilReady()
+		f.waitForHealthyStatus()
 	})
 }
 

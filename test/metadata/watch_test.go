@@ -292,11 +292,18 @@ func TestWaitingWatchRequestGetsNoEventOfRecreatedBucket(t *testing.T) {
 		_, err := f.store.Stat(t.Context(), bucketName, "key")
 		require.ErrorIs(t, err, client.ErrNotFound)
 		shardID := f.computeShardID("key")
-		request := &protocol.WatchObjectsRequest{
-			BucketId: f.bucketID, WaitMs: 60_000,
+		address := f.refreshView().NodeByName(f.GetLeader(shardID).Config.Name).Address
+		// A request from FirstWatchIndex waits only until the shard's first tick, and afterwards scans.
+		skipRequest := &protocol.WatchObjectsRequest{
+			BucketId: f.bucketID, SkipsExisting: true,
 			Positions: []*protocol.WatchPosition{{ShardId: shardID, NextIndex: protocol.FirstWatchIndex}},
 		}
-		address := f.refreshView().NodeByName(f.GetLeader(shardID).Config.Name).Address
+		skipResponse := &protocol.WatchObjectsResponse{}
+		_, err = f.router.Pool().Call(t.Context(), address, rpc.Request{
+			Method: protocol.Method_WATCH_OBJECTS, Message: skipRequest, Response: skipResponse,
+		})
+		require.NoError(t, err)
+		request := &protocol.WatchObjectsRequest{BucketId: f.bucketID, WaitMs: 60_000, Positions: skipResponse.Positions}
 		result := make(chan error, 1)
 		go func() {
 			call := rpc.Request{Method: protocol.Method_WATCH_OBJECTS, Message: request}

@@ -43,3 +43,19 @@ func TestRecoveredShardResolvesOnlyLaterWritesAsAborted(t *testing.T) {
 	withIdempotencyKey.GetCommit().Write = r.newWriteV8()
 	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, newResolve(withIdempotencyKey))
 }
+
+func TestSearchAfterARecoveryBeginsAtTheHorizonOfTheFirstCopy(t *testing.T) {
+	r := newReplica(t)
+	r.putObject("key")
+	r.advanceTime(2 * testRetentionMs)
+	r.recordRecovery()
+	expectedUnixMs := r.shard.GetStats().HorizonUnixMs
+	require.Positive(t, expectedUnixMs)
+	require.Equal(t, expectedUnixMs, r.shard.GetStats().RecoveryHorizonUnixMs)
+
+	r.putObject("key")
+	r.advanceTime(2 * testRetentionMs)
+	r.recordRecovery()
+	require.Greater(t, r.shard.GetStats().HorizonUnixMs, expectedUnixMs)
+	require.Equal(t, expectedUnixMs, r.shard.GetStats().RecoveryHorizonUnixMs)
+}
