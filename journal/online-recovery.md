@@ -24,6 +24,10 @@ objects none does. [docs/recovery.md](../docs/recovery.md) describes the result.
   follows only its own map. `TestPartitionedMajorityDeletesNothingAfterRecovery` fails without either the epoch in deletes or the poll of the witnesses.
 - A server first reported the map as applied before it served snapshots, and an import failed now and then.
 - `confirm-recovery` failed at random on real processes, because a leader that has moved counts again. It now waits for the count.
+- Comparing a survivor and the backup by log index alone lost data twice. A deposed leader's uncommitted entries outranked acknowledged
+  writes, so the backup now records a term. A damaged copy was imported over the only survivor, so such a copy is now verified first.
+- A second run could assign an import to a server whose replica the first run had just activated, which deleted that replica.
+  The assignment now bounds the index of the replica that it may replace.
 
 ## Times
 

@@ -1110,7 +1110,9 @@ type Recovery struct {
 	// The lower half of the IDs of the generation's first replica, and of the passive replicas that it fenced.
 	ReplicaSequence uint32 `protobuf:"varint,5,opt,name=replica_sequence,json=replicaSequence,proto3" json:"replica_sequence,omitempty"`
 	// Unless it is 0, the first replica starts empty, and only the coordinator with this ID imports a backup into it.
-	ImportId      uint64 `protobuf:"fixed64,6,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	ImportId uint64 `protobuf:"fixed64,6,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	// GroupAssignment.last_index. An import replaces no replica that has applied a later entry.
+	SurveyedIndex uint64 `protobuf:"varint,7,opt,name=surveyed_index,json=surveyedIndex,proto3" json:"surveyed_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1176,6 +1178,13 @@ func (x *Recovery) GetReplicaSequence() uint32 {
 func (x *Recovery) GetImportId() uint64 {
 	if x != nil {
 		return x.ImportId
+	}
+	return 0
+}
+
+func (x *Recovery) GetSurveyedIndex() uint64 {
+	if x != nil {
+		return x.SurveyedIndex
 	}
 	return 0
 }
@@ -2145,14 +2154,15 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
-	" \x03(\rR\x11shardRequestRates\"\xb2\x01\n" +
+	" \x03(\rR\x11shardRequestRates\"\xd9\x01\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
 	"\vfirst_index\x18\x04 \x01(\x04R\n" +
 	"firstIndex\x12)\n" +
 	"\x10replica_sequence\x18\x05 \x01(\rR\x0freplicaSequence\x12\x1b\n" +
-	"\timport_id\x18\x06 \x01(\x06R\bimportIdJ\x04\b\x02\x10\x03\"S\n" +
+	"\timport_id\x18\x06 \x01(\x06R\bimportId\x12%\n" +
+	"\x0esurveyed_index\x18\a \x01(\x04R\rsurveyedIndexJ\x04\b\x02\x10\x03\"S\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +

@@ -257,6 +257,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.FirstIndex = m.FirstIndex
 	r.ReplicaSequence = m.ReplicaSequence
 	r.ImportId = m.ImportId
+	r.SurveyedIndex = m.SurveyedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -998,6 +999,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		return false
 	}
 	if this.ImportId != that.ImportId {
+		return false
+	}
+	if this.SurveyedIndex != that.SurveyedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2228,6 +2232,11 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SurveyedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurveyedIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.ImportId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ImportId))
@@ -3421,6 +3430,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.ImportId != 0 {
 		n += 9
+	}
+	if m.SurveyedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SurveyedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6026,6 +6038,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ImportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurveyedIndex", wireType)
+			}
+			m.SurveyedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurveyedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

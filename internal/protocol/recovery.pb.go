@@ -372,7 +372,7 @@ type GroupAssignment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	GroupId GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	StoreId uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// The last log index of the copy from which the generation starts.
+	// The highest log index of the copies that the coordinator has compared.
 	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// As Recovery.import_id.
 	ImportId      uint64 `protobuf:"fixed64,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`

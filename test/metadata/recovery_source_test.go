@@ -11,6 +11,8 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // The import would replace the replica on the only surviving server.
@@ -61,6 +63,31 @@ func TestRecoveryPrefersTheBackupToALongerLogOfAnEarlierTerm(t *testing.T) {
 
 		shardPlan := f.planRecovery(nil).Groups[1]
 		require.Greater(t, shardPlan.LastIndex, source.Groups[shardPlan.GroupID].Index)
+		require.NoError(t, f.recoverGroups(source))
+		f.requireContents()
+	})
+}
+
+// A second run surveys the servers while the first imports a shard, and assigns it after its activation.
+func TestOutdatedImportAssignmentKeepsAcknowledgedWrites(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		source := f.copyMetadata()
+		target := f.listMetadataNodes()[0]
+		powerOffNodes(f.listOtherMetadataNodes(target))
+		f.emptyNodes(target)
+		require.NoError(t, f.recoverGroups(source))
+		f.putObject(f.makeKeyInShard("key-", 0), stripedSize)
+
+		assignment := &protocol.GroupAssignment{
+			GroupId: 0, StoreId: f.getStoreID(target), LastIndex: source.Groups[0].Index, ImportId: 1,
+		}
+		request := &protocol.RecoverGroupsRequest{
+			KnownEpoch: f.refreshView().Epoch(), Assignments: []*protocol.GroupAssignment{assignment},
+		}
+		call := rpc.Request{Method: protocol.Method_RECOVER_GROUPS, Message: request, Response: new(protocol.MapChange)}
+		require.NoError(t, f.NewNodeRouter(operatorHost).CallGroup(t.Context(), protocol.ControlGroupID, call))
+		time.Sleep(5 * time.Second)
+		require.Len(t, f.planRecovery(source).Groups, 1)
 		require.NoError(t, f.recoverGroups(source))
 		f.requireContents()
 	})

@@ -105,6 +105,7 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 	previousIndex := max(assignment.LastIndex, group.Recovery.GetFirstIndex())
 	group.Recovery = &protocol.Recovery{
 		Epoch: d.Epoch, ReplicaSequence: replicaSequence, ImportId: assignment.ImportId,
+		SurveyedIndex: assignment.LastIndex,
 		// The clock matters only if every node has lost the map with the previous recovery.
 		FirstIndex: max(previousIndex+recoveryIndexGap, uint64(max(now.Unix(), 0))*maxEntriesPerSecond),
 	}

@@ -111,7 +111,9 @@ func (m *Member) findPassiveID(group *protocol.Group, status multiraft.GroupStat
 	}
 	passiveID := protocol.NewReplicaID(m.self.Id, recovery.ReplicaSequence)
 	assignedID := findReplica(group, m.self).GetId()
-	isSource := (assignedID == passiveID) && (recovery.ImportId == 0)
+	// Another run may have activated the replica after the survey.
+	isOverwritten := (recovery.ImportId != 0) && (status.AppliedIndex <= recovery.SurveyedIndex)
+	isSource := (assignedID == passiveID) && !isOverwritten
 	if isSource || ((assignedID == 0) && !recovery.IsConfirmed) {
 		return passiveID
 	}

@@ -49,6 +49,8 @@ type GroupPlan struct {
 
 	target      *server
 	hasSurvivor bool
+	// surveyedIndex is the highest log index of any copy.
+	surveyedIndex uint64
 	// replicaID is 0 unless the map already has this assignment.
 	replicaID uint64
 }
@@ -170,6 +172,10 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 		plan.Source = SourceBackup
 		plan.LastIndex = copied.Index
 		plan.BackupTime = copied.Time
+	}
+	plan.surveyedIndex = max(plan.LastIndex, multiraft.ImportIndex)
+	for _, survivor := range replicas {
+		plan.surveyedIndex = max(plan.surveyedIndex, survivor.LastIndex)
 	}
 	if plan.Source != SourceReplica {
 		targets = p.listTargets()

@@ -136,7 +136,7 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 
 func (c *coordinator) newAssignment(group GroupPlan) *protocol.GroupAssignment {
 	assignment := &protocol.GroupAssignment{
-		GroupId: group.GroupID, StoreId: group.target.Node.StoreId, LastIndex: group.LastIndex,
+		GroupId: group.GroupID, StoreId: group.target.Node.StoreId, LastIndex: group.surveyedIndex,
 	}
 	if group.Source != SourceReplica {
 		assignment.ImportId = c.importID
