@@ -12,12 +12,12 @@ func (e VersionEntry) mayHoldFile(expected ManifestFile) bool {
 }
 
 // selectFileVersion returns the first of candidates with the expected content, or nil. All must pass mayHoldFile.
-// It reads a multipart version, whose checksum shows nothing, unless that is the last candidate.
+// It reads a multipart version, whose checksum shows nothing, unless that is the last candidate and trustsLast is set.
 func (c *Client) selectFileVersion(
-	ctx context.Context, candidates []VersionEntry, expected ManifestFile,
+	ctx context.Context, candidates []VersionEntry, expected ManifestFile, trustsLast bool,
 ) (*VersionEntry, error) {
 	for index, candidate := range candidates {
-		if (candidate.PartCount == 0) || (index == len(candidates)-1) {
+		if (candidate.PartCount == 0) || (trustsLast && (index == len(candidates)-1)) {
 			return &candidate, nil
 		}
 		verifier := newContentVerifier(expected, DigestSelection{})
@@ -41,7 +41,8 @@ func (c *Client) findRetainedFile(ctx context.Context, bucket, key string, expec
 			candidates = append(candidates, entry)
 		}
 	}
-	selected, err := c.selectFileVersion(ctx, candidates, expected)
+	// The download verifies what it reads.
+	selected, err := c.selectFileVersion(ctx, candidates, expected, true)
 	if (selected == nil) || (err != nil) {
 		return 0, err
 	}

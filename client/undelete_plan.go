@@ -16,15 +16,17 @@ var errManifestsDisagree = errors.New("the manifest of an enclosing run describe
 // runStatus is shared by the plans of one run's keys.
 type runStatus struct {
 	manifestVersionID VersionID
-	isIncomplete      atomic.Bool
+	publishedAt       time.Time
+	// isPublished means that the manifest is already current.
+	isPublished  bool
+	isIncomplete atomic.Bool
 }
 
 // plannedRun is a run whose prefix contains the key that is being planned.
 type plannedRun struct {
 	*runStatus
-	prefix      string
-	files       []ManifestFile
-	publishedAt time.Time
+	prefix string
+	files  []ManifestFile
 	// hasHistory corresponds to files, and is set for the keys that the listing has shown.
 	hasHistory []bool
 }
@@ -158,9 +160,10 @@ func (c *Client) openRuns(
 		}
 		run.Manifest.sortEntries()
 		runs = append(runs, plannedRun{
-			runStatus: &runStatus{manifestVersionID: manifest.VersionID},
-			prefix:    prefix, files: run.Manifest.Files, publishedAt: manifest.ModifiedAt,
-			hasHistory: make([]bool, len(run.Manifest.Files)),
+			runStatus: &runStatus{
+				manifestVersionID: manifest.VersionID, publishedAt: manifest.ModifiedAt, isPublished: manifest.IsLatest,
+			},
+			prefix: prefix, files: run.Manifest.Files, hasHistory: make([]bool, len(run.Manifest.Files)),
 		})
 	}
 	return runs, nil
@@ -212,10 +215,15 @@ func (p *keyRestoration) addEntry(entry VersionEntry) {
 // selectVersion returns the version that the key should have, or nil if it should stay deleted or on an error.
 func (p *keyRestoration) selectVersion(ctx context.Context, c *Client) (*VersionEntry, error) {
 	var expected ManifestFile
-	if len(p.requirements) > 0 {
-		expected = p.requirements[0].file
+	trustsLast := true
+	if (len(p.requirements) > 0) && (len(p.candidates) > 0) {
+		requirement := p.requirements[0]
+		expected = requirement.file
+		// A version that is newer than the manifest may have replaced a file that is no longer retained.
+		last := p.candidates[len(p.candidates)-1]
+		trustsLast = !last.ModifiedAt.After(requirement.publishedAt) || (last.IsLatest && requirement.isPublished)
 	}
-	selected, err := c.selectFileVersion(ctx, p.candidates, expected)
+	selected, err := c.selectFileVersion(ctx, p.candidates, expected, trustsLast)
 	if err != nil {
 		return nil, err
 	}

@@ -161,3 +161,20 @@ func TestUndeletePrefixPublishesNoRunWithExpiredFile(t *testing.T) {
 		require.NoError(t, f.verifyStoredRun(bucket, "all/2"))
 	})
 }
+
+func TestUndeletePrefixPublishesNoManifestOverOtherMultipartContent(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.publishFiles(bucket, "run", generateNestedRun())
+		require.NoError(t, f.deleteKey("run/a"))
+		time.Sleep(time.Second)
+		f.putMultipart("run/a", bytes.Repeat([]byte{1}, smallSize))
+		f.setRetention(time.Hour)
+		f.deletePrefix(bucket, "run")
+
+		_, err := f.undeletePrefix(bucket, "run")
+		require.ErrorIs(t, err, client.ErrNotFound)
+		require.ErrorContains(t, err, "run/a")
+		_, err = f.store.Stat(f.ctx, bucket, "run/manifest.json")
+		require.ErrorIs(t, err, client.ErrNotFound)
+	})
+}
