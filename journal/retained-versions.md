@@ -33,7 +33,13 @@ Two such rows can have the same key within one slot; the second then releases th
 
 The newest version of each key is not always the run's: a file may have been overwritten, and the prefix may have held an earlier run.
 So the manifest decides, by size and checksum. Its version numbers cannot, since a copied or restored file has others. The checksum of a
-multipart object shows nothing, so such a version is read if an older candidate exists.
+multipart object shows nothing, so such a version is read if an older candidate exists, or if it is newer than the manifest. Without the second
+rule, a replacement of the same size passed for a file that had expired, and the manifest was restored over it.
+
+## After a recovery
+
+A recovered map may have lost a change of the policy that the shards have. At first the map's policy replaced theirs, so the loss of an extension
+deleted retained versions at once. Keeping the shards' policy has the opposite fault, so each shard now keeps the longer one.
 
 ## Cost
 

@@ -77,8 +77,10 @@ type RetentionPolicy struct {
 	// The map epoch of the policy's last change. A shard keeps the policy with the highest epoch.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// If positive, every version is retained for this much shard time, whatever the versioning.
-	RetentionMs   uint64     `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	Versioning    Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=cpstore.Versioning" json:"versioning,omitempty"`
+	RetentionMs uint64     `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
+	Versioning  Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=cpstore.Versioning" json:"versioning,omitempty"`
+	// A recovery of the control group may have lost a later policy. A shard keeps its own if that retains for longer.
+	IsRecovered   bool `protobuf:"varint,4,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -132,6 +134,13 @@ func (x *RetentionPolicy) GetVersioning() Versioning {
 		return x.Versioning
 	}
 	return Versioning_VERSIONING_DISABLED
+}
+
+func (x *RetentionPolicy) GetIsRecovered() bool {
+	if x != nil {
+		return x.IsRecovered
+	}
+	return false
 }
 
 // Undelete makes a retained version current, under a new version number. Needs Revision2.
@@ -274,13 +283,14 @@ var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x0fretention.proto\x12\acpstore\x1a\fobject.proto\"\x7f\n" +
+	"\x0fretention.proto\x12\acpstore\x1a\fobject.proto\"\xa2\x01\n" +
 	"\x0fRetentionPolicy\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x123\n" +
 	"\n" +
 	"versioning\x18\x03 \x01(\x0e2\x13.cpstore.VersioningR\n" +
-	"versioning\"\x81\x01\n" +
+	"versioning\x12!\n" +
+	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\"\x81\x01\n" +
 	"\bUndelete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12\x1d\n" +

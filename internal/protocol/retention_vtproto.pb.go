@@ -27,6 +27,7 @@ func (m *RetentionPolicy) CloneVT() *RetentionPolicy {
 	r.Epoch = m.Epoch
 	r.RetentionMs = m.RetentionMs
 	r.Versioning = m.Versioning
+	r.IsRecovered = m.IsRecovered
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -90,6 +91,9 @@ func (this *RetentionPolicy) EqualVT(that *RetentionPolicy) bool {
 		return false
 	}
 	if this.Versioning != that.Versioning {
+		return false
+	}
+	if this.IsRecovered != that.IsRecovered {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -184,6 +188,16 @@ func (m *RetentionPolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRecovered {
+		i--
+		if m.IsRecovered {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Versioning != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Versioning))
@@ -344,6 +358,9 @@ func (m *RetentionPolicy) SizeVT() (n int) {
 	if m.Versioning != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Versioning))
 	}
+	if m.IsRecovered {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -479,6 +496,26 @@ func (m *RetentionPolicy) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovered", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovered = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -138,6 +139,52 @@ func TestOldShardCopyRepeatsTheDeletionOfABucket(t *testing.T) {
 	})
 }
 
+// restoreWithoutCachedMaps is restoreMetadata after the storage servers have lost their copies of the map.
+func (f *fixture) restoreWithoutCachedMaps(source *backup.Reader) {
+	powerOffNodes(f.listMetadataNodes())
+	options := f.newRecoveryOptions(source)
+	for _, node := range f.ListNodes(config.RoleStorage) {
+		node.Kill()
+		require.NoError(f.t, node.GetFileSystem().RemoveAll(simcluster.DataDirectory+"/agent"))
+		f.startNodes(node)
+		options.Addresses = append(options.Addresses, node.Config.Address)
+	}
+	f.emptyNodes(f.listMetadataNodes()...)
+	time.Sleep(5 * time.Second)
+	require.NoError(f.t, recovery.RecoverGroups(f.t.Context(), options))
+}
+
+func TestRecoveredMapShortensNoRetention(t *testing.T) {
+	for _, oldRetention := range []time.Duration{0, time.Second} {
+		t.Run(oldRetention.String(), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				setRetention := func(retention time.Duration) {
+					update := client.BucketUpdate{Retention: &retention, MayShortenRetention: true}
+					require.NoError(t, f.store.UpdateBucket(t.Context(), bucketName, update))
+				}
+				setRetention(oldRetention)
+				backupDisk := filesystem.NewMemory()
+				oldControlCopy := f.updateBackup(backupDisk).Groups[protocol.ControlGroupID]
+				setRetention(time.Hour)
+				retained := client.StatOptions{VersionID: f.putObject("key", stripedSize).VersionID}
+				f.putObject("key", stripedSize)
+				source := f.updateBackup(backupDisk)
+				source.Groups[protocol.ControlGroupID] = oldControlCopy
+
+				f.restoreWithoutCachedMaps(source)
+				time.Sleep(10 * time.Second)
+				_, err := f.store.StatWithOptions(t.Context(), bucketName, "key", retained)
+				require.NoError(t, err)
+
+				setRetention(oldRetention)
+				time.Sleep(5 * time.Second)
+				_, err = f.store.StatWithOptions(t.Context(), bucketName, "key", retained)
+				require.ErrorIs(t, err, client.ErrNotFound)
+			})
+		})
+	}
+}
+
 // The shards' copies are newer than every surviving map: they reference a bucket and a disk that it lacks.
 func TestShardsThatAreNewerThanTheRecoveredMapKeepTheirObjects(t *testing.T) {
 	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
@@ -149,20 +196,10 @@ func TestShardsThatAreNewerThanTheRecoveredMapKeepTheirObjects(t *testing.T) {
 		_, err := f.store.Put(t.Context(), "late", "key", strings.NewReader("content"), client.PutOptions{})
 		require.NoError(t, err)
 		lateName := fmt.Sprint("recovered-", f.refreshView().BucketByName("late").Id)
-		backup := f.updateBackup(backupDisk)
-		backup.Groups[protocol.ControlGroupID] = oldControlCopy
+		source := f.updateBackup(backupDisk)
+		source.Groups[protocol.ControlGroupID] = oldControlCopy
 
-		powerOffNodes(f.listMetadataNodes())
-		options := f.newRecoveryOptions(backup)
-		for _, node := range f.ListNodes(config.RoleStorage) {
-			node.Kill()
-			require.NoError(t, node.GetFileSystem().RemoveAll(simcluster.DataDirectory+"/agent"))
-			f.startNodes(node)
-			options.Addresses = append(options.Addresses, node.Config.Address)
-		}
-		f.emptyNodes(f.listMetadataNodes()...)
-		time.Sleep(5 * time.Second)
-		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+		f.restoreWithoutCachedMaps(source)
 		outcome, err := f.store.Delete(t.Context(), lateName, "key", client.DeleteOptions{})
 		require.NoError(t, err)
 		require.NotZero(t, outcome.PreviousVersion)

@@ -30,8 +30,13 @@ func (d *draft) changeRetentionPolicy(bucket *protocol.Bucket, request *protocol
 	if request.Versioning != nil {
 		policy.Versioning = *request.Versioning
 	}
+	isUnchanged := (policy.RetentionMs == previous.GetRetentionMs()) && (policy.Versioning == previous.GetVersioning())
+	// The shards may have a policy that a recovery has lost. An administrator replaces it by repeating the map's.
+	recovery := d.findGroup(protocol.ControlGroupID).GetRecovery()
+	mayDifferInShards := (recovery != nil) && (previous.GetEpoch() <= recovery.Epoch)
+	replacesLostPolicy := mayDifferInShards && (request.RetentionMs != nil) && request.MayShortenRetention
 	switch {
-	case (policy.RetentionMs == previous.GetRetentionMs()) && (policy.Versioning == previous.GetVersioning()):
+	case isUnchanged && !replacesLostPolicy:
 		return nil
 	case d.Settings.Revision < protocol.Revision2:
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "retention needs v0.3.0 on every metadata server")

@@ -27,6 +27,12 @@ func (t *transaction) applyRetentionPolicy() {
 	if (policy == nil) || (t.getRevision() < protocol.Revision2) || (policy.Epoch <= t.stats.policyEpochs[bucketID]) {
 		return
 	}
+	stored := t.getRetentionPolicy(bucketID)
+	isShorter := policy.GetLifetimeMs() < stored.GetLifetimeMs()
+	if policy.IsRecovered && isShorter {
+		policy.RetentionMs = stored.RetentionMs
+		policy.Versioning = stored.Versioning
+	}
 	t.updateBucket(bucketID, func(bucket *row.Bucket) { bucket.RetentionPolicy = policy })
 	t.stats.policyEpochs = maps.Clone(t.stats.policyEpochs)
 	t.stats.policyEpochs[bucketID] = policy.Epoch
