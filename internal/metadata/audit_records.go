@@ -26,15 +26,15 @@ func openAuditLog(options Options) (*auditlog.Log, error) {
 }
 
 // selectAuditAction classifies a committed write. action is empty if the write changed no existing version.
-func selectAuditAction(command *protocol.Command, outcome *protocol.Outcome) (_ auditlog.Stream, action string) {
+func selectAuditAction(command *protocol.Command, result *protocol.CommandResult) (_ auditlog.Stream, action string) {
 	switch {
-	case outcome.IsVersionMissing:
+	case result.Outcome.IsVersionMissing:
 		return "", ""
 	case command.GetUndelete() != nil:
 		return auditlog.Deletes, "undelete"
 	case command.GetDeleteVersion() != nil:
 		return auditlog.Deletes, "delete_version"
-	case outcome.PreviousVersion == 0:
+	case (result.Outcome.PreviousVersion == 0) && (result.ReplacedNullVersion == 0):
 		return "", ""
 	case command.GetDelete() != nil:
 		return auditlog.Deletes, "delete"
@@ -44,20 +44,22 @@ func selectAuditAction(command *protocol.Command, outcome *protocol.Outcome) (_ 
 
 // logAppliedCommand runs on the apply goroutine.
 func (s *Server) logAppliedCommand(
-	shardID protocol.ShardID, index uint64, command *protocol.Command, outcome *protocol.Outcome,
+	shardID protocol.ShardID, index uint64, command *protocol.Command, result *protocol.CommandResult,
 ) {
+	outcome := result.Outcome
 	// A refused write has no version, and a retry has that of an earlier entry.
 	if outcome.GetVersion() != index {
 		return
 	}
-	stream, action := selectAuditAction(command, outcome)
+	stream, action := selectAuditAction(command, result)
 	if action == "" {
 		return
 	}
 	record := &auditlog.Record{
 		GroupID: shardID, LogIndex: index, UnixMs: command.LeaderUnixMs, Action: action,
 		BucketID: command.BucketId, Key: command.Key, WriteID: uuid.UUID(command.GetWrite().Id),
-		Version: index, PreviousVersion: outcome.PreviousVersion, VersionID: outcome.VersionId,
+		Version: index, VersionID: outcome.VersionId,
+		PreviousVersion: cmp.Or(outcome.PreviousVersion, result.ReplacedNullVersion),
 	}
 	// A leader of v0.2.0 replicates whatever caller the client has set.
 	if command.Revision >= protocol.Revision2 {

@@ -83,7 +83,7 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 			return s.options.Router.View().Bucket(bucketID)
 		},
 		OnApplied: func(index uint64, command *protocol.Command, result *protocol.CommandResult) {
-			s.logAppliedCommand(groupID, index, command, result.Outcome)
+			s.logAppliedCommand(groupID, index, command, result)
 		},
 	})
 	state.machine.Store(recorder.Shard)

@@ -747,9 +747,11 @@ type CommandResult struct {
 	// Commit, Delete and ResolveWrite. A failed precondition is an outcome, not an error.
 	Outcome *Outcome `protobuf:"bytes,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	// ExtendRead.
-	Lookup        *LookupResponse `protobuf:"bytes,3,opt,name=lookup,proto3" json:"lookup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lookup *LookupResponse `protobuf:"bytes,3,opt,name=lookup,proto3" json:"lookup,omitempty"`
+	// The retained null version that this entry's Commit or Delete has replaced. It is no part of the recorded outcome.
+	ReplacedNullVersion uint64 `protobuf:"varint,4,opt,name=replaced_null_version,json=replacedNullVersion,proto3" json:"replaced_null_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -801,6 +803,13 @@ func (x *CommandResult) GetLookup() *LookupResponse {
 		return x.Lookup
 	}
 	return nil
+}
+
+func (x *CommandResult) GetReplacedNullVersion() uint64 {
+	if x != nil {
+		return x.ReplacedNullVersion
+	}
+	return 0
 }
 
 // Commit installs a version. Its content is inline_data, stripe, or the parts of upload_id.
@@ -2421,11 +2430,12 @@ const file_shard_proto_rawDesc = "" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
-	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\x92\x01\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xc6\x01\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
-	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\"\xaf\x02\n" +
+	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\x122\n" +
+	"\x15replaced_null_version\x18\x04 \x01(\x04R\x13replacedNullVersion\"\xaf\x02\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +

@@ -312,6 +312,7 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.Error = m.Error.CloneVT()
 	r.Outcome = m.Outcome.CloneVT()
 	r.Lookup = m.Lookup.CloneVT()
+	r.ReplacedNullVersion = m.ReplacedNullVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1627,6 +1628,9 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 		return false
 	}
 	if !this.Lookup.EqualVT(that.Lookup) {
+		return false
+	}
+	if this.ReplacedNullVersion != that.ReplacedNullVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3136,6 +3140,11 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplacedNullVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedNullVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Lookup != nil {
 		size, err := m.Lookup.MarshalToSizedBufferVT(dAtA[:i])
@@ -5060,6 +5069,9 @@ func (m *CommandResult) SizeVT() (n int) {
 	if m.Lookup != nil {
 		l = m.Lookup.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReplacedNullVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedNullVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7287,6 +7299,25 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedNullVersion", wireType)
+			}
+			m.ReplacedNullVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacedNullVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata/auditlog"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -127,6 +129,35 @@ func TestUndeleteAndVersionDeletionAreLogged(t *testing.T) {
 		require.NoError(f, getError(store.DeleteVersion(ctx, "kept", "key", info.VersionID, options)))
 		require.Subset(f, formatAuditLines(f.readAuditLog(f.cluster.ListNodes(config.RoleMetadata)[0])), []string{
 			"delete,operator,user,kept/key", "undelete,operator,user,kept/key", "delete_version,operator,user,kept/key",
+		})
+	})
+}
+
+func TestReplacementOfRetainedNullVersionIsLogged(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		f.retainNullVersions(f.newClient(f.administrator), "put", "deleted")
+		store := f.newClient(f.user)
+		ifAbsent := client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+		require.NoError(f, getError(f.putObject(store, "put", ifAbsent)))
+		require.NoError(f, getError(store.Delete(f.Context(), "runs", "deleted", client.DeleteOptions{})))
+		require.Subset(f, formatAuditLines(f.readAuditLog(f.cluster.ListNodes(config.RoleMetadata)[0])), []string{
+			"overwrite,user,user,runs/put", "delete,user,user,runs/deleted",
+		})
+	})
+}
+
+func TestRecoveryOfControlGroupIsLogged(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		nodes := f.cluster.ListNodes(config.RoleMetadata)
+		for _, lost := range nodes[1:] {
+			lost.PowerOff()
+		}
+		options := recovery.Options{
+			Router: f.cluster.NewNodeRouter("operator"), Addresses: slices.Clone(nodes[0].Config.MetadataAddresses),
+		}
+		require.NoError(f, recovery.RecoverGroups(f.Context(), options))
+		require.Subset(f, formatAuditLines(f.readAuditLog(nodes[0])), []string{
+			"recover_control_group,,operator,", "recover_groups,,operator,",
 		})
 	})
 }

@@ -89,3 +89,33 @@ func TestCreateGrantOnlyReadsRetainedVersionsOfItsPrefix(t *testing.T) {
 		require.ErrorIs(f, err, client.ErrPermissionDenied)
 	})
 }
+
+// retainNullVersions leaves each key with a null version below a delete marker, and suspends versioning.
+func (f *fixture) retainNullVersions(store *client.Client, keys ...string) {
+	f.putKeys(store, keys...)
+	update := client.BucketUpdate{Versioning: new(client.VersioningEnabled)}
+	require.NoError(f, store.UpdateBucket(f.Context(), "runs", update))
+	for _, key := range keys {
+		require.NoError(f, getError(store.Delete(f.Context(), "runs", key, client.DeleteOptions{})))
+	}
+	update.Versioning = new(client.VersioningSuspended)
+	require.NoError(f, store.UpdateBucket(f.Context(), "runs", update))
+}
+
+func TestCreateGrantReplacesNoRetainedNullVersion(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		f.retainNullVersions(f.newClient(f.user), "unconditional", "conditional")
+		credential := f.createKey("instrument", false, admin.Grant{Bucket: "runs", CanCreate: true})
+		time.Sleep(revocationDelay)
+		instrument := f.connectWith(credential)
+		for key, condition := range map[string]client.Condition{"unconditional": {}, "conditional": {IfAbsent: true}} {
+			nullVersion := client.StatOptions{VersionID: client.NullVersionID}
+			expected, err := instrument.StatWithOptions(f.Context(), "runs", key, nullVersion)
+			require.NoError(f, err)
+			require.NoError(f, getError(f.putObject(instrument, key, client.PutOptions{Condition: condition})))
+			actual, err := instrument.StatWithOptions(f.Context(), "runs", key, nullVersion)
+			require.NoError(f, err)
+			require.Equal(f, expected.Version, actual.Version, key)
+		}
+	})
+}

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -45,6 +46,8 @@ type Options struct {
 	Logger   *slog.Logger
 	// WallClock returns the cluster's time.
 	WallClock func() time.Time
+	// OnAuditedChanges receives a recovery of the control group on this server, which no log entry describes.
+	OnAuditedChanges func(index uint64, changes []*protocol.AuditedChange, view *clustermap.View)
 }
 
 // Member owns a metadata server's store. Join, Run and Close must be called in this order, without overlap.

@@ -70,7 +70,7 @@ func (m *Member) handleImportEntries(
 }
 
 func (m *Member) handleActivateReplica(
-	_ context.Context, _ *rpc.Call, request *protocol.ReplicaRequest,
+	_ context.Context, call *rpc.Call, request *protocol.ReplicaRequest,
 ) (rpc.Message, error) {
 	host, _, err := m.getHost()
 	if err != nil {
@@ -96,9 +96,14 @@ func (m *Member) handleActivateReplica(
 		machine := shard.New(groupID, shard.Options{KeyPrefix: multiraft.KeyPrefix(groupID)})
 		return machine.RecordRecovery(db, view.Buckets(), m.options.WallClock().UnixMilli())
 	}
-	return nil, host.ActivateGroup(
-		groupID, request.ReplicaId, recovery.FirstIndex, recovery.GetFirstTerm(), rewriteRows,
-	)
+	err = host.ActivateGroup(groupID, request.ReplicaId, recovery.FirstIndex, recovery.GetFirstTerm(), rewriteRows)
+	if (err == nil) && (groupID == protocol.ControlGroupID) {
+		change := &protocol.AuditedChange{
+			Action: "recover_control_group", UnixMs: m.options.WallClock().UnixMilli(), Caller: call.GetCaller(nil),
+		}
+		m.options.OnAuditedChanges(recovery.FirstIndex, []*protocol.AuditedChange{change}, view)
+	}
+	return nil, err
 }
 
 // findPassiveID returns the ID under which the store keeps its replica of an earlier generation of group, or 0 if it

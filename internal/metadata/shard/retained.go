@@ -119,18 +119,26 @@ func (t *transaction) extendHistory(previous *row.Version, next *protocol.Object
 	if policy.GetEffectiveVersioning() == protocol.Versioning_VERSIONING_ENABLED {
 		next.VersionId = t.index
 	} else {
-		t.removeRetainedNull()
+		t.replaceRetainedNull(next)
 	}
 	t.retainVersion(previous, next)
 }
 
-func (t *transaction) removeRetainedNull() {
+// replaceRetainedNull frees NullVersionID for next. A create grant must destroy nothing, so its version gets an ID.
+func (t *transaction) replaceRetainedNull(next *protocol.Object) {
 	bucketID := t.command.BucketId
 	if countRetainedRows(t.buckets[bucketID]) == 0 {
 		return
 	}
 	null := t.findRetained(bucketID, t.command.Key, protocol.NullVersionID)
-	if null != nil {
+	switch {
+	case null == nil:
+	case null.Version.Object.IsDeleteMarker:
+		t.removeRetained(bucketID, t.command.Key, null)
+	case t.command.IsCreateOnly:
+		next.VersionId = t.index
+	default:
+		t.result.ReplacedNullVersion = null.Version.Object.Version
 		t.removeRetained(bucketID, t.command.Key, null)
 	}
 }
