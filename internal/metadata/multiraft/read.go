@@ -90,8 +90,11 @@ func (h *Host) ConfirmRead(groupID protocol.GroupID, done func(err error)) {
 // ConfirmRowRead is ConfirmRead without the wait for the applier. The database then reflects every entry that a leader
 // had applied before the call, but the state machine may not have published the last ones. So it suffices for a read
 // of rows, in a group that only its leader reads. In any other group it equals ConfirmRead.
+//
+// It also does during a backlog of entries to apply. Readers would otherwise see no delay, and keep the processors
+// from the appliers throughout an overload.
 func (h *Host) ConfirmRowRead(groupID protocol.GroupID, done func(err error)) {
-	h.queueRead(groupID, true, done)
+	h.queueRead(groupID, !h.IsCatchingUp(), done)
 }
 
 // AllowsProvisionalRead reports whether this host is the established leader of a group whose reads need a round.
