@@ -45,7 +45,7 @@ type Limiter struct {
 
 	mutex   sync.Mutex
 	windows map[Resource]*window
-	// boundsByKey has an element for each result of getQueueID.
+	// boundsByKey has an element for each access key that has been used.
 	boundsByKey map[string]*queueBound
 }
 
@@ -62,17 +62,6 @@ func WithKeyID(ctx context.Context, keyID string) context.Context {
 // GetKeyID returns the name of the queue of the operations of ctx, which is "" by default.
 func GetKeyID(ctx context.Context) string {
 	keyID, _ := ctx.Value(keyIDKey{}).(string)
-	return keyID
-}
-
-// getQueueID gives the writes of each key their own queue and bound. They are slower than reads, and could otherwise
-// fill a bound that a backlog of reads had set.
-func getQueueID(ctx context.Context, resource Resource) string {
-	keyID := GetKeyID(ctx)
-	isWrite := (resource.Kind == Commits) || (resource.Kind == FragmentWrites)
-	if isWrite && (keyID != unboundedKeyID) {
-		return keyID + " writes"
-	}
 	return keyID
 }
 
@@ -102,7 +91,7 @@ func (s *Step) recordStartLocked() {
 // The error is ErrOverloaded or that of a context.
 func (l *Limiter) AdmitOperation(ctx context.Context, first, next Resource) (step Step, err error) {
 	arrivalTime := time.Now()
-	keyID := getQueueID(ctx, first)
+	keyID := GetKeyID(ctx)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	step = l.openStepLocked(keyID)
@@ -123,7 +112,7 @@ func (l *Limiter) AdmitOperation(ctx context.Context, first, next Resource) (ste
 
 // StartStep returns a later step of an admitted operation. It never waits, so it has priority over new operations.
 func (l *Limiter) StartStep(ctx context.Context, resource Resource) Step {
-	keyID := getQueueID(ctx, resource)
+	keyID := GetKeyID(ctx)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	step := l.openStepLocked(keyID)

@@ -165,7 +165,7 @@ func TestOperationIsNotRefusedAtNextWindowAfterLongWait(t *testing.T) {
 		}
 		time.AfterFunc(2*time.Second, func() {
 			limiter.mutex.Lock()
-			limiter.boundsByKey[getQueueID(t.Context(), leader)].refusalTime = time.Now()
+			limiter.boundsByKey[""].refusalTime = time.Now()
 			limiter.mutex.Unlock()
 			steps[0].ReleaseSlots()
 		})
@@ -244,7 +244,7 @@ func TestClosedLoopAndBurstAreNotRefused(t *testing.T) {
 			m.operations.Wait()
 			require.Equal(t, callerCount*repeatCount, m.takeTotals().successCount)
 			require.Greater(t, float64(callerCount*repeatCount)/time.Since(startTime).Seconds(), 0.95*serverCapacity)
-			require.Zero(t, limiter.boundsByKey[getQueueID(t.Context(), leader)].openCount)
+			require.Zero(t, limiter.boundsByKey[""].openCount)
 		})
 	}
 }
@@ -295,7 +295,7 @@ func TestFullWindowBlocksOnlyNewOperationsAtItsServerAndExpires(t *testing.T) {
 		for _, step := range stalled {
 			step.ReleaseSlots()
 		}
-		require.Zero(t, limiter.boundsByKey[getQueueID(t.Context(), leader)].openCount+limiter.windows[leader].stepCount)
+		require.Zero(t, limiter.boundsByKey[""].openCount+limiter.windows[leader].stepCount)
 	})
 }
 
