@@ -7,6 +7,10 @@ would therefore see only the last few hundred objects. A deadline during the fau
 shard. So retirement waits for the watchers: an object whose event is missing stays current until the end, where that is a violation.
 The mutant without a scan was found by the first seed, in simulation and on real processes.
 
+On real processes that was chance: six later seeds all missed it. Their change log had the default size of 120,000 commits, and a run of 40 s
+makes a few thousand. So only a restart could put a cursor before it, and watchers pause for at most 3 s. Odd seeds now have a `cache_size`
+of 2 MiB, and seeds 1, 3 and 5 each found the mutant.
+
 ## A write into a lost file
 
 Removing segments is damage, so it may hit only m fragments of a stripe, and the lost writes are then within the code's tolerance.

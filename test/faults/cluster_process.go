@@ -59,6 +59,10 @@ func newProcessCluster(options LocalOptions) (c *processCluster, err error) {
 		directory:  filepath.Join(c.Directory, "data"),
 		getAddress: func(addressIndex int) string { return fmt.Sprintf("127.0.0.1:%d", options.BasePort+addressIndex) },
 	}
+	// With the default cache_size, no run fills the change log, so no watcher resumes by a scan.
+	if options.Seed%2 == 1 {
+		c.servers.cacheSize = 2 << 20
+	}
 	c.servers.shape.applyTo(&c.settings)
 	// Two seeds in five run long enough to cross the ID horizon.
 	shortenTimers(&c.settings, options.Lease, options.Seed%5 >= 3)

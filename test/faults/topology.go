@@ -101,6 +101,8 @@ type serverList struct {
 	// directory holds one root directory for each server.
 	directory  string
 	getAddress func(addressIndex int) string
+	// cacheSize is that of each metadata server. Zero selects the default.
+	cacheSize config.ByteCount
 
 	servers []config.Server
 	// addedRoles has one element for each server that was ever added, since names cannot be reused.
@@ -129,6 +131,9 @@ func (l *serverList) addServer(role string) config.Server {
 	}
 	rootDirectory := filepath.Join(l.directory, server.Name)
 	server.DataDirectory = filepath.Join(rootDirectory, "node")
+	if role == config.RoleMetadata {
+		server.CacheSize = l.cacheSize
+	}
 	if role == config.RoleStorage {
 		for diskIndex := range l.shape.mountedDiskCount {
 			server.Disks = append(server.Disks, filepath.Join(rootDirectory, fmt.Sprintf("disk-%d", diskIndex+1)))
