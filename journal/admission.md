@@ -103,7 +103,8 @@ acts only when operations queue for seconds.
 
 On the busy machine, whose capacity varied twofold, 3 of 12 pause runs had refusals, as did 2 of 6 of v0.2.0. There, through S3
 and in runs of 20 s, a second key left 100% and 93% of the throughput, and the p99 ratio was 1.0 and 2.2. In one run on slow disks,
-S3 gets kept 0.92 times their p99, and puts had a p99 of 0.6 s from the tenth second.
+S3 gets kept 0.92 times their p99, and puts had a p99 of 0.6 s from the tenth second. With only four server cores, 128 clients
+of writers gave the quiet key a put p99 of 94 and 101 ms. One client with 10,000 concurrent puts had no refusal.
 
 ### Busy keys
 

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -50,6 +51,23 @@ func TestRowReadDoesNotWaitForTheApplier(t *testing.T) {
 		require.Greater(t, measureRead(leader.ConfirmRead, laggingGroupID), slowApplyDuration/2)
 		require.Greater(t, measureRead(leader.ConfirmRowRead, promptGroupID), slowApplyDuration/2)
 		require.False(t, leader.AllowsProvisionalRead(promptGroupID))
+	})
+}
+
+func TestRowReadWaitsForApplyBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const groupID = 1
+		c := startCluster(t, 3, 3, 2)
+		c.moveLeaders(1)
+		leader := c.getHost(1)
+		c.setApplyDuration(1, groupID, 4*maxApplyDelay)
+		var proposer sync.WaitGroup
+		defer proposer.Wait()
+		proposer.Go(func() { c.commitEntry(groupID, 0) })
+		time.Sleep(2 * maxApplyDelay)
+		startTime := time.Now()
+		require.NoError(t, c.readAfter(leader.ConfirmRowRead, leader, groupID))
+		require.Greater(t, time.Since(startTime), maxApplyDelay)
 	})
 }
 
