@@ -7,8 +7,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const lostMetadataAdvice = "the metadata servers have lost their state; restore their directories, or empty " +
-	"this node's to give up its data"
+const lostMetadataAdvice = "the metadata servers have lost their state; restore their directories, " +
+	"run 'cpstore recover' with a backup, or empty this node's directory to give up its data"
 
 func validateRegistration(request *protocol.RegisterNodeRequest) error {
 	node := request.GetNode()
