@@ -48,6 +48,19 @@ Running two clusters at once was a mistake: the processors waited 928 s and 476 
 So the gain of the one relevant fix in between is unknown. `preadv2` with `RWF_NOWAIT` was assumed to touch only the page cache, but
 it submits the read on a miss, on the connection's goroutine. `cachestat` now precedes it.
 
+### Repeated before v0.3.0
+
+One run each, on a machine with a load average above 130. The late sends show that the first two lacked processor time, so they
+neither confirm nor refute the p99 limits.
+
+| `scripts/bench-hard-disks.sh peak-cold` | Delivered, of 3,950 ops/s | Refused | Put; get p99, ms | p99 of the send delay, ms |
+|---|---|---|---|---|
+| On 16 shared cores | 3,947 | 0 | 161; 107 | 17 |
+| On 8 cores, warm-up of 45 s | 3,940 | 0 | 545; 557 | 89 |
+| `--no-flash-class`, on 16 shared cores, warm-up of 45 s | 3,245 | 18% | 5,341; 430 | 4 |
+
+`moved` on 8 cores had a p50 and p99 of 12.7 and 19.7 ms at 60 gets/s per server, 13.0 and 26.5 ms at 312, and 26.0 and 582 ms at 624.
+
 ## Wrong guess
 
 Fragmentation from large holes was suspected of limiting large gets. Deferring those holes left them at 1,060 MiB/s. The disks read
@@ -63,9 +76,9 @@ These are exploratory runs of 22 or 30 s on a shared machine, and differ by abou
 
 | Variant | Gets, MiB/s |
 |---|---|
-| Unchanged | 1,040, 1,053 |
+| Unchanged | 1,040, 1,053, 1,022 |
 | No hedges at all | 1,115 |
-| No hedge before 1 s (commit "Hedge a bulk read of a hard disk only after a second") | 1,052, 1,026 |
+| No hedge before 1 s (commit "Hedge a bulk read of a hard disk only after a second") | 1,052, 1,026, 1,032, 1,092 |
 | That delay or 2 s, and a read-ahead that grows by 8 or 32 times the delivered bytes, not 2 | 1,135, 1,082, 1,119 |
 | The server reads ahead only from the requested block on | 752, with 48% more requests |
 | One read of each later stripe from the 8 shortest queues (commit "Read whole stripes from the hard disks with the shortest queues") | 918, 782, 775, on a busier machine, where the third row had its 1,026 |
