@@ -28,6 +28,8 @@ objects none does. [docs/recovery.md](../docs/recovery.md) describes the result.
   writes, so the backup now records a term. A damaged copy was imported over the only survivor, so such a copy is now verified first.
 - A second run could assign an import to a server whose replica the first run had just activated, which deleted that replica.
   The assignment now bounds the index of the replica that it may replace.
+- The first server to leave an empty cluster could register its new store with that cluster, and then exited because the restored
+  map did not list it. A registration now names its genesis.
 
 ## Times
 

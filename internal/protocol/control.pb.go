@@ -77,8 +77,10 @@ type RegisterNodeRequest struct {
 	// The request takes effect only if this equals Node.start_id, so a delayed
 	// request of an earlier process cannot undo a later registration.
 	PreviousStartId uint64 `protobuf:"fixed64,4,opt,name=previous_start_id,json=previousStartId,proto3" json:"previous_start_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// ClusterMap.genesis_id of the node's cached map, if it has one.
+	GenesisId     *uint64 `protobuf:"fixed64,5,opt,name=genesis_id,json=genesisId,proto3,oneof" json:"genesis_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterNodeRequest) Reset() {
@@ -135,6 +137,13 @@ func (x *RegisterNodeRequest) GetStartId() uint64 {
 func (x *RegisterNodeRequest) GetPreviousStartId() uint64 {
 	if x != nil {
 		return x.PreviousStartId
+	}
+	return 0
+}
+
+func (x *RegisterNodeRequest) GetGenesisId() uint64 {
+	if x != nil && x.GenesisId != nil {
+		return *x.GenesisId
 	}
 	return 0
 }
@@ -2433,12 +2442,15 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\frepair.proto\x1a\trpc.proto\x1a\x0fretention.proto\"!\n" +
 	"\tMapChange\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa4\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xd7\x01\n" +
 	"\x13RegisterNodeRequest\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.cpstore.NodeR\x04node\x12#\n" +
 	"\x05disks\x18\x02 \x03(\v2\r.cpstore.DiskR\x05disks\x12\x19\n" +
 	"\bstart_id\x18\x03 \x01(\x06R\astartId\x12*\n" +
-	"\x11previous_start_id\x18\x04 \x01(\x06R\x0fpreviousStartId\"\xab\x01\n" +
+	"\x11previous_start_id\x18\x04 \x01(\x06R\x0fpreviousStartId\x12\"\n" +
+	"\n" +
+	"genesis_id\x18\x05 \x01(\x06H\x00R\tgenesisId\x88\x01\x01B\r\n" +
+	"\v_genesis_id\"\xab\x01\n" +
 	"\x14RegisterNodeResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bdisk_ids\x18\x02 \x03(\rR\adiskIds\x12\x14\n" +
@@ -2769,6 +2781,7 @@ func file_control_proto_init() {
 	file_repair_proto_init()
 	file_rpc_proto_init()
 	file_retention_proto_init()
+	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -53,6 +53,10 @@ func (m *RegisterNodeRequest) CloneVT() *RegisterNodeRequest {
 		}
 		r.Disks = tmpContainer
 	}
+	if rhs := m.GenesisId; rhs != nil {
+		tmpVal := *rhs
+		r.GenesisId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -834,6 +838,9 @@ func (this *RegisterNodeRequest) EqualVT(that *RegisterNodeRequest) bool {
 		return false
 	}
 	if this.PreviousStartId != that.PreviousStartId {
+		return false
+	}
+	if p, q := this.GenesisId, that.GenesisId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2007,6 +2014,12 @@ func (m *RegisterNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GenesisId != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.GenesisId))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.PreviousStartId != 0 {
 		i -= 8
@@ -4180,6 +4193,9 @@ func (m *RegisterNodeRequest) SizeVT() (n int) {
 	if m.PreviousStartId != 0 {
 		n += 9
 	}
+	if m.GenesisId != nil {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5199,6 +5215,17 @@ func (m *RegisterNodeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PreviousStartId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenesisId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.GenesisId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -227,3 +227,26 @@ func TestRecoveryReusesNoIDOfTheLostControlState(t *testing.T) {
 		require.Empty(t, f.waitForHealthyStatus().Drains, "a skipped ID is no finished drain")
 	})
 }
+
+// One server restarts with the restored map while the empty cluster still serves, or after the others have left that.
+func TestServersLeaveTheEmptyClusterInAnyOrder(t *testing.T) {
+	for name, delayedCount := range map[string]int{"last": 1, "first": 2} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.putObject("key", stripedSize)
+				source := f.copyMetadata()
+				for _, host := range listHostNames(f.listMetadataNodes()[:delayedCount]...) {
+					f.Network.SetDelay(operatorHost, host, 500*time.Millisecond)
+				}
+				f.emptyNodes(f.listMetadataNodes()...)
+				time.Sleep(time.Second)
+				err := f.recoverGroups(source)
+				for _, node := range f.listMetadataNodes() {
+					require.NoError(t, node.GetRunning().Err(), node.Config.Name)
+				}
+				require.NoError(t, err)
+				f.requireContents()
+			})
+		})
+	}
+}

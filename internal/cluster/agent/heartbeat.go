@@ -34,6 +34,7 @@ func (a *Agent) Register(
 	view := router.View()
 	if view != nil {
 		request.PreviousStartId = view.NodeByName(node.Name).GetStartId()
+		request.GenesisId = new(view.GenesisID())
 	}
 	for {
 		response := new(protocol.RegisterNodeResponse)

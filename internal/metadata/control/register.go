@@ -65,6 +65,12 @@ func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.R
 	if err != nil {
 		return nil, err
 	}
+	// A restore dissolves an empty cluster one server at a time. Each must retry until the restored cluster answers.
+	isForeign := (request.GenesisId != nil) && (request.GetGenesisId() != d.GenesisId)
+	if isForeign && (request.Node.Role == protocol.Role_ROLE_METADATA) {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "node %q has a map with genesis ID %d, expected %d",
+			request.Node.Name, request.GetGenesisId(), d.GenesisId)
+	}
 	node := d.findNode(request.Node.Name)
 	if node == nil && request.PreviousStartId != 0 && !d.mayLackRegistrations() {
 		return nil, protocol.Errorf(
