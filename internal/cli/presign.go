@@ -18,6 +18,10 @@ func (a *application) newPresignCommand() *cobra.Command {
 		Short: "Print an S3 URL for an object that needs no credentials",
 		Args:  cobra.ExactArgs(1),
 		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
+			// The client would replace 0 by its default.
+			if options.Lifetime == 0 {
+				return newUsageError("--expires is 0, expected 1s to 7d")
+			}
 			options.Method = strings.ToUpper(options.Method)
 			signedURL, err := store.Presign(ctx, bucket, key, options)
 			if errors.Is(err, client.ErrInvalidArgument) {

@@ -18,6 +18,7 @@ func TestPresign(t *testing.T) {
 		}
 		for _, flag := range []string{
 			"--expires=169h", "--expires=-1s", "--method=DELETE", "--endpoint=s3.test:443", endpoint + "/runs",
+			"--expires=0",
 		} {
 			f.runCommand(exitUsage, "presign", "runs/a b", endpoint, flag)
 		}

@@ -21,6 +21,13 @@ func (a *application) newRemoveCommand() *cobra.Command {
 		Long: "Delete an object. Deleting an absent key succeeds, unless it is a prefix with objects below it.\n" +
 			"With --recursive, delete every object below PREFIX/, the manifests first.",
 		Args: cobra.ExactArgs(1),
+		PreRunE: func(_ *cobra.Command, arguments []string) error {
+			_, prefix, _ := strings.Cut(arguments[0], "/")
+			if isRecursive && (prefix == "") {
+				return newUsageError("%q has no PREFIX: rm --recursive does not delete a whole bucket", arguments[0])
+			}
+			return nil
+		},
 		RunE: a.runOnObject(0, func(ctx context.Context, store *client.Client, bucket, key string, _ []string) error {
 			if isRecursive {
 				return a.removePrefix(ctx, store, bucket, key)

@@ -120,7 +120,7 @@ func TestRemoveRecursiveDeletesOnlyWholePathElements(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.runCommand(exitSuccess, "publish", writeRunDirectory(t), "runs/4")
 		f.runCommand(exitSuccess, "publish", writeRunDirectory(t), "runs/42")
-		f.runCommand(exitUsage, "rm", "runs/", "--recursive")
+		assert.Contains(t, f.runCommand(exitUsage, "rm", "runs/", "--recursive").stderr, "a whole bucket")
 		f.runCommand(exitFailure, "rm", "runs//", "--recursive")
 		f.runCommand(exitUsage, "rm", "runs/42", "--recursive", "--if-version", "1")
 		assert.Contains(t, f.runCommand(exitFailure, "rm", "runs/42/SampleSheet.csv", "-r").stderr, "not a prefix")

@@ -29,7 +29,8 @@ func TestUndeleteAndUsageCommands(t *testing.T) {
 		require.JSONEq(t, `{"bucket": "runs", "prefix": "", "object_count": 0, "size": 0,
 			"retained_object_count": 1, "retained_size": 7, "delete_marker_count": 1}`,
 			f.runCommand(exitSuccess, "du", "runs", "--json").stdout)
-		require.Contains(t, f.runCommand(exitFailure, "bucket", "delete", "runs").stderr, "not empty")
+		require.Contains(t, f.runCommand(exitFailure, "bucket", "delete", "runs").stderr,
+			`not empty: bucket "runs" has objects, retained versions or delete markers`)
 
 		require.Contains(t, f.runCommand(exitNotFound, "undelete", "runs/a").stderr, "--recursive")
 		f.runCommand(exitNotFound, "undelete", "runs/b", "--recursive")

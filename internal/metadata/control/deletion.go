@@ -105,7 +105,8 @@ func (s *Service) deleteBucket(
 		case view.IsBucketDeleted(request.BucketId) || (bucket.DeletionEpoch > knownEpoch):
 			return &protocol.MapChange{Epoch: view.Epoch()}, nil
 		case bucket.RefusalEpoch > knownEpoch:
-			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_EMPTY, "bucket %q is not empty", bucket.Name)
+			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_EMPTY,
+				"bucket %q has objects, retained versions or delete markers", bucket.Name)
 		case !bucket.IsUnsealing && (!bucket.IsSealing || (bucket.SealGeneration > generation)):
 			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 				"bucket %q was not deleted, because not every shard confirmed that it is empty", bucket.Name)
