@@ -108,11 +108,7 @@ func (c *call) checkBucketConfiguration() error {
 		LocationConstraint string
 		unsupportedElements
 	}
-	err := c.readXML(&configuration, maxSmallXMLBytes)
-	if err != nil {
-		return err
-	}
-	return configuration.refuseUnsupported()
+	return c.readXML(&configuration, maxSmallXMLBytes)
 }
 
 // updateBucket changes a setting, and responds with status.

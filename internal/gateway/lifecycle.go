@@ -149,10 +149,6 @@ func (c *call) putLifecycle() error {
 	if err != nil {
 		return err
 	}
-	err = request.refuseUnsupported()
-	if err != nil {
-		return err
-	}
 	if len(request.Rules) == 0 {
 		return apierror.MalformedXML.Errorf("the request has no Rule")
 	}

@@ -51,10 +51,6 @@ func (c *call) putVersioning() error {
 	if err != nil {
 		return err
 	}
-	err = request.refuseUnsupported()
-	if err != nil {
-		return err
-	}
 	if (request.MFADelete != "") && (request.MFADelete != "Disabled") {
 		return apierror.NotImplemented.Errorf("MfaDelete is not supported")
 	}

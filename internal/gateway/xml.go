@@ -135,10 +135,15 @@ func decodeXML(encoded []byte, document any) error {
 	if err != nil {
 		return apierror.MalformedXML.Errorf("the XML body is invalid: %.200s", err.Error())
 	}
+	strictRoot, isStrict := document.(interface{ refuseUnsupported() error })
+	if isStrict {
+		return strictRoot.refuseUnsupported()
+	}
 	return nil
 }
 
 // unsupportedElements is embedded in the elements of a request whose unknown children must not be ignored.
+// decodeXML checks the root element, and the operation checks the nested ones.
 type unsupportedElements struct {
 	Unsupported []anyElement `xml:",any"`
 }
