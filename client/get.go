@@ -259,7 +259,11 @@ func (r *Reader) readStripes(destination []byte, start int64) (err error) {
 			break
 		}
 		offset += int64(read.extent.Length)
-		if offset == end || !group.TryGo(func() error { return copyRead(read) }) {
+		isInBackground := false
+		if offset != end {
+			isInBackground = group.TryGo(func() error { return copyRead(read) })
+		}
+		if !isInBackground {
 			err = copyRead(read)
 		}
 	}

@@ -59,7 +59,10 @@ func (k *leaseKeeper) sweepReaders(lease time.Duration) {
 	for reader := range k.readers {
 		if reader.ctx.Err() != nil {
 			k.renewals.Go(func() { _ = reader.Close() })
-		} else if reader.locations.claimRenewal(lease/renewalsPerLease - lease/sweepsPerLease) {
+			continue
+		}
+		mustRenew := reader.locations.claimRenewal(lease/renewalsPerLease - lease/sweepsPerLease)
+		if mustRenew {
 			k.renewals.Go(func() { reader.locations.renewLease(reader.ctx) })
 		}
 	}

@@ -208,7 +208,11 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 			return pieces, err
 		}
 		hasTimedOut := (retryIndex > 0) && (time.Since(startedAt) >= l.client.timeout)
-		if hasTimedOut || !sleepBeforeRetry(ctx, retryIndex) {
+		if hasTimedOut {
+			return nil, err
+		}
+		hasSlept := sleepBeforeRetry(ctx, retryIndex)
+		if !hasSlept {
 			return nil, err
 		}
 		read.stripe, err = l.fetchStripe(ctx, read.offset)

@@ -28,7 +28,8 @@ func (b *memoryBudget) tryReserve(byteCount int, isOnlyStripe bool) bool {
 		if remaining < int64(byteCount) || (!isOnlyStripe && remaining < b.limitBytes/3) {
 			return false
 		}
-		if b.availableBytes.CompareAndSwap(available, available-int64(byteCount)) {
+		isReserved := b.availableBytes.CompareAndSwap(available, available-int64(byteCount))
+		if isReserved {
 			return true
 		}
 	}

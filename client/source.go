@@ -71,7 +71,8 @@ func (r *sourceReader) allocateStripe(isOnlyStripe bool) (stripeData, bool) {
 		}
 		dataCount := int(r.settings.DataFragmentCount)
 		codedBytes := size / dataCount * (dataCount + int(r.settings.ParityFragmentCount))
-		if r.memory.tryReserve(codedBytes, isOnlyStripe) {
+		isReserved := r.memory.tryReserve(codedBytes, isOnlyStripe)
+		if isReserved {
 			return stripeData{Buffer: buffer.Get(size), offset: r.offset, reservedBytes: codedBytes}, true
 		}
 		// A further stripe in flight is not worth a smaller one, which costs metadata for as long as the object exists.

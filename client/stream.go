@@ -209,7 +209,8 @@ func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
 	// One read ahead of the consumer needs no reservation.
 	if len(s.prefetches) > awaitedCount {
 		started.reservedBytes = read.extent.Length
-		if !r.client.memory.tryReserve(started.reservedBytes, false) {
+		isReserved := r.client.memory.tryReserve(started.reservedBytes, false)
+		if !isReserved {
 			return false
 		}
 	}

@@ -65,7 +65,11 @@ func (g *generator) runStream(size int64) error {
 	measureOnce := func(kind operationKind, transfer func(*worker) error) error {
 		var hasStarted atomic.Bool
 		return g.measure(0, g.Duration, func(w *worker) bool {
-			if g.GeneratorIndex == 0 && !hasStarted.Swap(true) {
+			if g.GeneratorIndex != 0 {
+				return false
+			}
+			hadStarted := hasStarted.Swap(true)
+			if !hadStarted {
 				w.record(kind, size, transfer(w))
 			}
 			return false

@@ -130,7 +130,8 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 			!s.options.Router.Pool().IsResponsive(address) {
 			continue
 		}
-		if !schedule.admitRequest(view.Settings(), disk, fragmentCount) {
+		isAdmitted := schedule.admitRequest(view.Settings(), disk, fragmentCount)
+		if !isAdmitted {
 			continue
 		}
 		_, isBusy := s.deletingDiskIDs.LoadOrStore(disk.Id, nil)

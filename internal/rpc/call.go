@@ -183,7 +183,8 @@ func ConvertError(err error) *protocol.Error {
 }
 
 func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
-	if c.isAnswered.Swap(true) {
+	wasAnswered := c.isAnswered.Swap(true)
+	if wasAnswered {
 		panic(fmt.Sprintf("rpc: call %d was answered twice", c.id))
 	}
 	if c.isOneWay {

@@ -73,7 +73,8 @@ func (d *disk) writeFragment(call *rpc.Call, id protocol.FragmentID, request *pr
 	}
 	done := func(err error) {
 		payload.Release()
-		if claimAnswer() {
+		mustAnswer := claimAnswer()
+		if mustAnswer {
 			answerCall(call, nil, err)
 		}
 	}

@@ -178,7 +178,8 @@ func handleOnDisk[Request any, Pointer interface {
 			stopCancellation := context.AfterFunc(d.writeGate.getContext(), cancel)
 			defer stopCancellation()
 			response, err := handle(ctx, call, d, request)
-			if claimAnswer() {
+			mustAnswer := claimAnswer()
+			if mustAnswer {
 				answerCall(call, response, err)
 			}
 		}()

@@ -35,7 +35,8 @@ func (f *memoryFile) run(operation Operation, action func() error) error {
 }
 
 func (f *memoryFile) Close() error {
-	if f.isClosed.Swap(true) {
+	wasClosed := f.isClosed.Swap(true)
+	if wasClosed {
 		return fs.ErrClosed
 	}
 	return nil

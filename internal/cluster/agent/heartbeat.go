@@ -65,7 +65,8 @@ func (a *Agent) Register(
 // StartHeartbeats sends a heartbeat now and about once a second afterwards. fill adds the role's reports;
 // it may be nil, and may be called concurrently. A later call replaces nodeID and fill.
 func (a *Agent) StartHeartbeats(nodeID protocol.NodeID, fill func(*protocol.HeartbeatRequest)) {
-	if a.heartbeat.Swap(&heartbeatSource{nodeID: nodeID, fill: fill}) == nil {
+	previousSource := a.heartbeat.Swap(&heartbeatSource{nodeID: nodeID, fill: fill})
+	if previousSource == nil {
 		a.workers.Go(a.runHeartbeats)
 	}
 }
@@ -86,7 +87,8 @@ func (a *Agent) runHeartbeats() {
 		if err != nil {
 			interval /= 4
 		}
-		if !a.sleepWithJitter(interval) {
+		hasSlept := a.sleepWithJitter(interval)
+		if !hasSlept {
 			return
 		}
 	}

@@ -150,7 +150,8 @@ func (l *eventLoop) finishApply(task *applyTask) {
 }
 
 func (h *Host) abandonTask(task *applyTask, reason string) {
-	if task.isCompleted.CompareAndSwap(false, true) {
+	isFirstCompletion := task.isCompleted.CompareAndSwap(false, true)
+	if isFirstCompletion {
 		for _, p := range task.proposals {
 			h.completeProposal(p, nil, newOutcomeUnknownError(task.group.GroupID, reason))
 		}
@@ -275,7 +276,8 @@ func (a *applier) deliverResults(tasks []*applyTask) {
 	// Unless something waits for them, the loop collects the tasks when it next wakes.
 	h.inbox.add(isUrgent, func(e *events) { e.appliedTasks = append(e.appliedTasks, tasks...) })
 	for _, task := range tasks {
-		if task.isCompleted.CompareAndSwap(false, true) {
+		isFirstCompletion := task.isCompleted.CompareAndSwap(false, true)
+		if isFirstCompletion {
 			for i, p := range task.proposals {
 				h.completeProposal(p, task.results[i], nil)
 			}

@@ -18,7 +18,8 @@ const maxRangeScans = 128
 func (h *Host) startRangeScan(batch *pebble.Batch, g *group, pending *comparisonResult, rangeBytes uint64) error {
 	result := *pending
 	result.isPending = false
-	if !h.rangeScanSlots.TryAcquire(1) {
+	hasSlot := h.rangeScanSlots.TryAcquire(1)
+	if !hasSlot {
 		h.metrics.skippedComparisons.Inc()
 		g.comparison.result.Store(&result)
 		return nil

@@ -249,7 +249,8 @@ func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error
 
 // Snapshot returns only a lower bound on the index. sendSnapshot reads the actual state later.
 func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
-	if !s.admission.admit(s.group) {
+	isAdmitted := s.admission.admit(s.group)
+	if !isAdmitted {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(s.group.appliedIndex.Load())}}, nil

@@ -71,7 +71,7 @@ func (w *Workload) resolveBeforeExpiry(k *key, writeID client.WriteID) {
 	})
 }
 
-// verifyGroup settles the writes of a group that nobody else uses, and reads its objects. It returns their keys.
+// verifyGroup resolves the writes of a group that nobody else uses, and reads its objects. It returns their keys.
 func (w *Workload) verifyGroup(random *rand.Rand, verified *group) (presentKeys []*key, err error) {
 	caller := w.pickSession(random)
 	for _, k := range verified.keys {
