@@ -1,5 +1,3 @@
-// Package metadata is the metadata server. It hosts the shards and the control group on a
-// multiraft.Host, answers clients for the shards it leads, and drives their ticks and deletes.
 package metadata
 
 import (

@@ -1,5 +1,9 @@
 // Package auditlog writes a metadata server's audit records to rotating files of JSON lines.
 // Appending never waits for I/O: a record that cannot be queued or written is dropped and counted.
+//
+// Each Stream has a bounded queue and one goroutine, which owns the stream's files. It takes the whole queue, encodes
+// it, and syncs once. Appenders share only the queue's mutex with it, and that is never held during I/O.
+// Package metadata decides what is recorded; docs/access.md gives the fields and the guarantee.
 package auditlog
 
 import (
