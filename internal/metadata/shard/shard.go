@@ -212,7 +212,8 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 		if err != nil {
 			t.err = err
 		} else {
-			if err := ValidateCommand(t.command); err != nil {
+			err = ValidateCommand(t.command)
+			if err != nil {
 				t.result.Error = newInvalidError("%v", err)
 			} else {
 				t.raiseRevision()
