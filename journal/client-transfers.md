@@ -1,6 +1,6 @@
 # Client transfers: memory, pipelining and runs
 
-The timings are from a 32-core VM that other work kept at a load average of 25 to 75, with a 4+2 cluster on tmpfs and loopback. They rank alternatives; they are not ceilings.
+The timings are from a 32-core VM at a load average of 25 to 75, with a 4+2 cluster on tmpfs and loopback. They rank alternatives; they are not ceilings.
 
 ## A memory budget that never blocks
 

@@ -74,7 +74,7 @@ TLS would add at least 29 µs, calculated from the speed of AES-GCM.
 | Generating and verifying content | 2.3 | | |
 | Other Go code, with timers and channels | 15.8 | 2.5 | 6.7 |
 
-The profile is from a machine that other work kept half busy. No function in the clients' last row has 1%. [The journal](shared-poller.md) lists what gained nothing.
+The profile is from a machine that was already half busy. No function in the clients' last row has 1%. [The journal](shared-poller.md) lists what gained nothing.
 
 ### Against the disk's bound
 

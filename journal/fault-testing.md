@@ -52,7 +52,7 @@ neither TCP nor the client ever sends such a copy. Only answered requests and on
 
 ## Review of the changes to the harness
 
-A reviewer who wrote neither the store nor the harness read every commit to it up to `bdd12a8`. The failing runs were not repeated.
+A model that wrote neither the store nor the harness read every commit to it up to `bdd12a8`. The failing runs were not repeated.
 `test/history` changed only by a promise's name and a test's style, so the checker is as it was.
 
 | Change | Was the test wrong? | Is it as strict? |

@@ -20,7 +20,7 @@ a client has two samples a second of each server. Followers do not read rows, be
 ## Method
 
 Each metadata server ran in its own network namespace. A user-space relay between TUN devices added 0.75 ms each way and limited each
-of them to 12,000 packets a second, in and out together. Everything shared six cores with other work, so only large
+of them to 12,000 packets a second, in and out together. Everything shared six cores with background load, so only large
 differences count. The runs alternated and took 10 s, without TLS, on tmpfs; they are not steady states. None had an error or a violation.
 
 ## Forwarding

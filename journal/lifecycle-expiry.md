@@ -41,3 +41,14 @@ stamps new objects as old until it is corrected. Such a leader now stamps at lea
 - Version listings have milliseconds, since rclone names versions by their time.
 - The first run of ceph/s3-tests passed 30 of 40 versioning cases. It showed that a conditional delete of an absent version failed a whole
   DeleteObjects call with 404.
+
+## Speed through S3 and the command line
+
+These are single short runs against `cpstore dev` on tmpfs, at a load average of 500 to 900 on 32 cores. They show no gap that needs a fix.
+
+| Operation | Result |
+|---|---|
+| boto3, median of 300 sequential puts of 64 KiB to one key, two rounds | 8.9 and 7.3 ms without versioning; 9.2 and 6.5 ms with it |
+| The same for gets of absent keys | 5.9 and 4.2 ms; 6.3 and 4.3 ms |
+| ListObjectVersions of 20,600 versions, 10,000 of them of one key, without parsing the XML | 0.29 s |
+| `du` of a prefix with 100,000 files, twice | 0.91 and 0.89 s, as long as `ls --recursive` |

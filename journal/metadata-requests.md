@@ -1,6 +1,6 @@
 # The metadata server's request paths
 
-All figures are from one 32-core VM that other jobs kept at a load average of 25 to 135, so rates are lower bounds and
+All figures are from one 32-core VM at a load average of 25 to 135, so rates are lower bounds and
 CPU times are inflated by cache misses. They come from `test/metadataload`: 3 server processes, 256 shards, a synced
 log, 100-byte inline objects, uniformly random keys, closed loop. Each is a single run unless stated.
 

@@ -41,7 +41,7 @@ An absent destination still appears by one rename.
 ## Time
 
 Seconds, as median (range) of 8 alternating runs, with the client's CPU seconds. The dev cluster was on tmpfs, the files on ext4, and the client
-had `GOMAXPROCS=4`. Other work kept the load average at 34 to 63 on 32 cores, so the ranges overlap. All files were in one directory.
+had `GOMAXPROCS=4`. The load average was 34 to 63 on 32 cores, so the ranges overlap. All files were in one directory.
 
 | | `9c4cb00` | Now |
 |---|---|---|

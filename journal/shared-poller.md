@@ -33,7 +33,7 @@ The simulated network has no descriptors, so only `poller_linux_test.go` and the
 | Before (`7b490c0`) | 36,984; 36,667; 41,345 | 715; 729; 671 | 407; 414; 375 | 132; 133; 118 | 196; 203; 186 | 7.6 |
 | Poller | 39,420; 43,335; 45,559 | 570; 553; 540 | 292; 281; 274 | 132; 124; 121 | 175; 169; 165 | 2.4 |
 
-Profiles of the same load, on 32 cores that other work kept about half busy. Each cell is before; after, in µs per operation at 18,700 and 18,200 ops/s.
+Profiles of the same load, on 32 cores that were already about half busy. Each cell is before; after, in µs per operation at 18,700 and 18,200 ops/s.
 
 | | Clients | Metadata | Storage |
 |---|---|---|---|

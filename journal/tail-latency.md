@@ -107,7 +107,7 @@ and nothing failed (shared machine). So retries and hedges did not amplify the l
 
 ## When aborted space returns
 
-`make soak`: 20 minutes at 1,500 ops/s and the default timers, on ext4, on a machine that other work loaded. Besides the
+`make soak`: 20 minutes at 1,500 ops/s and the default timers, on ext4, on a machine with background load. Besides the
 1% of puts that `peak` abandons, the test abandons writes whose pages carry a marker, and kills a streaming `put -` each
 minute. It finds those pages in the segment files and asks `SEEK_DATA` when they become holes.
 

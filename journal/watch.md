@@ -45,8 +45,8 @@ a watcher's polls" removes it.
 
 ## Measuring
 
-The first runs of `Target/Watch` shared their cores with other work. They gave a p99 of 42 to 119 ms, equal to that of the
-manifests' puts, and 87% to 128% of the throughput. The figures in the manual are from cores with less other work.
+The first runs of `Target/Watch` shared their cores with background load. They gave a p99 of 42 to 119 ms, equal to that of the
+manifests' puts, and 87% to 128% of the throughput. The figures in the manual are from cores with less of it.
 
 ## Telling a manifest from a file of that name
 

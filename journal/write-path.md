@@ -5,7 +5,7 @@ stores share one file system under a closed loop: `serial` has one 32 KiB writer
 32, and `large` has four 4 MiB writers. The variants are in commit e77a910 (64 MiB segments) and were
 removed in 679a800. Each cell is the range of three alternated runs, of 1.5 s on disk and 0.5 s on tmpfs.
 
-The machine is a 32-core VM that other work loaded throughout (load average 13 to 24). Its ext4 has no
+The machine is a 32-core VM with background load throughout (load average 13 to 24). Its ext4 has no
 journal and is mounted with `discard`. Preallocation may do better where an append costs a journal
 commit; that was not measured.
 
@@ -80,7 +80,7 @@ The bold rows are kept. The zeros and the spare are in the commit "Try zero-fill
 - **Virtual disks.** A hard disk also defers its holes by 45 s, beyond the end of these runs. That probably explains the first row's
   lower CPU and p99.
 - **Releasing the processor** gains about 0.3 ms, but needs `go:linkname` into the runtime.
-- **The spare fragment** gained nothing, for a fifth more bytes. On a disk and cores that other work loaded, at 2,000 ops/s, it raised the
+- **The spare fragment** gained nothing, for a fifth more bytes. On a disk and cores with background load, at 2,000 ops/s, it raised the
   put p99 from 16–21 to 26–29 ms. The servers share one device here, so their stalls coincide; independent disks would favour it more.
   It would also let a committed stripe name a fragment that never became durable.
 
