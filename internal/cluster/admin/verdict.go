@@ -101,10 +101,19 @@ func (s *Status) listOutages() (outages []string) {
 			fullShardCount, s.ShardCount))
 	}
 	if s.UnreadableStripeCount > 0 {
-		outages = append(outages, fmt.Sprintf("Data is unreadable: %s stripes have too few reachable fragments",
-			s.FormatStripeCount(s.UnreadableStripeCount)))
+		outages = append(outages, s.describeUnreadable())
 	}
 	return outages
+}
+
+// describeUnreadable allows for a recovered shard's garbage, whose fragments its lost log entries may have deleted.
+func (s *Status) describeUnreadable() string {
+	cause := s.FormatStripeCount(s.UnreadableStripeCount) + " stripes have too few reachable fragments"
+	if s.UnconfirmedRecoveryShardCount == 0 {
+		return "Data is unreadable: " + cause
+	}
+	return "Data may be unreadable: " + cause + ". For read_lease after a recovery, that includes replaced " +
+		"versions; 'cpstore fsck --list-unreadable' lists the affected objects"
 }
 
 // countFullShards counts the shards with most of their replicas on full disks.
