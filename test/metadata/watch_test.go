@@ -303,7 +303,9 @@ func TestWaitingWatchRequestGetsNoEventOfRecreatedBucket(t *testing.T) {
 			Method: protocol.Method_WATCH_OBJECTS, Message: skipRequest, Response: skipResponse,
 		})
 		require.NoError(t, err)
-		request := &protocol.WatchObjectsRequest{BucketId: f.bucketID, WaitMs: 60_000, Positions: skipResponse.Positions}
+		request := &protocol.WatchObjectsRequest{
+			BucketId: f.bucketID, WaitMs: 60_000, Positions: skipResponse.Positions,
+		}
 		result := make(chan error, 1)
 		go func() {
 			call := rpc.Request{Method: protocol.Method_WATCH_OBJECTS, Message: request}
