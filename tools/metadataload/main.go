@@ -43,6 +43,7 @@ var (
 	loadDuration = pflag.Duration("load-duration", 10*time.Second, "duration of each timed load")
 	casePattern  = pflag.String("cases", "", "regular expression that selects the cases, such as zipf or list")
 	basePort     = pflag.Int("base-port", 0, "first of the cluster's 100 ports; 0 reserves free ones")
+	cacheMiB     = pflag.Uint64("cache-mib", 0, "cache_size of the metadata servers, in MiB; 0 selects the default")
 )
 
 func main() { runner.RunBenchmarks(runner.Benchmark{Name: "Metadata", F: benchmarkMetadata}) }
@@ -288,6 +289,11 @@ func benchmarkMetadata(b *testing.B) {
 		options.StorageNodeCount = 6
 		options.Settings.ShardCount = uint32(*shardCount)
 		options.BasePort = cmp.Or(*basePort, options.BasePort)
+		options.ConfigureServer = func(server *config.Server) {
+			if server.Role == config.RoleMetadata {
+				server.CacheSize = config.ByteCount(*cacheMiB << 20)
+			}
+		}
 	})}
 	fmt.Printf("the cluster was ready after %s\n", time.Since(startTime))
 	l.store = l.cluster.NewClient()
@@ -308,6 +314,11 @@ func benchmarkMetadata(b *testing.B) {
 	})
 	require.NoError(b, err)
 	fmt.Printf("loaded %d keys at %.0f commits/s\n", *keyCount, rate)
+	runCase("memory", func(b *testing.B) {
+		for _, node := range l.cluster.ListNodes(config.RoleMetadata) {
+			b.ReportMetric(readPeakMemory(node.PID), node.Name+"-MiB")
+		}
+	})
 
 	saturating := stream{concurrency: 2048}
 	for _, keys := range []struct {
