@@ -132,4 +132,5 @@ Start with [the commit protocol](commit-protocol.md).
 - [One machine with v0.1.0 and v0.2.0](earlier-figures.md)
 - [Bottlenecks on the way to 240 servers](fleet.md)
 - [The fleet's rate, and the tail that remains](fleet-tail.md)
+- [The full cluster with a key for each client](full-fleet.md)
 - [Separate machines of two cores, before v0.2.0](earlier-fleet-figures.md)

@@ -145,3 +145,10 @@ with 128 clients:
 The base latency was at most 300 ms, so every step over a longer link counted as congested. In simulated time, with a round trip of
 600 ms, 600 puts from 64 callers took 49 s with the first version's windows, and now take 18. A round trip that rises from 0 to 250 ms
 during a run still counts as congestion, and got worse: 31 s instead of 25.
+
+### Repeated on the finished code
+
+[Performance](../docs/performance.md#noisy-clients-and-overload) has three simultaneous runs on 10 cores each, where the overloaded servers have two cores instead
+of three. They had 0, 7 and 1,514 late refusals, so the recovery is not reliable. In the worst run, gets that were sent over 2 s after the overload
+had a p99 of 27 s; the cause is not known. 30 leader changes recurred in one run of nine, and the benchmark cannot tell elections from transfers.
+500 conditional writers had 498 to 503 writes a second, against 771 to 790 for one.

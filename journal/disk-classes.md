@@ -86,6 +86,9 @@ These are exploratory runs of 22 or 30 s on a shared machine, and differ by abou
 None reaches the target, so none stays. The delay alone gains nothing, and makes a read wait a second for a dead server. Whole stripes should
 have used the idle disks without extra reads; why they lost is not known.
 
+Those runs had 16 operations in flight. With 48, which the script now uses, the disks were 96 to 98% busy and read 1,154 to 1,180 MiB/s, and the gets
+delivered 1,060, 1,093 and 1,175. So the seeks are then the limit, and the rest is reads that a get does not use. Larger fragments would need fewer seeks; they were not tried.
+
 ## The commit and delete delays
 
 `bin/harddisks --hard-disks 2 --flash-size 0 --evict 0 -- --workload peak --keys 200 --rate 150 --clients 16 --warmup 5s --duration 15s`,

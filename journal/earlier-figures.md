@@ -369,3 +369,12 @@ The bottleneck is CPU, mostly in Pebble. The three servers use 19 to 24 cores, a
 | Commit to wake-up, 3,000 waiters, after those loads | 4.7 (3.4–33.3) |
 | The same in a new cluster with 12 shards: `--workload publish --rate 500` | 3.5 (3.3–4.2) |
 | A list page of 1,000 keys | 20.3 (20.0–21.5) |
+
+## An early build of v0.3.0
+
+`peak` on tmpfs, before retention, grants, the audit log and the second version of admission.
+
+| | ops/s | CPU µs/op | Put p99, ms | Get p99, ms |
+|---|---|---|---|---|
+| That build | 36,212 (21,227–37,169) | 570 (562–744) | 24.2 (23.3–45.1) | 14.1 (14.1–31.7) |
+| v0.2.0, in alternating runs | 34,101 (16,204–35,357) | 583 (573–831) | 34.8 (23.8–93.2) | 14.5 (12.8–54.0) |

@@ -130,3 +130,56 @@ These runs had two storage servers on each machine of 6 cores, and lasted second
 | Idle cost of 1,005 storage processes, against 240, on 15 machines | grows no faster than the node count | twice the storage CPU and 1.2 times the metadata CPU, at the [baseline](baseline.md)'s code; 27 MiB per process |
 
 Not measured on separate machines: `peak-cold`, and on the full cluster failures, the ceiling and repair.
+
+## v0.2.0 on the full cluster, and an early build of v0.3.0 on the eighth
+
+### Peak load
+
+v0.2.0 on the full cluster, with one access key. One run of 49 million operations had no error and no violation.
+The last three steps followed the loss of three storage servers, and are too short for a steady state.
+
+| Offered, ops/s | Seconds | Delivered, ops/s | Put p50; p99, ms | Get p50; p99, ms | Refused |
+|---|---|---|---|---|---|
+| 190,000 | 75 | 189,552 | 35; 85 | 20; 59 | 0 |
+| 190,000, with failures | 100 | 189,558 | 33; 91 | 20; 64 | 0 |
+| 285,000 | 20 | 284,582 | 69; 260 | 47; 222 | 0 |
+| 380,000 | 10 | 374,805 | 163; 811 | 111; 758 | 515 |
+| 600,000 | 6 | 452,369 | 420; 1,556 | 299; 1,589 | 778,236 |
+
+- **The p99 limits of 50 ms for puts and 20 ms for gets are missed.** The floor was not measured on this cluster. On one with fewer cores,
+  it had 50 and 44 ms at 190,000 ops/s.
+- **At twice the peak, the limits of 150 and 100 ms are missed.** Lookups slow down at the metadata servers, which still have idle cores.
+  On smaller clusters, they [wait for the network](metadata-mechanisms.md#why-lookups-queue-beside-idle-cores).
+- Two seconds after the overload, the p99 was 160 ms for puts and 71 ms for gets.
+
+### Failures
+
+In the same run, at 190,000 ops/s. The target is no failed operation, and none longer than 1 s.
+
+| Failure | Longest operation |
+|---|---|
+| A metadata machine loses power | 1.03 s: **missed** |
+| A metadata machine is partitioned | 0.89 s |
+| Three storage machines lose power | 0.81 s |
+
+### Thirty servers
+
+The eighth cluster, with an access key for each client. 23,750 ops/s is the peak's rate per server. Each run measured 30 s after a
+warm-up of 25 s, and none had an error, a refusal or a violation. The two releases alternated.
+
+```sh
+$fleet alternate 3 old,new peak peak --rate 23750 --clients 375
+```
+
+| At 23,750 ops/s | Runs | Put p50, ms | Put p99 | Get p50 | Get p99 | Worst generator's put; get p99 |
+|---|---|---|---|---|---|---|
+| Early v0.3.0 | 3 | 23–24 | 51–55 | 10–11 | 32–34 | 70; 48 |
+| v0.2.0 | 3 | 25–30 | 52–68 | 11–12 | 31–40 | 89; 60 |
+| Network floor, before and after | 2 | 10–13 | 33–42 | 9–12 | 31–35 | 70; 60 |
+
+- The get p99 is at the floor's. **The put p99 misses 1.25 times the floor's, and the put p50 misses 1.3 times.** A put waits for two
+  syncs that the floor lacks: a median one spends 5 to 7 ms in storage servers, and 8 ms in the Raft round.
+- **Twice the rate misses the limits of 150 and 100 ms.** One run delivered 47,423 ops/s with a p99 of 208 and 158 ms. Its slowest 1% spent
+  three quarters of their time in the network. The floor's p99 was over 3 s at that rate, on generators that included one with a slow link.
+- **S3 misses its target of twice the native p99.** Through 12 gateways of six cores, v0.2.0 had a p99 of 823 and 696 ms, and 48 and 35 ms at
+  half the rate. At the full rate each gateway sends 170 MB/s, which is near the limit of these machines' links.

@@ -35,6 +35,7 @@ The refusal precedes the append, like that for a full log queue, so a refused co
 ## Open
 
 - Copying a segment still does not yield. It is now bounded by a quarter of the segment's pages.
-- Memory grew 1.8 times. The caches were probably not yet full at 10 million; a run with a small `cache_size` would show that.
+- Memory grew 1.8 times. The caches were probably not yet full at 10 million. With a `cache_size` of 128 MiB on one machine, the peak grew
+  1.3 times from 1 to 10 million objects: from 428–441 to 542–596 MiB on three servers.
 - A server that receives 16 snapshots refuses more, and each refused leader logs a warning twice a second.
 - A scrub of tiny fragments makes 1,024 reads a second on each disk.

@@ -95,3 +95,8 @@ all it read 9%, of which more than half was the unbatched puts.
 When 1,000 watchers started at once, the last one caught up after 3.7 to 6.1 s in three of ten starts. A liveness check that fell between
 a handshake's last bytes and its end could send no ping, and only the first silent check sends one. With its call cancelled, the client
 avoided that server until the connection timed out. The end of a handshake now counts as received data: ten alternating starts took at most 1.8 s.
+
+## Delays by core count
+
+On 8 vCPUs at 4,300 ops/s, the p99 was 24 (19–41) ms with a prefix for each watcher, and 77 (48–127) ms on one prefix, where the put alone had 62.
+On 16 it was 13 and 52 (32–60). One shared prefix has 30 puts in a run, so its p99 is in effect the slowest of them. Each causes 1,000 events, or 105 ms of CPU time.

@@ -16,7 +16,7 @@ moved)
 	;;
 large)
 	flags=(--servers 11 --data-fragments 8 --hard-disks 1 --flash-size 256MiB --stage-timeout 10s --evict 1s)
-	arguments=(--workload large --concurrency 16 --keys 144 --warmup 10s --duration 30s)
+	arguments=(--workload large --concurrency 48 --keys 144 --warmup 10s --duration 30s)
 	;;
 fio)
 	flags=(--fio)
