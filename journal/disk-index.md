@@ -102,6 +102,9 @@ A rebalance scanned each shard twice per cycle: once for its exact bytes on each
 - A source counts a moved fragment for one more read lease. Lengthening the whole cycle for that delayed the first move to an added
   server, so only a shard that has moved something waits.
 
+That design (commit "Rebalance from the map's sizes and the index by disk") was removed again. With about 15 fragments on a disk, 5 of 12 simulated
+runs still moved fragments after 14 minutes, probably because approximate sizes let the moves overshoot. A rebalance scans each shard twice per cycle.
+
 ## Open
 
 - Demoting an 8+3 stripe writes 44 change rows, and a server compacts about 25,000 a second at most. Demotion that stays above

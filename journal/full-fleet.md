@@ -38,4 +38,5 @@ took 3 to 7 ms on most machines with little steal time, and 8 to 18 ms on those 
 - After three storage servers had been down for 15 s, the rebalancer moved fragments for the remaining 5 minutes, on disks that were about 5% full.
   About 100 rounds logged failed moves. In 45 the stripe was no longer referenced, and in 32 too few of its fragments existed. That fits
   objects that were reclaimed meanwhile, and no get failed as unreadable, but `fsck` was not run.
+  That build rebalanced by the map's sizes, which was [removed afterwards](disk-index.md#rebalancing).
 - The check of the history took a minute, so the floor at 380,000 ops/s did not finish before the machines were released.

@@ -231,3 +231,18 @@ func TestRebalancingDoesNotRefillFlashThatDemotionEmpties(t *testing.T) {
 		require.GreaterOrEqual(t, countFlashObjects(), unaffectedCount)
 	})
 }
+
+func TestRebalanceOfFewFragmentsEnds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("simulates 18 minutes")
+	}
+	var servers tieredServers
+	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {
+		servers.isFull[placement.Flash].Store(true)
+		time.Sleep(15 * time.Minute)
+		for range 3 {
+			time.Sleep(time.Minute)
+			require.EqualValues(t, 6*objectCount, f.checkCluster(false).FragmentCount)
+		}
+	})
+}

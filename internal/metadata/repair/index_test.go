@@ -121,30 +121,3 @@ func TestCountsOfIndexedStripesAgreeWithCheck(t *testing.T) {
 		require.Equal(t, expected.UnreadableObjectCount, status.UnreadableStripeCount)
 	})
 }
-
-func TestRebalanceStopsReadingOnceItsShareHasMoved(t *testing.T) {
-	if testing.Short() {
-		t.Skip("stores several pages of stripes")
-	}
-	const stripeCount, serverCount = 2100, 12
-	configure := func(options *simcluster.Options) {
-		options.Settings.StageTimeout.Duration = shortStageTimeout
-		options.Settings.ShardCount = 1
-		options.Settings.InlineLimit = 0
-		options.StorageCount = serverCount - 1
-	}
-	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
-		// These replace the fixture's objects, so that all fragments have one size.
-		for index := range stripeCount {
-			time.Sleep(time.Millisecond)
-			f.putObject(fmt.Sprint("object-", index), 4<<10)
-		}
-		f.waitUntilOld()
-		name := f.AddNode(config.RoleStorage).Config.Name
-		time.Sleep(3 * repairDelay)
-		const expectedCount = 3 * stripeCount / serverCount
-		require.InEpsilon(t, expectedCount, f.getFragmentCounts()[name], 0.05)
-		require.InEpsilon(t, expectedCount, f.sumRepairMetric("fragments"), 0.05)
-		require.Less(t, f.sumRepairMetric("scanned_stripes"), stripeCount)
-	})
-}

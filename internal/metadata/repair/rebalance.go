@@ -3,12 +3,8 @@ package repair
 import (
 	"context"
 	"errors"
-	"maps"
 	"math"
-	"slices"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
@@ -18,8 +14,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Keys are hashed, so every shard is a sample of the cluster, and moves 1/shard_count of each disk's excess in the map.
-// It reads the stripes of the source disks through the index by disk, and stops once it has moved that much.
+// The map's approximate sizes decide whether to rebalance. What to move follows
+// from the shard's own exact bytes per disk: keys are hashed, so every shard is a
+// sample of the cluster, and a move that cannot overshoot never has to be undone.
 
 const (
 	// rebalanceThreshold is the relative deviation from the mean utilization below which a disk is balanced.
@@ -48,15 +45,10 @@ type rebalanceBackoff struct {
 	diskChangeEpoch uint64
 	// skippedCount counts the cycles since the latest scan, up to skipLimit.
 	skippedCount, skipLimit int
-	// resumeTime is when the sources of the latest moves have deleted their copies. Until then the map overstates them.
-	resumeTime time.Time
 }
 
 // startCycle reports whether the cycle may scan. If so, it doubles the next pause, which a move resets.
 func (b *rebalanceBackoff) startCycle(diskChangeEpoch uint64) bool {
-	if time.Now().Before(b.resumeTime) {
-		return false
-	}
 	if b.diskChangeEpoch != diskChangeEpoch {
 		*b = rebalanceBackoff{diskChangeEpoch: diskChangeEpoch}
 	}
@@ -76,16 +68,13 @@ func (s *Service) runRebalancer() {
 	for async.Sleep(s.ctx, s.topology.Load().view.Settings().RepairDelay()) == nil {
 		previousView := cycleView
 		cycleView = s.topology.Load().view
-		excessBytes := map[protocol.DiskID]float64{}
 		s.visitLeaders(purposeRebalance, func(l *leader) error {
 			var tiers []map[protocol.DiskID]float64
 			tiers, unbalancedDisks = l.topology.Load().findImbalance(unbalancedDisks, previousView)
 			if len(tiers) == 0 {
 				return nil
 			}
-			pass := &rebalancePass{
-				leader: l, limiter: limiter, tiers: tiers, unbalancedDisks: unbalancedDisks, excessBytes: excessBytes,
-			}
+			pass := &rebalancePass{leader: l, limiter: limiter, tiers: tiers, unbalancedDisks: unbalancedDisks}
 			return pass.rebalanceUntilDegraded()
 		})
 	}
@@ -98,11 +87,6 @@ type rebalancePass struct {
 	tiers   []map[protocol.DiskID]float64
 	// unbalancedDisks has the source or the target of every move.
 	unbalancedDisks diskSet
-	// excessBytes is what each disk has yet to lose or, if negative, to receive. A shard inherits the remainder of the
-	// cycle's previous ones, since its own share may be smaller than a fragment.
-	excessBytes map[protocol.DiskID]float64
-	// sources and targets are the disks of the current tier whose excessBytes sufficed for every fragment so far.
-	sources, targets diskSet
 }
 
 // findImbalance returns the unbalanced disks, and the deviations of each tier that has one. A tier is the healthy disks
@@ -181,40 +165,34 @@ func computeDeviations(disks []*protocol.Disk) (deviations map[protocol.DiskID]f
 	return deviations, meanUtilization
 }
 
-// addExcessBytes adds the shard's share of a tier's imbalance, and selects the sources and targets.
-func (p *rebalancePass) addExcessBytes(view *clustermap.View, deviations map[protocol.DiskID]float64) {
+// computeExcessBytes returns by how much the shard's bytes on each disk exceed the
+// disk's share by capacity. It omits a disk if the map has it on the other side of the mean.
+func (l *leader) computeExcessBytes(
+	topology *topology, deviations map[protocol.DiskID]float64,
+) (map[protocol.DiskID]float64, error) {
+	excessBytes := map[protocol.DiskID]float64{}
+	_, err := l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
+		for _, record := range records {
+			for _, diskID := range record.Stripe.DiskIds {
+				excessBytes[diskID] += float64(record.Stripe.FragmentSize())
+			}
+		}
+		return nil
+	})
 	var storedBytes, capacityBytes float64
 	for diskID := range deviations {
-		storedBytes += float64(view.Disk(diskID).GetStoredBytes())
-		capacityBytes += float64(view.Disk(diskID).GetCapacityBytes())
+		storedBytes += excessBytes[diskID]
+		capacityBytes += float64(topology.view.Disk(diskID).CapacityBytes)
 	}
-	p.sources = diskSet{}
-	p.targets = diskSet{}
 	for diskID := range deviations {
-		disk := view.Disk(diskID)
-		excessBytes := float64(disk.GetStoredBytes()) - storedBytes*float64(disk.GetCapacityBytes())/capacityBytes
-		p.excessBytes[diskID] += excessBytes / float64(view.Settings().ShardCount)
-		if excessBytes > 0 {
-			p.sources[diskID] = true
-		} else {
-			p.targets[diskID] = true
+		excessBytes[diskID] -= storedBytes * float64(topology.view.Disk(diskID).CapacityBytes) / capacityBytes
+	}
+	for diskID, excess := range excessBytes {
+		if excess*deviations[diskID] <= 0 {
+			delete(excessBytes, diskID)
 		}
 	}
-}
-
-// readSourcePage reads the next stripes of the sources that can still take part in a move. Without any, the scan ends.
-func (p *rebalancePass) readSourcePage(db *pebble.DB, cursor []byte, limit int) ([]shard.StripeRecord, []byte, error) {
-	hasUnbalancedTarget := false
-	for diskID := range p.targets {
-		hasUnbalancedTarget = hasUnbalancedTarget || p.unbalancedDisks[diskID]
-	}
-	var diskIDs []protocol.DiskID
-	for diskID := range p.sources {
-		if hasUnbalancedTarget || (p.unbalancedDisks[diskID] && (len(p.targets) > 0)) {
-			diskIDs = append(diskIDs, diskID)
-		}
-	}
-	return p.machine.ScanDiskStripes(db, diskIDs, cursor, limit)
+	return excessBytes, err
 }
 
 // rebalanceUntilDegraded rebalances the shard while it has no degraded stripe.
@@ -254,7 +232,10 @@ func (p *rebalancePass) rebalanceShard(ctx context.Context) error {
 // rebalanceTier moves fragments between the disks of deviations only.
 func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[protocol.DiskID]float64) error {
 	topology := p.topology.Load()
-	p.addExcessBytes(topology.view, deviations)
+	excessBytes, err := p.computeExcessBytes(topology, deviations)
+	if err != nil {
+		return err
+	}
 	settings := topology.view.Settings()
 	targetCount := 0
 	for diskID, deviation := range deviations {
@@ -267,7 +248,7 @@ func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[protoc
 	// Recent stripes are the most likely to be deleted soon.
 	newestUnixMs := p.options.WallClock().Add(-settings.RepairDelay()).UnixMilli()
 	group := &rebuildGroup{leader: p.leader, purpose: purposeRebalance}
-	_, err := p.scanPages(ctx, nil, p.readSourcePage, func(records []shard.StripeRecord) error {
+	_, err = p.scanStripes(p.ctx, func(records []shard.StripeRecord) error {
 		view := p.topology.Load().view
 		if clustermap.IsRebalancingPaused(view.Settings(), view.Nodes()) {
 			return errRebalancingPaused
@@ -277,16 +258,15 @@ func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[protoc
 			if p.topology.Load().evaluateStripe(inspection{stripe: stripe}).unavailable != 0 {
 				continue
 			}
-			plan := p.planMove(stripe)
+			plan := p.planMove(stripe, excessBytes)
 			if plan == nil {
 				continue
 			}
 			p.rebalanceBackoff.skipLimit = 0
+			// All later stripes are recent too, so the unused plan's change to excessBytes affects no move.
 			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs {
 				continue
 			}
-			p.excessBytes[stripe.DiskIds[plan.FragmentIndexes[0]]] -= float64(stripe.FragmentSize())
-			p.excessBytes[plan.DiskIds[0]] += float64(stripe.FragmentSize())
 			err := p.limiter.WaitN(ctx, max(stripe.FragmentSize(), minMoveCostBytes))
 			if err != nil {
 				return err
@@ -301,39 +281,36 @@ func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[protoc
 	movedCount := group.waitForRebuilds()
 	if movedCount > 0 {
 		p.logger.Info("moved fragments to emptier disks", "count", movedCount)
-		p.rebalanceBackoff.resumeTime = time.Now().Add(settings.ReadLease() * 3 / 2)
 	}
 	return err
 }
 
-// planMove moves the stripe's fragment on the source with the most excess, if that brings both disks closer to their
-// shares. Otherwise it returns nil. It drops the sources and targets for which the fragment is too large.
-func (p *rebalancePass) planMove(stripe *protocol.Stripe) *protocol.ReplaceFragments {
-	minExcessBytes := float64(stripe.FragmentSize()) / 2
-	var sourceID protocol.DiskID
-	for _, diskID := range stripe.DiskIds {
-		if p.excessBytes[diskID] <= minExcessBytes {
-			delete(p.sources, diskID)
-		}
-		if p.sources[diskID] && (p.excessBytes[diskID] > p.excessBytes[sourceID]) {
-			sourceID = diskID
+// planMove moves the stripe's fragment on the fullest disk, if that brings both
+// disks closer to their shares, and updates excessBytes. Otherwise it returns nil.
+func (p *rebalancePass) planMove(
+	stripe *protocol.Stripe, excessBytes map[protocol.DiskID]float64,
+) *protocol.ReplaceFragments {
+	size := float64(stripe.FragmentSize())
+	sourceIndex := 0
+	for fragmentIndex, diskID := range stripe.DiskIds {
+		if excessBytes[diskID] > excessBytes[stripe.DiskIds[sourceIndex]] {
+			sourceIndex = fragmentIndex
 		}
 	}
-	if sourceID == 0 {
+	sourceID := stripe.DiskIds[sourceIndex]
+	if excessBytes[sourceID] <= size/2 {
 		return nil
 	}
-	maps.DeleteFunc(p.targets, func(diskID protocol.DiskID, _ bool) bool {
-		return -p.excessBytes[diskID] <= minExcessBytes
-	})
-	sourceIndex := slices.Index(stripe.DiskIds, sourceID)
 	topology := p.topology.Load()
 	targetID, isFound := p.pickTarget(stripe.DiskIds, sourceIndex, func(diskID protocol.DiskID) bool {
-		isUseful := p.targets[diskID] && (p.unbalancedDisks[sourceID] || p.unbalancedDisks[diskID])
+		isUseful := (p.unbalancedDisks[sourceID] || p.unbalancedDisks[diskID]) && (-excessBytes[diskID] > size/2)
 		return !isUseful || topology.exceedsProvisionalLimit(stripe.DiskIds, sourceIndex, diskID)
 	})
 	if !isFound {
 		return nil
 	}
+	excessBytes[sourceID] -= size
+	excessBytes[targetID] += size
 	return &protocol.ReplaceFragments{
 		Expected: stripe, FragmentIndexes: []uint32{uint32(sourceIndex)}, DiskIds: []protocol.DiskID{targetID},
 	}
