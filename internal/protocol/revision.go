@@ -11,9 +11,11 @@ const (
 	Revision1
 	// Revision2 is the behaviour of v0.3.0.
 	Revision2
+	// Revision3 is the behaviour of v0.4.0.
+	Revision3
 
 	// LatestRevision is the highest revision that this binary supports.
-	LatestRevision = Revision2
+	LatestRevision = Revision3
 )
 
 // NewRevision0Error refuses to run beside a node of v0.1.0, which cannot apply this release's log entries,

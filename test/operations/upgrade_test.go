@@ -67,7 +67,7 @@ func TestRollingUpgrade(t *testing.T) {
 		d.restartNode(name)
 		checkStep()
 	}
-	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.Revision2, d.getRevision()) })
+	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.LatestRevision, d.getRevision()) })
 	revisionTime := time.Now()
 	for _, name := range d.listNames(config.RoleStorage) {
 		t.Log("upgrade", name)
