@@ -825,9 +825,11 @@ type Commit struct {
 	// In ascending order of number; only number and part_id are read.
 	Parts []*Part `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Opaque to the shard. From revision 1 it is recorded in the outcome.
-	Receipt       []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipt []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// From Revision3: if this is the key's present version, its tags replace those of object.
+	TagsSourceVersion uint64 `protobuf:"varint,30,opt,name=tags_source_version,json=tagsSourceVersion,proto3" json:"tags_source_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -914,6 +916,13 @@ func (x *Commit) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *Commit) GetTagsSourceVersion() uint64 {
+	if x != nil {
+		return x.TagsSourceVersion
+	}
+	return 0
 }
 
 // Delete removes the current version. Without a condition, deleting an absent key commits.
@@ -1279,7 +1288,9 @@ type SetTags struct {
 	// From Revision2, the command then sets Object.is_immutable instead, whatever the tags_revision.
 	MakesImmutable bool `protobuf:"varint,4,opt,name=makes_immutable,json=makesImmutable,proto3" json:"makes_immutable,omitempty"`
 	// From Revision2, selects the version as in LookupRequest.
-	VersionId     uint64 `protobuf:"varint,5,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	VersionId uint64 `protobuf:"varint,5,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// Needs Revision3. If set, the change has a recorded outcome, and only tags and version_id are read.
+	Write         *Write `protobuf:"bytes,30,opt,name=write,proto3" json:"write,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1358,13 @@ func (x *SetTags) GetVersionId() uint64 {
 		return x.VersionId
 	}
 	return 0
+}
+
+func (x *SetTags) GetWrite() *Write {
+	if x != nil {
+		return x.Write
+	}
+	return nil
 }
 
 // ExtendRead restarts the read lease of a version that is not queued for deletion, and
@@ -2435,7 +2453,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
 	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\x122\n" +
-	"\x15replaced_null_version\x18\x04 \x01(\x04R\x13replacedNullVersion\"\xaf\x02\n" +
+	"\x15replaced_null_version\x18\x04 \x01(\x04R\x13replacedNullVersion\"\xdf\x02\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -2445,7 +2463,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x06stripe\x18\x05 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x1b\n" +
 	"\tupload_id\x18\x06 \x01(\fR\buploadId\x12#\n" +
 	"\x05parts\x18\a \x03(\v2\r.cpstore.PartR\x05parts\x12\x18\n" +
-	"\areceipt\x18\b \x01(\fR\areceipt\"`\n" +
+	"\areceipt\x18\b \x01(\fR\areceipt\x12.\n" +
+	"\x13tags_source_version\x18\x1e \x01(\x04R\x11tagsSourceVersion\"`\n" +
 	"\x06Delete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"4\n" +
@@ -2465,14 +2484,15 @@ const file_shard_proto_rawDesc = "" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\"*\n" +
 	"\vAbortUpload\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\xa4\x01\n" +
+	"\tupload_id\x18\x01 \x01(\fR\buploadId\"\xca\x01\n" +
 	"\aSetTags\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04tags\x18\x02 \x01(\fR\x04tags\x12#\n" +
 	"\rtags_revision\x18\x03 \x01(\x04R\ftagsRevision\x12'\n" +
 	"\x0fmakes_immutable\x18\x04 \x01(\bR\x0emakesImmutable\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x05 \x01(\x04R\tversionId\"\x80\x01\n" +
+	"version_id\x18\x05 \x01(\x04R\tversionId\x12$\n" +
+	"\x05write\x18\x1e \x01(\v2\x0e.cpstore.WriteR\x05write\"\x80\x01\n" +
 	"\n" +
 	"ExtendRead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
@@ -2666,18 +2686,19 @@ var file_shard_proto_depIdxs = []int32{
 	40, // 38: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
 	38, // 39: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
 	39, // 40: cpstore.FinishPart.part:type_name -> cpstore.Part
-	38, // 41: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	26, // 42: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	0,  // 43: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	37, // 44: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	38, // 45: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	39, // 46: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	41, // 47: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	35, // 41: cpstore.SetTags.write:type_name -> cpstore.Write
+	38, // 42: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	26, // 43: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	0,  // 44: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	37, // 45: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	38, // 46: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	39, // 47: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	41, // 48: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

@@ -333,6 +333,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Condition = m.Condition.CloneVT()
 	r.Object = m.Object.CloneVT()
 	r.Stripe = m.Stripe.CloneVT()
+	r.TagsSourceVersion = m.TagsSourceVersion
 	if rhs := m.InlineData; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -523,6 +524,7 @@ func (m *SetTags) CloneVT() *SetTags {
 	r.TagsRevision = m.TagsRevision
 	r.MakesImmutable = m.MakesImmutable
 	r.VersionId = m.VersionId
+	r.Write = m.Write.CloneVT()
 	if rhs := m.Tags; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1687,6 +1689,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if string(this.Receipt) != string(that.Receipt) {
 		return false
 	}
+	if this.TagsSourceVersion != that.TagsSourceVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1864,6 +1869,9 @@ func (this *SetTags) EqualVT(that *SetTags) bool {
 		return false
 	}
 	if this.VersionId != that.VersionId {
+		return false
+	}
+	if !this.Write.EqualVT(that.Write) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3209,6 +3217,13 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TagsSourceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TagsSourceVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.Receipt) > 0 {
 		i -= len(m.Receipt)
 		copy(dAtA[i:], m.Receipt)
@@ -3647,6 +3662,18 @@ func (m *SetTags) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Write != nil {
+		size, err := m.Write.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.VersionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionId))
@@ -5117,6 +5144,9 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TagsSourceVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TagsSourceVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5260,6 +5290,10 @@ func (m *SetTags) SizeVT() (n int) {
 	}
 	if m.VersionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersionId))
+	}
+	if m.Write != nil {
+		l = m.Write.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7649,6 +7683,25 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				m.Receipt = []byte{}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TagsSourceVersion", wireType)
+			}
+			m.TagsSourceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TagsSourceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8588,6 +8641,42 @@ func (m *SetTags) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Write", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Write == nil {
+				m.Write = &Write{}
+			}
+			if err := m.Write.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
