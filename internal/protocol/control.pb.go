@@ -610,8 +610,10 @@ type DiskReport struct {
 	// Data of deleted fragments whose space is still allocated.
 	UnreclaimedBytes uint64    `protobuf:"varint,10,opt,name=unreclaimed_bytes,json=unreclaimedBytes,proto3" json:"unreclaimed_bytes,omitempty"`
 	Class            DiskClass `protobuf:"varint,60,opt,name=class,proto3,enum=cpstore.DiskClass" json:"class,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The disk was reopened, and its digests have not covered it since. It may be an old copy that lacks fragments.
+	IsUnaudited   bool `protobuf:"varint,61,opt,name=is_unaudited,json=isUnaudited,proto3" json:"is_unaudited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiskReport) Reset() {
@@ -733,6 +735,13 @@ func (x *DiskReport) GetClass() DiskClass {
 		return x.Class
 	}
 	return DiskClass_DISK_CLASS_UNKNOWN
+}
+
+func (x *DiskReport) GetIsUnaudited() bool {
+	if x != nil {
+		return x.IsUnaudited
+	}
+	return false
 }
 
 type GroupReport struct {
@@ -2487,7 +2496,7 @@ const file_control_proto_rawDesc = "" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
 	"syncCounts\x12&\n" +
-	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\x88\x04\n" +
+	"\x0fcluster_unix_ms\x18\x02 \x01(\x03R\rclusterUnixMs\"\xab\x04\n" +
 	"\n" +
 	"DiskReport\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x12\n" +
@@ -2505,7 +2514,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0freclaimed_bytes\x18\t \x01(\x04R\x0ereclaimedBytes\x12+\n" +
 	"\x11unreclaimed_bytes\x18\n" +
 	" \x01(\x04R\x10unreclaimedBytes\x12(\n" +
-	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xcb\x03\n" +
+	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\x12!\n" +
+	"\fis_unaudited\x18= \x01(\bR\visUnaudited\"\xcb\x03\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +

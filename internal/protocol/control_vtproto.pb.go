@@ -240,6 +240,7 @@ func (m *DiskReport) CloneVT() *DiskReport {
 	r.ReclaimedBytes = m.ReclaimedBytes
 	r.UnreclaimedBytes = m.UnreclaimedBytes
 	r.Class = m.Class
+	r.IsUnaudited = m.IsUnaudited
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1138,6 +1139,9 @@ func (this *DiskReport) EqualVT(that *DiskReport) bool {
 		return false
 	}
 	if this.Class != that.Class {
+		return false
+	}
+	if this.IsUnaudited != that.IsUnaudited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2495,6 +2499,18 @@ func (m *DiskReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnaudited {
+		i--
+		if m.IsUnaudited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.Class != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Class))
@@ -4409,6 +4425,9 @@ func (m *DiskReport) SizeVT() (n int) {
 	}
 	if m.Class != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Class))
+	}
+	if m.IsUnaudited {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6553,6 +6572,26 @@ func (m *DiskReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnaudited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnaudited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

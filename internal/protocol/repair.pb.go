@@ -268,7 +268,8 @@ type RepairReport struct {
 	RepairedBytes         uint64 `protobuf:"varint,4,opt,name=repaired_bytes,json=repairedBytes,proto3" json:"repaired_bytes,omitempty"`
 	// Draining disks that the shard has fenced and no longer references.
 	DrainedDiskIds []DiskID `protobuf:"varint,5,rep,packed,name=drained_disk_ids,json=drainedDiskIds,proto3" json:"drained_disk_ids,omitempty"`
-	// The stripe counts may be too low: no scan has ended since the election or the latest failure.
+	// The stripe counts may be too low: no scan has ended since the election or the latest failure, or a reopened disk
+	// has had no audit.
 	IsCountIncomplete bool `protobuf:"varint,6,opt,name=is_count_incomplete,json=isCountIncomplete,proto3" json:"is_count_incomplete,omitempty"`
 	// View.HashUnreachableDisks of the map that the stripes were counted with. 0 from a server of revision 0.
 	UnreachableDisksHash uint64 `protobuf:"fixed64,7,opt,name=unreachable_disks_hash,json=unreachableDisksHash,proto3" json:"unreachable_disks_hash,omitempty"`
@@ -280,8 +281,13 @@ type RepairReport struct {
 	CountEpoch uint64 `protobuf:"varint,10,opt,name=count_epoch,json=countEpoch,proto3" json:"count_epoch,omitempty"`
 	// The fragments that have yet to leave each draining disk, by disk ID. v0.2.0 sends no entry.
 	UnmovedCountsByDiskId map[DiskID]uint64 `protobuf:"bytes,11,rep,name=unmoved_counts_by_disk_id,json=unmovedCountsByDiskId,proto3" json:"unmoved_counts_by_disk_id,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The disks that may lack fragments although the map has them as reachable or removed.
+	SuspectDiskIds []DiskID `protobuf:"varint,12,rep,packed,name=suspect_disk_ids,json=suspectDiskIds,proto3" json:"suspect_disk_ids,omitempty"`
+	// View.SumDiskOpenCounts of the map that suspect_disk_ids is based on. 0 from a server before revision 3, and from a
+	// leader that has not yet loaded the suspect disks.
+	OpenCountSum  uint64 `protobuf:"varint,13,opt,name=open_count_sum,json=openCountSum,proto3" json:"open_count_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RepairReport) Reset() {
@@ -391,6 +397,20 @@ func (x *RepairReport) GetUnmovedCountsByDiskId() map[DiskID]uint64 {
 	return nil
 }
 
+func (x *RepairReport) GetSuspectDiskIds() []DiskID {
+	if x != nil {
+		return x.SuspectDiskIds
+	}
+	return nil
+}
+
+func (x *RepairReport) GetOpenCountSum() uint64 {
+	if x != nil {
+		return x.OpenCountSum
+	}
+	return 0
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -414,7 +434,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
-	"\x13retained_version_id\x18\x04 \x01(\x04R\x11retainedVersionId\"\x8c\x05\n" +
+	"\x13retained_version_id\x18\x04 \x01(\x04R\x11retainedVersionId\"\xdc\x05\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -428,7 +448,9 @@ const file_repair_proto_rawDesc = "" +
 	"\vcount_epoch\x18\n" +
 	" \x01(\x04R\n" +
 	"countEpoch\x12j\n" +
-	"\x19unmoved_counts_by_disk_id\x18\v \x03(\v20.cpstore.RepairReport.UnmovedCountsByDiskIdEntryR\x15unmovedCountsByDiskId\x1aH\n" +
+	"\x19unmoved_counts_by_disk_id\x18\v \x03(\v20.cpstore.RepairReport.UnmovedCountsByDiskIdEntryR\x15unmovedCountsByDiskId\x12(\n" +
+	"\x10suspect_disk_ids\x18\f \x03(\rR\x0esuspectDiskIds\x12$\n" +
+	"\x0eopen_count_sum\x18\r \x01(\x04R\fopenCountSum\x1aH\n" +
 	"\x1aUnmovedCountsByDiskIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"

@@ -115,6 +115,7 @@ func (m *RepairReport) CloneVT() *RepairReport {
 	r.IsSearching = m.IsSearching
 	r.PlacementEpoch = m.PlacementEpoch
 	r.CountEpoch = m.CountEpoch
+	r.OpenCountSum = m.OpenCountSum
 	if rhs := m.DrainedDiskIds; rhs != nil {
 		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -126,6 +127,11 @@ func (m *RepairReport) CloneVT() *RepairReport {
 			tmpContainer[k] = v
 		}
 		r.UnmovedCountsByDiskId = tmpContainer
+	}
+	if rhs := m.SuspectDiskIds; rhs != nil {
+		tmpContainer := make([]DiskID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SuspectDiskIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -304,6 +310,18 @@ func (this *RepairReport) EqualVT(that *RepairReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if len(this.SuspectDiskIds) != len(that.SuspectDiskIds) {
+		return false
+	}
+	for i, vx := range this.SuspectDiskIds {
+		vy := that.SuspectDiskIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.OpenCountSum != that.OpenCountSum {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -549,6 +567,31 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OpenCountSum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenCountSum))
+		i--
+		dAtA[i] = 0x68
+	}
+	if len(m.SuspectDiskIds) > 0 {
+		var pksize2 int
+		for _, num := range m.SuspectDiskIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.SuspectDiskIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x62
+	}
 	if len(m.UnmovedCountsByDiskId) > 0 {
 		for k := range m.UnmovedCountsByDiskId {
 			v := m.UnmovedCountsByDiskId[k]
@@ -601,22 +644,22 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 	}
 	if len(m.DrainedDiskIds) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.DrainedDiskIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.DrainedDiskIds {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -775,6 +818,16 @@ func (m *RepairReport) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if len(m.SuspectDiskIds) > 0 {
+		l = 0
+		for _, e := range m.SuspectDiskIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.OpenCountSum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenCountSum))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1671,6 +1724,101 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnmovedCountsByDiskId[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 12:
+			if wireType == 0 {
+				var v DiskID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= DiskID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.SuspectDiskIds = append(m.SuspectDiskIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.SuspectDiskIds) == 0 {
+					m.SuspectDiskIds = make([]DiskID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v DiskID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= DiskID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.SuspectDiskIds = append(m.SuspectDiskIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuspectDiskIds", wireType)
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenCountSum", wireType)
+			}
+			m.OpenCountSum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenCountSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
