@@ -854,6 +854,8 @@ type Upload struct {
 	Attributes    []byte `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Tags          []byte `protobuf:"bytes,5,opt,name=tags,proto3" json:"tags,omitempty"`
 	CreatedUnixMs int64  `protobuf:"varint,6,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	// From Revision3, the access key that created the upload. The leader sets it.
+	OwnerKeyId    string `protobuf:"bytes,100,opt,name=owner_key_id,json=ownerKeyId,proto3" json:"owner_key_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +930,13 @@ func (x *Upload) GetCreatedUnixMs() int64 {
 		return x.CreatedUnixMs
 	}
 	return 0
+}
+
+func (x *Upload) GetOwnerKeyId() string {
+	if x != nil {
+		return x.OwnerKeyId
+	}
+	return ""
 }
 
 var File_object_proto protoreflect.FileDescriptor
@@ -1016,7 +1025,7 @@ const file_object_proto_rawDesc = "" +
 	"attributes\x18\x06 \x01(\fR\n" +
 	"attributes\x12(\n" +
 	"\x10modified_unix_ms\x18\a \x01(\x03R\x0emodifiedUnixMs\x12\x14\n" +
-	"\x05crc64\x18\b \x01(\x06R\x05crc64\"\xb6\x01\n" +
+	"\x05crc64\x18\b \x01(\x06R\x05crc64\"\xd8\x01\n" +
 	"\x06Upload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\x02 \x01(\fR\buploadId\x12!\n" +
@@ -1025,7 +1034,9 @@ const file_object_proto_rawDesc = "" +
 	"attributes\x18\x04 \x01(\fR\n" +
 	"attributes\x12\x12\n" +
 	"\x04tags\x18\x05 \x01(\fR\x04tags\x12&\n" +
-	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs*\x86\x01\n" +
+	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x12 \n" +
+	"\fowner_key_id\x18d \x01(\tR\n" +
+	"ownerKeyId*\x86\x01\n" +
 	"\vOutcomeKind\x12\x1b\n" +
 	"\x17OUTCOME_KIND_UNRECORDED\x10\x00\x12\x1a\n" +
 	"\x16OUTCOME_KIND_COMMITTED\x10\x01\x12\x18\n" +

@@ -104,6 +104,8 @@ type Command struct {
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The caller has no write grant on the key. From Revision2, a commit then fails if the key has a version.
 	IsCreateOnly bool `protobuf:"varint,81,opt,name=is_create_only,json=isCreateOnly,proto3" json:"is_create_only,omitempty"`
+	// From Revision3, the caller's access key if it has no write grant on the key. It may change only its own uploads.
+	RequiredOwnerKeyId string `protobuf:"bytes,100,opt,name=required_owner_key_id,json=requiredOwnerKeyId,proto3" json:"required_owner_key_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -240,6 +242,13 @@ func (x *Command) GetIsCreateOnly() bool {
 		return x.IsCreateOnly
 	}
 	return false
+}
+
+func (x *Command) GetRequiredOwnerKeyId() string {
+	if x != nil {
+		return x.RequiredOwnerKeyId
+	}
+	return ""
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -2397,7 +2406,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xcf\x0e\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\x82\x0f\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2409,7 +2418,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12C\n" +
 	"\x10retention_policy\x18< \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12$\n" +
-	"\x0eis_create_only\x18Q \x01(\bR\fisCreateOnly\x12)\n" +
+	"\x0eis_create_only\x18Q \x01(\bR\fisCreateOnly\x121\n" +
+	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +

@@ -36,6 +36,7 @@ func (m *Command) CloneVT() *Command {
 	r.RetentionPolicy = m.RetentionPolicy.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	r.IsCreateOnly = m.IsCreateOnly
+	r.RequiredOwnerKeyId = m.RequiredOwnerKeyId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -955,6 +956,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.IsCreateOnly != that.IsCreateOnly {
+		return false
+	}
+	if this.RequiredOwnerKeyId != that.RequiredOwnerKeyId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2429,6 +2433,15 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if len(m.RequiredOwnerKeyId) > 0 {
+		i -= len(m.RequiredOwnerKeyId)
+		copy(dAtA[i:], m.RequiredOwnerKeyId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequiredOwnerKeyId)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.IsCreateOnly {
 		i--
@@ -4749,6 +4762,10 @@ func (m *Command) SizeVT() (n int) {
 	if m.IsCreateOnly {
 		n += 3
 	}
+	l = len(m.RequiredOwnerKeyId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6916,6 +6933,38 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCreateOnly = bool(v != 0)
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredOwnerKeyId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequiredOwnerKeyId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 140:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecordBackup", wireType)
