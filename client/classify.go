@@ -55,6 +55,7 @@ func convertError(ctx context.Context, err, undecided error) error {
 		isVisibleChange := errors.Is(undecided, ErrOutcomeUnknown)
 		state := writeState{hasUnansweredTry: isVisibleChange && routing.MayHaveTakenEffect(err)}
 		converted.sentinel = classifyRefusal(refusal, state)
+		converted.hasUnansweredTry = state.hasUnansweredTry
 	}
 	mayBeInterrupted := !isRefused || errors.Is(converted.sentinel, ErrUnavailable)
 	if mayBeInterrupted && (ctx.Err() != nil) {
@@ -84,12 +85,26 @@ func convertWriteError(err error, state writeState) error {
 	return err
 }
 
+// convertUnrecordedChangeError converts the error of a change that has no recorded outcome.
+// The refusal of its retry does not show whether an earlier try took effect.
+func convertUnrecordedChangeError(err error) error {
+	refusal, isRemote := errors.AsType[*remoteError](err)
+	if !isRemote || !refusal.hasUnansweredTry {
+		return err
+	}
+	converted := *refusal
+	converted.sentinel = ErrOutcomeUnknown
+	return &converted
+}
+
 // remoteError keeps the message of an internal error but not its type. It is immutable.
 type remoteError struct {
 	sentinel error
 	message  string
 	// contextErrors is set if the end of the context interrupted the step.
 	contextErrors []error
+	// hasUnansweredTry is as in writeState. It is set only for a refusal.
+	hasUnansweredTry bool
 }
 
 func (e *remoteError) Error() string   { return e.sentinel.Error() + ": " + e.message }

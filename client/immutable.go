@@ -8,7 +8,7 @@ import (
 )
 
 // MakeImmutable gives an existing version the protection of PutOptions.IsImmutable, and keeps its version number.
-// It fails with ErrPreconditionFailed if the key has another version.
+// It fails with ErrPreconditionFailed if the key has another version. After ErrOutcomeUnknown, repeat it.
 // It has no effect while a metadata server runs v0.2.0.
 func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version uint64) error {
 	return c.runWithKey(ctx, "make immutable", bucket, key, func(t target) error {
@@ -27,8 +27,8 @@ func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version 
 		operation := &protocol.Command_SetTags{SetTags: &protocol.SetTags{
 			Version: version, Tags: object.GetTags(), TagsRevision: response.TagsRevision, MakesImmutable: true,
 		}}
-		_, err = c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrUnavailable)
-		return err
+		_, err = c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
+		return convertUnrecordedChangeError(err)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // ListVersionsOptions are the options of ListVersions and ListVersionsPage.
@@ -88,8 +89,19 @@ func (c *Client) fetchKeyVersions(ctx context.Context, t target, limit int, endS
 	request.Start = []byte(t.key)
 	request.EndSequence = endSequence
 	request.IsExactKey = true
-	response := &protocol.ListObjectsResponse{}
-	err = c.queryShard(ctx, t, c.selectVersionsMethod(), request, response)
+	var response *protocol.ListObjectsResponse
+	callLeader := func(ctx context.Context, address string, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
+		if c.router.View().IsBucketDeleted(t.bucketID) {
+			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
+		}
+		response = &protocol.ListObjectsResponse{}
+		call := rpc.Request{Method: c.selectVersionsMethod(), Message: request, Response: response}
+		_, err := c.router.Pool().Call(ctx, address, call)
+		return response.Redirects, err
+	}
+	err = c.runStep(ctx, ErrUnavailable, func(ctx context.Context) error {
+		return c.router.CallShards(ctx, request.ShardIds, callLeader)
+	})
 	if err != nil {
 		return VersionPage{}, err
 	}

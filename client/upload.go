@@ -88,7 +88,12 @@ func (c *Client) createUpload(ctx context.Context, t target, upload *protocol.Up
 	upload.UploadId = uploadID[:]
 	upload.CreatedUnixMs = now.UnixMilli()
 	operation := &protocol.Command_CreateUpload{CreateUpload: &protocol.CreateUpload{Upload: upload}}
-	_, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrUnavailable)
+	undecided := ErrUnavailable
+	if upload.IsMultipart {
+		// Unlike the upload of a put, it appears in ListUploads.
+		undecided = ErrOutcomeUnknown
+	}
+	_, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, undecided)
 	return err
 }
 
