@@ -112,7 +112,9 @@ func (a *application) newBucketUpdateCommand() *cobra.Command {
 		}
 		bucket, err := store.GetBucket(ctx, arguments[0])
 		if err != nil {
-			return err
+			// An exit code other than 0 would deny the update.
+			fmt.Fprintf(a.stderr, "cpstore: warning: the updated settings cannot be shown: %v\n", err)
+			return a.printResult(map[string]any{"name": arguments[0]}, "updated bucket %s", arguments[0])
 		}
 		return a.printBucket("updated bucket ", bucket)
 	})

@@ -1,9 +1,15 @@
 package cli
 
 import (
+	"context"
+	"io"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
 )
 
 func TestBucketRangeGuardSetting(t *testing.T) {
@@ -17,5 +23,33 @@ func TestBucketRangeGuardSetting(t *testing.T) {
 		listing := f.runCommand(exitSuccess, "bucket", "list").stdout
 		require.Contains(t, listing, "runs  (no range guard)\n")
 		require.Contains(t, listing, "unguarded\n")
+	})
+}
+
+func TestInterruptedBucketUpdateReportsItsEffect(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		const linkDelay = 5 * time.Millisecond
+		f.Network.SetDefaultDelay(linkDelay)
+		store := f.NewClient("observer")
+		exitCode := exitInterrupted
+		for delay := linkDelay / 2; exitCode != exitSuccess; delay += linkDelay {
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(delay, cancel)
+			app := &application{
+				stdout: io.Discard, stderr: io.Discard, signals: absentSignals{},
+				loadConfig: func(string) (client.Config, error) { return f.NewClientConfig("client"), nil },
+			}
+			exitCode = app.runCommandLine(ctx, strings.Fields("--config=- bucket update runs --range-guard=false"))
+			time.Sleep(time.Second)
+			bucket, err := store.GetBucket(t.Context(), "runs")
+			require.NoError(t, err)
+			if bucket.IsRangeGuardDisabled {
+				require.Contains(t, []int{exitSuccess, exitOutcomeUnknown}, exitCode, "interrupted after %s", delay)
+			} else {
+				require.Contains(t, []int{exitInterrupted, exitOutcomeUnknown}, exitCode, "interrupted after %s", delay)
+			}
+			reset := client.BucketUpdate{IsRangeGuardDisabled: new(false)}
+			require.NoError(t, store.UpdateBucket(t.Context(), "runs", reset))
+		}
 	})
 }

@@ -35,10 +35,10 @@ type application struct {
 	hasStarted bool
 }
 
-// Run executes a command line and returns its exit code.
+// Run executes a command line and returns its exit code. The signal handler stays installed, so that a signal
+// before the process exits cannot replace the exit code of a command that has finished.
 func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	ctx, signals := startSignalHandler()
-	defer signals.close()
 	app := &application{stdin: stdin, stdout: stdout, stderr: stderr, signals: signals, loadConfig: client.LoadConfig}
 	return app.runCommandLine(ctx, arguments)
 }
