@@ -22,8 +22,6 @@ import (
 )
 
 const (
-	// releasedCommit is v0.2.0.
-	releasedCommit      = "684a4a2dcfa2e79c9ac347dbc42a25b4c4e6f251"
 	repositoryDirectory = "../.."
 	// callsPerStep is the least load that each combination of releases receives.
 	callsPerStep = 600
@@ -33,9 +31,18 @@ const (
 
 var alarmingLogLine = regexp.MustCompile(`(?im)^.*(level=ERROR|quarantin|diverge|panic).*$`)
 
-// TestRollingUpgrade follows "Upgrade" in docs/operations.md, from releasedCommit to the working tree.
 func TestRollingUpgrade(t *testing.T) {
-	releasedSource := extractReleasedSource(t)
+	t.Run("v0.2.0", func(t *testing.T) {
+		runRollingUpgrade(t, "684a4a2dcfa2e79c9ac347dbc42a25b4c4e6f251", protocol.Revision1)
+	})
+	t.Run("v0.3.0", func(t *testing.T) {
+		runRollingUpgrade(t, "c4ae0f4b86cb677764d7e66c504acd216e4ddbd4", protocol.Revision2)
+	})
+}
+
+// runRollingUpgrade follows "Upgrade" in docs/operations.md, from releasedCommit to the working tree.
+func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uint32) {
+	releasedSource := extractReleasedSource(t, releasedCommit)
 	releasedExecutable := buildProgram(t, releasedSource, "./cmd/cpstore")
 	d := newDeploymentOf(t, releasedExecutable)
 	d.addServer(config.RoleGateway, 1)
@@ -62,7 +69,7 @@ func TestRollingUpgrade(t *testing.T) {
 	checkStep()
 
 	for _, name := range d.listNames(config.RoleMetadata) {
-		require.Equal(t, protocol.Revision1, d.getRevision(), "%s still runs the released binary", name)
+		require.Equal(t, releasedRevision, d.getRevision(), "%s still runs the released binary", name)
 		t.Log("upgrade", name)
 		d.restartNode(name)
 		checkStep()
@@ -114,7 +121,7 @@ func runProgram(t *testing.T, directory, failureHint string, arguments ...string
 }
 
 // extractReleasedSource returns a directory with the tree of releasedCommit and the present test/upgrade.
-func extractReleasedSource(t *testing.T) string {
+func extractReleasedSource(t *testing.T, releasedCommit string) string {
 	directory := t.TempDir()
 	archivePath := filepath.Join(t.TempDir(), "source.tar")
 	runProgram(t, repositoryDirectory, "the git history must contain the released commit (git fetch --unshallow)",
