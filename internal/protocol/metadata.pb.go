@@ -370,10 +370,12 @@ type ListObjectsRequest struct {
 	// LIST_VERSIONS only. If set, the entries of the key start are limited to those with a lower sequence.
 	EndSequence uint64 `protobuf:"varint,25,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// LIST_VERSIONS only. If set, only the key that equals prefix is listed.
-	IsExactKey    bool    `protobuf:"varint,26,opt,name=is_exact_key,json=isExactKey,proto3" json:"is_exact_key,omitempty"`
-	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExactKey bool `protobuf:"varint,26,opt,name=is_exact_key,json=isExactKey,proto3" json:"is_exact_key,omitempty"`
+	// If set, the listing fails with PERMISSION_DENIED instead of omitting keys. v0.3.0 ignores it.
+	RequiresAllKeys bool    `protobuf:"varint,150,opt,name=requires_all_keys,json=requiresAllKeys,proto3" json:"requires_all_keys,omitempty"`
+	Caller          *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -479,6 +481,13 @@ func (x *ListObjectsRequest) GetEndSequence() uint64 {
 func (x *ListObjectsRequest) GetIsExactKey() bool {
 	if x != nil {
 		return x.IsExactKey
+	}
+	return false
+}
+
+func (x *ListObjectsRequest) GetRequiresAllKeys() bool {
+	if x != nil {
+		return x.RequiresAllKeys
 	}
 	return false
 }
@@ -1790,7 +1799,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x97\x03\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xc4\x03\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1803,7 +1812,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\x11uses_listed_sizes\x18\x15 \x01(\bR\x0fusesListedSizes\x12!\n" +
 	"\fend_sequence\x18\x19 \x01(\x04R\vendSequence\x12 \n" +
 	"\fis_exact_key\x18\x1a \x01(\bR\n" +
-	"isExactKey\x12'\n" +
+	"isExactKey\x12+\n" +
+	"\x11requires_all_keys\x18\x96\x01 \x01(\bR\x0frequiresAllKeys\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xca\x01\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +

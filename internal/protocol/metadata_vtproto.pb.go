@@ -120,6 +120,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.UsesListedSizes = m.UsesListedSizes
 	r.EndSequence = m.EndSequence
 	r.IsExactKey = m.IsExactKey
+	r.RequiresAllKeys = m.RequiresAllKeys
 	r.Caller = m.Caller.CloneVT()
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
@@ -809,6 +810,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
+	if this.RequiresAllKeys != that.RequiresAllKeys {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1790,6 +1794,18 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresAllKeys {
+		i--
+		if m.RequiresAllKeys {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -3255,6 +3271,9 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RequiresAllKeys {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4616,6 +4635,26 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresAllKeys", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresAllKeys = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -251,8 +251,10 @@ type Object struct {
 	VersionId uint64 `protobuf:"varint,12,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// Only in lookups by version ID and in listings of versions.
 	IsDeleteMarker bool `protobuf:"varint,13,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The log index of the latest RenewVersion, or 0.
+	RenewalIndex  uint64 `protobuf:"varint,150,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -376,6 +378,13 @@ func (x *Object) GetIsDeleteMarker() bool {
 	return false
 }
 
+func (x *Object) GetRenewalIndex() uint64 {
+	if x != nil {
+		return x.RenewalIndex
+	}
+	return 0
+}
+
 type Attributes struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	UserMetadata map[string]string      `protobuf:"bytes,1,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -475,12 +484,16 @@ func (x *Tags) GetTags() map[string]string {
 
 // Condition is evaluated inside the commit. Every field that is set must hold.
 type Condition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IfAbsent      bool                   `protobuf:"varint,1,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
-	IfVersion     uint64                 `protobuf:"varint,2,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	IfExists      bool                   `protobuf:"varint,3,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
-	IfEtag        string                 `protobuf:"bytes,4,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
-	IfNotEtag     string                 `protobuf:"bytes,5,opt,name=if_not_etag,json=ifNotEtag,proto3" json:"if_not_etag,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IfAbsent  bool                   `protobuf:"varint,1,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	IfVersion uint64                 `protobuf:"varint,2,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
+	IfExists  bool                   `protobuf:"varint,3,opt,name=if_exists,json=ifExists,proto3" json:"if_exists,omitempty"`
+	IfEtag    string                 `protobuf:"bytes,4,opt,name=if_etag,json=ifEtag,proto3" json:"if_etag,omitempty"`
+	IfNotEtag string                 `protobuf:"bytes,5,opt,name=if_not_etag,json=ifNotEtag,proto3" json:"if_not_etag,omitempty"`
+	// From Revision3, a Commit, Delete or Undelete requires this Object.renewal_index.
+	IfRenewalIndex *uint64 `protobuf:"varint,150,opt,name=if_renewal_index,json=ifRenewalIndex,proto3,oneof" json:"if_renewal_index,omitempty"`
+	// From Revision3, a Commit or Undelete requires the key's intent with this index, and closes it.
+	IfIntentIndex uint64 `protobuf:"varint,151,opt,name=if_intent_index,json=ifIntentIndex,proto3" json:"if_intent_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -548,6 +561,20 @@ func (x *Condition) GetIfNotEtag() string {
 		return x.IfNotEtag
 	}
 	return ""
+}
+
+func (x *Condition) GetIfRenewalIndex() uint64 {
+	if x != nil && x.IfRenewalIndex != nil {
+		return *x.IfRenewalIndex
+	}
+	return 0
+}
+
+func (x *Condition) GetIfIntentIndex() uint64 {
+	if x != nil {
+		return x.IfIntentIndex
+	}
+	return 0
 }
 
 // Write identifies one logical put or delete of a key.
@@ -956,7 +983,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x80\x03\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xa6\x03\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -975,7 +1002,8 @@ const file_object_proto_rawDesc = "" +
 	"\x05crc64\x18\v \x01(\x06R\x05crc64\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\f \x01(\x04R\tversionId\x12(\n" +
-	"\x10is_delete_marker\x18\r \x01(\bR\x0eisDeleteMarker\"\xae\x02\n" +
+	"\x10is_delete_marker\x18\r \x01(\bR\x0eisDeleteMarker\x12$\n" +
+	"\rrenewal_index\x18\x96\x01 \x01(\x04R\frenewalIndex\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +
@@ -990,14 +1018,17 @@ const file_object_proto_rawDesc = "" +
 	"\x04tags\x18\x01 \x03(\v2\x17.cpstore.Tags.TagsEntryR\x04tags\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8b\x02\n" +
 	"\tCondition\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12\x1d\n" +
 	"\n" +
 	"if_version\x18\x02 \x01(\x04R\tifVersion\x12\x1b\n" +
 	"\tif_exists\x18\x03 \x01(\bR\bifExists\x12\x17\n" +
 	"\aif_etag\x18\x04 \x01(\tR\x06ifEtag\x12\x1e\n" +
-	"\vif_not_etag\x18\x05 \x01(\tR\tifNotEtag\"=\n" +
+	"\vif_not_etag\x18\x05 \x01(\tR\tifNotEtag\x12.\n" +
+	"\x10if_renewal_index\x18\x96\x01 \x01(\x04H\x00R\x0eifRenewalIndex\x88\x01\x01\x12'\n" +
+	"\x0fif_intent_index\x18\x97\x01 \x01(\x04R\rifIntentIndexB\x13\n" +
+	"\x11_if_renewal_index\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xc3\x03\n" +
@@ -1091,6 +1122,7 @@ func file_object_proto_init() {
 	if File_object_proto != nil {
 		return
 	}
+	file_object_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -97,6 +97,7 @@ func (m *Object) CloneVT() *Object {
 	r.Crc64 = m.Crc64
 	r.VersionId = m.VersionId
 	r.IsDeleteMarker = m.IsDeleteMarker
+	r.RenewalIndex = m.RenewalIndex
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -191,6 +192,11 @@ func (m *Condition) CloneVT() *Condition {
 	r.IfExists = m.IfExists
 	r.IfEtag = m.IfEtag
 	r.IfNotEtag = m.IfNotEtag
+	r.IfIntentIndex = m.IfIntentIndex
+	if rhs := m.IfRenewalIndex; rhs != nil {
+		tmpVal := *rhs
+		r.IfRenewalIndex = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -456,6 +462,9 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.IsDeleteMarker != that.IsDeleteMarker {
 		return false
 	}
+	if this.RenewalIndex != that.RenewalIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -553,6 +562,12 @@ func (this *Condition) EqualVT(that *Condition) bool {
 		return false
 	}
 	if this.IfNotEtag != that.IfNotEtag {
+		return false
+	}
+	if p, q := this.IfRenewalIndex, that.IfRenewalIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IfIntentIndex != that.IfIntentIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -884,6 +899,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RenewalIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalIndex))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsDeleteMarker {
 		i--
 		if m.IsDeleteMarker {
@@ -1125,6 +1147,20 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IfIntentIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfIntentIndex))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.IfRenewalIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfRenewalIndex))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.IfNotEtag) > 0 {
 		i -= len(m.IfNotEtag)
@@ -1603,6 +1639,9 @@ func (m *Object) SizeVT() (n int) {
 	if m.IsDeleteMarker {
 		n += 2
 	}
+	if m.RenewalIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1673,6 +1712,12 @@ func (m *Condition) SizeVT() (n int) {
 	l = len(m.IfNotEtag)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfRenewalIndex != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.IfRenewalIndex))
+	}
+	if m.IfIntentIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfIntentIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2563,6 +2608,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeleteMarker = bool(v != 0)
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewalIndex", wireType)
+			}
+			m.RenewalIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RenewalIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3220,6 +3284,45 @@ func (m *Condition) UnmarshalVT(dAtA []byte) error {
 			}
 			m.IfNotEtag = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfRenewalIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfRenewalIndex = &v
+		case 151:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfIntentIndex", wireType)
+			}
+			m.IfIntentIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfIntentIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -104,6 +104,9 @@ type Command struct {
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The caller has no write grant on the key. From Revision2, a commit then fails if the key has a version.
 	IsCreateOnly bool `protobuf:"varint,81,opt,name=is_create_only,json=isCreateOnly,proto3" json:"is_create_only,omitempty"`
+	// Set by a pass over lifecycle rules: the epoch of a map that has those rules. From Revision3,
+	// the command fails with PRECONDITION_FAILED if the bucket is known to have changed at a later epoch.
+	ExpiryEpoch uint64 `protobuf:"varint,150,opt,name=expiry_epoch,json=expiryEpoch,proto3" json:"expiry_epoch,omitempty"`
 	// From Revision3, the caller's access key if it has no write grant on the key. It may change only its own uploads.
 	RequiredOwnerKeyId string `protobuf:"bytes,100,opt,name=required_owner_key_id,json=requiredOwnerKeyId,proto3" json:"required_owner_key_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
@@ -119,6 +122,9 @@ type Command struct {
 	//	*Command_SetTags
 	//	*Command_Undelete
 	//	*Command_DeleteVersion
+	//	*Command_OpenIntent
+	//	*Command_RenewVersion
+	//	*Command_FenceManifest
 	//	*Command_ExtendRead
 	//	*Command_AbortAttempts
 	//	*Command_ReplaceFragments
@@ -244,6 +250,13 @@ func (x *Command) GetIsCreateOnly() bool {
 	return false
 }
 
+func (x *Command) GetExpiryEpoch() uint64 {
+	if x != nil {
+		return x.ExpiryEpoch
+	}
+	return 0
+}
+
 func (x *Command) GetRequiredOwnerKeyId() string {
 	if x != nil {
 		return x.RequiredOwnerKeyId
@@ -352,6 +365,33 @@ func (x *Command) GetDeleteVersion() *DeleteVersion {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_DeleteVersion); ok {
 			return x.DeleteVersion
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetOpenIntent() *OpenIntent {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_OpenIntent); ok {
+			return x.OpenIntent
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRenewVersion() *RenewVersion {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RenewVersion); ok {
+			return x.RenewVersion
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFenceManifest() *FenceManifest {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FenceManifest); ok {
+			return x.FenceManifest
 		}
 	}
 	return nil
@@ -523,6 +563,18 @@ type Command_DeleteVersion struct {
 	DeleteVersion *DeleteVersion `protobuf:"bytes,26,opt,name=delete_version,json=deleteVersion,proto3,oneof"`
 }
 
+type Command_OpenIntent struct {
+	OpenIntent *OpenIntent `protobuf:"bytes,151,opt,name=open_intent,json=openIntent,proto3,oneof"`
+}
+
+type Command_RenewVersion struct {
+	RenewVersion *RenewVersion `protobuf:"bytes,152,opt,name=renew_version,json=renewVersion,proto3,oneof"`
+}
+
+type Command_FenceManifest struct {
+	FenceManifest *FenceManifest `protobuf:"bytes,153,opt,name=fence_manifest,json=fenceManifest,proto3,oneof"`
+}
+
 type Command_ExtendRead struct {
 	// Needs a read grant.
 	ExtendRead *ExtendRead `protobuf:"bytes,19,opt,name=extend_read,json=extendRead,proto3,oneof"`
@@ -600,6 +652,12 @@ func (*Command_Undelete) isCommand_Operation() {}
 
 func (*Command_DeleteVersion) isCommand_Operation() {}
 
+func (*Command_OpenIntent) isCommand_Operation() {}
+
+func (*Command_RenewVersion) isCommand_Operation() {}
+
+func (*Command_FenceManifest) isCommand_Operation() {}
+
 func (*Command_ExtendRead) isCommand_Operation() {}
 
 func (*Command_AbortAttempts) isCommand_Operation() {}
@@ -626,6 +684,214 @@ func (*Command_RecordAudits) isCommand_Operation() {}
 
 func (*Command_RecordBackup) isCommand_Operation() {}
 
+// OpenIntent announces a commit of the key, which is a run's manifest; see package runfence. It creates the key's
+// intent, or resets the idle timer of the existing one. Needs Revision3.
+type OpenIntent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenIntent) Reset() {
+	*x = OpenIntent{}
+	mi := &file_shard_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenIntent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenIntent) ProtoMessage() {}
+
+func (x *OpenIntent) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenIntent.ProtoReflect.Descriptor instead.
+func (*OpenIntent) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{1}
+}
+
+// RenewVersion sets Object.renewal_index of the key's current version. It fails with NOT_FOUND if the key
+// is absent, and with PRECONDITION_FAILED if it has another version. Needs Revision3.
+type RenewVersion struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	MakesImmutable bool                   `protobuf:"varint,2,opt,name=makes_immutable,json=makesImmutable,proto3" json:"makes_immutable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RenewVersion) Reset() {
+	*x = RenewVersion{}
+	mi := &file_shard_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewVersion) ProtoMessage() {}
+
+func (x *RenewVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewVersion.ProtoReflect.Descriptor instead.
+func (*RenewVersion) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RenewVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RenewVersion) GetMakesImmutable() bool {
+	if x != nil {
+		return x.MakesImmutable
+	}
+	return false
+}
+
+// FenceManifest aborts the intent of the key, which is a run's manifest, and describes the key. Needs Revision3.
+type FenceManifest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The intent is only reported. The leader sets it unless the caller has a write grant on the key.
+	KeepsIntent   bool `protobuf:"varint,1,opt,name=keeps_intent,json=keepsIntent,proto3" json:"keeps_intent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceManifest) Reset() {
+	*x = FenceManifest{}
+	mi := &file_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceManifest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceManifest) ProtoMessage() {}
+
+func (x *FenceManifest) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceManifest.ProtoReflect.Descriptor instead.
+func (*FenceManifest) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FenceManifest) GetKeepsIntent() bool {
+	if x != nil {
+		return x.KeepsIntent
+	}
+	return false
+}
+
+// FenceResult is the state of a key after a FenceManifest.
+type FenceResult struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	HasIntent bool                   `protobuf:"varint,1,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
+	// These are the fields of the current Object, or 0 if the key is absent.
+	Version        uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	RenewalIndex   uint64 `protobuf:"varint,3,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
+	ModifiedUnixMs int64  `protobuf:"varint,4,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FenceResult) Reset() {
+	*x = FenceResult{}
+	mi := &file_shard_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceResult) ProtoMessage() {}
+
+func (x *FenceResult) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceResult.ProtoReflect.Descriptor instead.
+func (*FenceResult) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FenceResult) GetHasIntent() bool {
+	if x != nil {
+		return x.HasIntent
+	}
+	return false
+}
+
+func (x *FenceResult) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *FenceResult) GetRenewalIndex() uint64 {
+	if x != nil {
+		return x.RenewalIndex
+	}
+	return 0
+}
+
+func (x *FenceResult) GetModifiedUnixMs() int64 {
+	if x != nil {
+		return x.ModifiedUnixMs
+	}
+	return 0
+}
+
 // RecordBackup records a ReportBackupRequest. It needs Revision2.
 type RecordBackup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -639,7 +905,7 @@ type RecordBackup struct {
 
 func (x *RecordBackup) Reset() {
 	*x = RecordBackup{}
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +917,7 @@ func (x *RecordBackup) String() string {
 func (*RecordBackup) ProtoMessage() {}
 
 func (x *RecordBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[1]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +930,7 @@ func (x *RecordBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
 func (*RecordBackup) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecordBackup) GetUnixMs() int64 {
@@ -700,7 +966,7 @@ type BucketStamp struct {
 
 func (x *BucketStamp) Reset() {
 	*x = BucketStamp{}
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +978,7 @@ func (x *BucketStamp) String() string {
 func (*BucketStamp) ProtoMessage() {}
 
 func (x *BucketStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[2]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +991,7 @@ func (x *BucketStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketStamp.ProtoReflect.Descriptor instead.
 func (*BucketStamp) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{2}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BucketStamp) GetEpoch() uint64 {
@@ -759,13 +1025,17 @@ type CommandResult struct {
 	Lookup *LookupResponse `protobuf:"bytes,3,opt,name=lookup,proto3" json:"lookup,omitempty"`
 	// The retained null version that this entry's Commit or Delete has replaced. It is no part of the recorded outcome.
 	ReplacedNullVersion uint64 `protobuf:"varint,4,opt,name=replaced_null_version,json=replacedNullVersion,proto3" json:"replaced_null_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// OpenIntent: the log index of the entry that created the intent.
+	IntentIndex uint64 `protobuf:"varint,150,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
+	// FenceManifest.
+	Fence         *FenceResult `protobuf:"bytes,151,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +1047,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +1060,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CommandResult) GetError() *Error {
@@ -821,6 +1091,20 @@ func (x *CommandResult) GetReplacedNullVersion() uint64 {
 	return 0
 }
 
+func (x *CommandResult) GetIntentIndex() uint64 {
+	if x != nil {
+		return x.IntentIndex
+	}
+	return 0
+}
+
+func (x *CommandResult) GetFence() *FenceResult {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
 // Commit installs a version. Its content is inline_data, stripe, or the parts of upload_id.
 type Commit struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -843,7 +1127,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +1139,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +1152,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Commit) GetWrite() *Write {
@@ -945,7 +1229,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1241,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1254,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Delete) GetWrite() *Write {
@@ -997,7 +1281,7 @@ type ResolveWrite struct {
 
 func (x *ResolveWrite) Reset() {
 	*x = ResolveWrite{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1293,7 @@ func (x *ResolveWrite) String() string {
 func (*ResolveWrite) ProtoMessage() {}
 
 func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1306,7 @@ func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveWrite.ProtoReflect.Descriptor instead.
 func (*ResolveWrite) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveWrite) GetWrite() *Write {
@@ -1041,7 +1325,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1337,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1350,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CreateUpload) GetUpload() *Upload {
@@ -1088,7 +1372,7 @@ type AttachAttempt struct {
 
 func (x *AttachAttempt) Reset() {
 	*x = AttachAttempt{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1384,7 @@ func (x *AttachAttempt) String() string {
 func (*AttachAttempt) ProtoMessage() {}
 
 func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1397,7 @@ func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachAttempt.ProtoReflect.Descriptor instead.
 func (*AttachAttempt) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AttachAttempt) GetUploadId() []byte {
@@ -1148,7 +1432,7 @@ type FinishPart struct {
 
 func (x *FinishPart) Reset() {
 	*x = FinishPart{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1444,7 @@ func (x *FinishPart) String() string {
 func (*FinishPart) ProtoMessage() {}
 
 func (x *FinishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1457,7 @@ func (x *FinishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishPart.ProtoReflect.Descriptor instead.
 func (*FinishPart) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FinishPart) GetUploadId() []byte {
@@ -1201,7 +1485,7 @@ type RenewUpload struct {
 
 func (x *RenewUpload) Reset() {
 	*x = RenewUpload{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1497,7 @@ func (x *RenewUpload) String() string {
 func (*RenewUpload) ProtoMessage() {}
 
 func (x *RenewUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1510,7 @@ func (x *RenewUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewUpload.ProtoReflect.Descriptor instead.
 func (*RenewUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RenewUpload) GetUploadId() []byte {
@@ -1252,7 +1536,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1548,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1561,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AbortUpload) GetUploadId() []byte {
@@ -1306,7 +1590,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1318,7 +1602,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1331,7 +1615,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SetTags) GetVersion() uint64 {
@@ -1392,7 +1676,7 @@ type ExtendRead struct {
 
 func (x *ExtendRead) Reset() {
 	*x = ExtendRead{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1688,7 @@ func (x *ExtendRead) String() string {
 func (*ExtendRead) ProtoMessage() {}
 
 func (x *ExtendRead) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1701,7 @@ func (x *ExtendRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRead.ProtoReflect.Descriptor instead.
 func (*ExtendRead) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExtendRead) GetVersion() uint64 {
@@ -1460,7 +1744,7 @@ type AbortAttempts struct {
 
 func (x *AbortAttempts) Reset() {
 	*x = AbortAttempts{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1756,7 @@ func (x *AbortAttempts) String() string {
 func (*AbortAttempts) ProtoMessage() {}
 
 func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1769,7 @@ func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortAttempts.ProtoReflect.Descriptor instead.
 func (*AbortAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AbortAttempts) GetAttemptIds() [][]byte {
@@ -1516,7 +1800,7 @@ type ReplaceFragments struct {
 
 func (x *ReplaceFragments) Reset() {
 	*x = ReplaceFragments{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1812,7 @@ func (x *ReplaceFragments) String() string {
 func (*ReplaceFragments) ProtoMessage() {}
 
 func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1825,7 @@ func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceFragments.ProtoReflect.Descriptor instead.
 func (*ReplaceFragments) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplaceFragments) GetExpected() *Stripe {
@@ -1584,7 +1868,7 @@ type SealBucket struct {
 
 func (x *SealBucket) Reset() {
 	*x = SealBucket{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1880,7 @@ func (x *SealBucket) String() string {
 func (*SealBucket) ProtoMessage() {}
 
 func (x *SealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1893,7 @@ func (x *SealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealBucket.ProtoReflect.Descriptor instead.
 func (*SealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SealBucket) GetGeneration() uint64 {
@@ -1632,13 +1916,16 @@ type SyncBucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The leader answers STALE_MAP while the policy in its map has a lower epoch.
 	MinPolicyEpoch uint64 `protobuf:"varint,1,opt,name=min_policy_epoch,json=minPolicyEpoch,proto3" json:"min_policy_epoch,omitempty"`
+	// The leader answers STALE_MAP while Bucket.epoch in its map is lower.
+	// From Revision3, the shard then refuses each command with a lower expiry_epoch.
+	MinBucketEpoch uint64 `protobuf:"varint,150,opt,name=min_bucket_epoch,json=minBucketEpoch,proto3" json:"min_bucket_epoch,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncBucket) Reset() {
 	*x = SyncBucket{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1937,7 @@ func (x *SyncBucket) String() string {
 func (*SyncBucket) ProtoMessage() {}
 
 func (x *SyncBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,12 +1950,19 @@ func (x *SyncBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncBucket.ProtoReflect.Descriptor instead.
 func (*SyncBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SyncBucket) GetMinPolicyEpoch() uint64 {
 	if x != nil {
 		return x.MinPolicyEpoch
+	}
+	return 0
+}
+
+func (x *SyncBucket) GetMinBucketEpoch() uint64 {
+	if x != nil {
+		return x.MinBucketEpoch
 	}
 	return 0
 }
@@ -1682,7 +1976,7 @@ type UnsealBucket struct {
 
 func (x *UnsealBucket) Reset() {
 	*x = UnsealBucket{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1988,7 @@ func (x *UnsealBucket) String() string {
 func (*UnsealBucket) ProtoMessage() {}
 
 func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +2001,7 @@ func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsealBucket.ProtoReflect.Descriptor instead.
 func (*UnsealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UnsealBucket) GetGeneration() uint64 {
@@ -1733,7 +2027,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +2039,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +2052,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Tick) GetPreviousIndex() uint64 {
@@ -1820,7 +2114,7 @@ type FenceDisks struct {
 
 func (x *FenceDisks) Reset() {
 	*x = FenceDisks{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2126,7 @@ func (x *FenceDisks) String() string {
 func (*FenceDisks) ProtoMessage() {}
 
 func (x *FenceDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2139,7 @@ func (x *FenceDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceDisks.ProtoReflect.Descriptor instead.
 func (*FenceDisks) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FenceDisks) GetDrainingDiskIds() []DiskID {
@@ -1887,7 +2181,7 @@ type AcknowledgeDeletes struct {
 
 func (x *AcknowledgeDeletes) Reset() {
 	*x = AcknowledgeDeletes{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2193,7 @@ func (x *AcknowledgeDeletes) String() string {
 func (*AcknowledgeDeletes) ProtoMessage() {}
 
 func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2206,7 @@ func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletes.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AcknowledgeDeletes) GetDiskIds() []DiskID {
@@ -1940,7 +2234,7 @@ type IndexAttempts struct {
 
 func (x *IndexAttempts) Reset() {
 	*x = IndexAttempts{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2246,7 @@ func (x *IndexAttempts) String() string {
 func (*IndexAttempts) ProtoMessage() {}
 
 func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2259,7 @@ func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAttempts.ProtoReflect.Descriptor instead.
 func (*IndexAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *IndexAttempts) GetEndUnixMs() int64 {
@@ -1986,7 +2280,7 @@ type CompactIndex struct {
 
 func (x *CompactIndex) Reset() {
 	*x = CompactIndex{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2292,7 @@ func (x *CompactIndex) String() string {
 func (*CompactIndex) ProtoMessage() {}
 
 func (x *CompactIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2305,7 @@ func (x *CompactIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactIndex.ProtoReflect.Descriptor instead.
 func (*CompactIndex) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CompactIndex) GetDiskId() DiskID {
@@ -2042,7 +2336,7 @@ type RecordAudits struct {
 
 func (x *RecordAudits) Reset() {
 	*x = RecordAudits{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2054,7 +2348,7 @@ func (x *RecordAudits) String() string {
 func (*RecordAudits) ProtoMessage() {}
 
 func (x *RecordAudits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2067,7 +2361,7 @@ func (x *RecordAudits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAudits.ProtoReflect.Descriptor instead.
 func (*RecordAudits) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecordAudits) GetAuditedDisks() []*AuditedDisk {
@@ -2102,7 +2396,7 @@ type AuditedDisk struct {
 
 func (x *AuditedDisk) Reset() {
 	*x = AuditedDisk{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2408,7 @@ func (x *AuditedDisk) String() string {
 func (*AuditedDisk) ProtoMessage() {}
 
 func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2421,7 @@ func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedDisk.ProtoReflect.Descriptor instead.
 func (*AuditedDisk) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AuditedDisk) GetDiskId() DiskID {
@@ -2181,7 +2475,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2487,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2500,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LookupRequest) GetBucketId() BucketID {
@@ -2332,7 +2626,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2638,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2357,7 +2651,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LookupResponse) GetObject() *Object {
@@ -2406,7 +2700,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\x82\x0f\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xe0\x10\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2418,7 +2712,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12C\n" +
 	"\x10retention_policy\x18< \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12$\n" +
-	"\x0eis_create_only\x18Q \x01(\bR\fisCreateOnly\x121\n" +
+	"\x0eis_create_only\x18Q \x01(\bR\fisCreateOnly\x12\"\n" +
+	"\fexpiry_epoch\x18\x96\x01 \x01(\x04R\vexpiryEpoch\x121\n" +
 	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
@@ -2432,7 +2727,11 @@ const file_shard_proto_rawDesc = "" +
 	"\fabort_upload\x18\x11 \x01(\v2\x14.cpstore.AbortUploadH\x00R\vabortUpload\x12-\n" +
 	"\bset_tags\x18\x12 \x01(\v2\x10.cpstore.SetTagsH\x00R\asetTags\x12/\n" +
 	"\bundelete\x18\x19 \x01(\v2\x11.cpstore.UndeleteH\x00R\bundelete\x12?\n" +
-	"\x0edelete_version\x18\x1a \x01(\v2\x16.cpstore.DeleteVersionH\x00R\rdeleteVersion\x126\n" +
+	"\x0edelete_version\x18\x1a \x01(\v2\x16.cpstore.DeleteVersionH\x00R\rdeleteVersion\x127\n" +
+	"\vopen_intent\x18\x97\x01 \x01(\v2\x13.cpstore.OpenIntentH\x00R\n" +
+	"openIntent\x12=\n" +
+	"\rrenew_version\x18\x98\x01 \x01(\v2\x15.cpstore.RenewVersionH\x00R\frenewVersion\x12@\n" +
+	"\x0efence_manifest\x18\x99\x01 \x01(\v2\x16.cpstore.FenceManifestH\x00R\rfenceManifest\x126\n" +
 	"\vextend_read\x18\x13 \x01(\v2\x13.cpstore.ExtendReadH\x00R\n" +
 	"extendRead\x12?\n" +
 	"\x0eabort_attempts\x18\x1e \x01(\v2\x16.cpstore.AbortAttemptsH\x00R\rabortAttempts\x12H\n" +
@@ -2450,7 +2749,20 @@ const file_shard_proto_rawDesc = "" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
 	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackupB\v\n" +
-	"\toperation\"n\n" +
+	"\toperation\"\f\n" +
+	"\n" +
+	"OpenIntent\"Q\n" +
+	"\fRenewVersion\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
+	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"2\n" +
+	"\rFenceManifest\x12!\n" +
+	"\fkeeps_intent\x18\x01 \x01(\bR\vkeepsIntent\"\x95\x01\n" +
+	"\vFenceResult\x12\x1d\n" +
+	"\n" +
+	"has_intent\x18\x01 \x01(\bR\thasIntent\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
+	"\rrenewal_index\x18\x03 \x01(\x04R\frenewalIndex\x12(\n" +
+	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\"n\n" +
 	"\fRecordBackup\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12!\n" +
 	"\fis_following\x18\x02 \x01(\bR\visFollowing\x12\"\n" +
@@ -2458,12 +2770,14 @@ const file_shard_proto_rawDesc = "" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
-	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xc6\x01\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\x97\x02\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
 	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\x122\n" +
-	"\x15replaced_null_version\x18\x04 \x01(\x04R\x13replacedNullVersion\"\xdf\x02\n" +
+	"\x15replaced_null_version\x18\x04 \x01(\x04R\x13replacedNullVersion\x12\"\n" +
+	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\x12+\n" +
+	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\"\xdf\x02\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -2525,10 +2839,11 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x19\n" +
-	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"6\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"a\n" +
 	"\n" +
 	"SyncBucket\x12(\n" +
-	"\x10min_policy_epoch\x18\x01 \x01(\x04R\x0eminPolicyEpoch\".\n" +
+	"\x10min_policy_epoch\x18\x01 \x01(\x04R\x0eminPolicyEpoch\x12)\n" +
+	"\x10min_bucket_epoch\x18\x96\x01 \x01(\x04R\x0eminBucketEpoch\".\n" +
 	"\fUnsealBucket\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2609,106 +2924,114 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_shard_proto_goTypes = []any{
 	(ReadStep)(0),              // 0: cpstore.ReadStep
 	(*Command)(nil),            // 1: cpstore.Command
-	(*RecordBackup)(nil),       // 2: cpstore.RecordBackup
-	(*BucketStamp)(nil),        // 3: cpstore.BucketStamp
-	(*CommandResult)(nil),      // 4: cpstore.CommandResult
-	(*Commit)(nil),             // 5: cpstore.Commit
-	(*Delete)(nil),             // 6: cpstore.Delete
-	(*ResolveWrite)(nil),       // 7: cpstore.ResolveWrite
-	(*CreateUpload)(nil),       // 8: cpstore.CreateUpload
-	(*AttachAttempt)(nil),      // 9: cpstore.AttachAttempt
-	(*FinishPart)(nil),         // 10: cpstore.FinishPart
-	(*RenewUpload)(nil),        // 11: cpstore.RenewUpload
-	(*AbortUpload)(nil),        // 12: cpstore.AbortUpload
-	(*SetTags)(nil),            // 13: cpstore.SetTags
-	(*ExtendRead)(nil),         // 14: cpstore.ExtendRead
-	(*AbortAttempts)(nil),      // 15: cpstore.AbortAttempts
-	(*ReplaceFragments)(nil),   // 16: cpstore.ReplaceFragments
-	(*SealBucket)(nil),         // 17: cpstore.SealBucket
-	(*SyncBucket)(nil),         // 18: cpstore.SyncBucket
-	(*UnsealBucket)(nil),       // 19: cpstore.UnsealBucket
-	(*Tick)(nil),               // 20: cpstore.Tick
-	(*FenceDisks)(nil),         // 21: cpstore.FenceDisks
-	(*AcknowledgeDeletes)(nil), // 22: cpstore.AcknowledgeDeletes
-	(*IndexAttempts)(nil),      // 23: cpstore.IndexAttempts
-	(*CompactIndex)(nil),       // 24: cpstore.CompactIndex
-	(*RecordAudits)(nil),       // 25: cpstore.RecordAudits
-	(*AuditedDisk)(nil),        // 26: cpstore.AuditedDisk
-	(*LookupRequest)(nil),      // 27: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 28: cpstore.LookupResponse
-	(*RetentionPolicy)(nil),    // 29: cpstore.RetentionPolicy
-	(*Caller)(nil),             // 30: cpstore.Caller
-	(*Undelete)(nil),           // 31: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 32: cpstore.DeleteVersion
-	(*Error)(nil),              // 33: cpstore.Error
-	(*Outcome)(nil),            // 34: cpstore.Outcome
-	(*Write)(nil),              // 35: cpstore.Write
-	(*Condition)(nil),          // 36: cpstore.Condition
-	(*Object)(nil),             // 37: cpstore.Object
-	(*Stripe)(nil),             // 38: cpstore.Stripe
-	(*Part)(nil),               // 39: cpstore.Part
-	(*Upload)(nil),             // 40: cpstore.Upload
-	(*LookupRoute)(nil),        // 41: cpstore.LookupRoute
+	(*OpenIntent)(nil),         // 2: cpstore.OpenIntent
+	(*RenewVersion)(nil),       // 3: cpstore.RenewVersion
+	(*FenceManifest)(nil),      // 4: cpstore.FenceManifest
+	(*FenceResult)(nil),        // 5: cpstore.FenceResult
+	(*RecordBackup)(nil),       // 6: cpstore.RecordBackup
+	(*BucketStamp)(nil),        // 7: cpstore.BucketStamp
+	(*CommandResult)(nil),      // 8: cpstore.CommandResult
+	(*Commit)(nil),             // 9: cpstore.Commit
+	(*Delete)(nil),             // 10: cpstore.Delete
+	(*ResolveWrite)(nil),       // 11: cpstore.ResolveWrite
+	(*CreateUpload)(nil),       // 12: cpstore.CreateUpload
+	(*AttachAttempt)(nil),      // 13: cpstore.AttachAttempt
+	(*FinishPart)(nil),         // 14: cpstore.FinishPart
+	(*RenewUpload)(nil),        // 15: cpstore.RenewUpload
+	(*AbortUpload)(nil),        // 16: cpstore.AbortUpload
+	(*SetTags)(nil),            // 17: cpstore.SetTags
+	(*ExtendRead)(nil),         // 18: cpstore.ExtendRead
+	(*AbortAttempts)(nil),      // 19: cpstore.AbortAttempts
+	(*ReplaceFragments)(nil),   // 20: cpstore.ReplaceFragments
+	(*SealBucket)(nil),         // 21: cpstore.SealBucket
+	(*SyncBucket)(nil),         // 22: cpstore.SyncBucket
+	(*UnsealBucket)(nil),       // 23: cpstore.UnsealBucket
+	(*Tick)(nil),               // 24: cpstore.Tick
+	(*FenceDisks)(nil),         // 25: cpstore.FenceDisks
+	(*AcknowledgeDeletes)(nil), // 26: cpstore.AcknowledgeDeletes
+	(*IndexAttempts)(nil),      // 27: cpstore.IndexAttempts
+	(*CompactIndex)(nil),       // 28: cpstore.CompactIndex
+	(*RecordAudits)(nil),       // 29: cpstore.RecordAudits
+	(*AuditedDisk)(nil),        // 30: cpstore.AuditedDisk
+	(*LookupRequest)(nil),      // 31: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 32: cpstore.LookupResponse
+	(*RetentionPolicy)(nil),    // 33: cpstore.RetentionPolicy
+	(*Caller)(nil),             // 34: cpstore.Caller
+	(*Undelete)(nil),           // 35: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 36: cpstore.DeleteVersion
+	(*Error)(nil),              // 37: cpstore.Error
+	(*Outcome)(nil),            // 38: cpstore.Outcome
+	(*Write)(nil),              // 39: cpstore.Write
+	(*Condition)(nil),          // 40: cpstore.Condition
+	(*Object)(nil),             // 41: cpstore.Object
+	(*Stripe)(nil),             // 42: cpstore.Stripe
+	(*Part)(nil),               // 43: cpstore.Part
+	(*Upload)(nil),             // 44: cpstore.Upload
+	(*LookupRoute)(nil),        // 45: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
-	3,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	29, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
-	30, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
-	5,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
-	6,  // 4: cpstore.Command.delete:type_name -> cpstore.Delete
-	7,  // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	8,  // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	9,  // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	10, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	11, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	12, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	13, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	31, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	32, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
-	14, // 14: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	15, // 15: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	16, // 16: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	17, // 17: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	19, // 18: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	20, // 19: cpstore.Command.tick:type_name -> cpstore.Tick
-	21, // 20: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	22, // 21: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	18, // 22: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	23, // 23: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	24, // 24: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	25, // 25: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	2,  // 26: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	33, // 27: cpstore.CommandResult.error:type_name -> cpstore.Error
-	34, // 28: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	28, // 29: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	35, // 30: cpstore.Commit.write:type_name -> cpstore.Write
-	36, // 31: cpstore.Commit.condition:type_name -> cpstore.Condition
-	37, // 32: cpstore.Commit.object:type_name -> cpstore.Object
-	38, // 33: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	39, // 34: cpstore.Commit.parts:type_name -> cpstore.Part
-	35, // 35: cpstore.Delete.write:type_name -> cpstore.Write
-	36, // 36: cpstore.Delete.condition:type_name -> cpstore.Condition
-	35, // 37: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	40, // 38: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	38, // 39: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	39, // 40: cpstore.FinishPart.part:type_name -> cpstore.Part
-	35, // 41: cpstore.SetTags.write:type_name -> cpstore.Write
-	38, // 42: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	26, // 43: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	0,  // 44: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	37, // 45: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	38, // 46: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	39, // 47: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	41, // 48: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	7,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
+	33, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
+	34, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
+	9,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
+	10, // 4: cpstore.Command.delete:type_name -> cpstore.Delete
+	11, // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	12, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	13, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	14, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	15, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	16, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	17, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	35, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	36, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	2,  // 14: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
+	3,  // 15: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
+	4,  // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
+	18, // 17: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	19, // 18: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	20, // 19: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	21, // 20: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	23, // 21: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	24, // 22: cpstore.Command.tick:type_name -> cpstore.Tick
+	25, // 23: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	26, // 24: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	22, // 25: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	27, // 26: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	28, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	29, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	6,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
+	37, // 30: cpstore.CommandResult.error:type_name -> cpstore.Error
+	38, // 31: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	32, // 32: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	5,  // 33: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	39, // 34: cpstore.Commit.write:type_name -> cpstore.Write
+	40, // 35: cpstore.Commit.condition:type_name -> cpstore.Condition
+	41, // 36: cpstore.Commit.object:type_name -> cpstore.Object
+	42, // 37: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	43, // 38: cpstore.Commit.parts:type_name -> cpstore.Part
+	39, // 39: cpstore.Delete.write:type_name -> cpstore.Write
+	40, // 40: cpstore.Delete.condition:type_name -> cpstore.Condition
+	39, // 41: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	44, // 42: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	42, // 43: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	43, // 44: cpstore.FinishPart.part:type_name -> cpstore.Part
+	39, // 45: cpstore.SetTags.write:type_name -> cpstore.Write
+	42, // 46: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	30, // 47: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	0,  // 48: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	41, // 49: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	42, // 50: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	43, // 51: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	45, // 52: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -2731,6 +3054,9 @@ func file_shard_proto_init() {
 		(*Command_SetTags)(nil),
 		(*Command_Undelete)(nil),
 		(*Command_DeleteVersion)(nil),
+		(*Command_OpenIntent)(nil),
+		(*Command_RenewVersion)(nil),
+		(*Command_FenceManifest)(nil),
 		(*Command_ExtendRead)(nil),
 		(*Command_AbortAttempts)(nil),
 		(*Command_ReplaceFragments)(nil),
@@ -2751,7 +3077,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -461,8 +461,10 @@ type Bucket struct {
 	// Together, a lower bound of (retired_ms, sequence) among the bucket's retained rows. Expiry continues there.
 	MinRetiredMs       uint64 `protobuf:"varint,14,opt,name=min_retired_ms,json=minRetiredMs,proto3" json:"min_retired_ms,omitempty"`
 	MinRetiredSequence uint64 `protobuf:"varint,15,opt,name=min_retired_sequence,json=minRetiredSequence,proto3" json:"min_retired_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The highest SyncBucket.min_bucket_epoch.
+	MinExpiryEpoch uint64 `protobuf:"varint,150,opt,name=min_expiry_epoch,json=minExpiryEpoch,proto3" json:"min_expiry_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -582,6 +584,13 @@ func (x *Bucket) GetMinRetiredMs() uint64 {
 func (x *Bucket) GetMinRetiredSequence() uint64 {
 	if x != nil {
 		return x.MinRetiredSequence
+	}
+	return 0
+}
+
+func (x *Bucket) GetMinExpiryEpoch() uint64 {
+	if x != nil {
+		return x.MinExpiryEpoch
 	}
 	return 0
 }
@@ -1301,7 +1310,61 @@ func (x *Part) GetLastActiveMs() uint64 {
 	return 0
 }
 
-// Timer names an upload, one of its parts or, without upload_id, a bucket.
+// Intent is shared by all who are about to commit one manifest key.
+type Intent struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log index of the OpenIntent that created the row.
+	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	LastActiveMs  uint64 `protobuf:"varint,2,opt,name=last_active_ms,json=lastActiveMs,proto3" json:"last_active_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Intent) Reset() {
+	*x = Intent{}
+	mi := &file_row_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Intent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Intent) ProtoMessage() {}
+
+func (x *Intent) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Intent.ProtoReflect.Descriptor instead.
+func (*Intent) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Intent) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Intent) GetLastActiveMs() uint64 {
+	if x != nil {
+		return x.LastActiveMs
+	}
+	return 0
+}
+
+// Timer names an upload, one of its parts, an intent or, without upload_id and intent_index, a bucket.
 type Timer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId protocol.BucketID      `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1310,13 +1373,14 @@ type Timer struct {
 	PartId   []byte                 `protobuf:"bytes,4,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
 	// Positive for a bucket that was sealed at Revision0, and 0 for a deleted one.
 	SealGeneration uint64 `protobuf:"varint,5,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
+	IntentIndex    uint64 `protobuf:"varint,150,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1392,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1405,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{16}
+	return file_row_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Timer) GetBucketId() protocol.BucketID {
@@ -1379,6 +1443,13 @@ func (x *Timer) GetSealGeneration() uint64 {
 	return 0
 }
 
+func (x *Timer) GetIntentIndex() uint64 {
+	if x != nil {
+		return x.IntentIndex
+	}
+	return 0
+}
+
 type ClosedUpload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the upload was committed or never existed.
@@ -1389,7 +1460,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1472,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1485,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{17}
+	return file_row_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -1466,7 +1537,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13has_previous_period\x18\x04 \x01(\bR\x11hasPreviousPeriod\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xa9\x04\n" +
+	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xd4\x04\n" +
 	"\x06Bucket\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12'\n" +
@@ -1481,7 +1552,8 @@ const file_row_proto_rawDesc = "" +
 	"\x0eretained_bytes\x18\f \x01(\x04R\rretainedBytes\x12.\n" +
 	"\x13delete_marker_count\x18\r \x01(\x04R\x11deleteMarkerCount\x12$\n" +
 	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
-	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\"\xf9\x01\n" +
+	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\x12)\n" +
+	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xf9\x01\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
@@ -1539,13 +1611,17 @@ const file_row_proto_rawDesc = "" +
 	"\x0eattached_bytes\x18\x02 \x01(\x04R\rattachedBytes\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12$\n" +
-	"\x0elast_active_ms\x18\x04 \x01(\x04R\flastActiveMs\"\x95\x01\n" +
+	"\x0elast_active_ms\x18\x04 \x01(\x04R\flastActiveMs\"D\n" +
+	"\x06Intent\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12$\n" +
+	"\x0elast_active_ms\x18\x02 \x01(\x04R\flastActiveMs\"\xb9\x01\n" +
 	"\x05Timer\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\fR\buploadId\x12\x17\n" +
 	"\apart_id\x18\x04 \x01(\fR\x06partId\x12'\n" +
-	"\x0fseal_generation\x18\x05 \x01(\x04R\x0esealGeneration\"-\n" +
+	"\x0fseal_generation\x18\x05 \x01(\x04R\x0esealGeneration\x12\"\n" +
+	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\"-\n" +
 	"\fClosedUpload\x12\x1d\n" +
 	"\n" +
 	"is_aborted\x18\x01 \x01(\bR\tisAbortedB@Z>github.com/curlew-genomics/cpstore/internal/metadata/shard/rowb\x06proto3"
@@ -1562,7 +1638,7 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_row_proto_goTypes = []any{
 	(*State)(nil),                    // 0: cpstore.row.State
 	(*TimeRange)(nil),                // 1: cpstore.row.TimeRange
@@ -1580,28 +1656,29 @@ var file_row_proto_goTypes = []any{
 	(*Outcome)(nil),                  // 13: cpstore.row.Outcome
 	(*Upload)(nil),                   // 14: cpstore.row.Upload
 	(*Part)(nil),                     // 15: cpstore.row.Part
-	(*Timer)(nil),                    // 16: cpstore.row.Timer
-	(*ClosedUpload)(nil),             // 17: cpstore.row.ClosedUpload
-	(*protocol.RetentionPolicy)(nil), // 18: cpstore.RetentionPolicy
-	(*protocol.Object)(nil),          // 19: cpstore.Object
-	(*protocol.Stripe)(nil),          // 20: cpstore.Stripe
-	(*protocol.Outcome)(nil),         // 21: cpstore.Outcome
-	(*protocol.Upload)(nil),          // 22: cpstore.Upload
+	(*Intent)(nil),                   // 16: cpstore.row.Intent
+	(*Timer)(nil),                    // 17: cpstore.row.Timer
+	(*ClosedUpload)(nil),             // 18: cpstore.row.ClosedUpload
+	(*protocol.RetentionPolicy)(nil), // 19: cpstore.RetentionPolicy
+	(*protocol.Object)(nil),          // 20: cpstore.Object
+	(*protocol.Stripe)(nil),          // 21: cpstore.Stripe
+	(*protocol.Outcome)(nil),         // 22: cpstore.Outcome
+	(*protocol.Upload)(nil),          // 23: cpstore.Upload
 }
 var file_row_proto_depIdxs = []int32{
 	3,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
 	2,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
 	1,  // 2: cpstore.row.State.aborted_ranges:type_name -> cpstore.row.TimeRange
-	18, // 3: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	19, // 4: cpstore.row.Version.object:type_name -> cpstore.Object
-	20, // 5: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	19, // 3: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	20, // 4: cpstore.row.Version.object:type_name -> cpstore.Object
+	21, // 5: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
 	5,  // 6: cpstore.row.Retained.version:type_name -> cpstore.row.Version
-	20, // 7: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	21, // 7: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
 	11, // 8: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
 	9,  // 9: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
 	5,  // 10: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	21, // 11: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	22, // 12: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	22, // 11: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	23, // 12: cpstore.row.Upload.upload:type_name -> cpstore.Upload
 	13, // [13:13] is the sub-list for method output_type
 	13, // [13:13] is the sub-list for method input_type
 	13, // [13:13] is the sub-list for extension type_name
@@ -1620,7 +1697,7 @@ func file_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -165,6 +165,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.DeleteMarkerCount = m.DeleteMarkerCount
 	r.MinRetiredMs = m.MinRetiredMs
 	r.MinRetiredSequence = m.MinRetiredSequence
+	r.MinExpiryEpoch = m.MinExpiryEpoch
 	if rhs := m.RetentionPolicy; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *protocol.RetentionPolicy
@@ -460,6 +461,24 @@ func (m *Part) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *Intent) CloneVT() *Intent {
+	if m == nil {
+		return (*Intent)(nil)
+	}
+	r := new(Intent)
+	r.Index = m.Index
+	r.LastActiveMs = m.LastActiveMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *Intent) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *Timer) CloneVT() *Timer {
 	if m == nil {
 		return (*Timer)(nil)
@@ -468,6 +487,7 @@ func (m *Timer) CloneVT() *Timer {
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.SealGeneration = m.SealGeneration
+	r.IntentIndex = m.IntentIndex
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -740,6 +760,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.MinRetiredSequence != that.MinRetiredSequence {
+		return false
+	}
+	if this.MinExpiryEpoch != that.MinExpiryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1087,6 +1110,28 @@ func (this *Part) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
+func (this *Intent) EqualVT(that *Intent) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Index != that.Index {
+		return false
+	}
+	if this.LastActiveMs != that.LastActiveMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *Intent) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*Intent)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *Timer) EqualVT(that *Timer) bool {
 	if this == that {
 		return true
@@ -1106,6 +1151,9 @@ func (this *Timer) EqualVT(that *Timer) bool {
 		return false
 	}
 	if this.SealGeneration != that.SealGeneration {
+		return false
+	}
+	if this.IntentIndex != that.IntentIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1512,6 +1560,13 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinExpiryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinExpiryEpoch))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MinRetiredSequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetiredSequence))
@@ -2291,6 +2346,49 @@ func (m *Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *Intent) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *Intent) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastActiveMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastActiveMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Index != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *Timer) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2320,6 +2418,13 @@ func (m *Timer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IntentIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentIndex))
+		i--
+		dAtA[i] = 0x9
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SealGeneration != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SealGeneration))
@@ -2595,6 +2700,9 @@ func (m *Bucket) SizeVT() (n int) {
 	if m.MinRetiredSequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetiredSequence))
 	}
+	if m.MinExpiryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinExpiryEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2869,6 +2977,22 @@ func (m *Part) SizeVT() (n int) {
 	return n
 }
 
+func (m *Intent) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Index != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
+	}
+	if m.LastActiveMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastActiveMs))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *Timer) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2892,6 +3016,9 @@ func (m *Timer) SizeVT() (n int) {
 	}
 	if m.SealGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SealGeneration))
+	}
+	if m.IntentIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntentIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4126,6 +4253,25 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinRetiredSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinExpiryEpoch", wireType)
+			}
+			m.MinExpiryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinExpiryEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5677,6 +5823,95 @@ func (m *Part) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
+func (m *Intent) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: Intent: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: Intent: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Index", wireType)
+			}
+			m.Index = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Index |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastActiveMs", wireType)
+			}
+			m.LastActiveMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastActiveMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
 func (m *Timer) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
@@ -5840,6 +6075,25 @@ func (m *Timer) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SealGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 150:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentIndex", wireType)
+			}
+			m.IntentIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
