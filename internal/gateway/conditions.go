@@ -107,6 +107,19 @@ func containsETag(list, etag string) bool {
 	return false
 }
 
+// validateCopyDates refuses a condition on a copy's source that parseDate would take for absent.
+func validateCopyDates(header http.Header) error {
+	for _, name := range []string{copySourceHeader + "-If-Modified-Since", copySourceHeader + "-If-Unmodified-Since"} {
+		values, isSet := header[name]
+		_, isValid := parseDate(values)
+		if isSet && !isValid {
+			return apierror.InvalidArgument.Errorf(
+				"%s is %.64q, expected an HTTP date such as %q", strings.ToLower(name), values[0], http.TimeFormat)
+		}
+	}
+	return nil
+}
+
 // parseDate treats an invalid date as absent, as RFC 9110 requires.
 func parseDate(values []string) (date time.Time, isSet bool) {
 	if len(values) == 0 {

@@ -32,8 +32,12 @@ type copySource struct {
 
 // parseCopySource fails unless the caller may read the source.
 func (c *call) parseCopySource() (copySource, error) {
-	escapedPath, versionText, _ := strings.Cut(c.request.Header.Get(copySourceHeader), "?versionId=")
-	versionID, err := parseVersionID(versionText)
+	escapedPath, versionText, hasVersion := strings.Cut(c.request.Header.Get(copySourceHeader), "?versionId=")
+	if hasVersion && (versionText == "") {
+		return copySource{}, apierror.InvalidArgument.Errorf("the versionId in x-amz-copy-source is empty")
+	}
+	versionID, versionErr := parseVersionID(versionText)
+	err := cmp.Or(versionErr, validateCopyDates(c.request.Header))
 	if err != nil {
 		return copySource{}, err
 	}
@@ -134,8 +138,7 @@ func (c *call) storeCopy(
 	}
 	defer reader.Close()
 	source := reader.Info()
-	restoresVersion := hasFixedContent(selected.versionID) || ((selected.versionID != 0) && c.isVersioned(c.bucket))
-	if (source.Bucket == c.bucket) && (source.Key == c.key) && !restoresVersion {
+	if (source.Bucket == c.bucket) && (source.Key == c.key) && !c.namesVersion(selected) {
 		if !replacesMetadata && declared.algorithm == nil {
 			return client.ObjectInfo{}, apierror.InvalidRequest.Errorf(
 				"a copy of an object to itself must replace its metadata or its checksum",
@@ -213,7 +216,7 @@ func (c *call) copyPart() error {
 		return err
 	}
 	defer body.close()
-	source := encodePartSource(reader.Info(), selected.versionID, requested != nil)
+	source := c.encodePartSource(reader.Info(), selected, requested)
 	part, err := c.storeCopiedPart(partNumber, body, source)
 	if err != nil {
 		return err

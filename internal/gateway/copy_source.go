@@ -3,6 +3,8 @@ package gateway
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,8 +16,8 @@ const (
 	// partSourceKey is the entry of a copied part's system metadata that holds its partSource.
 	// With the longest checksum, the entry fits the 160 bytes of a part's attributes.
 	partSourceKey = "cpstore-source"
-	// partSourceFormat starts with its format version.
-	partSourceFormat = "1 %x %x %x %t"
+	// partSourceFormat starts with its format version. Gateways before v0.4.0 neither write nor read its last field.
+	partSourceFormat = "1 %x %x %x %t %x"
 )
 
 // partSource identifies the object that a part was copied from.
@@ -26,43 +28,123 @@ type partSource struct {
 	// contentHash is equal for two versions with the same bytes and part boundaries.
 	contentHash uint64
 	isRange     bool
+	flags       uint8
 }
 
-func encodePartSource(source client.ObjectInfo, requestedID client.VersionID, isRange bool) string {
-	nameHash := xxh3.HashString(source.Bucket + "/" + source.Key)
-	if hasFixedContent(requestedID) {
-		nameHash = xxh3.HashStringSeed(requestedID.String(), nameHash)
+// Bits of partSource.flags.
+const (
+	// namesVersionFlag is the result of namesVersion.
+	namesVersionFlag = 1 << iota
+	// startsAtZeroFlag marks a range from offset 0.
+	startsAtZeroFlag
+	// needsSuccessorFlag marks a range that ends before the source does, from a client that copies whole objects.
+	needsSuccessorFlag
+)
+
+func hashObjectName(bucket, key string) uint64 { return xxh3.HashString(bucket + "/" + key) }
+
+// namesVersion reports whether a copy selects a version that need not be current, so that it may restore old content.
+func (c *call) namesVersion(selected copySource) bool {
+	return hasFixedContent(selected.versionID) || ((selected.versionID != 0) && c.isVersioned(selected.bucket))
+}
+
+// copiesWholeObject reports whether the client's ranges are meant to cover the source. These clients may plan them
+// from an earlier size than that of their last HEAD, so the range guard does not notice an overwrite in between.
+func (c *call) copiesWholeObject(selected copySource) bool {
+	userAgent := c.request.UserAgent()
+	if findProduct(userAgent, "aiobotocore/") != "" {
+		// s3fs has no product of its own. Another program on aiobotocore can pin the source to copy a prefix of it.
+		return !hasFixedContent(selected.versionID) && !c.hasETagCondition(copySourceHeader+"-If-Match")
+	}
+	return strings.HasPrefix(userAgent, "rclone/") || (findS3Subcommand(userAgent) != "")
+}
+
+// encodePartSource describes a copy of the requested range of source. requested may be nil.
+func (c *call) encodePartSource(source client.ObjectInfo, selected copySource, requested *client.Range) string {
+	nameHash := hashObjectName(source.Bucket, source.Key)
+	if hasFixedContent(selected.versionID) {
+		nameHash = xxh3.HashStringSeed(selected.versionID.String(), nameHash)
+	}
+	var flags uint8
+	if c.namesVersion(selected) {
+		flags |= namesVersionFlag
+	}
+	isRange := requested != nil
+	if isRange && (requested.Offset == 0) {
+		flags |= startsAtZeroFlag
+	}
+	if isRange && (requested.Offset+requested.Length < source.Size) && c.copiesWholeObject(selected) {
+		flags |= needsSuccessorFlag
 	}
 	contentHash := binary.BigEndian.Uint64(source.Checksum[:])
-	return fmt.Sprintf(partSourceFormat, nameHash, source.Version, contentHash, isRange)
+	return fmt.Sprintf(partSourceFormat, nameHash, source.Version, contentHash, isRange, flags)
 }
 
-func decodePartSource(text string) (source partSource, err error) {
-	_, err = fmt.Sscanf(text, partSourceFormat, &source.nameHash, &source.version, &source.contentHash, &source.isRange)
-	return source, err
+// copiedPart is a part that UploadPartCopy has stored.
+type copiedPart struct {
+	partSource
+	number int
 }
 
-// checkPartSources refuses parts that combine a range of a key with another content of that key.
-// Whole versions of one key may be concatenated.
-func checkPartSources(parts []client.PartInfo) error {
-	type copiedPart struct {
-		partSource
-		number int
-	}
+// decodeCopiedParts returns those of parts that were copied.
+func decodeCopiedParts(parts []client.PartInfo) ([]copiedPart, error) {
 	var copiedParts []copiedPart
-	rangesByName := map[uint64]copiedPart{}
 	for _, part := range parts {
 		text, isCopied := part.SystemMetadata[partSourceKey]
 		if !isCopied {
 			continue
 		}
-		source, err := decodePartSource(text)
+		var source partSource
+		// The suffix supplies the flags that an earlier gateway has omitted.
+		_, err := fmt.Sscanf(text+" 0", partSourceFormat,
+			&source.nameHash, &source.version, &source.contentHash, &source.isRange, &source.flags)
 		if err != nil {
-			return fmt.Errorf("the source %q of part %d is not in format version 1: %w", text, part.Number, err)
+			return nil, fmt.Errorf("the source %q of part %d is not in format version 1: %w", text, part.Number, err)
 		}
 		copiedParts = append(copiedParts, copiedPart{source, part.Number})
-		if source.isRange {
-			rangesByName[source.nameHash] = copiedPart{source, part.Number}
+	}
+	return copiedParts, nil
+}
+
+// checkCopiedParts refuses parts that mix or truncate their source. It returns the latest version
+// of the request's own key that a part was copied from while it was current, or 0.
+func (c *call) checkCopiedParts(parts []client.PartInfo) (ownVersion uint64, err error) {
+	copiedParts, err := decodeCopiedParts(parts)
+	if err != nil {
+		return 0, err
+	}
+	ownNameHash := hashObjectName(c.bucket, c.key)
+	for _, part := range copiedParts {
+		if (part.nameHash == ownNameHash) && ((part.flags & namesVersionFlag) == 0) {
+			ownVersion = max(ownVersion, part.version)
+		}
+	}
+	err = checkPartSources(copiedParts)
+	if (err == nil) && (len(copiedParts) == len(parts)) {
+		err = checkSourceCoverage(copiedParts)
+	}
+	return ownVersion, err
+}
+
+// checkSourceCoverage refuses a copy of one object that lacks the object's end. parts is not empty.
+func checkSourceCoverage(parts []copiedPart) error {
+	first := parts[0]
+	last := parts[len(parts)-1]
+	hasOtherSource := slices.ContainsFunc(parts, func(part copiedPart) bool { return part.nameHash != first.nameHash })
+	if hasOtherSource || ((first.flags & startsAtZeroFlag) == 0) || ((last.flags & needsSuccessorFlag) == 0) {
+		return nil
+	}
+	return apierror.InvalidPart.Errorf("the last part, %d, ends before version %d of the source does: the source was "+
+		"overwritten after the client learned its size", last.number, last.version)
+}
+
+// checkPartSources refuses parts that combine a range of a key with another content of that key.
+// Whole versions of one key may be concatenated.
+func checkPartSources(copiedParts []copiedPart) error {
+	rangesByName := map[uint64]copiedPart{}
+	for _, part := range copiedParts {
+		if part.isRange {
+			rangesByName[part.nameHash] = part
 		}
 	}
 	for _, part := range copiedParts {

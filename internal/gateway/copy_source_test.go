@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -51,5 +53,110 @@ func TestMultipartCopyConcatenatesWholeVersionsAndOtherKeys(t *testing.T) {
 		parts = append(parts, []byte("end"))
 		f.send("POST "+upload, formatCompletion(parts...)).requireOK()
 		f.requireContent("/runs/copy", slices.Concat(parts...))
+	})
+}
+
+func TestMultipartSelfCopyKeepsConcurrentChange(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		old := []byte("old content")
+		current := []byte("current content")
+		stageSelfCopy := func() string {
+			f.put("/runs/source", old)
+			upload := f.createUpload("/runs/source", "X-Amz-Meta-Lane: 1")
+			f.copyPart(upload, 1, 0, len(old)).requireOK()
+			return upload
+		}
+		upload := stageSelfCopy()
+		f.put("/runs/source", current)
+		f.send("POST "+upload, formatCompletion(old)).requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+		f.requireContent("/runs/source", current)
+
+		upload = stageSelfCopy()
+		f.send("DELETE /runs/source", nil).requireStatus(http.StatusNoContent)
+		f.send("POST "+upload, formatCompletion(old)).requireError(http.StatusPreconditionFailed, "PreconditionFailed")
+		f.requireAbsent("/runs/source")
+
+		upload = stageSelfCopy()
+		version := f.send("POST "+upload, formatCompletion(old)).requireOK().getVersion()
+		require.Equal(f, version, f.viaGateway(1).send("POST "+upload, formatCompletion(old)).requireOK().getVersion())
+		require.Equal(f, "1", f.requireContent("/runs/source", old).header.Get("X-Amz-Meta-Lane"))
+	})
+}
+
+func TestMultipartCopyRestoresNamedVersion(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		contents := [][]byte{[]byte("null version"), []byte("numbered version")}
+		f.put("/runs/source", contents[0])
+		f.put("/runs?versioning", []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
+		numberedID := f.put("/runs/source", contents[1]).header.Get("X-Amz-Version-Id")
+		for index, versionID := range []string{"null", numberedID} {
+			upload := f.createUpload("/runs/source")
+			f.put(upload+"&partNumber=1", nil, sourceHeader+"?versionId="+versionID)
+			f.send("POST "+upload, formatCompletion(contents[index])).requireOK()
+			f.requireContent("/runs/source", contents[index])
+		}
+	})
+}
+
+func TestMultipartCopyOfToolCoversItsSource(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		const s3fsAgent = "aiobotocore/3.1.0 md/Botocore#1.43.107"
+		content := testutil.GenerateBytes(minPartSize + 10)
+		f.put("/runs/source", content)
+		for _, userAgent := range []string{
+			"rclone/v1.73.3", "aws-cli/2.9.19 command/s3.mv", "aws-cli/2.36.47 md/command#s3.sync", s3fsAgent,
+		} {
+			tool := f.withUserAgent(userAgent)
+			// SHA-256 leaves the least room in a part's attributes.
+			upload := tool.createUpload("/runs/copy", "X-Amz-Checksum-Algorithm: SHA256")
+			tool.copyPart(upload, 1, 0, minPartSize).requireOK()
+			tool.copyPart(upload, 2, minPartSize, len(content)-1).requireOK()
+			tool.send("POST "+upload, formatCompletion(content[:minPartSize], content[minPartSize:len(content)-1])).
+				requireError(http.StatusBadRequest, "InvalidPart")
+			f.requireAbsent("/runs/copy")
+
+			tool.copyPart(upload, 2, minPartSize, len(content)).requireOK()
+			tool.send("POST "+upload, formatCompletion(content[:minPartSize], content[minPartSize:])).requireOK()
+			f.requireContent("/runs/copy", content)
+			f.send("DELETE /runs/copy", nil).requireStatus(http.StatusNoContent)
+		}
+
+		for userAgent, headers := range map[string][]string{
+			"aws-cli/2.9.19 command/s3api.upload-part-copy": nil,
+			s3fsAgent: {"X-Amz-Copy-Source-If-Match: " + computeETag(content)},
+		} {
+			program := f.withUserAgent(userAgent)
+			upload := program.createUpload("/runs/prefix")
+			headers = append(headers, sourceHeader, "X-Amz-Copy-Source-Range: bytes=0-9")
+			program.put(upload+"&partNumber=1", nil, headers...)
+			program.send("POST "+upload, formatCompletion(content[:10])).requireOK()
+			f.requireContent("/runs/prefix", content[:10])
+		}
+	})
+}
+
+func TestCopyRefusesMalformedSourceConditions(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.put("/runs/source", []byte("content"))
+		for _, target := range []string{"/runs/copy", f.createUpload("/runs/copy") + "&partNumber=1"} {
+			for _, headers := range [][]string{
+				{sourceHeader + "?versionId="},
+				{sourceHeader, "X-Amz-Copy-Source-If-Unmodified-Since: Mon, 01 Jan 1990 00:00:00 +0000"},
+				{sourceHeader, "X-Amz-Copy-Source-If-Modified-Since: 2100-01-01T00:00:00Z"},
+			} {
+				f.send("PUT "+target, nil, headers...).requireError(http.StatusBadRequest, "InvalidArgument")
+			}
+		}
+		f.requireAbsent("/runs/copy")
+	})
+}
+
+func TestChecksumTypeIgnoresCase(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		const typeHeader = "X-Amz-Checksum-Type: full_object"
+		parts := [][]byte{[]byte("content")}
+		upload := f.stageUpload("/runs/key", parts, "X-Amz-Checksum-Algorithm: CRC32", typeHeader)
+		response := f.send("POST "+upload, formatCompletion(parts...), typeHeader).requireOK()
+		require.Equal(f, []string{"FULL_OBJECT"}, response.findElements("ChecksumType"))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
@@ -23,7 +24,7 @@ func (c *call) createUpload() error {
 	if err != nil {
 		return err
 	}
-	checksumType, err := selectChecksumType(declared, c.request.Header.Get("X-Amz-Checksum-Type"))
+	checksumType, err := selectChecksumType(declared, strings.ToUpper(c.request.Header.Get("X-Amz-Checksum-Type")))
 	if err != nil {
 		return err
 	}

@@ -176,10 +176,13 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
-	err = checkPartSources(parts)
+	ownVersion, err := c.checkCopiedParts(parts)
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
+	// A copy of a key onto itself must not restore old content over a concurrent write or delete.
+	condition := request.condition
+	condition.IfVersion = cmp.Or(condition.IfVersion, ownVersion)
 	systemMetadata := map[string]string{}
 	maps.Copy(systemMetadata, upload.SystemMetadata)
 	err = request.addChecksum(systemMetadata, parts)
@@ -189,7 +192,7 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 	etag := request.computeETag()
 	ctx := c.newCommitContext()
 	return c.Client.CompleteUpload(ctx, c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
-		Identity: write.identity, Condition: request.condition, ETag: etag,
+		Identity: write.identity, Condition: condition, ETag: etag,
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
 		Receipt: encodeReceipt(write.requestDigest, etag, systemMetadata),
 	})
@@ -242,6 +245,7 @@ func (r *completion) selectParts(storedParts []client.PartInfo) ([]client.PartIn
 func (r *completion) addChecksum(systemMetadata map[string]string, parts []client.PartInfo) error {
 	algorithm := digest.FindAlgorithm(systemMetadata[checksumAlgorithmKey])
 	checksumType := systemMetadata[checksumTypeKey]
+	requestedType := strings.ToUpper(r.checksumType)
 	delete(systemMetadata, checksumAlgorithmKey)
 	if algorithm == nil && r.declared.algorithm == nil {
 		return nil
@@ -250,12 +254,12 @@ func (r *completion) addChecksum(systemMetadata map[string]string, parts []clien
 		// The upload named no algorithm, but its parts may each have declared this one.
 		var err error
 		algorithm = r.declared.algorithm
-		checksumType, err = selectChecksumType(checksum{algorithm: algorithm}, r.checksumType)
+		checksumType, err = selectChecksumType(checksum{algorithm: algorithm}, requestedType)
 		if err != nil {
 			return err
 		}
 	}
-	if cmp.Or(r.declared.algorithm, algorithm) != algorithm || cmp.Or(r.checksumType, checksumType) != checksumType {
+	if cmp.Or(r.declared.algorithm, algorithm) != algorithm || cmp.Or(requestedType, checksumType) != checksumType {
 		return apierror.BadDigest.Errorf("the upload was created with a %s %s checksum", checksumType, algorithm.Name)
 	}
 	partChecksums := make([]digest.Part, len(parts))

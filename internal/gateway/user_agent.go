@@ -41,6 +41,11 @@ func findProduct(userAgent, prefix string) string {
 	return ""
 }
 
+// findS3Subcommand returns the product that names a subcommand of "aws s3", or "".
+func findS3Subcommand(userAgent string) string {
+	return cmp.Or(findProduct(userAgent, "command/s3."), findProduct(userAgent, "md/command#s3."))
+}
+
 // hasUnguardedTransfers reports a boto3 whose download_file sends a HEAD, then ranges in any order without If-Match.
 func hasUnguardedTransfers(userAgent string) bool {
 	const lastUnguardedMinorVersion = 38
@@ -64,7 +69,7 @@ func identifyTool(userAgent string) tool {
 	switch productName {
 	case "aws-cli":
 		// This matches "aws s3", which sends a HEAD or a listing first, and not "aws s3api".
-		command := cmp.Or(findProduct(userAgent, "command/s3."), findProduct(userAgent, "md/command#s3."))
+		command := findS3Subcommand(userAgent)
 		if command != "" {
 			return tool{name: command, rangeStep: protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN}
 		}
