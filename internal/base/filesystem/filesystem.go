@@ -6,7 +6,6 @@ package filesystem
 import (
 	"errors"
 	"io"
-	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -140,16 +139,4 @@ func ReplaceFile(fileSystem vfs.FS, path string, contents []byte) error {
 		return err
 	}
 	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
-}
-
-// RemoveWriteAheadLogs removes the empty logs that Pebble creates in a database despite
-// DisableWAL. pebble.Open would flush them, and it retries a failed flush for ever.
-func RemoveWriteAheadLogs(fileSystem vfs.FS, directory string) error {
-	names, err := fileSystem.List(directory)
-	for _, name := range names {
-		if strings.HasSuffix(name, ".log") {
-			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(directory, name)))
-		}
-	}
-	return err
 }

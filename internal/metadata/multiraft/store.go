@@ -74,12 +74,12 @@ func (h *Host) openDatabase() (err error) {
 			return err
 		}
 	}
-	err = filesystem.RemoveWriteAheadLogs(h.options.FS, h.getPath(stateDirectoryName))
+	err = filesystem.RemoveUnusedDatabaseFiles(h.options.FS, h.getPath(stateDirectoryName))
 	if err != nil {
 		return err
 	}
 	h.databaseOptions = h.makeDatabaseOptions()
-	h.db, err = pebble.Open(h.getPath(stateDirectoryName), h.databaseOptions)
+	h.db, err = filesystem.OpenDatabase(h.getPath(stateDirectoryName), h.databaseOptions)
 	if err != nil {
 		return markCorruption(err)
 	}

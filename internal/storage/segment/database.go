@@ -66,12 +66,12 @@ func openDatabase(store *Store, location *indexLocation, name string, mode datab
 	options := d.newOptions()
 	options.ReadOnly = mode == modeReadOnly
 	if !options.ReadOnly {
-		err := d.runChange(func() error { return filesystem.RemoveWriteAheadLogs(location.fileSystem, path) })
+		err := d.runChange(func() error { return filesystem.RemoveUnusedDatabaseFiles(location.fileSystem, path) })
 		if err != nil {
 			return nil, err
 		}
 	}
-	db, err := pebble.Open(path, options)
+	db, err := filesystem.OpenDatabase(path, options)
 	if err != nil {
 		d.cancelWrites(fmt.Errorf("%w: %w", ErrIndexCorrupt, err))
 		return nil, context.Cause(d.writeCtx)
