@@ -95,7 +95,7 @@ func (m *maintainer) moveFragments(segmentID uint32, write func([]writeRequest))
 	if err != nil {
 		m.store.options.Logger.Warn("cannot compact a segment", "segment", segmentID, "error", err)
 	}
-	moved := make(chan location, moveWindowBytes/pageSize)
+	moved := make(chan tombstone, moveWindowBytes/pageSize)
 	for len(ids) > 0 {
 		var window []writeRequest
 		for windowBytes := 0; len(ids) > 0 && windowBytes < moveWindowBytes; ids = ids[1:] {
@@ -116,7 +116,7 @@ func (m *maintainer) moveFragments(segmentID uint32, write func([]writeRequest))
 }
 
 // prepareMove reads a fragment. Its request sends the old location to moved, or a zero location on a failure.
-func (s *Store) prepareMove(id protocol.FragmentID, moved chan<- location) (writeRequest, error) {
+func (s *Store) prepareMove(id protocol.FragmentID, moved chan<- tombstone) (writeRequest, error) {
 	found, data, err := s.readVerified(id, true)
 	if err != nil {
 		return writeRequest{}, err
@@ -124,9 +124,9 @@ func (s *Store) prepareMove(id protocol.FragmentID, moved chan<- location) (writ
 	done := func(err error) {
 		data.Release()
 		if err != nil {
-			moved <- location{}
+			moved <- tombstone{}
 		} else {
-			moved <- found.location
+			moved <- tombstone{id, found.location}
 		}
 	}
 	return writeRequest{

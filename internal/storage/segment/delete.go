@@ -82,7 +82,7 @@ func (m *maintainer) applyDeletes(changes []change, logNumber uint32) {
 	m.deleteCount += uint64(len(changes))
 	for _, c := range changes {
 		size := uint64(c.previous.size)
-		m.addDeadSpace(c.previous.location, logNumber).deletedBytes += size
+		m.addDeadSpace(tombstone{c.id, c.previous.location}, logNumber).deletedBytes += size
 		m.store.deletedBytes.Add(size)
 		m.store.index.retainSpace(c.previous.segmentID, size)
 	}

@@ -53,8 +53,8 @@ func (c *committer) assertAppendOnly() {
 
 // assertHolesAreDead checks that no hole covers a live record in the groups of deadCopies, or its header
 // (invariant 4).
-func (s *Store) assertHolesAreDead(deadCopies []location, holes []pageRange) {
-	isSameGroup := func(a, b location) bool { return a.headerPage == b.headerPage }
+func (s *Store) assertHolesAreDead(deadCopies []tombstone, holes []pageRange) {
+	isSameGroup := func(a, b tombstone) bool { return a.headerPage == b.headerPage }
 	for _, dead := range slices.CompactFunc(slices.Clone(deadCopies), isSameGroup) {
 		// A read error leaves nothing to check.
 		_ = s.scanGroups(newPosition(dead.segmentID, dead.headerPage), dead.headerPage+1, func(g group) (bool, error) {

@@ -18,8 +18,8 @@ const punchBatchCount = 256
 type pageRange struct{ start, end uint32 }
 
 // countPrefix returns the number of leading locations that match.
-func countPrefix(locations []location, isMatch func(location) bool) int {
-	count := slices.IndexFunc(locations, func(l location) bool { return !isMatch(l) })
+func countPrefix(locations []tombstone, isMatch func(tombstone) bool) int {
+	count := slices.IndexFunc(locations, func(l tombstone) bool { return !isMatch(l) })
 	if count >= 0 {
 		return count
 	}
@@ -30,7 +30,7 @@ func countPrefix(locations []location, isMatch func(location) bool) int {
 func (m *maintainer) reclaimSegment(segmentID uint32) error {
 	s := m.store
 	pending := cmp.Or(m.deadSpace[segmentID], &deadSpace{})
-	err := m.unlinkOrPunch(segmentID, pending.locations)
+	err := m.unlinkOrPunch(segmentID, pending.locations, pending.hasReplayedTombstones)
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func (m *maintainer) reclaimSegmentUntil(segmentID uint32, deadline time.Time) e
 	sortByDataPage(pending.locations)
 	for (len(pending.locations) > punchBatchCount) && !m.store.index.isRemovable(segmentID) {
 		batch := pending.locations[:punchBatchCount]
-		err := m.unlinkOrPunch(segmentID, batch)
+		err := m.unlinkOrPunch(segmentID, batch, pending.hasReplayedTombstones)
 		if err != nil {
 			return err
 		}
@@ -63,18 +63,22 @@ func (m *maintainer) reclaimSegmentUntil(segmentID uint32, deadline time.Time) e
 	return m.reclaimSegment(segmentID)
 }
 
-func sortByDataPage(locations []location) {
-	slices.SortFunc(locations, func(a, b location) int { return cmp.Compare(a.dataPage, b.dataPage) })
+func sortByDataPage(locations []tombstone) {
+	slices.SortFunc(locations, func(a, b tombstone) int { return cmp.Compare(a.dataPage, b.dataPage) })
 }
 
-func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []location) error {
+func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []tombstone, hasReplayedTombstones bool) error {
 	s := m.store
 	if (s.Err() != nil) || s.options.IsReadOnly {
 		return s.Err()
 	}
 	if s.index.isRemovable(segmentID) {
+		err := s.checkSegmentIsDead(segmentID)
+		if err != nil {
+			return err
+		}
 		m.hasUnsyncedUnlinks = true
-		err := ignoreNotExist(s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID)))
+		err = ignoreNotExist(s.options.FS.Remove(s.getFilePath(segmentsDirectory, segmentID)))
 		s.files.drop(segmentID)
 		delete(m.punchedSegments, segmentID)
 		if err == nil {
@@ -83,8 +87,15 @@ func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []location) erro
 		}
 		return err
 	}
+	err := s.checkCopiesAreDead(deadCopies)
+	if err != nil {
+		return err
+	}
 	sortByDataPage(deadCopies)
 	holes, err := m.planHoles(deadCopies)
+	if (err == nil) && hasReplayedTombstones {
+		holes, err = s.excludeLivePages(segmentID, holes)
+	}
 	if err != nil {
 		return ignoreNotExist(err)
 	}
@@ -95,7 +106,7 @@ func (m *maintainer) unlinkOrPunch(segmentID uint32, deadCopies []location) erro
 }
 
 // planHoles returns the coalesced pages of sorted deadCopies, with the header of each group without a live record.
-func (m *maintainer) planHoles(deadCopies []location) ([]pageRange, error) {
+func (m *maintainer) planHoles(deadCopies []tombstone) ([]pageRange, error) {
 	var holes []pageRange
 	addHole := func(start, end uint32) {
 		last := len(holes) - 1
@@ -107,7 +118,7 @@ func (m *maintainer) planHoles(deadCopies []location) ([]pageRange, error) {
 	}
 	for len(deadCopies) > 0 {
 		first := deadCopies[0]
-		count := countPrefix(deadCopies, func(l location) bool { return l.headerPage == first.headerPage })
+		count := countPrefix(deadCopies, func(l tombstone) bool { return l.headerPage == first.headerPage })
 		var err error
 		// Reading a header costs a hard disk a seek, so there a header that outlives its first record stays.
 		if !m.store.isHardDisk() || first.dataPage == first.headerPage+1 {

@@ -25,7 +25,10 @@ const (
 
 // deadSpace is the dead copies in one segment that have not been punched.
 type deadSpace struct {
-	locations []location
+	locations []tombstone
+	// hasReplayedTombstones is set if some of locations come from a delete log only, and not from the index.
+	// An outdated log can name a segment whose number has been reused.
+	hasReplayedTombstones bool
 	// totalBytes is the size of locations. deletedBytes omits moved and torn copies, and includes punched batches.
 	totalBytes, deletedBytes uint64
 	createdAt                time.Time
@@ -36,7 +39,7 @@ type deadSpace struct {
 
 const notLogged = 0
 
-func (m *maintainer) addDeadSpace(dead location, logNumber uint32) *deadSpace {
+func (m *maintainer) addDeadSpace(dead tombstone, logNumber uint32) *deadSpace {
 	pending := m.deadSpace[dead.segmentID]
 	if pending == nil {
 		pending = &deadSpace{createdAt: time.Now(), logNumber: logNumber}

@@ -86,7 +86,7 @@ func (m *maintainer) checkSegmentIsEmpty(segmentID uint32) error {
 	}
 	isDead := map[location]bool{}
 	for _, dead := range cmp.Or(m.deadSpace[segmentID], &deadSpace{}).locations {
-		isDead[dead] = true
+		isDead[dead.location] = true
 	}
 	for _, r := range contents.records {
 		if isDead[r.location] {
@@ -170,7 +170,7 @@ func (m *maintainer) replayDeletes() (lastSegmentID uint32, err error) {
 				if current.isPresent() && current.getPosition() < t.getPosition() {
 					m.applyDeletes(deleted, notLogged)
 				}
-				m.addDeadSpace(t.location, number)
+				m.addDeadSpace(t, number).hasReplayedTombstones = true
 			}
 			lastSegmentID = max(lastSegmentID, t.segmentID)
 		}

@@ -3,6 +3,7 @@ package segment
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -38,6 +39,11 @@ type segmentContents struct {
 func (m *maintainer) replaySegment(start Position) error {
 	s := m.store
 	segmentID := start.getSegmentID()
+	indexedEndPage := s.index.getUsage(segmentID).endPage
+	if indexedEndPage > start.getPage() {
+		return fmt.Errorf("%w: it covers the segment up to page %d, but has fragments up to page %d",
+			ErrIndexCorrupt, start.getPage(), indexedEndPage)
+	}
 	contents, err := s.readContents(start)
 	if err != nil {
 		return err
@@ -102,7 +108,11 @@ func (m *maintainer) replayRecord(r record) error {
 		return err
 	}
 	if previous.isPresent() {
-		m.addDeadSpace(previous.location, notLogged)
+		if previous.getPosition() >= r.getPosition() {
+			return fmt.Errorf("%w: it has fragment %s at position %x, but covers only those before %x",
+				ErrIndexCorrupt, r.id, previous.getPosition(), r.getPosition())
+		}
+		m.addDeadSpace(tombstone{r.id, previous.location}, notLogged)
 	}
 	// A second copy may be a write that followed the delete of the first, so it is unconfirmed too.
 	x.apply([]change{{id: r.id, previous: previous, next: r.entry, isNew: true}}, 0)
