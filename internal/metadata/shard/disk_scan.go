@@ -162,6 +162,7 @@ func (s *diskScan) readAttempts(prefix []byte) []byte {
 		s.decodeRow(s.attempts.Key(), value, attempt)
 		s.addRecord(attemptID, attempt)
 	}
+	s.recordError(s.attempts.Error()) // The next seek clears it.
 	return nil
 }
 

@@ -60,7 +60,8 @@ func (r *reader) readRow(key rowKey, value message, observe func(encoded []byte,
 		r.recordError(err)
 		return false
 	}
-	defer closer.Close()
+	// Get returns an empty value if it cannot read a replaced one, which only a snapshot sees. Close has the error.
+	defer func() { r.recordError(closer.Close()) }()
 	observe(encoded, true)
 	return r.decodeRow(key, encoded, value)
 }

@@ -5,6 +5,7 @@ package shard
 // Listings therefore record where they met tombstones, and the server compacts those ranges.
 
 import (
+	"cmp"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -67,7 +68,12 @@ type listingIterator struct {
 	// moveStartKey is where the present move began, and stepCount the internal steps before it.
 	moveStartKey []byte
 	stepCount    int
+	// err is the first failed move. Pebble keeps only the error since the last seek.
+	err error
 }
+
+// Close releases the iterator and returns its first error.
+func (i *listingIterator) Close() error { return cmp.Or(i.err, i.Iterator.Close()) }
 
 func (i *listingIterator) SeekGE(key []byte) bool {
 	i.moveStartKey = append(i.moveStartKey[:0], max(string(key), i.lowerBound)...)
@@ -81,6 +87,9 @@ func (i *listingIterator) NextPrefix() bool {
 
 // finishMove returns isValid.
 func (i *listingIterator) finishMove(isValid bool) bool {
+	if !isValid {
+		i.err = cmp.Or(i.err, i.Error())
+	}
 	moveStepCount := i.Stats().ForwardStepCount[pebble.InternalIterCall] - i.stepCount
 	i.stepCount += moveStepCount
 	if moveStepCount < minRangeStepCount {
