@@ -1,5 +1,19 @@
 package client
 
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// ClearTagsAsAtRevision2 removes the tags of the current version with the requests for servers of v0.3.0.
+func (c *Client) ClearTagsAsAtRevision2(ctx context.Context, bucket, key string) error {
+	return c.runWithKey(ctx, setTagsOperation, bucket, key, func(t target) error {
+		_, err := c.setTagsAfterLookup(ctx, t, &protocol.SetTags{})
+		return err
+	})
+}
+
 // GetAvailableMemory returns the unreserved part of the memory budget.
 func (c *Client) GetAvailableMemory() int64 { return c.memory.availableBytes.Load() }
 

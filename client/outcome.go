@@ -48,14 +48,14 @@ func (k OutcomeKind) String() string {
 type Outcome struct {
 	Kind    OutcomeKind
 	WriteID WriteID
-	// Version is that of the committed put or delete.
+	// Version is that of the committed put or delete. For a change of tags, no version of the key has it.
 	Version uint64
 	// PreviousVersion is the key's version before the write, or 0 if the key was absent.
 	PreviousVersion uint64
 	ModifiedAt      time.Time
 	// Receipt is CommitOptions.Receipt of the commit that decided the write.
 	Receipt string
-	// VersionID identifies the version or the delete marker that a committed write has added, restored or removed.
+	// VersionID identifies the version or delete marker that a committed write added, restored, tagged or removed.
 	VersionID      VersionID
 	IsDeleteMarker bool
 }
@@ -109,6 +109,10 @@ func (c *Client) proposeWrite(
 	case result.Outcome.ViolatesRetention:
 		err = fmt.Errorf("%w: the bucket has a retention, so only an administrator may delete a version permanently",
 			ErrPermissionDenied)
+	case result.Outcome.IsVersionMissing && outcome.IsDeleteMarker:
+		err = ErrDeleteMarker
+	case result.Outcome.IsVersionMissing && (command.GetSetTags() != nil):
+		err = fmt.Errorf("%w: the key is absent, or has no version with that ID", ErrNotFound)
 	case result.Outcome.IsVersionMissing:
 		err = fmt.Errorf("%w: the key has no such retained version", ErrNotFound)
 	case outcome.PreviousVersion == 0:

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // linkDelay is the one-way delay of delayClientLinks. It is far above the time that a commit takes.
@@ -85,5 +87,19 @@ func TestCreateUploadReportsUnknownOutcomeAtDeadline(t *testing.T) {
 		defer cancel()
 		_, err := f.store.CreateUpload(ctx, bucket, "key", client.UploadOptions{})
 		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+	})
+}
+
+func TestPutCommitsAfterInlineLimitWasLowered(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		data := make([]byte, 3000)
+		staged := f.stageData("key", data)
+		lowerLimit := func(settings *protocol.Settings) { settings.InlineLimitBytes = 1024 }
+		_, err := admin.UpdateSettings(f.ctx, f.NewRouter("operator"), lowerLimit)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		_, err = staged.Commit(f.ctx, client.CommitOptions{})
+		require.NoError(t, err)
+		f.requireContent("key", data)
 	})
 }

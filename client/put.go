@@ -29,6 +29,9 @@ type PutOptions struct {
 	HasSize bool
 	// SystemMetadata holds HTTP headers and S3 checksums.
 	UserMetadata, SystemMetadata, Tags map[string]string
+	// TagsSourceVersion, if it is the version that the put replaces, supplies its latest tags instead of Tags.
+	// The returned ObjectInfo shows Tags. It has no effect while a metadata server runs v0.3.0.
+	TagsSourceVersion uint64
 	// ETag replaces the default, which is derived from the checksum.
 	ETag string
 	// IsImmutable makes every later put of other bytes fail with ErrPreconditionFailed, until the key is deleted.
@@ -314,6 +317,7 @@ func (s *StagedObject) commitContent(ctx context.Context, options CommitOptions)
 	}
 	commit.Receipt = []byte(options.Receipt)
 	commit.Parts = s.parts
+	commit.TagsSourceVersion = s.options.TagsSourceVersion
 	startTime := time.Now()
 	info, err := s.client.commitObject(ctx, "put", s.target, commit)
 	switch {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/xml"
+	"errors"
 	"maps"
 	"net/http"
 	"net/url"
@@ -10,7 +11,9 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 type tag struct {
@@ -56,19 +59,29 @@ func (c *call) putObjectTagging() error {
 func (c *call) deleteObjectTagging() error { return c.setTags(nil, http.StatusNoContent) }
 
 func (c *call) setTags(tags map[string]string, status int) error {
-	versionID := c.versionID
-	if c.isVersioned(c.bucket) {
-		// The response names the version that receives the tags.
-		info, err := c.statVersion(c.ctx, false)
-		if err != nil {
-			return err
-		}
-		versionID = info.VersionID
+	identity, err := c.parseIdentity()
+	if err != nil {
+		return err
 	}
-	err := c.Client.SetVersionTags(c.ctx, c.bucket, c.key, versionID, tags)
+	if c.Router.View().Settings().Revision < protocol.Revision3 {
+		// Replicas of v0.3.0 record no outcome for tags, so a retry is a new write.
+		identity = client.Identity{}
+	}
+	options := client.TagsOptions{Identity: identity, VersionID: c.versionID}
+	versionID, err := c.Client.SetTagsWithOptions(c.ctx, c.bucket, c.key, tags, options)
+	if err != nil {
+		var outcome client.Outcome
+		outcome, err = c.resolveUnknownWrite(c.key, identity, err)
+		versionID = outcome.VersionID
+	}
+	if errors.Is(err, client.ErrPreconditionFailed) {
+		// The only condition of a resolved change is that its version exists.
+		err = client.ErrNotFound
+	}
 	if err != nil {
 		return c.explainAbsence(err)
 	}
+	c.setReadVersionID(versionIDHeader, &client.ObjectInfo{Bucket: c.bucket, VersionID: versionID})
 	c.writeHeader(status)
 	return nil
 }

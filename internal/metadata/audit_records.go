@@ -25,10 +25,10 @@ func openAuditLog(options Options) (*auditlog.Log, error) {
 	return log, nil
 }
 
-// selectAuditAction classifies a committed write. action is empty if the write changed no existing version.
+// selectAuditAction classifies a committed write. action is empty if the write replaced or removed no version.
 func selectAuditAction(command *protocol.Command, result *protocol.CommandResult) (_ auditlog.Stream, action string) {
 	switch {
-	case result.Outcome.IsVersionMissing:
+	case result.Outcome.IsVersionMissing, command.GetSetTags() != nil:
 		return "", ""
 	case command.GetUndelete() != nil:
 		return auditlog.Deletes, "undelete"

@@ -70,5 +70,5 @@ func (u *BucketUsage) AddUsage(other *BucketUsage) {
 // GetWrite returns the write of a command that changes a key's versions, or nil.
 func (c *Command) GetWrite() *Write {
 	return cmp.Or(c.GetCommit().GetWrite(), c.GetDelete().GetWrite(),
-		c.GetUndelete().GetWrite(), c.GetDeleteVersion().GetWrite())
+		c.GetUndelete().GetWrite(), c.GetDeleteVersion().GetWrite(), c.GetSetTags().GetWrite())
 }

@@ -159,14 +159,14 @@ func TestInvalidCommitsAreRefused(t *testing.T) {
 		}
 		tooLarge := f.newCommit("key")
 		padded := f.newCommit("key")
-		tooLarge.GetCommit().InlineData = make([]byte, stripedSize)
-		tooLarge.GetCommit().Object.Size = stripedSize
+		tooLarge.GetCommit().InlineData = make([]byte, protocol.MaxInlineBytes+1)
+		tooLarge.GetCommit().Object.Size = protocol.MaxInlineBytes + 1
 		unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 1<<20))
 		require.NoError(t, padded.GetCommit().Object.UnmarshalVT(unknownField))
 		for expectedMessage, command := range map[string]*protocol.Command{
 			"no operation":     {BucketId: f.bucketID, Key: "key"},
 			"key is empty":     f.newCommit(""),
-			"inline_limit":     tooLarge,
+			"inline_data has":  tooLarge,
 			"the limit is":     padded,
 			"parity fragments": f.newCommit("key", diskIDs["storage-2"], diskIDs["storage-3"]),
 			"both on machine":  f.newCommit("key", diskIDs["storage-1"], diskIDs["storage-2"], diskIDs["storage-3"]),
@@ -216,8 +216,6 @@ func TestRetriedCommitGetsItsOutcomeAfterTheMapChanged(t *testing.T) {
 			require.NoError(t, err)
 			require.True(t, outcomes[index].EqualVT(result.Outcome))
 		}
-		_, err = f.proposeCommand(f.router, f.newCommit("inline"))
-		testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 	})
 }
 

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
@@ -62,6 +61,7 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 			commit.Object.IsDeleteMarker = false
 			t.extendHistory(previous, commit.Object)
 		}
+		t.inheritTags(previous, commit)
 		t.replaceVersion(previous, t.acceptContent(commit, completion))
 		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous, commit.Object), commit))
 	}
@@ -177,40 +177,4 @@ func (t *transaction) newCommittedOutcome(previous *row.Version, subject *protoc
 		outcome.IsDeleteMarker = subject.GetIsDeleteMarker()
 	}
 	return outcome
-}
-
-func (t *transaction) applySetTags(request *protocol.SetTags) *protocol.Error {
-	if t.getRevision() < protocol.Revision2 {
-		request.VersionId = 0
-	}
-	version := t.getVersion(t.command.BucketId, t.command.Key)
-	saveVersion := func() { t.setRow(t.makeVersionKey(t.command.BucketId, t.command.Key), version) }
-	if (request.VersionId != 0) && !hasVersionID(version, request.VersionId) {
-		retained := t.findRetained(t.command.BucketId, t.command.Key, request.VersionId)
-		version = retained.GetVersion()
-		saveVersion = func() {
-			t.setRow(t.makeRetainedKey(t.command.BucketId, t.command.Key, getSequence(version)), retained)
-		}
-	}
-	if version == nil {
-		return cmp.Or(t.checkBucket(), newAbsentKeyError(t.command.Key))
-	}
-	if version.Object.Version == request.Version {
-		if request.MakesImmutable && (t.getRevision() >= protocol.Revision2) {
-			version.Object.IsImmutable = true
-			saveVersion()
-			return nil
-		}
-		if version.TagsRevision == request.TagsRevision {
-			version.Object.Tags = request.Tags
-			version.TagsRevision++
-			saveVersion()
-		}
-		if bytes.Equal(version.Object.Tags, request.Tags) {
-			return nil
-		}
-	}
-	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-		"key has version %d and tags revision %d, expected %d and %d",
-		version.Object.Version, version.TagsRevision, request.Version, request.TagsRevision)
 }

@@ -96,7 +96,7 @@ func validateKeyOperation(command *protocol.Command) error {
 	case *protocol.Command_AbortUpload:
 		return validateUploadID(operation.AbortUpload.GetUploadId())
 	case *protocol.Command_SetTags:
-		return validateMetadata(nil, operation.SetTags.GetTags())
+		return cmp.Or(validateTagsWrite(command), validateMetadata(nil, operation.SetTags.GetTags()))
 	case *protocol.Command_ExtendRead:
 		return nil
 	}
@@ -108,6 +108,17 @@ func validateVersionCommand(command *protocol.Command, condition *protocol.Condi
 		return newInvalidError("operations on retained versions need v0.3.0 on every metadata server")
 	}
 	return cmp.Or(validateWrite(command.GetWrite()), validateCondition(condition))
+}
+
+func validateTagsWrite(command *protocol.Command) error {
+	if !isTagsWrite(command) {
+		return nil
+	}
+	// makes_immutable needs only a create grant, which must not change tags.
+	if command.GetSetTags().MakesImmutable {
+		return newInvalidError("set_tags has both write and makes_immutable")
+	}
+	return validateWrite(command.GetWrite())
 }
 
 func validateLength(name string, length, limit int) error {
