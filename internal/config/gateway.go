@@ -6,10 +6,13 @@ import (
 	"net/netip"
 	"net/url"
 	"path/filepath"
+	"regexp"
 	"strings"
 )
 
 var defaultPortsByScheme = map[string]string{"http": ":80", "https": ":443"}
+
+var hostNamePattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
 
 func (s Server) validateGateway() error {
 	hasCertificate := (s.S3CertificateFile != "") || (s.S3PrivateKeyFile != "")
@@ -20,10 +23,19 @@ func (s Server) validateGateway() error {
 		return fmt.Errorf("s3_certificate_file is %q and s3_private_key_file is %q, expected two absolute paths",
 			s.S3CertificateFile, s.S3PrivateKeyFile)
 	}
+	if (s.Domain != "") && !hostNamePattern.MatchString(s.Domain) {
+		return fmt.Errorf("domain is %q, expected a host name without a scheme, a port or a wildcard", s.Domain)
+	}
 	if s.PublicURL != "" {
-		_, err := ParseEndpoint(s.PublicURL)
+		endpoint, err := ParseEndpoint(s.PublicURL)
 		if err != nil {
 			return fmt.Errorf("public_url: %w", err)
+		}
+		domain := strings.ToLower(strings.TrimSuffix(s.Domain, "."))
+		bucket, isBelowDomain := strings.CutSuffix(strings.TrimSuffix(endpoint.Hostname(), "."), "."+domain)
+		if isBelowDomain {
+			return fmt.Errorf("the host of public_url %q is also that of a bucket %q in domain %q; "+
+				"set domain to that host, or to a name that it is not below", s.PublicURL, bucket, s.Domain)
 		}
 	}
 	_, err := s.ParseTrustedProxies()
@@ -54,6 +66,15 @@ func (n Node) GetPublicURL() string {
 		scheme = "http://"
 	}
 	return cmp.Or(n.PublicURL, scheme+n.Address)
+}
+
+// ListOwnHosts returns a gateway's Address and the host of its PublicURL, in the form of a Host header.
+func (s Server) ListOwnHosts() []string {
+	endpoint, err := ParseEndpoint(s.PublicURL)
+	if err != nil {
+		return []string{s.Address}
+	}
+	return []string{s.Address, endpoint.Host}
 }
 
 // ParseTrustedProxies returns TrustedProxies as prefixes.

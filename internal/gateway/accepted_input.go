@@ -50,15 +50,47 @@ var satisfiedValues = map[string][]string{
 	"X-Amz-Server-Side-Encryption-Bucket-Key-Enabled": {"false"},
 }
 
+// objectListingParameters are refused by ListBuckets, whose response clients would parse as an empty listing.
+var objectListingParameters = newSet(
+	"list-type", "delimiter", "max-keys", "encoding-type", "marker", "start-after", "fetch-owner",
+)
+
+// repeatsResponse reports whether the client has copied the headers of a response: only those carry versionHeader.
+func repeatsResponse(header http.Header) bool { return header[versionHeader] != nil }
+
 func (c *call) refuseUnsupportedInput() error {
 	for name, values := range c.query {
 		if !c.operation.acceptsParameter(name, values[0]) {
 			return apierror.NotImplemented.Errorf(
 				"the query parameter %.64q is not supported with %s", name, c.request.Method)
 		}
+		if (c.operation.resource == serviceResource) && objectListingParameters[name] {
+			return apierror.InvalidRequest.Errorf("the parameter %q lists objects, but the request names no bucket; "+
+				"use path-style addressing, or set the gateway's domain for virtual-host addressing", name)
+		}
+		// Handlers read the first value only.
+		isObeyed := (name == c.operation.subresource) || slices.Contains(c.operation.parameters, name)
+		if isObeyed && slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
+			return apierror.InvalidArgument.Errorf("the query parameter %q has several values", name)
+		}
 	}
-	for name, values := range c.request.Header {
+	if c.form != nil {
+		err := c.form.refuseDigestHeaders()
+		if err != nil {
+			return err
+		}
+		err = c.refuseUnsupportedHeaders(c.form.requestHeader)
+		if err != nil {
+			return err
+		}
+	}
+	return c.refuseUnsupportedHeaders(c.request.Header)
+}
+
+func (c *call) refuseUnsupportedHeaders(header http.Header) error {
+	for name, values := range header {
 		switch {
+		case (name == writeIDHeader) && repeatsResponse(header):
 		case c.operation.acceptsHeader(name, values):
 		case strings.HasSuffix(name, "-Expected-Bucket-Owner"):
 			return apierror.AccessDenied.Errorf("the bucket's owner is %q, not %.64q", clusterOwner.ID, values[0])

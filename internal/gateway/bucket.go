@@ -106,7 +106,6 @@ func (c *call) checkBucketConfiguration() error {
 		XMLName xml.Name `xml:"CreateBucketConfiguration"`
 		// Every region names this cluster.
 		LocationConstraint string
-		unsupportedElements
 	}
 	return c.readXML(&configuration, maxSmallXMLBytes)
 }

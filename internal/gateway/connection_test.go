@@ -64,12 +64,19 @@ func (pipeListener) Close() error { return nil }
 
 // startPipeGateway starts another gateway on a pipeListener.
 func (f *fixture) startPipeGateway() (handler http.Handler, dial func() *rawConnection) {
+	return f.startPipeGatewayWithOptions(gateway.Options{})
+}
+
+// startPipeGatewayWithOptions sets the Client and the Router of options.
+func (f *fixture) startPipeGatewayWithOptions(options gateway.Options) (http.Handler, func() *rawConnection) {
 	nodeConfig := f.cluster.GetNode("gateway-1").Config.GetClientConfig()
 	nodeConfig.Dial = f.cluster.Network.Host("gateway-1").Dial
 	logger := slog.New(slog.DiscardHandler)
 	router, err := nodeConfig.NewRouter(logger)
 	require.NoError(f, err)
-	handler = gateway.NewHandler(gateway.Options{Client: f.store, Router: router})
+	options.Client = f.store
+	options.Router = router
+	handler := gateway.NewHandler(options)
 	server := gateway.NewServer(handler, nil, nil, logger)
 	listener := pipeListener{accepted: make(chan net.Conn)}
 	f.Cleanup(func() {

@@ -31,12 +31,15 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	header := c.request.Header
+	attributes, err := parseAttributeCondition(c.request.Header)
+	if err != nil {
+		return err
+	}
 	outcome, err := c.deleteKey(deletion{
 		DeleteOptions: client.DeleteOptions{Identity: identity, Condition: condition},
 		key:           c.key,
 		versionID:     c.versionID,
-		attributes:    attributeCondition{header.Get(ifSizeHeader), header.Get(ifModifiedTimeHeader)},
+		attributes:    attributes,
 	})
 	if err != nil {
 		return err
@@ -85,10 +88,11 @@ type deleteRequest struct {
 
 type deleteTarget struct {
 	Key       string
-	VersionID string `xml:"VersionId"`
+	VersionID nonEmptyText `xml:"VersionId"`
 	ETag      *string
 	attributeCondition
-	unsupportedElements
+	// Unsupported fails only this target.
+	Unsupported []anyElement `xml:",any"`
 }
 
 type deleteResult struct {
@@ -150,7 +154,7 @@ func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) (
 				return groupCtx.Err()
 			}
 			entry := &entries[index]
-			*entry = deleteEntry{Key: exactText(target.Key), VersionID: target.VersionID}
+			*entry = deleteEntry{Key: exactText(target.Key), VersionID: string(target.VersionID)}
 			outcome, err := c.deleteTarget(target, identity)
 			if outcome.IsDeleteMarker {
 				entry.DeleteMarker = true
@@ -172,7 +176,10 @@ func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) (
 }
 
 func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (client.Outcome, error) {
-	versionID, versionErr := parseVersionID(target.VersionID)
+	if len(target.Unsupported) > 0 {
+		return client.Outcome{}, newUnsupportedElementError(target.Unsupported[0].XMLName.Local)
+	}
+	versionID, versionErr := parseVersionID(string(target.VersionID))
 	if c.needsDeleteVersion(versionID) && (identity.IdempotencyKey != "") {
 		// One request may name several versions of a key, and each is a separate write.
 		identity.IdempotencyKey += "\n" + versionID.String()
@@ -182,7 +189,7 @@ func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (clie
 	if target.ETag != nil {
 		options.IfETag, options.IfExists, etagErr = parseWriteETag(*target.ETag)
 	}
-	err := cmp.Or(target.refuseUnsupported(), versionErr, etagErr, c.checkRevocation(),
+	err := cmp.Or(versionErr, etagErr, c.checkRevocation(),
 		c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(target.Key)))
 	if err != nil {
 		return client.Outcome{}, err

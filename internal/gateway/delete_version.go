@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -18,11 +19,22 @@ const (
 )
 
 // attributeCondition holds the conditions of a delete that a shard cannot evaluate. An empty field is unset.
-type attributeCondition struct{ Size, LastModifiedTime string }
+type attributeCondition struct{ Size, LastModifiedTime nonEmptyText }
+
+func parseAttributeCondition(header http.Header) (attributeCondition, error) {
+	for _, name := range []string{ifSizeHeader, ifModifiedTimeHeader} {
+		if slices.Contains(header[name], "") {
+			return attributeCondition{}, apierror.InvalidArgument.Errorf("%s is empty", strings.ToLower(name))
+		}
+	}
+	return attributeCondition{
+		Size: nonEmptyText(header.Get(ifSizeHeader)), LastModifiedTime: nonEmptyText(header.Get(ifModifiedTimeHeader)),
+	}, nil
+}
 
 func (a attributeCondition) checkVersion(info client.ObjectInfo) error {
-	size, sizeErr := strconv.ParseInt(a.Size, 10, 64)
-	modifiedAt, timeErr := http.ParseTime(a.LastModifiedTime)
+	size, sizeErr := strconv.ParseInt(string(a.Size), 10, 64)
+	modifiedAt, timeErr := http.ParseTime(string(a.LastModifiedTime))
 	hasSize := a.Size != ""
 	hasTime := a.LastModifiedTime != ""
 	switch {

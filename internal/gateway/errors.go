@@ -95,7 +95,7 @@ func (c *call) reportError(err error) {
 	if apiError.Code == apierror.MethodNotAllowed {
 		c.setHeader("Allow", http.MethodDelete)
 	}
-	response := errorResponse{Code: c.getCodeName(apiError.Code), Message: apiError.Message, RequestID: c.id}
+	response := errorResponse{Code: c.getCodeName(apiError.Code, err), Message: apiError.Message, RequestID: c.id}
 	size, hasSize := strings.CutPrefix(header.Get("Content-Range"), "bytes */")
 	if hasSize {
 		response.RangeRequested = c.request.Header.Get("Range")
@@ -104,12 +104,16 @@ func (c *call) reportError(err error) {
 	_ = c.writeXMLStatus(apiError.Code.Status, response) // A failure means that the client has disconnected.
 }
 
-// getCodeName renames the refusal of a write that the client did not make conditional on absence, as by immutable
-// content. `aws s3` takes every PreconditionFailed for the effect of --no-overwrite, and silently exits with 0.
-func (c *call) getCodeName(code apierror.Code) string {
-	isImplicit := (code == apierror.PreconditionFailed) && !c.operation.isRead() &&
-		(c.request.Header["If-None-Match"] == nil)
-	if isImplicit && (findProduct(c.request.UserAgent(), "md/command#s3.") != "") {
+// getCodeName renames the refusal of a write unless it asked for an absent key and found one that exists.
+// `aws s3` takes every PreconditionFailed for the effect of --no-overwrite, and silently exits with 0.
+func (c *call) getCodeName(code apierror.Code, err error) string {
+	if (code != apierror.PreconditionFailed) || c.operation.isRead() {
+		return code.Name
+	}
+	clientError, isClientError := errors.AsType[*client.Error](err)
+	hasFoundKey := isClientError && (clientError.CurrentVersion != 0)
+	isRequested := hasFoundKey && (c.request.Header["If-None-Match"] != nil)
+	if !isRequested && (findProduct(c.request.UserAgent(), "md/command#s3.") != "") {
 		return "ImplicitPreconditionFailed"
 	}
 	return code.Name

@@ -3,7 +3,6 @@ package gateway
 import (
 	"encoding/xml"
 	"net/http"
-	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
@@ -133,17 +132,25 @@ func (c *call) checkPrivateACL() error {
 		return nil
 	}
 	type grant struct {
-		GranteeID  string `xml:"Grantee>ID"`
+		Grantee struct {
+			ID string
+			// Details holds the display name, or what identifies another kind of grantee.
+			Details []anyElement `xml:",any"`
+		}
 		Permission string
 	}
 	var policy struct {
-		Grants []grant `xml:"AccessControlList>Grant"`
+		Owner             owner
+		AccessControlList struct {
+			Grants []grant `xml:"Grant"`
+		}
 	}
 	err := c.readXML(&policy, maxSmallXMLBytes)
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(policy.Grants, []grant{{clusterOwner.ID, "FULL_CONTROL"}}) {
+	grants := policy.AccessControlList.Grants
+	if (len(grants) != 1) || (grants[0].Grantee.ID != clusterOwner.ID) || (grants[0].Permission != "FULL_CONTROL") {
 		return refusal
 	}
 	return nil

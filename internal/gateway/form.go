@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 )
 
@@ -34,8 +35,10 @@ var credentialFields = []string{"x-amz-algorithm", "x-amz-credential", "x-amz-da
 type uploadForm struct {
 	// fields has lowercase names, and includes the request's bucket.
 	fields map[string]string
-	policy *sigv4.Policy
-	file   *multipart.Part
+	// requestHeader holds the unsigned headers that fields have replaced.
+	requestHeader http.Header
+	policy        *sigv4.Policy
+	file          *multipart.Part
 	// input is the source of file. It is bounded in size and duration until the form is accepted.
 	input         struct{ io.Reader }
 	fileSizeBytes int64
@@ -116,9 +119,23 @@ func (c *call) acceptForm() error {
 			header.Set(name, value)
 		}
 	}
+	c.form.requestHeader = c.request.Header
 	c.request = c.request.WithContext(c.request.Context())
 	c.request.Header = header
 	c.form.input.Reader = bufio.NewReaderSize(&timedBody{call: c}, formBufferBytes)
+	return nil
+}
+
+// refuseDigestHeaders refuses a digest of the encoded form, of which only the file is verified.
+func (f *uploadForm) refuseDigestHeaders() error {
+	for name, values := range f.requestHeader {
+		isPayloadDigest := (name == payloadHashHeader) && (values[0] != sigv4.UnsignedPayload)
+		isChecksum := strings.HasPrefix(name, "X-Amz-Checksum-") && (digest.FindAlgorithm(name) != nil)
+		if isPayloadDigest || isChecksum || (name == "Content-Md5") {
+			return apierror.NotImplemented.Errorf(
+				"the header %s is not supported with a form; send the file's digest as a field", strings.ToLower(name))
+		}
+	}
 	return nil
 }
 
@@ -156,6 +173,10 @@ func (c *call) postObject() error {
 		return err
 	}
 	defer body.close()
+	err = body.requireDigests(cmp.Or(c.request.Header.Get(payloadHashHeader), sigv4.UnsignedPayload))
+	if err != nil {
+		return err
+	}
 	info, err := c.storeObject(body, options, "")
 	if err != nil {
 		return err

@@ -20,7 +20,8 @@ import (
 const formHeader = "Content-Type: multipart/form-data; boundary=test-boundary"
 
 // encodeForm presigns an upload of 2 bytes to 1 MiB below "inbox/". edits replace or add fields afterwards.
-func (f *fixture) encodeForm(content []byte, edits map[string]string) []byte {
+// The policy allows any value in the fields that openFields names.
+func (f *fixture) encodeForm(content []byte, edits map[string]string, openFields ...string) []byte {
 	input := &sdk.PutObjectInput{Bucket: new(bucket), Key: new("inbox/${filename}")}
 	addConditions := func(options *sdk.PresignPostOptions) {
 		options.Expires = time.Minute
@@ -29,6 +30,9 @@ func (f *fixture) encodeForm(content []byte, edits map[string]string) []byte {
 			[]any{"starts-with", "$x-amz-meta-lane", ""},
 			[]any{"starts-with", "$acl", ""},
 			[]any{"content-length-range", 2, 1 << 20},
+		}
+		for _, name := range openFields {
+			options.Conditions = append(options.Conditions, []any{"starts-with", "$" + name, ""})
 		}
 	}
 	signed, err := sdk.NewPresignClient(f.newSDKClient()).PresignPostObject(f.Context(), input, addConditions)
@@ -96,5 +100,35 @@ func TestFormUploadEnforcesPolicy(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.postForm(form).requireError(http.StatusForbidden, "AccessDenied")
 		require.Empty(f, f.send("GET /runs", nil).requireOK().findElements("Key"))
+	})
+}
+
+func TestFormUploadRefusesUnsupportedHeaders(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		content := []byte("content")
+		for _, header := range []string{
+			"If-None-Match: *", `If-Match: "0"`, "X-Cpstore-If-Version: 1", "X-Amz-Server-Side-Encryption: AES256",
+			"Content-MD5: " + computeContentMD5(nil), "X-Amz-Content-Sha256: " + computePayloadHash(nil),
+			"X-Amz-Checksum-Crc32: AAAAAA==",
+		} {
+			f.postForm(f.encodeForm(content, nil), header).requireError(http.StatusNotImplemented, "NotImplemented")
+		}
+		f.requireAbsent("/runs/inbox/sheet.csv")
+	})
+}
+
+func TestFormUploadVerifiesDigestFields(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		content := []byte("content")
+		for _, test := range []struct{ name, value, code string }{
+			{"Content-MD5", computeContentMD5(content), "BadDigest"},
+			{"x-amz-content-sha256", computePayloadHash(content), "XAmzContentSHA256Mismatch"},
+		} {
+			fields := map[string]string{test.name: test.value}
+			f.postForm(f.encodeForm([]byte("damaged"), fields, test.name)).requireError(http.StatusBadRequest, test.code)
+			f.requireAbsent("/runs/inbox/sheet.csv")
+			f.postForm(f.encodeForm(content, fields, test.name)).requireStatus(http.StatusNoContent)
+			f.deletePath("/runs/inbox/sheet.csv")
+		}
 	})
 }

@@ -129,6 +129,10 @@ func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (se
 	if isSet && unquoteETag(validators[0]) != info.ETag {
 		requested = nil
 	}
+	// A suffix of an empty object is satisfiable (RFC 9110, section 14.1.2), and no Content-Range can express it.
+	if (requested != nil) && (requested.Suffix > 0) && (info.Size == 0) {
+		requested = nil
+	}
 
 	selected := selection{status: http.StatusOK, length: info.Size}
 	switch {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/url"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -40,7 +41,9 @@ type Options struct {
 	// Router supplies the access keys and their grants.
 	Router *routing.Router
 	// Domain enables virtual-host addressing: the host BUCKET.Domain selects BUCKET.
-	Domain    string
+	Domain string
+	// OwnHosts are the gateway's own names, with or without a port. They select path-style addressing.
+	OwnHosts  []string
 	WallClock func() time.Time
 	// HasClusterTime, if set, returns false until WallClock has been compared with the cluster's time.
 	HasClusterTime func() bool
@@ -67,6 +70,11 @@ func NewHandler(options Options) http.Handler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.WallClock == nil {
 		options.WallClock = time.Now
+	}
+	options.Domain = normalizeHost(options.Domain)
+	options.OwnHosts = slices.Clone(options.OwnHosts)
+	for index, host := range options.OwnHosts {
+		options.OwnHosts[index] = normalizeHost(host)
 	}
 	metrics := promauto.With(options.Registerer)
 	return &gateway{
@@ -220,6 +228,10 @@ func (c *call) runOperation() error {
 	if err != nil {
 		return err
 	}
+	err = c.checkHost()
+	if err != nil {
+		return err
+	}
 	err = c.selectOperation()
 	if err != nil {
 		return err
@@ -235,6 +247,9 @@ func (c *call) runOperation() error {
 	err = c.authorizeOperation()
 	if err != nil {
 		return err
+	}
+	if slices.Contains(c.query["versionId"], "") {
+		return apierror.InvalidArgument.Errorf("versionId is empty; omit it to select the current version")
 	}
 	versionID, err := parseVersionID(c.query.Get("versionId"))
 	if err != nil {
@@ -252,19 +267,6 @@ func (c *call) parseResource() {
 	if c.bucket == "" {
 		c.bucket, c.key, _ = strings.Cut(path, "/")
 	}
-}
-
-// getHostBucket returns the bucket of a virtual-host request, and otherwise "".
-func (c *call) getHostBucket() string {
-	if c.Domain == "" {
-		return ""
-	}
-	host := strings.ToLower(removePort(c.request.Host))
-	bucket, isVirtualHost := strings.CutSuffix(host, "."+strings.ToLower(c.Domain))
-	if !isVirtualHost {
-		return ""
-	}
-	return bucket
 }
 
 // setHeader keeps the spelling of name: htslib needs "ETag", and boto3 keeps the case of metadata names.

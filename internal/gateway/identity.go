@@ -22,10 +22,9 @@ const (
 // parseIdentity returns what makes every retry of this call the same write, on any
 // gateway. It is zero if the request carries no such value. The store scopes it by bucket and key.
 func (c *call) parseIdentity() (client.Identity, error) {
-	// Only responses carry versionHeader. A client that repeats their headers names no write of its own.
-	repeatsResponse := c.request.Header[versionHeader] != nil
+	// A client that repeats the headers of a response names no write of its own.
 	values, isSet := c.request.Header[writeIDHeader]
-	if isSet && !repeatsResponse {
+	if isSet && !repeatsResponse(c.request.Header) {
 		writeID, err := client.ParseWriteID(values[0])
 		if err != nil {
 			return client.Identity{}, apierror.InvalidArgument.Errorf(

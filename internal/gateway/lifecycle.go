@@ -22,7 +22,6 @@ const (
 type lifecycleDocument struct {
 	XMLName xml.Name        `xml:"LifecycleConfiguration"`
 	Rules   []lifecycleRule `xml:"Rule"`
-	unsupportedElements
 }
 
 type lifecycleRule struct {
@@ -34,28 +33,23 @@ type lifecycleRule struct {
 	Expiration                     *expirationAction
 	NoncurrentVersionExpiration    *noncurrentAction
 	AbortIncompleteMultipartUpload *uploadAction
-	unsupportedElements
 }
 
 type lifecycleFilter struct {
 	Prefix []exactText
-	unsupportedElements
 }
 
 type expirationAction struct {
 	Days                      *int64
 	ExpiredObjectDeleteMarker bool `xml:",omitempty"`
-	unsupportedElements
 }
 
 type noncurrentAction struct {
 	NoncurrentDays *int64
-	unsupportedElements
 }
 
 type uploadAction struct {
 	DaysAfterInitiation *int64
-	unsupportedElements
 }
 
 // parseDays returns 0 for an absent element.
@@ -77,7 +71,6 @@ func countDays(age time.Duration) *int64 {
 	return new(int64((age + dayDuration - 1) / dayDuration))
 }
 
-// parseRule refuses every element that it does not obey: an ignored filter would delete more than was asked.
 func (r lifecycleRule) parseRule() (client.LifecycleRule, error) {
 	if (r.Status != "Enabled") && (r.Status != "Disabled") {
 		return client.LifecycleRule{}, apierror.MalformedXML.Errorf(
@@ -101,8 +94,7 @@ func (r lifecycleRule) parseRule() (client.LifecycleRule, error) {
 		ObjectAge: objectAge, NoncurrentAge: noncurrentAge, UploadAge: uploadAge,
 		RemovesDeleteMarkers: expiration.ExpiredObjectDeleteMarker,
 	}
-	return rule, cmp.Or(r.refuseUnsupported(), r.Filter.refuseUnsupported(), expiration.refuseUnsupported(),
-		noncurrent.refuseUnsupported(), upload.refuseUnsupported(), objectErr, noncurrentErr, uploadErr)
+	return rule, cmp.Or(objectErr, noncurrentErr, uploadErr)
 }
 
 func formatLifecycleRule(rule client.LifecycleRule) lifecycleRule {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
@@ -16,10 +17,15 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 )
 
+const payloadHashHeader = "X-Amz-Content-Sha256"
+
 // openBody returns the decoded request body, in any of the five payload modes. The caller must call close.
 func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 	header := c.request.Header
-	mode := c.authorization.PayloadHash
+	mode, err := c.selectPayloadMode()
+	if err != nil {
+		return nil, err
+	}
 	trailerName := strings.ToLower(header.Get("X-Amz-Trailer"))
 	hasTrailer := mode == sigv4.StreamingSignedTrailer || mode == sigv4.StreamingUnsignedTrailer
 	if trailerName != "" && !hasTrailer {
@@ -35,21 +41,14 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 
 	var source io.Reader = &timedBody{call: c}
 	var decoder *chunked.Reader
-	var declaredSHA256 []byte
+	payloadHash := sigv4.UnsignedPayload
 	switch mode {
-	case sigv4.UnsignedPayload:
 	case sigv4.StreamingSigned, sigv4.StreamingSignedTrailer:
 		decoder = chunked.NewReader(source, &c.chunkSigner, trailerName)
 	case sigv4.StreamingUnsignedTrailer:
 		decoder = chunked.NewReader(source, nil, trailerName)
 	default:
-		var err error
-		declaredSHA256, err = hex.DecodeString(mode)
-		if err != nil || len(declaredSHA256) != sha256.Size {
-			return nil, apierror.InvalidArgument.Errorf(
-				"x-amz-content-sha256 is %.80q, expected a SHA-256 digest or a supported payload mode", mode,
-			)
-		}
+		payloadHash = mode
 	}
 	if decoder != nil {
 		source = decoder
@@ -58,26 +57,56 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 	if err != nil {
 		return nil, err
 	}
-	declaredMD5, err := parseContentMD5(header)
-	if err != nil {
-		return nil, err
-	}
 
 	body, err := c.newContent(source, size, limit, declared)
 	if err != nil {
 		return nil, err
 	}
-	body.declaredMD5 = declaredMD5
-	body.declaredSHA256 = declaredSHA256
 	if trailerName != "" {
 		body.trailer = decoder
 	}
-	if declared.algorithm == digest.SHA256 {
-		body.sha256Hash = body.checksumHash
-	} else if declaredSHA256 != nil {
-		body.sha256Hash = body.pipeline.Add(sha256.New())
+	err = body.requireDigests(payloadHash)
+	if err != nil {
+		body.close()
+		return nil, err
 	}
 	return body, nil
+}
+
+// selectPayloadMode returns the value of x-amz-content-sha256. The signature of a presigned URL need not cover
+// the header, which may then still declare a digest or unsigned chunks.
+func (c *call) selectPayloadMode() (string, error) {
+	signed := c.authorization.PayloadHash
+	declared := cmp.Or(c.request.Header.Get(payloadHashHeader), signed)
+	hasSignedChunks := (declared == sigv4.StreamingSigned) || (declared == sigv4.StreamingSignedTrailer)
+	switch {
+	case (declared == signed) || (declared == sigv4.UnsignedPayload):
+		return signed, nil
+	case (signed == sigv4.UnsignedPayload) && !hasSignedChunks:
+		return declared, nil
+	}
+	return "", apierror.InvalidArgument.Errorf(
+		"x-amz-content-sha256 is %.80q, but the signature covers %.80q", declared, signed)
+}
+
+// requireDigests makes verify check the request's Content-MD5 and payloadHash, which is a SHA-256 digest
+// or sigv4.UnsignedPayload. It must precede the first Read.
+func (b *content) requireDigests(payloadHash string) (err error) {
+	b.declaredMD5, err = parseContentMD5(b.call.request.Header)
+	if (err != nil) || (payloadHash == sigv4.UnsignedPayload) {
+		return err
+	}
+	b.declaredSHA256, err = hex.DecodeString(payloadHash)
+	if (err != nil) || (len(b.declaredSHA256) != sha256.Size) {
+		return apierror.InvalidArgument.Errorf(
+			"x-amz-content-sha256 is %.80q, expected a SHA-256 digest or a supported payload mode", payloadHash,
+		)
+	}
+	b.sha256Hash = b.checksumHash
+	if b.declared.algorithm != digest.SHA256 {
+		b.sha256Hash = b.pipeline.Add(sha256.New())
+	}
+	return nil
 }
 
 // parseBodySize returns the declared size of the decoded body, or unknownSize.

@@ -25,7 +25,6 @@ type versioningDocument struct {
 	XMLName   xml.Name `xml:"VersioningConfiguration"`
 	Status    string   `xml:",omitempty"`
 	MFADelete string   `xml:"MfaDelete,omitempty"`
-	unsupportedElements
 }
 
 func (c *call) getVersioning() error {

@@ -54,15 +54,17 @@ func TestVersionIDSelectsVersionsAndMarkers(t *testing.T) {
 			"GET /runs/key?", "HEAD /runs/key?", "GET /runs/key?tagging&", "DELETE /runs/key?tagging&",
 			"GET /runs/key?attributes&", "GET /runs/key?acl&",
 		} {
-			send := func(versionID string) reply {
+			sendQuery := func(query string) reply {
 				if line == "GET /runs/key?attributes&" {
-					return f.send(line+"versionId="+versionID, nil, attributes)
+					return f.send(line+query, nil, attributes)
 				}
-				return f.send(line+"versionId="+versionID, nil)
+				return f.send(line+query, nil)
 			}
+			send := func(versionID string) reply { return sendQuery("versionId=" + versionID) }
 			require.Equal(f, versionID, send(versionID).getVersionID(), line)
 			require.Equal(f, "null", send("null").getVersionID(), line)
-			send("").requireStatus(http.StatusNotFound).requireDeleteMarker(markerID)
+			sendQuery("").requireStatus(http.StatusNotFound).requireDeleteMarker(markerID)
+			send("").requireStatus(http.StatusBadRequest)
 			send(markerID).requireStatus(http.StatusMethodNotAllowed).requireDeleteMarker(markerID)
 			send("-1").requireStatus(http.StatusBadRequest)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"reflect"
 	"strconv"
 	"strings"
 	"time"
@@ -133,26 +134,9 @@ func decodeXML(encoded []byte, document any) error {
 	}
 	err := xml.Unmarshal(encoded, document)
 	if err != nil {
-		return apierror.MalformedXML.Errorf("the XML body is invalid: %.200s", err.Error())
+		return newMalformedXMLError(err)
 	}
-	strictRoot, isStrict := document.(interface{ refuseUnsupported() error })
-	if isStrict {
-		return strictRoot.refuseUnsupported()
-	}
-	return nil
-}
-
-// unsupportedElements is embedded in the elements of a request whose unknown children must not be ignored.
-// decodeXML checks the root element, and the operation checks the nested ones.
-type unsupportedElements struct {
-	Unsupported []anyElement `xml:",any"`
-}
-
-func (u unsupportedElements) refuseUnsupported() error {
-	if len(u.Unsupported) > 0 {
-		return apierror.NotImplemented.Errorf("the element %.64q is not supported", u.Unsupported[0].XMLName.Local)
-	}
-	return nil
+	return checkXMLStructure(encoded, reflect.TypeOf(document))
 }
 
 // anyElement is an element whose name is data.

@@ -35,7 +35,7 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	server := gateway.NewServer(gateway.NewHandler(gateway.Options{
-		Client: store, Router: n.router, Domain: n.config.Domain,
+		Client: store, Router: n.router, Domain: n.config.Domain, OwnHosts: n.config.ListOwnHosts(),
 		WallClock: n.clock.ReadTime, HasClusterTime: n.clock.HasClusterTime, Logger: logger, Registerer: n.registry,
 	}), tlsConfig, proxies, logger)
 	n.closers = append(n.closers, server.Close)
