@@ -77,7 +77,8 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 }
 
 // UpdateBucket changes a bucket's settings. They reach the servers with the cluster map, normally within a second.
-// A new Retention or Versioning holds on every shard once the call has succeeded. After an error, repeat it.
+// Once the call has succeeded, a new Retention or Versioning holds on every shard, and nothing more expires under the
+// earlier LifecycleRules. After an error, repeat it.
 func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpdate) error {
 	err := c.changeBuckets(ctx, protocol.Method_UPDATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
 		bucket, err := findBucket(view, name)
@@ -90,8 +91,8 @@ func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpd
 		return request, cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
 			checkBucketSettingSupport(view))
 	})
-	if (err == nil) && ((update.Retention != nil) || (update.Versioning != nil)) {
-		err = c.syncRetentionPolicy(ctx, name)
+	if (err == nil) && ((update.Retention != nil) || (update.Versioning != nil) || (update.LifecycleRules != nil)) {
+		err = c.syncBucket(ctx, name)
 		if err != nil {
 			err = fmt.Errorf("%w: the setting is stored, but some shard may not apply it yet: %s",
 				ErrOutcomeUnknown, err.Error())

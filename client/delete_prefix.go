@@ -2,9 +2,8 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"iter"
-	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // deleteConcurrency lets each shard commit many deletes with one sync.
@@ -34,15 +35,30 @@ type prefixDeletion struct {
 	client *Client
 	// prefix ends with a slash.
 	bucket, prefix string
+	incarnation    incarnation
 	report         func(Progress)
+	// manifests holds those of the first listing by key. No other manifest is deleted.
+	manifests map[string]runfence.Object
+	// maxVersions holds the highest version of the first listing by shard. A higher one was written later, and stays.
+	maxVersions map[protocol.ShardID]uint64
+	// ignoredVersions maps the key of a manifest above prefix to a version that lists nothing below prefix.
+	ignoredVersions sync.Map
 
 	mutex    sync.Mutex
 	progress Progress
+	// keptCount counts the objects that a concurrent committer has kept. keptKey is one of them.
+	keptCount int
+	keptKey   string
 }
 
 // DeletePrefix deletes every object below PREFIX/. It deletes all manifests before any other object, so that no run
 // appears published while it lacks files. It is not atomic: after an error, it returns what it has deleted, and
 // may be repeated. An object that is written meanwhile may remain. The prefix must not be empty.
+//
+// It fails with ErrPreconditionFailed, before any delete, if a run above the prefix has files below it. It keeps a
+// run that is published or restored during the call, and fails likewise if that includes earlier objects.
+// It needs a read grant on the whole
+// prefix, and v0.4.0 on every metadata server.
 func (c *Client) DeletePrefix(
 	ctx context.Context, bucket, prefix string, options DeletePrefixOptions,
 ) (DeletedObjects, error) {
@@ -57,81 +73,146 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	if d.prefix == "" {
 		return fmt.Errorf("%w: the prefix is empty, which would select the whole bucket", ErrInvalidArgument)
 	}
-	entries := d.client.List(ctx, d.bucket, ListOptions{Prefix: d.prefix})
-	manifestsByDepth := map[int][]ListEntry{}
-	for entry, err := range entries {
+	err := d.client.checkRunFenceSupport(ctx)
+	if err == nil {
+		d.incarnation, err = d.client.resolveBucket(ctx, d.bucket, incarnation{})
+	}
+	if err != nil {
+		return err
+	}
+	deleter := &runfence.Deleter{
+		Concurrency: deleteConcurrency, Fence: d.fenceManifest, SelectAction: d.selectAction, Delete: d.deleteObject,
+		OnKept: func(object runfence.Object, _ string) { d.recordKept(object.Key) },
+	}
+	manifests, err := d.listManifests(ctx)
+	if err == nil {
+		err = deleter.DeleteObjects(ctx, manifests)
+	}
+	if err != nil {
+		return err
+	}
+	// The second listing has the kept manifests again.
+	d.keptCount = 0
+	err = d.deletePages(ctx, deleter)
+	if (err == nil) && (d.keptCount > 0) {
+		return fmt.Errorf("%w: %d objects, such as %q, were kept for a run that was being published or restored; "+
+			"repeat the removal to delete them too", ErrPreconditionFailed, d.keptCount, d.keptKey)
+	}
+	return err
+}
+
+// listManifests sets d.manifests, d.maxVersions and the totals.
+func (d *prefixDeletion) listManifests(ctx context.Context) (manifests []runfence.Object, _ error) {
+	d.manifests = map[string]runfence.Object{}
+	d.maxVersions = map[protocol.ShardID]uint64{}
+	for entry, err := range d.client.List(ctx, d.bucket, ListOptions{Prefix: d.prefix, requiresAllKeys: true}) {
 		if err != nil {
-			return err
+			return nil, err
 		}
 		d.updateProgress(func(progress *Progress) {
 			progress.TotalFileCount++
 			progress.TotalBytes += entry.Size
 		})
-		if strings.HasSuffix(entry.Key, "/"+ManifestName) {
-			depth := strings.Count(entry.Key, "/")
-			manifestsByDepth[depth] = append(manifestsByDepth[depth], entry)
+		shardID := d.getShardID(entry.Key)
+		d.maxVersions[shardID] = max(d.maxVersions[shardID], entry.Version)
+		if runfence.IsManifestKey(entry.Key) {
+			d.manifests[entry.Key] = newObservedObject(entry)
+			manifests = append(manifests, d.manifests[entry.Key])
 		}
 	}
-	// A deeper key of that name may be a file of an enclosing run.
-	for _, depth := range slices.Sorted(maps.Keys(manifestsByDepth)) {
-		err := d.deleteConcurrently(ctx, iterateEntries(manifestsByDepth[depth]))
-		if err != nil {
-			return err
-		}
-	}
-	return d.deleteConcurrently(ctx, entries)
+	return manifests, nil
 }
 
-func iterateEntries(entries []ListEntry) iter.Seq2[ListEntry, error] {
-	return func(yield func(ListEntry, error) bool) {
-		for _, entry := range entries {
-			if !yield(entry, nil) {
-				return
+// deletePages deletes one page of the listing while it fetches the next.
+func (d *prefixDeletion) deletePages(parent context.Context, deleter *runfence.Deleter) error {
+	group, ctx := errgroup.WithContext(parent)
+	group.SetLimit(1)
+	options := ListOptions{Prefix: d.prefix, requiresAllKeys: true}
+	for isTruncated := true; isTruncated; {
+		page, err := d.client.ListPage(ctx, d.bucket, options)
+		var objects []runfence.Object
+		for _, entry := range page.Entries {
+			options.StartAfter = entry.Key
+			if entry.Version <= d.maxVersions[d.getShardID(entry.Key)] {
+				objects = append(objects, newObservedObject(entry))
 			}
 		}
-	}
-}
-
-func (d *prefixDeletion) deleteConcurrently(parent context.Context, entries iter.Seq2[ListEntry, error]) error {
-	group, ctx := errgroup.WithContext(parent)
-	// The deletes continue while the next page is fetched.
-	selected := make(chan ListEntry, MaxPageSize)
-	group.Go(func() error {
-		defer close(selected)
-		for entry, err := range entries {
+		isTruncated = page.IsTruncated
+		group.Go(func() error {
 			if err != nil {
 				return err
 			}
-			select {
-			case selected <- entry:
-			case <-ctx.Done():
-				return convertError(ctx, ctx.Err(), ErrUnavailable)
-			}
-		}
-		return nil
-	})
-	for range deleteConcurrency {
-		group.Go(func() error { return d.deleteEntries(ctx, selected) })
+			return deleter.DeleteObjects(ctx, objects)
+		})
 	}
 	return group.Wait()
 }
 
-func (d *prefixDeletion) deleteEntries(ctx context.Context, entries <-chan ListEntry) error {
-	for entry := range entries {
-		_, err := d.client.Delete(ctx, d.bucket, entry.Key, DeleteOptions{})
-		if err != nil && ctx.Err() != nil {
-			// The caller repeats the whole call, so it need not resolve the deletes that were in flight.
-			return ctx.Err()
-		}
-		if err != nil {
-			return err
-		}
-		d.updateProgress(func(progress *Progress) {
-			progress.DoneFileCount++
-			progress.DoneBytes += entry.Size
-		})
+func (d *prefixDeletion) getShardID(key string) protocol.ShardID {
+	return d.client.getShardID(target{key: key, incarnation: d.incarnation})
+}
+
+func (d *prefixDeletion) fenceManifest(ctx context.Context, key string) (*protocol.FenceResult, error) {
+	return d.client.fenceManifest(ctx, d.bucket, key, false)
+}
+
+func (d *prefixDeletion) selectAction(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
+	if !strings.HasPrefix(manifest.Key, d.prefix) {
+		return runfence.IgnoreManifest, d.checkEnclosingRun(ctx, manifest)
 	}
+	listed := d.manifests[manifest.Key]
+	if (listed.Version != manifest.Version) || (listed.RenewalIndex != manifest.RenewalIndex) {
+		return runfence.KeepRun, nil
+	}
+	return runfence.DeleteManifest, nil
+}
+
+// checkEnclosingRun fails unless a manifest above the prefix is known to list nothing below it.
+func (d *prefixDeletion) checkEnclosingRun(ctx context.Context, manifest runfence.Object) error {
+	ignoredVersion, _ := d.ignoredVersions.Load(manifest.Key)
+	if ignoredVersion == manifest.Version {
+		return nil
+	}
+	files, err := d.client.readListedFiles(ctx, d.bucket, manifest.Key)
+	if err != nil {
+		return fmt.Errorf("the prefix may hold files of the run of %q: %w", manifest.Key, err)
+	}
+	subdirectory := d.prefix[len(getManifestDirectory(manifest.Key)):]
+	if slices.ContainsFunc(files, func(file ManifestFile) bool { return strings.HasPrefix(file.Path, subdirectory) }) {
+		return fmt.Errorf("%w: the prefix holds files of the published run of %q; "+
+			"remove the whole run, or delete that manifest first", ErrPreconditionFailed, manifest.Key)
+	}
+	d.ignoredVersions.Store(manifest.Key, manifest.Version)
 	return nil
+}
+
+func (d *prefixDeletion) deleteObject(ctx context.Context, object runfence.Object) (isAbsent bool, err error) {
+	_, err = d.client.Delete(ctx, d.bucket, object.Key, DeleteOptions{Condition: newUnchangedCondition(object)})
+	failure, isWrapped := errors.AsType[*Error](err)
+	switch {
+	case isWrapped && errors.Is(err, ErrPreconditionFailed):
+		if failure.CurrentVersion == object.Version {
+			d.recordKept(object.Key)
+		}
+		return failure.CurrentVersion == 0, nil
+	case (err != nil) && (ctx.Err() != nil):
+		// A delete that arrives late fails once its object has been written or renewed.
+		return false, ctx.Err()
+	case err != nil:
+		return false, err
+	}
+	d.updateProgress(func(progress *Progress) {
+		progress.DoneFileCount++
+		progress.DoneBytes += max(object.Size, d.manifests[object.Key].Size)
+	})
+	return true, nil
+}
+
+func (d *prefixDeletion) recordKept(key string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.keptCount++
+	d.keptKey = key
 }
 
 func (d *prefixDeletion) updateProgress(update func(*Progress)) {

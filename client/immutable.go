@@ -32,14 +32,6 @@ func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version 
 	})
 }
 
-// ensureImmutable protects an object that Publish has found instead of writing it.
-func (c *Client) ensureImmutable(ctx context.Context, info ObjectInfo) error {
-	if info.IsImmutable {
-		return nil
-	}
-	return c.MakeImmutable(ctx, info.Bucket, info.Key, info.Version)
-}
-
 // newImmutableError describes a put that the shard has refused because of its content.
 func (c *Client) newImmutableError(t target) error {
 	if c.router.View().Bucket(t.bucketID).GetIsWriteOnce() {

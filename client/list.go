@@ -23,12 +23,17 @@ type ListOptions struct {
 	StartAfter string
 	// Limit is the number of entries per page. 0, or more than MaxPageSize, selects MaxPageSize.
 	Limit int
+
+	// requiresAllKeys makes the listing fail with ErrPermissionDenied unless the read grant covers all of Prefix.
+	requiresAllKeys bool
 }
 
 // ListEntry is an object or, with IsPrefix, a common prefix, of which only Bucket and Key are set.
 type ListEntry struct {
 	ObjectInfo
 	IsPrefix bool
+	// RenewalIndex is for cpstore's own servers, and not part of the supported API.
+	RenewalIndex uint64
 }
 
 // Page is one page of a listing, in byte order.
@@ -99,7 +104,7 @@ func newListRequest(
 		BucketId: bucket.bucketID, Prefix: options.Prefix, Delimiter: options.Delimiter,
 		Start: computeListStart(options), Limit: uint32(getPageSize(options.Limit)),
 		ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
-		Caller: protocol.GetCaller(ctx),
+		Caller: protocol.GetCaller(ctx), RequiresAllKeys: options.requiresAllKeys,
 	}, nil
 }
 
@@ -126,7 +131,7 @@ func newListEntry(bucket string, entry *protocol.ListEntry) (ListEntry, error) {
 		return ListEntry{ObjectInfo: ObjectInfo{Bucket: bucket, Key: entry.Key}, IsPrefix: true}, nil
 	}
 	info, err := newObjectInfo(bucket, entry.Key, entry.Object)
-	return ListEntry{ObjectInfo: info}, err
+	return ListEntry{ObjectInfo: info, RenewalIndex: entry.Object.RenewalIndex}, err
 }
 
 // computeListStart returns the inclusive lower bound on keys that options.StartAfter implies.

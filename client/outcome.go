@@ -17,15 +17,24 @@ type Condition struct {
 	IfExists  bool
 	IfETag    string
 	IfNotETag string
+
+	// These are the conditions of package runfence. renewalIndex applies only with checksRenewal.
+	intentIndex, renewalIndex uint64
+	checksRenewal             bool
 }
 
 func (c Condition) encode() *protocol.Condition {
 	if c == (Condition{}) {
 		return nil
 	}
-	return &protocol.Condition{
+	condition := &protocol.Condition{
 		IfAbsent: c.IfAbsent, IfVersion: c.IfVersion, IfExists: c.IfExists, IfEtag: c.IfETag, IfNotEtag: c.IfNotETag,
+		IfIntentIndex: c.intentIndex,
 	}
+	if c.checksRenewal {
+		condition.IfRenewalIndex = new(c.renewalIndex)
+	}
+	return condition
 }
 
 // OutcomeKind says what became of a write ID.

@@ -38,8 +38,12 @@ type publication struct {
 	// scan is the latest one. manifest has the same entries, with the stored content.
 	scan     *directoryScan
 	manifest Manifest
-	// isPublished is set if the manifest existed before the call.
+	// isPublished is set while the call checks the files of an existing manifest.
 	isPublished bool
+	// isStored is set once the files of manifest have been uploaded or found.
+	isStored bool
+	// writtenVersions maps a path to the version that was written since the latest intent, and so needs no renewal.
+	writtenVersions sync.Map
 	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
@@ -52,6 +56,7 @@ type publication struct {
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
 // Success means that the manifest lists exactly the directory's entries, and that each file is stored.
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
+// If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
@@ -80,39 +85,69 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 		return RunInfo{}, err
 	}
 	p.scan.waitUntilConclusive()
-	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)
-	if errors.Is(err, ErrNotFound) {
-		return p.createRun(ctx)
-	}
-	if err != nil {
-		return RunInfo{}, err
-	}
-	err = p.restoreRun(ctx, published.Manifest)
-	if err != nil {
-		return RunInfo{}, err
-	}
-	return published, p.client.ensureImmutable(ctx, published.ManifestInfo)
+	var run RunInfo
+	err = p.client.retryCommit(ctx, func() (err error) {
+		run, err = p.commitRun(ctx)
+		return err
+	})
+	return run, err
 }
 
-func (p *publication) createRun(ctx context.Context) (RunInfo, error) {
-	err := p.checkNoRemovedRun(ctx)
+// commitRun is one try to create the run, or to confirm the published one.
+func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
+	p.writtenVersions.Clear()
+	run, err := p.client.readManifest(ctx, p.bucket, p.prefix)
+	switch {
+	case err == nil:
+		// No deleter passes a current manifest, so this needs no intent.
+		err = p.restoreRun(ctx, run.Manifest)
+		if err != nil {
+			return RunInfo{}, err
+		}
+		return run, p.renewManifest(ctx, run)
+	case !errors.Is(err, ErrNotFound):
+		return RunInfo{}, err
+	}
+	err = p.checkNoRemovedRun(ctx)
 	if err != nil {
 		return RunInfo{}, err
 	}
-	p.manifest = p.scan.manifest
-	p.manifest.Files = slices.Clone(p.manifest.Files)
-	err = processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
+	err = p.client.runWithIntent(ctx, p.bucket, joinKey(p.prefix, ManifestName), func(condition Condition) (err error) {
+		run, err = p.createRun(ctx, condition)
+		return err
+	})
+	return run, err
+}
+
+// createRun requires the open intent of condition.
+func (p *publication) createRun(ctx context.Context, condition Condition) (RunInfo, error) {
+	p.isPublished = false
+	if !p.isStored {
+		p.manifest = p.scan.manifest
+		p.manifest.Files = slices.Clone(p.manifest.Files)
+		err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
+		if err != nil {
+			return RunInfo{}, err
+		}
+		if p.hasConflicts() {
+			return RunInfo{}, p.explainConflicts(ctx)
+		}
+		p.isStored = true
+	}
+	err := p.verifyRun(ctx)
 	if err != nil {
 		return RunInfo{}, err
 	}
-	if p.hasConflicts() {
-		return RunInfo{}, p.explainConflicts(ctx)
+	return p.commitManifest(ctx, condition)
+}
+
+// renewManifest confirms that the manifest of run is still current, and that no earlier removal will delete it.
+func (p *publication) renewManifest(ctx context.Context, run RunInfo) error {
+	isRenewed, err := p.client.renewVersion(ctx, run.ManifestInfo, true)
+	if (err == nil) && !isRenewed {
+		return errCommitInterrupted
 	}
-	err = p.verifyRun(ctx)
-	if err != nil {
-		return RunInfo{}, err
-	}
-	return p.commitManifest(ctx)
+	return err
 }
 
 // restoreRun checks that the directory has the content of a published manifest, and uploads the missing objects.
@@ -122,6 +157,7 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 		return err
 	}
 	p.isPublished = true
+	p.isStored = false
 	p.manifest = published
 	p.manifest.Files = slices.Clone(published.Files)
 	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
@@ -131,7 +167,8 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 		}
 		// The manifest may be a copy, whose versions belong to other keys.
 		file.Version = 0
-		return p.ensureStored(ctx, file, addBytes)
+		_, err = p.findOrUpload(ctx, file, addBytes)
+		return err
 	}
 	err = processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, restoreFile)
 	if err != nil {
@@ -178,7 +215,7 @@ func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addByte
 	if err != nil {
 		return err
 	}
-	*file, err = p.describeObject(ctx, *file, info)
+	*file, err = p.client.describeObject(ctx, *file, info)
 	if err != nil || isUploaded {
 		return err
 	}
@@ -186,51 +223,77 @@ func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addByte
 	return p.recordIfConflicting(ctx, file)
 }
 
-// ensureStored checks that the key of a complete entry holds its content, and uploads the file if the key is
-// absent. file.Version is 0 or a version that is known to have that content; it becomes the current one.
-func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
-	options := PutOptions{Progress: addBytes, BeforeCommit: func(staged *StagedObject) error {
+// newRewriteOptions returns the options of a put that must store the content of a complete entry.
+func (p *publication) newRewriteOptions(file *ManifestFile, addBytes func(int64)) PutOptions {
+	return PutOptions{Progress: addBytes, BeforeCommit: func(staged *StagedObject) error {
 		if staged.Checksum() != file.Checksum {
 			return newFileChangedError(p.getFullPath(*file))
 		}
 		return nil
 	}}
-	info, _, err := p.uploadIfAbsent(ctx, file, false, options)
-	if err != nil {
-		return err
-	}
-	if info.Version == file.Version {
-		return p.protectObject(ctx, file, info, options)
-	}
-	stored, err := p.describeObject(ctx, *file, info)
-	if err != nil {
-		return err
-	}
-	if !stored.hasSameContent(*file) {
-		return p.newConflictError(stored, "delete the object and publish again to restore it")
-	}
-	file.Version = stored.Version
-	return p.protectObject(ctx, file, info, options)
 }
 
-// protectObject makes an object with the content of file immutable. If no manifest protects it from an imminent
-// expiry, it writes the object again. That fails the conditional delete of a pass that has already selected it.
-func (p *publication) protectObject(
-	ctx context.Context, file *ManifestFile, info ObjectInfo, options PutOptions,
-) error {
-	if p.isPublished || !p.client.isAboutToExpire(info) {
-		return p.client.ensureImmutable(ctx, info)
+// findOrUpload checks that the key of a complete entry holds its content, and uploads the file if the key is
+// absent. file.Version is 0 or a version that is known to have that content; it becomes the current one.
+func (p *publication) findOrUpload(ctx context.Context, file *ManifestFile, addBytes func(int64)) (ObjectInfo, error) {
+	info, _, err := p.uploadIfAbsent(ctx, file, false, p.newRewriteOptions(file, addBytes))
+	if (err != nil) || (info.Version == file.Version) {
+		return info, err
 	}
+	stored, err := p.client.describeObject(ctx, *file, info)
+	if err != nil {
+		return info, err
+	}
+	if !stored.hasSameContent(*file) {
+		return info, p.newConflictError(stored, "delete the object and publish again to restore it")
+	}
+	file.Version = stored.Version
+	return info, nil
+}
+
+// ensureStored is findOrUpload, after which the object is immutable and no earlier removal will delete it.
+func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	for {
+		info, err := p.findOrUpload(ctx, file, addBytes)
+		if err != nil {
+			return err
+		}
+		isProtected, err := p.protectObject(ctx, file, info)
+		if isProtected || (err != nil) {
+			return err
+		}
+	}
+}
+
+// protectObject renews an object with the content of file. isProtected is false if the key has changed meanwhile.
+func (p *publication) protectObject(
+	ctx context.Context, file *ManifestFile, info ObjectInfo,
+) (isProtected bool, err error) {
+	if !p.client.supportsRunFence() && !p.isPublished && p.client.isAboutToExpire(info) {
+		return p.rewriteObject(ctx, file, info)
+	}
+	writtenVersion, _ := p.writtenVersions.Load(file.Path)
+	if writtenVersion == info.Version {
+		return true, nil
+	}
+	return p.client.renewVersion(ctx, info, true)
+}
+
+// rewriteObject fails the conditional delete of a server of v0.3.0 whose pass has selected the object.
+func (p *publication) rewriteObject(
+	ctx context.Context, file *ManifestFile, info ObjectInfo,
+) (isRewritten bool, err error) {
+	options := p.newRewriteOptions(file, nil)
 	options.IfVersion = info.Version
 	rewritten, err := p.uploadFile(ctx, file, options)
 	switch {
 	case errors.Is(err, ErrPermissionDenied):
-		return fmt.Errorf("a lifecycle rule is about to delete %q, and rewriting it failed: %w", info.Key, err)
+		return false, fmt.Errorf("a lifecycle rule is about to delete %q, and rewriting it failed: %w", info.Key, err)
 	case isVersionReplaced(err, info.Version):
-		return p.ensureStored(ctx, file, options.Progress)
+		return false, nil
 	}
 	file.Version = rewritten.Version
-	return err
+	return err == nil, err
 }
 
 // isVersionReplaced reports whether a put with IfVersion failed because the key no longer has that version.
@@ -277,6 +340,7 @@ func (p *publication) uploadFile(
 		return ObjectInfo{}, err
 	}
 	p.uploadedCount.Add(1)
+	p.writtenVersions.Store(file.Path, info.Version)
 	return info, nil
 }
 
@@ -288,14 +352,14 @@ func isKeyOccupied(err error) bool {
 
 // describeObject returns file with the version and the content of an object. It reads a multipart
 // object, whose stored checksum is not that of its content.
-func (p *publication) describeObject(ctx context.Context, file ManifestFile, info ObjectInfo) (ManifestFile, error) {
+func (c *Client) describeObject(ctx context.Context, file ManifestFile, info ObjectInfo) (ManifestFile, error) {
 	file.Version = info.Version
 	file.Size = info.Size
 	file.Checksum = info.Checksum
 	if info.PartCount == 0 {
 		return file, nil
 	}
-	reader, err := p.client.Get(ctx, info.Bucket, info.Key, GetOptions{IfVersion: info.Version})
+	reader, err := c.Get(ctx, info.Bucket, info.Key, GetOptions{IfVersion: info.Version})
 	if err != nil {
 		return file, err
 	}
@@ -322,14 +386,15 @@ func (p *publication) newConflictError(stored ManifestFile, advice string) error
 	return &Error{Operation: "publish", Bucket: p.bucket, Key: key, CurrentVersion: stored.Version, Err: err}
 }
 
-func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
+func (p *publication) commitManifest(ctx context.Context, condition Condition) (RunInfo, error) {
 	var encoded bytes.Buffer
 	err := json.NewEncoder(&encoded).Encode(p.manifest)
 	if err != nil {
 		return RunInfo{}, err
 	}
+	condition.IfAbsent = true
 	options := PutOptions{
-		Condition:      Condition{IfAbsent: true},
+		Condition:      condition,
 		IsImmutable:    true,
 		SystemMetadata: map[string]string{"Content-Type": manifestContentType},
 	}
@@ -337,17 +402,25 @@ func (p *publication) commitManifest(ctx context.Context) (RunInfo, error) {
 	info, putErr := p.client.Put(ctx, p.bucket, key, bytes.NewReader(encoded.Bytes()), options)
 	if !isKeyOccupied(putErr) {
 		if errors.Is(putErr, ErrPreconditionFailed) {
-			return RunInfo{}, errRunWasRemoved
+			// The intent was aborted, or else the next try finds a removed run in a write-once bucket.
+			return RunInfo{}, errCommitInterrupted
 		}
 		return newRunInfo(p.manifest, info), putErr
 	}
 	// Another publisher was first. That is a success if it published the same content.
 	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)
-	if err != nil && !errors.Is(err, ErrNotFound) {
+	if errors.Is(err, ErrNotFound) {
+		return RunInfo{}, errCommitInterrupted
+	}
+	if err != nil {
 		return RunInfo{}, err
 	}
 	if !slices.EqualFunc(published.Manifest.Files, p.manifest.Files, ManifestFile.hasSameContent) {
 		return RunInfo{}, putErr
 	}
-	return published, p.checkPublishedStructure(published.Manifest)
+	err = p.checkPublishedStructure(published.Manifest)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	return published, p.renewManifest(ctx, published)
 }

@@ -7,10 +7,14 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const publishedAdvice = "the prefix is already published, so use a new one"
+const (
+	publishedAdvice = "the prefix is already published, so use a new one"
+	otherRunAdvice  = "it %s to the published run of %q, so use a new prefix"
+)
 
 // errRunWasRemoved is final, because a second manifest would list other versions than the deleted one.
 var errRunWasRemoved = fmt.Errorf("%w: the bucket is write-once, and the run of this prefix was removed; "+
@@ -74,7 +78,7 @@ func (p *publication) findConflict(ctx context.Context, file *ManifestFile) erro
 	if err != nil {
 		return err
 	}
-	stored, err := p.describeObject(ctx, *file, info)
+	stored, err := p.client.describeObject(ctx, *file, info)
 	if err != nil {
 		return err
 	}
@@ -104,6 +108,10 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 	if !errors.Is(err, ErrNotFound) {
 		return err
 	}
+	err = p.checkOtherRuns(ctx)
+	if err != nil {
+		return err
+	}
 	bucket, err := p.client.GetBucket(ctx, p.bucket)
 	if err != nil {
 		return err
@@ -119,4 +127,44 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 	}
 	first := conflict.Objects[0]
 	return &Error{Operation: "publish", Bucket: p.bucket, Key: first.Key, CurrentVersion: first.Version, Err: conflict}
+}
+
+// checkOtherRuns fails if a conflicting object is, or may be, a part of a run above or below the prefix.
+func (p *publication) checkOtherRuns(ctx context.Context) error {
+	filesByDirectory := map[string][]ManifestFile{}
+	for _, stored := range p.conflicts {
+		key := joinKey(p.prefix, stored.Path)
+		for directory := range runfence.ListDirectories(key) {
+			manifestKey := directory + ManifestName
+			files, isRead := filesByDirectory[directory]
+			var err error
+			if !isRead {
+				files, err = p.readOtherRun(ctx, manifestKey)
+				filesByDirectory[directory] = files
+			}
+			_, isListed := findFile(files, key[len(directory):])
+			switch {
+			case isListed, (key == manifestKey) && (len(files) > 0):
+				return p.newConflictError(stored, fmt.Sprintf(otherRunAdvice, "belongs", manifestKey))
+			case errors.Is(err, ErrPermissionDenied):
+				return p.newConflictError(stored, fmt.Sprintf(otherRunAdvice, "may belong", manifestKey))
+			case err != nil:
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readOtherRun is readListedFiles, but needs no read grant on an absent key.
+func (p *publication) readOtherRun(ctx context.Context, manifestKey string) ([]ManifestFile, error) {
+	files, readErr := p.client.readListedFiles(ctx, p.bucket, manifestKey)
+	if !errors.Is(readErr, ErrPermissionDenied) || !p.client.supportsRunFence() {
+		return files, readErr
+	}
+	fence, err := p.client.fenceManifest(ctx, p.bucket, manifestKey, true)
+	if fence.GetVersion() == 0 {
+		return nil, err
+	}
+	return nil, readErr
 }

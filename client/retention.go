@@ -47,17 +47,20 @@ func (u BucketUpdate) encodeRetentionPolicy(request *protocol.UpdateBucketReques
 	return err
 }
 
-// syncRetentionPolicy returns once every shard has logged the bucket's present policy, or a later one.
-func (c *Client) syncRetentionPolicy(ctx context.Context, name string) error {
+// syncBucket returns once every shard has logged the bucket's present retention policy and epoch, or later ones.
+func (c *Client) syncBucket(ctx context.Context, name string) error {
 	view, err := c.refreshView(ctx)
 	if err != nil {
 		return err
 	}
 	bucket := view.BucketByName(name)
-	if bucket.GetRetentionPolicy() == nil {
+	sync := &protocol.SyncBucket{MinPolicyEpoch: bucket.GetRetentionPolicy().GetEpoch()}
+	if view.Settings().Revision >= protocol.Revision3 {
+		sync.MinBucketEpoch = bucket.GetEpoch()
+	}
+	if (sync.MinPolicyEpoch == 0) && (sync.MinBucketEpoch == 0) {
 		return nil
 	}
-	sync := &protocol.SyncBucket{MinPolicyEpoch: bucket.RetentionPolicy.Epoch}
 	command := &protocol.Command{BucketId: bucket.Id, Operation: &protocol.Command_SyncBucket{SyncBucket: sync}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSyncs)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
 var errManifestsDisagree = errors.New("the manifest of an enclosing run describes other content")
@@ -52,14 +54,11 @@ type keyRestoration struct {
 	describedRun *runStatus
 }
 
-func isManifestKey(key string) bool {
-	return (key == ManifestName) || strings.HasSuffix(key, "/"+ManifestName)
-}
-
 // planRestorations passes the plan of each key below the prefix to emit.
 // It lists the prefix twice, so that it holds the files only of the runs that contain the present key.
 func (r *prefixRestoration) planRestorations(ctx context.Context, emit func(*keyRestoration)) error {
-	entries := r.client.ListVersions(ctx, r.bucket, ListVersionsOptions{ListOptions: ListOptions{Prefix: r.prefix}})
+	options := ListOptions{Prefix: r.prefix, requiresAllKeys: true}
+	entries := r.client.ListVersions(ctx, r.bucket, ListVersionsOptions{ListOptions: options})
 	manifests, err := r.findManifests(ctx, entries)
 	if err != nil {
 		return err
@@ -129,7 +128,7 @@ func (r *prefixRestoration) findManifests(
 		}
 		prefix := strings.TrimSuffix(entry.Key, ManifestName)
 		_, isKnown := manifests[prefix]
-		if isManifestKey(entry.Key) && !entry.IsDeleteMarker && !isKnown {
+		if runfence.IsManifestKey(entry.Key) && !entry.IsDeleteMarker && !isKnown {
 			manifests[prefix] = entry
 		}
 	}

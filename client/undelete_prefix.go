@@ -10,8 +10,10 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
 var errContentNotRetained = errors.New("no version with the content in the manifest is retained")
@@ -43,6 +45,13 @@ type prefixRestoration struct {
 	options        UndeletePrefixOptions
 	problemList
 
+	// commitSlots is weighted by countCommitSlots.
+	commitSlots *semaphore.Weighted
+	// multipartChecksums maps a key to the Checksum of the multipart version that its plan has selected.
+	multipartChecksums sync.Map
+	// currentFiles is the cache of readCurrentFiles.
+	currentFiles sync.Map
+
 	resultMutex sync.Mutex
 	result      RestoredObjects
 }
@@ -53,11 +62,13 @@ type prefixRestoration struct {
 //
 // The manifests come last, so no run appears published while it lacks files. A run with a file that is no longer
 // retained gets its other files but no manifest, and the error is an ErrNotFound with a *RunError.
+// It replaces no content that a current manifest describes, and needs a read grant on the whole prefix.
 // The call is not atomic: after an error, it returns what it has restored, and may be repeated.
 func (c *Client) UndeletePrefix(
 	ctx context.Context, bucket, prefix string, options UndeletePrefixOptions,
 ) (RestoredObjects, error) {
 	r := &prefixRestoration{client: c, bucket: bucket, prefix: joinKey(prefix, ""), options: options}
+	r.commitSlots = semaphore.NewWeighted(deleteConcurrency)
 	ctx = admission.WithoutQueueBound(ctx)
 	err := r.deleteOtherManifest(ctx)
 	if err == nil {
@@ -74,26 +85,30 @@ func (r *prefixRestoration) deleteOtherManifest(ctx context.Context) error {
 	if (r.options.ManifestVersionID == 0) || r.options.IsDryRun {
 		return nil
 	}
-	current, err := r.client.Stat(ctx, r.bucket, r.prefix+ManifestName)
-	if errors.Is(err, ErrNotFound) || (current.VersionID == r.options.ManifestVersionID) {
-		return nil
+	var current VersionEntry
+	var err error
+	for current, err = range r.client.ListKeyVersions(ctx, r.bucket, r.prefix+ManifestName, 1) {
+		break
 	}
-	if err != nil {
+	if (err != nil) || !current.IsLatest || current.IsDeleteMarker {
 		return err
+	}
+	if current.VersionID == r.options.ManifestVersionID {
+		return nil
 	}
 	dryRun := UndeletePrefixOptions{IsDryRun: true, ManifestVersionID: r.options.ManifestVersionID}
 	_, err = r.client.UndeletePrefix(ctx, r.bucket, r.prefix, dryRun)
 	if err != nil {
 		return err
 	}
-	return r.client.retireCurrent(ctx, current)
+	return r.retireCurrent(ctx, current.ListEntry, nil)
 }
 
 func (r *prefixRestoration) restoreAll(ctx context.Context) error {
 	manifestsByDepth := map[int][]*keyRestoration{}
 	err := r.restoreConcurrently(ctx, func(ctx context.Context, start func(*keyRestoration)) error {
 		return r.planRestorations(ctx, func(plan *keyRestoration) {
-			if !isManifestKey(plan.key) {
+			if !runfence.IsManifestKey(plan.key) {
 				start(plan)
 				return
 			}
@@ -137,14 +152,14 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 	}
 	selected, err := plan.selectVersion(ctx, r.client)
 	if selected != nil {
-		err = r.restoreVersion(ctx, plan.current, *selected)
+		err = r.restoreVersion(ctx, plan, selected)
 	}
 	switch {
 	case errors.Is(err, ErrNotFound), errors.Is(err, ErrPreconditionFailed), errors.Is(err, errContentNotRetained):
 		r.addProblem(plan.key, err)
 		plan.markRunsIncomplete()
 	case (err != nil) && (ctx.Err() != nil):
-		// The caller repeats the whole call, so it need not resolve the writes that were in flight.
+		// The caller repeats the whole call. A manifest that arrives late fails once a removal has fenced it.
 		return ctx.Err()
 	case err != nil:
 		return err
@@ -155,35 +170,42 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 	return nil
 }
 
-// restoreVersion makes selected current, unless the key has changed since current, which may be nil, was listed.
-func (r *prefixRestoration) restoreVersion(ctx context.Context, current *VersionEntry, selected VersionEntry) error {
-	if selected.IsLatest || r.options.IsDryRun {
+// restoreVersion makes selected current, unless the key has been written since it was listed. It renews a selected
+// version that is current, since the delete of an earlier removal may be in transit, and updates its IsLatest.
+func (r *prefixRestoration) restoreVersion(ctx context.Context, plan *keyRestoration, selected *VersionEntry) error {
+	if r.options.IsDryRun {
 		return nil
+	}
+	if selected.PartCount > 0 {
+		r.multipartChecksums.Store(selected.Key, selected.Checksum)
 	}
 	condition := Condition{IfAbsent: true}
 	var err error
 	switch {
-	case current == nil:
-	case current.IsImmutable:
-		err = r.client.retireCurrent(ctx, current.ObjectInfo)
+	case selected.IsLatest:
+		selected.IsLatest, err = r.client.renewVersion(ctx, selected.ObjectInfo, false)
+	case plan.current == nil:
+	case plan.current.IsImmutable:
+		err = r.retireCurrent(ctx, plan.current.ListEntry, selected)
 	default:
-		condition = Condition{IfVersion: current.Version}
-		err = r.client.checkRetainable(current.ObjectInfo)
+		condition, err = r.fenceReplacement(ctx, plan.current.ListEntry, selected)
 	}
-	if err != nil {
+	if selected.IsLatest || (err != nil) {
 		return err
+	}
+	if plan.describedRun != nil {
+		return r.commitRun(ctx, selected.ObjectInfo, condition)
 	}
 	options := UndeleteOptions{Condition: condition, VersionID: selected.VersionID}
 	_, err = r.client.Undelete(ctx, r.bucket, selected.Key, options)
 	return err
 }
 
-// retireCurrent deletes a current version, if the bucket will retain it.
-func (c *Client) retireCurrent(ctx context.Context, current ObjectInfo) error {
-	err := c.checkRetainable(current)
+// retireCurrent deletes a current version, if the bucket will retain it. selected is as in fenceReplacement.
+func (r *prefixRestoration) retireCurrent(ctx context.Context, current ListEntry, selected *VersionEntry) error {
+	condition, err := r.fenceReplacement(ctx, current, selected)
 	if err == nil {
-		options := DeleteOptions{Condition: Condition{IfVersion: current.Version}}
-		_, err = c.Delete(ctx, current.Bucket, current.Key, options)
+		_, err = r.client.Delete(ctx, r.bucket, current.Key, DeleteOptions{Condition: condition})
 	}
 	return err
 }

@@ -239,7 +239,7 @@ func TestAnotherServerFinishesAnInterruptedPass(t *testing.T) {
 	})
 }
 
-func TestPublishRewritesOldFilesAndExpiredRunCanBeUndeleted(t *testing.T) {
+func TestPublishedOldFilesStayAndExpiredRunCanBeUndeleted(t *testing.T) {
 	runWithBucket(t, client.BucketOptions{Retention: time.Hour}, func(f *fixture) {
 		directory := f.TempDir()
 		require.NoError(f, os.WriteFile(filepath.Join(directory, "file"), []byte("run/file"), 0o600))
@@ -248,7 +248,9 @@ func TestPublishRewritesOldFilesAndExpiredRunCanBeUndeleted(t *testing.T) {
 		time.Sleep(age - time.Second)
 		run, err := f.store.Publish(f.Context(), directory, bucket, "run", client.PublishOptions{})
 		require.NoError(f, err)
-		require.Equal(f, 1, run.TransferredCount)
+		require.Zero(f, run.TransferredCount)
+		time.Sleep(passTimeout)
+		require.Equal(f, []string{"run/file", "run/manifest.json"}, f.listKeys())
 		require.Equal(f, f.listVersions()[0].Version, run.Manifest.Files[0].Version)
 
 		time.Sleep(age + passTimeout)

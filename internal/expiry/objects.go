@@ -2,10 +2,10 @@ package expiry
 
 import (
 	"context"
-	"errors"
-	"sync"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // expireObjects deletes the due current versions under prefix.
@@ -20,93 +20,57 @@ func (p *pass) expireObjects(ctx context.Context, prefix string) error {
 		if err != nil {
 			return err
 		}
-		var due []client.ObjectInfo
+		var due []runfence.Object
 		for _, entry := range page.Entries {
 			options.StartAfter = entry.Key
 			if p.isDue(entry.Key, entry.ModifiedAt, getObjectAgeMs) {
-				due = append(due, entry.ObjectInfo)
+				object := runfence.Object{Key: entry.Key, Version: entry.Version, RenewalIndex: entry.RenewalIndex}
+				due = append(due, object)
 			}
 		}
-		batch := &objectBatch{pass: p}
-		err = removeEntries(ctx, p, due, batch.expireObject)
+		err = p.deleteObjects(ctx, due)
 		if (err != nil) || !page.IsTruncated {
 			return err
 		}
 	}
 }
 
-// objectBatch deletes the due objects of one page.
-//
-// Invariant: an object is deleted only after each manifest key that could list it was absent, at some time after
-// the listing. A manifest that Publish commits later lists no due version, because Publish rewrites such files.
-type objectBatch struct {
-	*pass
-	// manifestResults maps a directory to its *manifestResult.
-	manifestResults sync.Map
-}
-
-// manifestResult holds the results of expireManifest once done is closed.
-type manifestResult struct {
-	done     chan struct{}
-	isAbsent bool
-	err      error
-}
-
-// expireObject visits the outermost directory first, because a nested manifest is a file of the enclosing run.
-func (b *objectBatch) expireObject(ctx context.Context, object client.ObjectInfo) error {
-	for end := range len(object.Key) + 1 {
-		if (end > 0) && (object.Key[end-1] != '/') {
-			continue
-		}
-		directory := object.Key[:end]
-		isAbsent, err := b.expireManifestOnce(ctx, directory)
-		if (err != nil) || (object.Key[end:] == client.ManifestName) {
-			return err
-		}
-		if !isAbsent {
-			b.keptCount.Add(1)
-			b.keptManifestKey.Store(new(directory + client.ManifestName))
-			return nil
-		}
+// deleteObjects deletes the due objects of one page, unless a manifest that is not due or an open intent keeps them.
+func (p *pass) deleteObjects(ctx context.Context, due []runfence.Object) error {
+	if len(due) == 0 {
+		return nil
 	}
-	_, err := b.deleteObject(ctx, object)
-	return err
-}
-
-func (b *objectBatch) expireManifestOnce(ctx context.Context, directory string) (isAbsent bool, err error) {
-	stored, isStarted := b.manifestResults.LoadOrStore(directory, &manifestResult{done: make(chan struct{})})
-	result := stored.(*manifestResult)
-	if !isStarted {
-		result.isAbsent, result.err = b.expireManifest(ctx, directory+client.ManifestName)
-		close(result.done)
-	}
-	<-result.done
-	return result.isAbsent, result.err
-}
-
-// expireManifest deletes the object at key if it is due.
-func (p *pass) expireManifest(ctx context.Context, key string) (isAbsent bool, err error) {
-	if len(key) > client.MaxKeyBytes {
-		return true, nil
-	}
-	err = p.admitRequests(ctx, 1)
+	err := p.confirmRules(ctx)
 	if err != nil {
-		return false, err
+		return err
 	}
-	manifest, err := p.Client.Stat(ctx, p.bucket.Name, key)
-	switch {
-	case errors.Is(err, client.ErrNotFound):
-		return true, nil
-	case (err != nil) || !p.isDue(key, manifest.ModifiedAt, getObjectAgeMs):
-		return false, err
+	deleter := runfence.Deleter{
+		Concurrency: maxConcurrentRequests, Fence: p.fenceManifest, SelectAction: p.selectAction,
+		Delete: p.deleteObject,
+		OnKept: func(_ runfence.Object, manifestKey string) {
+			p.keptCount.Add(1)
+			p.keptManifestKey.Store(&manifestKey)
+		},
 	}
-	return p.deleteObject(ctx, manifest)
+	return deleter.DeleteObjects(ctx, due)
 }
 
-func (p *pass) deleteObject(ctx context.Context, object client.ObjectInfo) (isRemoved bool, err error) {
-	return p.sendRemoval(ctx, func() error {
-		options := client.DeleteOptions{Condition: client.Condition{IfVersion: object.Version}}
-		_, err := p.Client.Delete(ctx, object.Bucket, object.Key, options)
-		return err
-	})
+// fenceManifest leaves an intent open, so that a pass never makes a committer start again.
+func (p *pass) fenceManifest(ctx context.Context, key string) (*protocol.FenceResult, error) {
+	operation := &protocol.Command_FenceManifest{FenceManifest: &protocol.FenceManifest{KeepsIntent: true}}
+	result, err := p.proposeCommand(ctx, &protocol.Command{Key: key, Operation: operation})
+	return result.GetFence(), err
+}
+
+func (p *pass) selectAction(_ context.Context, manifest runfence.Object) (runfence.Action, error) {
+	if p.isDue(manifest.Key, manifest.ModifiedAt, getObjectAgeMs) {
+		return runfence.DeleteManifest, nil
+	}
+	return runfence.KeepRun, nil
+}
+
+func (p *pass) deleteObject(ctx context.Context, object runfence.Object) (isAbsent bool, err error) {
+	request := &protocol.Delete{Write: p.newWrite(), Condition: object.NewCondition()}
+	command := &protocol.Command{Key: object.Key, Operation: &protocol.Command_Delete{Delete: request}}
+	return p.sendRemoval(ctx, command)
 }

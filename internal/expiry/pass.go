@@ -12,6 +12,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const maxConcurrentRequests = 128
@@ -19,6 +20,7 @@ const maxConcurrentRequests = 128
 var (
 	errBucketChanged       = errors.New("the bucket's settings have changed")
 	errUnconfirmedClock    = errors.New("the cluster has not confirmed this server's time")
+	errOldServer           = errors.New("a metadata server runs a release before v0.4.0")
 	errUnconfirmedRecovery = errors.New("a recovery awaits confirm-recovery")
 )
 
@@ -37,6 +39,8 @@ type pass struct {
 	bucket *protocol.Bucket
 	// clusterTime is the start of the pass. All ages are measured at it, so a manifest cannot become due halfway.
 	clusterTime time.Time
+	// confirmedEpoch is that of the latest map in which the control group has confirmed the rules.
+	confirmedEpoch uint64
 
 	removalCount atomic.Int64
 	// keptCount counts the due objects that a manifest has protected. keptManifestKey is one such manifest.
@@ -102,8 +106,13 @@ func (p *pass) confirmRules(ctx context.Context) error {
 		return err
 	case slices.ContainsFunc(view.Groups(), (*protocol.Group).HasUnconfirmedRecovery):
 		return errUnconfirmedRecovery
+	case view.Settings().Revision < protocol.Revision3:
+		return errOldServer
+	case view.Bucket(p.bucket.Id).GetEpoch() != p.bucket.Epoch:
+		return errBucketChanged
 	}
-	return p.checkCachedRules()
+	p.confirmedEpoch = view.Epoch()
+	return nil
 }
 
 func (p *pass) checkCachedRules() error {
@@ -141,18 +150,45 @@ func removeEntries[Entry any](
 	return group.Wait()
 }
 
-// sendRemoval admits and counts one removal. isRemoved is false if its target has changed since it was read.
-func (p *pass) sendRemoval(ctx context.Context, send func() error) (isRemoved bool, err error) {
-	err = p.admitRequests(ctx, 1)
-	if err == nil {
-		err = send()
+func (p *pass) newWrite() *protocol.Write {
+	id := p.Client.NewWriteID()
+	return &protocol.Write{Id: id[:]}
+}
+
+// proposeCommand admits a command for its key. The shard refuses it once the bucket has changed after confirmRules.
+func (p *pass) proposeCommand(ctx context.Context, command *protocol.Command) (*protocol.CommandResult, error) {
+	err := p.admitRequests(ctx, 1)
+	if err != nil {
+		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+	defer cancel()
+	command.BucketId = p.bucket.Id
+	command.ExpiryEpoch = p.confirmedEpoch
+	shardID := protocol.ComputeShardID(p.bucket.Id, command.Key, p.Router.View().Settings().ShardCount)
+	message := &protocol.ProposeRequest{ShardId: shardID, Command: command}
+	result := &protocol.CommandResult{}
+	request := rpc.Request{Method: protocol.Method_PROPOSE, Message: message, Response: result}
+	err = p.Router.CallGroup(ctx, shardID, request)
+	// A failed condition is an outcome, so this code has no other cause.
+	if protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED {
+		return nil, errBucketChanged
+	}
+	return result, err
+}
+
+// sendRemoval proposes and counts one removal. isAbsent is false if its target has changed and still exists.
+func (p *pass) sendRemoval(ctx context.Context, command *protocol.Command) (isAbsent bool, err error) {
+	result, err := p.proposeCommand(ctx, command)
+	outcome := result.GetOutcome()
 	switch {
-	case errors.Is(err, client.ErrPreconditionFailed), errors.Is(err, client.ErrNotFound),
-		errors.Is(err, client.ErrUploadNotFound):
-		return false, nil
+	case protocol.GetCode(err) == protocol.Code_UPLOAD_NOT_FOUND:
+		return true, nil
 	case err != nil:
 		return false, err
+	case (outcome != nil) && (outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_COMMITTED):
+		return (outcome.Kind == protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED) &&
+			(outcome.PreviousVersion == 0), nil
 	}
 	p.removalCount.Add(1)
 	p.removalCounter.Inc()

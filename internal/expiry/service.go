@@ -1,7 +1,7 @@
 // Package expiry applies the buckets' lifecycle rules. It is a client that runs in every metadata server.
 //
 // It stores nothing: each pass lists the rules' prefixes, and deletes on the condition that the listed version
-// is unchanged. A pass may therefore stop at any point, and several servers may run one at the same time.
+// is unchanged; see package runfence. A pass may therefore stop at any point, and several servers may run one at once.
 package expiry
 
 import (

@@ -3,7 +3,10 @@ package expiry
 import (
 	"context"
 
+	"github.com/google/uuid"
+
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func (p *pass) abortUploads(ctx context.Context, prefix string) error {
@@ -33,8 +36,11 @@ func (p *pass) abortUploads(ctx context.Context, prefix string) error {
 }
 
 func (p *pass) abortUpload(ctx context.Context, upload client.UploadInfo) error {
-	_, err := p.sendRemoval(ctx, func() error {
-		return p.Client.AbortUpload(ctx, upload.Bucket, upload.Key, upload.UploadID)
-	})
+	id, err := uuid.Parse(upload.UploadID)
+	if err != nil {
+		return err
+	}
+	operation := &protocol.Command_AbortUpload{AbortUpload: &protocol.AbortUpload{UploadId: id[:]}}
+	_, err = p.sendRemoval(ctx, &protocol.Command{Key: upload.Key, Operation: operation})
 	return err
 }

@@ -76,14 +76,15 @@ func (s *versionSelector) selectDueEntries(page client.VersionPage) (due []clien
 
 // deleteVersion spares a version that has become current since the listing, because that changes its Version.
 func (p *pass) deleteVersion(ctx context.Context, entry client.VersionEntry) error {
-	options := client.DeleteVersionOptions{Condition: client.Condition{IfVersion: entry.Version}}
+	request := &protocol.DeleteVersion{
+		Write: p.newWrite(), Condition: &protocol.Condition{IfVersion: entry.Version},
+		VersionId: uint64(entry.VersionID),
+	}
 	if entry.IsDeleteMarker {
 		// An object may have replaced a marker with the null version ID.
-		options.Condition = client.Condition{IfAbsent: true}
+		request.Condition = &protocol.Condition{IfAbsent: true}
 	}
-	_, err := p.sendRemoval(ctx, func() error {
-		_, err := p.Client.DeleteVersion(ctx, entry.Bucket, entry.Key, entry.VersionID, options)
-		return err
-	})
+	operation := &protocol.Command_DeleteVersion{DeleteVersion: request}
+	_, err := p.sendRemoval(ctx, &protocol.Command{Key: entry.Key, Operation: operation})
 	return err
 }

@@ -27,10 +27,13 @@ type listingRequest interface {
 
 // authorizeListing returns the keys that the response may show. It fails if none of them is under the prefix.
 func (s *Server) authorizeListing(
-	call *rpc.Call, request listingRequest, permission clustermap.Permission,
+	call *rpc.Call, request listingRequest, permission clustermap.Permission, requiresAllKeys bool,
 ) (clustermap.Scope, error) {
 	keyID := call.GetCaller(request.GetCaller()).KeyId
 	target := clustermap.RequireAnyKey(request.GetPrefix())
+	if requiresAllKeys {
+		target = clustermap.RequireAllKeys(request.GetPrefix())
+	}
 	scope, err := s.authorizeBucket(s.options.Router.View(), keyID, request.GetBucketId(), permission, target)
 	return scope, convertCallerError(call, err)
 }
@@ -80,7 +83,7 @@ func (s *Server) handleListVersions(
 func (s *Server) serveListing(
 	ctx context.Context, call *rpc.Call, request *protocol.ListObjectsRequest, openIterator iteratorOpener,
 ) (rpc.Message, error) {
-	scope, err := s.authorizeListing(call, request, clustermap.Read)
+	scope, err := s.authorizeListing(call, request, clustermap.Read, request.RequiresAllKeys)
 	if err != nil {
 		return nil, err
 	}
@@ -191,7 +194,7 @@ func (s *Server) handleListUploads(
 		// In S3, ListMultipartUploads belongs to writers.
 		permission = clustermap.Create
 	}
-	scope, err := s.authorizeListing(call, request, permission)
+	scope, err := s.authorizeListing(call, request, permission, false)
 	if err != nil {
 		return nil, err
 	}

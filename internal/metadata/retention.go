@@ -5,8 +5,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// admitBucketSync is admitCommand for the SyncBucket with which a client waits for a new retention policy.
-// It reduces the command to its bucket ID.
+// admitBucketSync is admitCommand for the SyncBucket with which a client waits for a new retention policy
+// or new lifecycle rules. It reduces the command to its bucket ID and min_bucket_epoch.
 func (s *Server) admitBucketSync(view *clustermap.View, keyID string, request *protocol.ProposeRequest) error {
 	bucketID := request.Command.BucketId
 	_, err := s.authorizeBucket(view, keyID, bucketID, clustermap.Write, clustermap.RequireAllKeys(""))
@@ -20,7 +20,14 @@ func (s *Server) admitBucketSync(view *clustermap.View, keyID string, request *p
 		return protocol.Errorf(protocol.Code_STALE_MAP,
 			"the retention policy of bucket %d has epoch %d, expected at least %d", bucketID, epoch, minEpoch)
 	}
+	minBucketEpoch := request.Command.GetSyncBucket().MinBucketEpoch
+	if view.Bucket(bucketID).GetEpoch() < minBucketEpoch {
+		s.options.Router.PromptRefresh()
+		return protocol.Errorf(protocol.Code_STALE_MAP,
+			"bucket %d has epoch %d, expected at least %d", bucketID, view.Bucket(bucketID).GetEpoch(), minBucketEpoch)
+	}
 	request.Command = newBucketSync(bucketID)
+	request.Command.GetSyncBucket().MinBucketEpoch = minBucketEpoch
 	return s.checkShardIDs(request.ShardId)
 }
 

@@ -36,7 +36,8 @@ func (s *Server) mayUseReserve(request *protocol.ProposeRequest) bool {
 	command := request.Command
 	switch command.Operation.(type) {
 	case *protocol.Command_Commit, *protocol.Command_CreateUpload, *protocol.Command_AttachAttempt,
-		*protocol.Command_FinishPart, *protocol.Command_SetTags, *protocol.Command_Undelete:
+		*protocol.Command_FinishPart, *protocol.Command_SetTags, *protocol.Command_Undelete,
+		*protocol.Command_OpenIntent, *protocol.Command_RenewVersion:
 		return false
 	case *protocol.Command_Delete, *protocol.Command_DeleteVersion, *protocol.Command_ResolveWrite:
 		return !s.host.GetSpace().IsSlackLow || !s.addsOnlyOutcome(s.shards[request.ShardId], command)

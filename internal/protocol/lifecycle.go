@@ -62,3 +62,12 @@ func (c *LifecycleConfiguration) FindRule(
 	}
 	return found, age
 }
+
+// CheckExpiryEpoch refuses a command of a pass over lifecycle rules that predates a change of the bucket.
+func (c *Command) CheckExpiryEpoch(bucketEpoch uint64) *Error {
+	if (c.ExpiryEpoch == 0) || (c.ExpiryEpoch >= bucketEpoch) {
+		return nil
+	}
+	return Errorf(Code_PRECONDITION_FAILED, "the expiry has the rules of epoch %d, and bucket %d changed at epoch %d",
+		c.ExpiryEpoch, c.BucketId, bucketEpoch)
+}

@@ -37,7 +37,7 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 		return err
 	}
 	previous := t.getVersion(t.command.BucketId, t.command.Key)
-	isConditionMet := commit.Condition.IsMet(previous.GetObject())
+	isConditionMet := t.meetsCondition(commit.Condition, previous.GetObject())
 	switch {
 	case isConditionMet && (previous != nil) && t.command.IsCreateOnly && (t.getRevision() >= protocol.Revision2):
 		refusal := t.addReceipt(newFailedOutcome(previous), commit)
@@ -123,7 +123,7 @@ func (t *transaction) releaseStagedContent(commit *protocol.Commit) {
 
 func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
 	return t.decideWrite(computeFingerprint(nil, deletion.Condition), func(previous *row.Version) *protocol.Outcome {
-		if !deletion.Condition.IsMet(previous.GetObject()) {
+		if !t.meetsCondition(deletion.Condition, previous.GetObject()) {
 			return newFailedOutcome(previous)
 		}
 		marker := t.addDeleteMarker(previous)

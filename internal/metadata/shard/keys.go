@@ -37,6 +37,7 @@ const (
 	tableVersions        table = 'v'
 	tableTombstones      table = 'w'
 	tableRetirements     table = 'x'
+	tableIntents         table = 'y'
 	tableState           table = 'z'
 )
 

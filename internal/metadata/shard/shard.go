@@ -221,6 +221,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 				t.applyBucketStamp()
 				t.applyRetentionPolicy()
 				t.result.Error = t.dispatchCommand()
+				t.closeCommittedIntent()
 				t.releaseRefusedFragments()
 				t.flushDeletes()
 				if invariants.Enabled {
@@ -250,6 +251,10 @@ func (t *transaction) raiseRevision() {
 func (s *Shard) getRevision() uint32 { return max(s.state.FormatVersion, 1) - 1 }
 
 func (t *transaction) dispatchCommand() *protocol.Error {
+	err := t.checkExpiryEpoch()
+	if err != nil {
+		return err
+	}
 	switch operation := t.command.Operation.(type) {
 	case *protocol.Command_Commit:
 		return t.applyCommit(operation.Commit)
@@ -273,6 +278,14 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyAbortUpload(operation.AbortUpload)
 	case *protocol.Command_SetTags:
 		return t.applySetTags(operation.SetTags)
+	case *protocol.Command_OpenIntent:
+		return t.applyOpenIntent()
+	case *protocol.Command_RenewVersion:
+		return t.applyRenewVersion(operation.RenewVersion)
+	case *protocol.Command_FenceManifest:
+		return t.applyFenceManifest(operation.FenceManifest)
+	case *protocol.Command_SyncBucket:
+		t.applySyncBucket(operation.SyncBucket)
 	case *protocol.Command_ExtendRead:
 		return t.applyExtendRead(operation.ExtendRead)
 	case *protocol.Command_ReplaceFragments:

@@ -44,7 +44,7 @@ func (t *transaction) applyUndelete(request *protocol.Undelete) *protocol.Error 
 func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.Version) *protocol.Outcome {
 	failure := newFailedOutcome(current)
 	isPresent := hasVersionID(current, request.VersionId) || ((current != nil) && (request.VersionId == 0))
-	if isPresent || !request.Condition.IsMet(current.GetObject()) {
+	if isPresent || !t.meetsCondition(request.Condition, current.GetObject()) {
 		return failure
 	}
 	var retained *row.Retained

@@ -151,6 +151,10 @@ func (t *transaction) expireTimers(queue queue, timeoutMs uint64) {
 	t.processQueue(queue, rowKey{}.addUint64(activeSinceMs), func(position, value []byte, budget *int) bool {
 		timer := &row.Timer{}
 		t.decodeRow(position, value, timer)
+		if timer.IntentIndex != 0 {
+			t.expireIntentTimer(timer, activeSinceMs)
+			return true
+		}
 		if len(timer.UploadId) == 0 {
 			return t.expireBucketTimer(timer, budget)
 		}

@@ -97,6 +97,8 @@ func validateKeyOperation(command *protocol.Command) error {
 		return validateUploadID(operation.AbortUpload.GetUploadId())
 	case *protocol.Command_SetTags:
 		return cmp.Or(validateTagsWrite(command), validateMetadata(nil, operation.SetTags.GetTags()))
+	case *protocol.Command_OpenIntent, *protocol.Command_RenewVersion, *protocol.Command_FenceManifest:
+		return validateRunCommand(command)
 	case *protocol.Command_ExtendRead:
 		return nil
 	}

@@ -74,7 +74,9 @@ var mutants = []mutant{
 		name:             "expiry-order",
 		faultKinds:       "duplicate",
 		expectedPromises: []history.Promise{history.Contract},
-		substitutions:    []substitution{{"internal/expiry/objects.go", "if !isAbsent {", "if !isAbsent && false {"}},
+		substitutions: []substitution{
+			{"internal/cluster/runfence/runfence.go", "if !isReleased {", "if !isReleased && false {"},
+		},
 	},
 	{
 		name:             "outcome-record",

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// These are the client's requests in the protocol of package runfence.
+
+const (
+	// unsupportedIntentIndex is the intent of a cluster below Revision3. A shard accepts it
+	// only while it is below that revision too, and so has applied no fence.
+	unsupportedIntentIndex = math.MaxUint64
+	// maxIntentCount bounds the tries to commit one manifest.
+	maxIntentCount        = 4
+	intentRefreshesPerAge = 4
+)
+
+// errCommitInterrupted means that a deleter or a timeout has invalidated the renewals for a manifest's commit.
+var errCommitInterrupted = fmt.Errorf("%w: objects of the run were being deleted during each of %d tries to "+
+	"commit its manifest; repeat the command once the removal has ended", ErrUnavailable, maxIntentCount)
+
+// supportsRunFence requires that a bucket has been resolved.
+func (c *Client) supportsRunFence() bool { return c.getSettings().Revision >= protocol.Revision3 }
+
+// checkRunFenceSupport fails if a committer could miss a fence.
+func (c *Client) checkRunFenceSupport(ctx context.Context) error {
+	view, err := c.waitForView(ctx)
+	if (err == nil) && (view.Settings().Revision < protocol.Revision3) {
+		view, err = c.refreshView(ctx)
+	}
+	if (err == nil) && (view.Settings().Revision < protocol.Revision3) {
+		return fmt.Errorf("%w: deleting or replacing the files of runs needs v0.4.0 on every metadata server",
+			ErrUnavailable)
+	}
+	return err
+}
+
+// retryCommit calls commit again after errCommitInterrupted.
+func (c *Client) retryCommit(ctx context.Context, commit func() error) error {
+	err := commit()
+	for tryCount := 1; errors.Is(err, errCommitInterrupted) && (tryCount < maxIntentCount); tryCount++ {
+		if !c.supportsRunFence() {
+			// The shard may have refused unsupportedIntentIndex. Without a newer map, the next try fails too.
+			_, _, _ = c.getRecentView(ctx)
+		}
+		err = commit()
+	}
+	return err
+}
+
+// proposeRunCommand proposes a command that changes nothing visible, and may therefore be repeated or arrive late.
+func (c *Client) proposeRunCommand(
+	ctx context.Context, operation, bucket, key string, command *protocol.Command,
+) (result *protocol.CommandResult, err error) {
+	err = c.runWithKey(ctx, operation, bucket, key, func(t target) error {
+		result, err = c.proposeCommand(ctx, t, command.CloneVT(), ErrUnavailable)
+		return err
+	})
+	return result, err
+}
+
+// runWithIntent opens the intent of a manifest key, and keeps it from timing out while use runs.
+// use must write or renew each file, and then commit the manifest on the given condition.
+func (c *Client) runWithIntent(ctx context.Context, bucket, key string, use func(Condition) error) error {
+	if !c.supportsRunFence() {
+		return use(Condition{intentIndex: unsupportedIntentIndex})
+	}
+	command := &protocol.Command{Operation: &protocol.Command_OpenIntent{OpenIntent: &protocol.OpenIntent{}}}
+	result, err := c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var refresher sync.WaitGroup
+	defer refresher.Wait()
+	defer cancel()
+	refresher.Go(func() {
+		interval := time.Duration(c.getSettings().StageTimeoutMs) * time.Millisecond / intentRefreshesPerAge
+		for async.Sleep(ctx, interval) == nil {
+			// If the intent is lost, the commit fails.
+			_, _ = c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
+		}
+	})
+	return use(Condition{intentIndex: result.IntentIndex})
+}
+
+// renewVersion makes the deletes fail whose senders have observed a current version before the call.
+// isRenewed is false if the key no longer has that version. Below Revision3, no deleter depends on a renewal.
+func (c *Client) renewVersion(ctx context.Context, info ObjectInfo, makesImmutable bool) (isRenewed bool, err error) {
+	switch {
+	case c.supportsRunFence():
+		request := &protocol.RenewVersion{Version: info.Version, MakesImmutable: makesImmutable}
+		command := &protocol.Command{Operation: &protocol.Command_RenewVersion{RenewVersion: request}}
+		_, err = c.proposeRunCommand(ctx, "renew", info.Bucket, info.Key, command)
+	case makesImmutable:
+		err = c.MakeImmutable(ctx, info.Bucket, info.Key, info.Version)
+	}
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// fenceManifest proposes a FenceManifest.
+func (c *Client) fenceManifest(
+	ctx context.Context, bucket, key string, keepsIntent bool,
+) (*protocol.FenceResult, error) {
+	request := &protocol.FenceManifest{KeepsIntent: keepsIntent}
+	command := &protocol.Command{Operation: &protocol.Command_FenceManifest{FenceManifest: request}}
+	result, err := c.proposeRunCommand(ctx, "fence", bucket, key, command)
+	return result.GetFence(), err
+}
+
+// newObservedObject converts the entry of a current version.
+func newObservedObject(entry ListEntry) runfence.Object {
+	return runfence.Object{Key: entry.Key, Version: entry.Version, RenewalIndex: entry.RenewalIndex, Size: entry.Size}
+}
+
+// newUnchangedCondition is runfence.Object.NewCondition.
+func newUnchangedCondition(object runfence.Object) Condition {
+	return Condition{IfVersion: object.Version, renewalIndex: object.RenewalIndex, checksRenewal: true}
+}
+
+// readListedFiles returns the files of the manifest at key, sorted by path.
+// There are none if the key is absent, or holds another program's file of that name.
+func (c *Client) readListedFiles(ctx context.Context, bucket, key string) ([]ManifestFile, error) {
+	run, err := c.readManifestVersion(ctx, bucket, key, 0)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidManifest) {
+		return nil, nil
+	}
+	run.Manifest.sortEntries()
+	return run.Manifest.Files, err
+}
+
+// getManifestDirectory returns the prefix of the keys that the manifest at key lists.
+func getManifestDirectory(key string) string { return key[:len(key)-len(ManifestName)] }
+
+// findFile searches files, which are sorted by path.
+func findFile(files []ManifestFile, path string) (_ ManifestFile, isFound bool) {
+	comparePath := func(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
+	index, isFound := slices.BinarySearchFunc(files, path, comparePath)
+	if !isFound {
+		return ManifestFile{}, false
+	}
+	return files[index], true
+}

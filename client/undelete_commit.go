@@ -1,0 +1,175 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// These are the steps of UndeletePrefix in the protocol of package runfence.
+// It is a committer of the manifests that it restores, and a deleter of the versions that it replaces.
+
+// manifestBytesPerSlot is about the size of one file's entry.
+const manifestBytesPerSlot = 128
+
+// keyVersion names one current version.
+type keyVersion struct {
+	key     string
+	version uint64
+}
+
+// countCommitSlots returns the concurrency of one manifest's commit. All commits share deleteConcurrency.
+func countCommitSlots(manifest ObjectInfo) int64 {
+	return min(1+manifest.Size/manifestBytesPerSlot, deleteConcurrency)
+}
+
+// commitRun makes a retained manifest current on condition, if every file that it lists is current.
+func (r *prefixRestoration) commitRun(ctx context.Context, manifest ObjectInfo, condition Condition) error {
+	slotCount := countCommitSlots(manifest)
+	err := r.commitSlots.Acquire(ctx, slotCount)
+	if err != nil {
+		return err
+	}
+	defer r.commitSlots.Release(slotCount)
+	return r.restoreManifest(ctx, manifest.Key, manifest.VersionID, condition)
+}
+
+func (r *prefixRestoration) restoreManifest(
+	ctx context.Context, key string, versionID VersionID, condition Condition,
+) error {
+	run, err := r.client.readManifestVersion(ctx, r.bucket, key, versionID)
+	// Another program's file of that name lists nothing.
+	if (err != nil) && !errors.Is(err, ErrInvalidManifest) {
+		return err
+	}
+	commit := func(intent Condition) error {
+		err := r.renewFiles(ctx, run)
+		if err != nil {
+			return err
+		}
+		condition.intentIndex = intent.intentIndex
+		_, err = r.client.Undelete(ctx, r.bucket, key, UndeleteOptions{Condition: condition, VersionID: versionID})
+		if errors.Is(err, ErrPreconditionFailed) && !isVersionReplaced(err, condition.IfVersion) {
+			return errCommitInterrupted
+		}
+		return err
+	}
+	return r.client.retryCommit(ctx, func() error { return r.client.runWithIntent(ctx, r.bucket, key, commit) })
+}
+
+func (r *prefixRestoration) renewFiles(parent context.Context, run RunInfo) error {
+	group, ctx := errgroup.WithContext(parent)
+	group.SetLimit(int(countCommitSlots(run.ManifestInfo)))
+	for _, file := range run.Manifest.Files {
+		key := getManifestDirectory(run.ManifestInfo.Key) + file.Path
+		group.Go(func() error { return r.renewFile(ctx, key, file) })
+	}
+	return group.Wait()
+}
+
+// renewFile renews the version with the content of file, and first restores it if it was deleted since its plan.
+func (r *prefixRestoration) renewFile(ctx context.Context, key string, file ManifestFile) error {
+	for {
+		info, err := r.client.Stat(ctx, r.bucket, key)
+		isRenewed := false
+		switch {
+		case errors.Is(err, ErrNotFound):
+			err = r.restoreDeletedFile(ctx, key, file)
+		case err == nil:
+			err = r.checkContent(ctx, info, file)
+			if err == nil {
+				isRenewed, err = r.client.renewVersion(ctx, info, false)
+			}
+		}
+		if isRenewed || (err != nil) {
+			return err
+		}
+	}
+}
+
+// restoreDeletedFile also succeeds if the key is no longer absent.
+func (r *prefixRestoration) restoreDeletedFile(ctx context.Context, key string, file ManifestFile) error {
+	versionID, err := r.client.findRetainedFile(ctx, r.bucket, key, file)
+	condition := Condition{IfAbsent: true}
+	switch {
+	case err != nil:
+	case versionID == 0:
+		_, err = r.client.Stat(ctx, r.bucket, key)
+	case runfence.IsManifestKey(key):
+		err = r.restoreManifest(ctx, key, versionID, condition)
+	default:
+		_, err = r.client.Undelete(ctx, r.bucket, key, UndeleteOptions{Condition: condition, VersionID: versionID})
+	}
+	if isKeyOccupied(err) {
+		return nil
+	}
+	return err
+}
+
+// checkContent fails unless a current version has the content of file.
+// It reads a multipart version only if that is not the one that the key's plan has selected.
+func (r *prefixRestoration) checkContent(ctx context.Context, info ObjectInfo, file ManifestFile) error {
+	selectedChecksum, _ := r.multipartChecksums.Load(info.Key)
+	if (info.PartCount > 0) && (selectedChecksum == info.Checksum) && (info.Size == file.Size) {
+		return nil
+	}
+	stored, err := r.client.describeObject(ctx, file, info)
+	if (err == nil) && !stored.hasSameContent(file) {
+		return fmt.Errorf("%w: %q has other content than the manifest describes", ErrPreconditionFailed, info.Key)
+	}
+	return err
+}
+
+// fenceReplacement precedes the replacement of current by selected, or its deletion if selected is nil. It returns
+// the condition of that write, or fails if a current run needs the content of current.
+func (r *prefixRestoration) fenceReplacement(
+	ctx context.Context, current ListEntry, selected *VersionEntry,
+) (Condition, error) {
+	err := r.client.checkRetainable(current.ObjectInfo)
+	if err == nil {
+		err = r.client.checkRunFenceSupport(ctx)
+	}
+	if err != nil {
+		return Condition{}, err
+	}
+	var keptErr error
+	deleter := runfence.Deleter{
+		Concurrency: 1,
+		Fence: func(ctx context.Context, key string) (*protocol.FenceResult, error) {
+			return r.client.fenceManifest(ctx, r.bucket, key, false)
+		},
+		SelectAction: func(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
+			if manifest.Key == current.Key {
+				return runfence.IgnoreManifest, nil
+			}
+			files, err := r.readCurrentFiles(ctx, manifest)
+			file, isListed := findFile(files, current.Key[len(getManifestDirectory(manifest.Key)):])
+			if isListed && ((selected == nil) || !selected.mayHoldFile(file)) {
+				return runfence.KeepRun, nil
+			}
+			return runfence.IgnoreManifest, err
+		},
+		OnKept: func(_ runfence.Object, manifestKey string) {
+			keptErr = fmt.Errorf("%w: the current version of %q belongs to the run of %q",
+				ErrPreconditionFailed, current.Key, manifestKey)
+		},
+	}
+	object := newObservedObject(current)
+	_, err = deleter.FenceObjects(ctx, []runfence.Object{object})
+	return newUnchangedCondition(object), errors.Join(err, keptErr)
+}
+
+// readCurrentFiles is readListedFiles, once for each version of a manifest.
+func (r *prefixRestoration) readCurrentFiles(ctx context.Context, manifest runfence.Object) ([]ManifestFile, error) {
+	read := sync.OnceValues(func() ([]ManifestFile, error) {
+		return r.client.readListedFiles(ctx, r.bucket, manifest.Key)
+	})
+	stored, _ := r.currentFiles.LoadOrStore(keyVersion{manifest.Key, manifest.Version}, read)
+	return stored.(func() ([]ManifestFile, error))()
+}

@@ -1,0 +1,209 @@
+// Package runfence orders the deletes of a run's files against the commit of its manifest, although each key may
+// belong to another shard. docs/formats/manifest.md has the safety argument.
+//
+// A committer opens an intent on the manifest's key, then writes or renews each file, and then commits the manifest on
+// the condition that the intent is still open. A Deleter observes an object, then fences each manifest key that could
+// list it, and then deletes it on the condition that it was neither written nor renewed since it was observed.
+package runfence
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// ManifestName is the last path element of a manifest's key.
+const ManifestName = "manifest.json"
+
+// Object is a key's current version, as a listing or a fence has shown it.
+type Object struct {
+	Key                   string
+	Version, RenewalIndex uint64
+	ModifiedAt            time.Time
+	// Size is set only by a listing.
+	Size int64
+}
+
+// NewCondition returns the condition that o was neither replaced nor renewed.
+func (o Object) NewCondition() *protocol.Condition {
+	return &protocol.Condition{IfVersion: o.Version, IfRenewalIndex: &o.RenewalIndex}
+}
+
+// IsManifestKey reports whether key has the name of a manifest.
+func IsManifestKey(key string) bool {
+	return (key == ManifestName) || strings.HasSuffix(key, "/"+ManifestName)
+}
+
+// ListDirectories yields the prefixes of key that can have a manifest, the outermost first.
+// The first is empty, and the others end with a slash.
+func ListDirectories(key string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := range min(len(key), protocol.MaxKeyBytes-len(ManifestName)) + 1 {
+			isDirectory := (end == 0) || (key[end-1] == '/')
+			if isDirectory && !yield(key[:end]) {
+				return
+			}
+		}
+	}
+}
+
+// Action is what a Deleter does with a current manifest.
+type Action int
+
+const (
+	// KeepRun keeps the manifest and every object below its directory.
+	KeepRun Action = iota
+	// DeleteManifest deletes the manifest before the objects below its directory.
+	DeleteManifest
+	// IgnoreManifest keeps only the manifest, which must list no object that is to be deleted.
+	IgnoreManifest
+)
+
+// Deleter deletes objects so that no current manifest lacks a file. It calls its functions concurrently.
+type Deleter struct {
+	// Concurrency bounds the calls in flight.
+	Concurrency int
+	// Fence proposes a FenceManifest. An intent that it leaves open keeps the run.
+	Fence func(ctx context.Context, manifestKey string) (*protocol.FenceResult, error)
+	// SelectAction is called for a manifest only if no enclosing run is kept.
+	SelectAction func(ctx context.Context, manifest Object) (Action, error)
+	// Delete removes object on the condition Object.NewCondition, and reports whether the key was then absent.
+	Delete func(ctx context.Context, object Object) (isAbsent bool, err error)
+	// OnKept receives each of the given objects that the run of manifestKey has kept.
+	OnKept func(object Object, manifestKey string)
+}
+
+// directory is the state of one manifest key during a FenceObjects.
+type directory struct {
+	prefix string
+	parent *directory
+	fence  *protocol.FenceResult
+	// keptBy is this directory or an enclosing one whose run stays, or nil.
+	keptBy *directory
+}
+
+// DeleteObjects deletes objects that were observed before the call, after the manifests that enclose them.
+// A manifest among them is deleted only if SelectAction says so.
+func (d *Deleter) DeleteObjects(ctx context.Context, objects []Object) error {
+	released, err := d.FenceObjects(ctx, objects)
+	if err != nil {
+		return err
+	}
+	released = slices.DeleteFunc(released, func(object Object) bool { return IsManifestKey(object.Key) })
+	return forEach(ctx, d.Concurrency, released, func(ctx context.Context, object Object) error {
+		_, err := d.Delete(ctx, object)
+		return err
+	})
+}
+
+// FenceObjects is the part of DeleteObjects that concerns the manifests.
+// It returns the objects that may be removed on the condition Object.NewCondition.
+func (d *Deleter) FenceObjects(ctx context.Context, objects []Object) (released []Object, _ error) {
+	levels, parents := groupDirectories(objects)
+	// A nested manifest may be a file of an enclosing run, so its fence must observe it before that run's fence.
+	for _, level := range slices.Backward(levels) {
+		err := forEach(ctx, d.Concurrency, level, d.fenceDirectory)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, level := range levels {
+		err := forEach(ctx, d.Concurrency, level, d.releaseDirectory)
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, object := range objects {
+		keptBy := parents[object.Key].keptBy
+		if keptBy == nil {
+			released = append(released, object)
+		} else {
+			d.OnKept(object, keptBy.prefix+ManifestName)
+		}
+	}
+	return released, nil
+}
+
+// groupDirectories returns the directories that enclose objects by depth, and the innermost one of each key.
+func groupDirectories(objects []Object) (levels [][]*directory, parents map[string]*directory) {
+	var byDepth []map[string]*directory
+	parents = map[string]*directory{}
+	for _, object := range objects {
+		var parent *directory
+		for depth, prefix := range slices.Collect(ListDirectories(object.Key)) {
+			if depth == len(byDepth) {
+				byDepth = append(byDepth, map[string]*directory{})
+			}
+			if byDepth[depth][prefix] == nil {
+				byDepth[depth][prefix] = &directory{prefix: prefix, parent: parent}
+			}
+			parent = byDepth[depth][prefix]
+		}
+		parents[object.Key] = parent
+	}
+	for _, level := range byDepth {
+		levels = append(levels, slices.Collect(maps.Values(level)))
+	}
+	return levels, parents
+}
+
+func (d *Deleter) fenceDirectory(ctx context.Context, target *directory) (err error) {
+	target.fence, err = d.Fence(ctx, target.prefix+ManifestName)
+	return err
+}
+
+// releaseDirectory deletes or ignores the manifest of target, or else sets keptBy. Its parent is already decided.
+func (d *Deleter) releaseDirectory(ctx context.Context, target *directory) error {
+	if (target.parent != nil) && (target.parent.keptBy != nil) {
+		target.keptBy = target.parent.keptBy
+		return nil
+	}
+	isReleased, err := d.releaseManifest(ctx, target.prefix+ManifestName, target.fence)
+	if !isReleased {
+		target.keptBy = target
+	}
+	return err
+}
+
+func (d *Deleter) releaseManifest(ctx context.Context, key string, fence *protocol.FenceResult) (bool, error) {
+	if fence.HasIntent {
+		return false, nil
+	}
+	if fence.Version == 0 {
+		return true, nil
+	}
+	manifest := Object{
+		Key: key, Version: fence.Version, RenewalIndex: fence.RenewalIndex,
+		ModifiedAt: time.UnixMilli(fence.ModifiedUnixMs),
+	}
+	action, err := d.SelectAction(ctx, manifest)
+	if (err != nil) || (action != DeleteManifest) {
+		return action == IgnoreManifest, err
+	}
+	return d.Delete(ctx, manifest)
+}
+
+// forEach calls process for the items concurrently, and starts no call after an error.
+func forEach[Item any](
+	parent context.Context, concurrency int, items []Item, process func(context.Context, Item) error,
+) error {
+	group, ctx := errgroup.WithContext(parent)
+	group.SetLimit(concurrency)
+	for _, item := range items {
+		group.Go(func() error {
+			err := ctx.Err()
+			if err != nil {
+				return err
+			}
+			return process(ctx, item)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,43 @@
+package metadata
+
+import (
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// authorizeFence is authorizeCommand for a FenceManifest. A caller that may store objects below the manifest's
+// directory learns whether a run encloses them, but needs a write grant on the manifest to abort its intent.
+func (s *Server) authorizeFence(view *clustermap.View, keyID string, command *protocol.Command) error {
+	if !runfence.IsManifestKey(command.Key) {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"a fence has the key %.200q, expected one named %s", command.Key, runfence.ManifestName)
+	}
+	_, err := s.authorizeBucket(view, keyID, command.BucketId, clustermap.Write, clustermap.RequireKey(command.Key))
+	if (err == nil) || (protocol.GetCode(err) != protocol.Code_PERMISSION_DENIED) {
+		return err
+	}
+	command.GetFenceManifest().KeepsIntent = true
+	directory := command.Key[:len(command.Key)-len(runfence.ManifestName)]
+	_, err = s.authorizeBucket(view, keyID, command.BucketId, clustermap.Create, clustermap.RequireAnyKey(directory))
+	return err
+}
+
+// checkRunCommand compares the fields of package runfence's protocol with the leader's map.
+func (s *Server) checkRunCommand(view *clustermap.View, command *protocol.Command) error {
+	switch command.Operation.(type) {
+	case *protocol.Command_OpenIntent, *protocol.Command_RenewVersion, *protocol.Command_FenceManifest:
+		// The sender's map has Revision3.
+		if view.Settings().Revision < protocol.Revision3 {
+			s.options.Router.PromptRefresh()
+			return protocol.Errorf(protocol.Code_STALE_MAP,
+				"the leader's map has revision %d, expected %d", view.Settings().Revision, protocol.Revision3)
+		}
+	}
+	// A client or gateway of v0.3.0 changes the rules without a SyncBucket.
+	err := command.CheckExpiryEpoch(view.Bucket(command.BucketId).GetEpoch())
+	if err != nil {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// These are the shard's parts of the protocol of package runfence. An intent is identified by a log index, and
+// Object.renewal_index only grows, so a condition on either that has failed once fails for good.
+
+func validateRunCommand(command *protocol.Command) error {
+	if command.Revision < protocol.Revision3 {
+		return newInvalidError("intents, renewals and fences need v0.4.0 on every metadata server")
+	}
+	return nil
+}
+
+func (p keyspace) makeIntentKey(bucketID protocol.BucketID, key string) rowKey {
+	return p.makeKey(tableIntents).addBucketID(bucketID).addString(key)
+}
+
+// getIntent returns the open intent of the command's key, or nil. One from before a deletion of the bucket is void.
+func (t *transaction) getIntent() *row.Intent {
+	intent := &row.Intent{}
+	isFound := t.getRow(t.makeIntentKey(t.command.BucketId, t.command.Key), intent)
+	if !isFound || (intent.Index < t.getSealState().deletionIndex) {
+		return nil
+	}
+	return intent
+}
+
+func (t *transaction) deleteIntent() { t.deleteRow(t.makeIntentKey(t.command.BucketId, t.command.Key)) }
+
+func (t *transaction) applyOpenIntent() *protocol.Error {
+	err := t.checkBucket()
+	if err != nil {
+		return err
+	}
+	intent := t.getIntent()
+	if intent == nil {
+		intent = &row.Intent{Index: t.index}
+		timer := &row.Timer{BucketId: t.command.BucketId, Key: t.command.Key, IntentIndex: t.index}
+		t.startTimer(queueStageTimers, t.state.ShardTimeMs, t.index, timer)
+	}
+	intent.LastActiveMs = t.state.ShardTimeMs
+	t.setRow(t.makeIntentKey(t.command.BucketId, t.command.Key), intent)
+	t.result.IntentIndex = intent.Index
+	return nil
+}
+
+// expireIntentTimer aborts the timer's intent if it has been idle since before activeSinceMs.
+func (t *transaction) expireIntentTimer(timer *row.Timer, activeSinceMs uint64) {
+	key := t.makeIntentKey(timer.BucketId, timer.Key)
+	intent := &row.Intent{}
+	switch {
+	case !t.getRow(key, intent) || (intent.Index != timer.IntentIndex):
+	case intent.LastActiveMs >= activeSinceMs:
+		t.startTimer(queueStageTimers, intent.LastActiveMs, intent.Index, timer)
+	default:
+		t.deleteRow(key)
+	}
+}
+
+func (t *transaction) applyFenceManifest(request *protocol.FenceManifest) *protocol.Error {
+	err := t.checkBucket()
+	if err != nil {
+		return err
+	}
+	hasIntent := t.getIntent() != nil
+	if hasIntent && !request.KeepsIntent {
+		t.deleteIntent()
+	}
+	current := t.getVersion(t.command.BucketId, t.command.Key).GetObject()
+	t.result.Fence = &protocol.FenceResult{
+		HasIntent: hasIntent && request.KeepsIntent,
+		Version:   current.GetVersion(), RenewalIndex: current.GetRenewalIndex(),
+		ModifiedUnixMs: current.GetModifiedUnixMs(),
+	}
+	return nil
+}
+
+func (t *transaction) applyRenewVersion(request *protocol.RenewVersion) *protocol.Error {
+	current := t.getVersion(t.command.BucketId, t.command.Key)
+	if current == nil {
+		return cmp.Or(t.checkBucket(), newAbsentKeyError(t.command.Key))
+	}
+	if current.Object.Version != request.Version {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"key has version %d, expected %d", current.Object.Version, request.Version)
+	}
+	current.Object.RenewalIndex = t.index
+	current.Object.IsImmutable = current.Object.IsImmutable || request.MakesImmutable
+	t.setRow(t.makeVersionKey(t.command.BucketId, t.command.Key), current)
+	return nil
+}
+
+// meetsCondition is Condition.IsMet for the command's key, with the fields of Revision3. Below that revision they
+// hold, since the shard has applied no fence and no renewal. Both arguments may be nil.
+func (t *transaction) meetsCondition(condition *protocol.Condition, current *protocol.Object) bool {
+	if (condition != nil) && (t.getRevision() >= protocol.Revision3) {
+		if (condition.IfRenewalIndex != nil) && (*condition.IfRenewalIndex != current.GetRenewalIndex()) {
+			return false
+		}
+		if (condition.IfIntentIndex != 0) && (condition.IfIntentIndex != t.getIntent().GetIndex()) {
+			return false
+		}
+	}
+	return condition.IsMet(current)
+}
+
+// closeCommittedIntent follows the command's operation.
+func (t *transaction) closeCommittedIntent() {
+	condition := cmp.Or(t.command.GetCommit().GetCondition(), t.command.GetUndelete().GetCondition())
+	isCommitted := t.result.Outcome.GetVersion() == t.index
+	if (condition.GetIfIntentIndex() != 0) && isCommitted && (t.getRevision() >= protocol.Revision3) {
+		t.deleteIntent()
+	}
+}
+
+// applySyncBucket stops the passes over lifecycle rules that predate a change of the bucket.
+func (t *transaction) applySyncBucket(request *protocol.SyncBucket) {
+	epoch := request.GetMinBucketEpoch()
+	if (t.getRevision() >= protocol.Revision3) && (epoch > t.buckets[t.command.BucketId].GetMinExpiryEpoch()) {
+		t.updateBucket(t.command.BucketId, func(bucket *row.Bucket) { bucket.MinExpiryEpoch = epoch })
+	}
+}
+
+// checkExpiryEpoch precedes the command's operation.
+func (t *transaction) checkExpiryEpoch() *protocol.Error {
+	if (t.command.ExpiryEpoch == 0) || (t.getRevision() < protocol.Revision3) {
+		return nil
+	}
+	return t.command.CheckExpiryEpoch(t.buckets[t.command.BucketId].GetMinExpiryEpoch())
+}
