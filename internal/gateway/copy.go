@@ -138,7 +138,8 @@ func (c *call) storeCopy(
 	}
 	defer reader.Close()
 	source := reader.Info()
-	if (source.Bucket == c.bucket) && (source.Key == c.key) && !c.namesVersion(selected) {
+	isSelfCopy := (source.Bucket == c.bucket) && (source.Key == c.key)
+	if isSelfCopy && !c.namesVersion(selected) {
 		if !replacesMetadata && declared.algorithm == nil {
 			return client.ObjectInfo{}, apierror.InvalidRequest.Errorf(
 				"a copy of an object to itself must replace its metadata or its checksum",
@@ -159,6 +160,10 @@ func (c *call) storeCopy(
 	}
 	if !replacesTags {
 		options.Tags = source.Tags
+	}
+	if isSelfCopy && !replacesTags {
+		// The tags may change while the content is copied.
+		options.TagsSourceVersion = source.Version
 	}
 	declared.algorithm = cmp.Or(declared.algorithm, findChecksum(source.SystemMetadata).algorithm)
 	body, err := c.newContent(reader, source.Size, copyLimit, declared)

@@ -3,8 +3,11 @@ package gateway_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 // The order in which a map of several tags is encoded differs between the tries of a request.
@@ -56,5 +59,30 @@ func TestTaggingRefusesReusedInvocationIDAndDeleteMarker(t *testing.T) {
 		f.send("DELETE /runs/key?tagging&versionId="+markerID, nil).
 			requireError(http.StatusMethodNotAllowed, "MethodNotAllowed")
 		f.send("DELETE /runs/key?tagging&versionId=99999", nil).requireError(http.StatusNotFound, "NoSuchVersion")
+	})
+}
+
+func TestSelfCopyKeepsTagsThatChangedDuringIt(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.setVersioning("Enabled").requireOK()
+		for _, node := range f.cluster.ListNodes(config.RoleStorage) {
+			for _, gatewayNode := range f.cluster.ListNodes(config.RoleGateway) {
+				f.cluster.Network.SetDelay(node.Config.Name, gatewayNode.Config.Name, 20*time.Millisecond)
+			}
+		}
+		for _, namesVersion := range []bool{false, true} {
+			versionID := f.put("/runs/source", make([]byte, 64<<10), "X-Amz-Tagging: a=pending").getVersionID()
+			source := sourceHeader
+			if namesVersion {
+				source += "?versionId=" + versionID
+			}
+			result := make(chan reply)
+			go func() { result <- f.send("PUT /runs/source", nil, source, "X-Amz-Metadata-Directive: REPLACE") }()
+			time.Sleep(10 * time.Millisecond)
+			tagging := f.send("PUT /runs/source?tagging", []byte(passedTagging)).requireOK()
+			require.Equal(f, versionID, tagging.getVersionID())
+			(<-result).requireOK()
+			require.Equal(f, []string{"passed", "passed", "passed"}, f.getTagValues("/runs/source"))
+		}
 	})
 }
