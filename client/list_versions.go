@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -13,8 +15,10 @@ import (
 type ListVersionsOptions struct {
 	ListOptions
 	// StartAfterSequence, if set, starts the listing within the key StartAfter, at the entries with a lower Sequence.
-	// So the last entry's Key and Sequence continue a listing.
+	// A listing that continues so omits a version that is undeleted between two pages.
 	StartAfterSequence uint64
+	// Cursor replaces StartAfterSequence. The last entry's Key and VersionPage.Cursor continue a listing.
+	Cursor string
 }
 
 // VersionEntry is a version, a delete marker or, with IsPrefix, a common prefix.
@@ -34,9 +38,12 @@ type VersionEntry struct {
 type VersionPage struct {
 	Entries     []VersionEntry
 	IsTruncated bool
+	// Cursor is the position after the page, within the history of the last entry's key. It may be empty.
+	Cursor string
 }
 
 // ListVersions is List for current versions, retained versions and delete markers. A key's newest entry comes first.
+// A version that is undeleted during the listing comes out of order, and twice only if it has been undeleted before.
 func (c *Client) ListVersions(
 	ctx context.Context, bucket string, options ListVersionsOptions,
 ) iter.Seq2[VersionEntry, error] {
@@ -54,15 +61,26 @@ func (c *Client) ListVersionsPage(
 		if err != nil {
 			return err
 		}
+		cursor, err := options.parseCursor()
+		if err != nil {
+			return err
+		}
 		method := c.selectVersionsMethod()
-		startsInKey := (options.StartAfterSequence != 0) && (string(request.Start) == options.StartAfter+"\x00")
+		startsInKey := (cursor.endSequence != 0) && strings.HasPrefix(options.StartAfter, options.Prefix) &&
+			(string(request.Start) == options.StartAfter+"\x00")
 		if startsInKey && (method == protocol.Method_LIST_VERSIONS) {
 			request.Start = []byte(options.StartAfter)
-			request.EndSequence = options.StartAfterSequence
+			request.EndSequence = cursor.endSequence
+		} else {
+			cursor = historyCursor{}
 		}
 		entries, isTruncated, err := c.fetchListEntries(ctx, method, request)
 		if err == nil {
 			page, err = newVersionPage(bucket, entries, isTruncated)
+		}
+		if err == nil {
+			t := target{bucket, options.StartAfter, current}
+			page, err = c.completeVersionPage(ctx, t, cursor, page, int(request.Limit))
 		}
 		return err
 	})
@@ -73,7 +91,13 @@ func (c *Client) ListVersionsPage(
 func (c *Client) ListKeyVersions(ctx context.Context, bucket, key string, pageSize int) iter.Seq2[VersionEntry, error] {
 	return iterateVersions(ListVersionsOptions{}, func(options ListVersionsOptions) (page VersionPage, err error) {
 		err = c.runWithKey(ctx, "list versions of", bucket, key, func(t target) error {
-			page, err = c.fetchKeyVersions(ctx, t, pageSize, options.StartAfterSequence)
+			cursor, err := options.parseCursor()
+			if err == nil {
+				page, err = c.fetchKeyVersions(ctx, t, pageSize, cursor.endSequence)
+			}
+			if err == nil {
+				page, err = c.completeVersionPage(ctx, t, cursor, page, getPageSize(pageSize))
+			}
 			return err
 		})
 		return page, err
@@ -89,13 +113,14 @@ func (c *Client) fetchKeyVersions(ctx context.Context, t target, limit int, endS
 	request.Start = []byte(t.key)
 	request.EndSequence = endSequence
 	request.IsExactKey = true
+	method := c.selectVersionsMethod()
 	var response *protocol.ListObjectsResponse
 	callLeader := func(ctx context.Context, address string, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
 		if c.router.View().IsBucketDeleted(t.bucketID) {
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
 		}
 		response = &protocol.ListObjectsResponse{}
-		call := rpc.Request{Method: c.selectVersionsMethod(), Message: request, Response: response}
+		call := rpc.Request{Method: method, Message: request, Response: response}
 		_, err := c.router.Pool().Call(ctx, address, call)
 		return response.Redirects, err
 	}
@@ -105,11 +130,10 @@ func (c *Client) fetchKeyVersions(ctx context.Context, t target, limit int, endS
 	if err != nil {
 		return VersionPage{}, err
 	}
-	for index, entry := range response.Entries {
-		// LIST_OBJECTS ignores is_exact_key.
-		if entry.Key != t.key {
-			return newVersionPage(t.bucket, response.Entries[:index], false)
-		}
+	if method == protocol.Method_LIST_OBJECTS {
+		// It ignores is_exact_key, and a key has at most one entry.
+		isOtherKey := func(entry *protocol.ListEntry) bool { return entry.Key != t.key }
+		return newVersionPage(t.bucket, slices.DeleteFunc(response.Entries, isOtherKey), false)
 	}
 	return newVersionPage(t.bucket, response.Entries, response.IsTruncated)
 }
@@ -154,8 +178,9 @@ func iterateVersions(
 					return
 				}
 				options.StartAfter = entry.Key
-				options.StartAfterSequence = entry.Sequence
 			}
+			options.StartAfterSequence = 0
+			options.Cursor = page.Cursor
 			if !page.IsTruncated {
 				return
 			}

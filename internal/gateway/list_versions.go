@@ -5,19 +5,25 @@ import (
 	"encoding/xml"
 	"errors"
 	"math"
+	"slices"
+	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
+
+// cursorSeparator follows the sequence in a client.VersionPage.Cursor. No version ID contains it.
+const cursorSeparator = "-"
 
 type versionListing struct {
 	XMLName xml.Name `xml:"ListVersionsResult"`
 	listing
 	KeyMarker           exactText
-	VersionIDMarker     string           `xml:"VersionIdMarker"`
-	NextKeyMarker       exactText        `xml:",omitempty"`
-	NextVersionIDMarker client.VersionID `xml:"NextVersionIdMarker,omitempty"`
+	VersionIDMarker     string    `xml:"VersionIdMarker"`
+	NextKeyMarker       exactText `xml:",omitempty"`
+	NextVersionIDMarker string    `xml:"NextVersionIdMarker,omitempty"`
 	// Entries keeps versions and delete markers in one sequence, from which mc derives their order.
 	Entries []versionEntry
 }
@@ -77,29 +83,48 @@ func (c *call) listObjectVersions() error {
 		last := page.Entries[len(page.Entries)-1]
 		result.NextKeyMarker = encoding.encode(last.Key)
 		if !last.IsPrefix {
-			// Unlike a version ID, a sequence still marks a position after its entry has been deleted.
-			result.NextVersionIDMarker = cmp.Or(client.VersionID(last.Sequence), client.NullVersionID)
+			result.NextVersionIDMarker = c.selectVersionMarker(page)
 		}
 	}
 	return c.writeXML(result)
 }
 
+// selectVersionMarker returns the page's cursor or, for gateways of v0.3.0, the sequence at which that begins.
+// Unlike a version ID, both still mark a position after their entry has been deleted.
+func (c *call) selectVersionMarker(page client.VersionPage) string {
+	refusesCursor := func(node *protocol.Node) bool {
+		isServing := !node.IsDown && (node.State != protocol.State_STATE_REMOVED)
+		return isServing && (node.Role == protocol.Role_ROLE_GATEWAY) && (node.Revision < protocol.Revision3)
+	}
+	if slices.ContainsFunc(c.Router.View().Nodes(), refusesCursor) {
+		sequence, _, _ := strings.Cut(page.Cursor, cursorSeparator)
+		return cmp.Or(sequence, client.NullVersionID.String())
+	}
+	return cmp.Or(page.Cursor, client.NullVersionID.String())
+}
+
 func (c *call) fetchVersionPage(options client.ListOptions, markerText string) (client.VersionPage, error) {
-	marker, err := parseVersionID(markerText)
+	versionOptions := client.ListVersionsOptions{ListOptions: options}
+	var marker client.VersionID
+	var err error
+	if strings.Contains(markerText, cursorSeparator) {
+		versionOptions.Cursor = markerText
+	} else {
+		marker, err = parseVersionID(markerText)
+	}
 	if err != nil {
 		return client.VersionPage{}, err
 	}
-	if (marker != 0) && (options.StartAfter == "") {
+	if (markerText != "") && (options.StartAfter == "") {
 		return client.VersionPage{}, apierror.InvalidArgument.Errorf("version-id-marker requires key-marker")
 	}
 	if options.Limit == 0 {
 		return client.VersionPage{}, c.requireBucket()
 	}
-	sequence, err := c.findMarkerSequence(options.StartAfter, marker)
+	versionOptions.StartAfterSequence, err = c.findMarkerSequence(options.StartAfter, marker)
 	if err != nil {
 		return client.VersionPage{}, err
 	}
-	versionOptions := client.ListVersionsOptions{ListOptions: options, StartAfterSequence: sequence}
 	return c.Client.ListVersionsPage(c.ctx, c.bucket, versionOptions)
 }
 
