@@ -11,9 +11,9 @@ import (
 
 var approvedTags = map[string]string{"state": "approved"}
 
-func (f *fixture) getTags(key string, versionID client.VersionID) map[string]string {
+func (f *fixture) getTags(versionID client.VersionID) map[string]string {
 	f.t.Helper()
-	info, err := f.store.StatWithOptions(f.ctx, bucket, key, client.StatOptions{VersionID: versionID})
+	info, err := f.store.StatWithOptions(f.ctx, bucket, "key", client.StatOptions{VersionID: versionID})
 	require.NoError(f.t, err)
 	return info.Tags
 }
@@ -38,8 +38,8 @@ func TestTagsSurviveConcurrentOverwrite(t *testing.T) {
 			_, err := other.Put(f.ctx, bucket, "key", newStream(nil), client.PutOptions{})
 			require.NoError(t, err)
 		}))
-		require.Equal(t, approvedTags, f.getTags("key", first.VersionID))
-		require.Empty(t, f.getTags("key", 0))
+		require.Equal(t, approvedTags, f.getTags(first.VersionID))
+		require.Empty(t, f.getTags(0))
 	})
 }
 
@@ -53,7 +53,7 @@ func TestVersionTagsSurviveConcurrentUndelete(t *testing.T) {
 			_, err := other.Undelete(f.ctx, bucket, "key", client.UndeleteOptions{})
 			require.NoError(t, err)
 		}))
-		require.Equal(t, approvedTags, f.getTags("key", versionID))
+		require.Equal(t, approvedTags, f.getTags(versionID))
 	})
 }
 
@@ -66,8 +66,8 @@ func TestTagsBelowRevision3FailIfKeyChanges(t *testing.T) {
 			require.NoError(t, err)
 		})
 		require.ErrorIs(t, err, client.ErrUnavailable)
-		require.Equal(t, approvedTags, f.getTags("key", 0))
+		require.Equal(t, approvedTags, f.getTags(0))
 		require.NoError(t, clearTags())
-		require.Empty(t, f.getTags("key", 0))
+		require.Empty(t, f.getTags(0))
 	})
 }
