@@ -277,9 +277,9 @@ func TestRemovedReplicaAnswersPending(t *testing.T) {
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	r := newReplica(t)
-	r.shard.state.FormatVersion = 4
+	r.shard.state.FormatVersion = 5
 	r.applyTick(0)
-	require.ErrorContains(t, r.shard.Load(r.db), "format version is 4, expected 1 to 3")
+	require.ErrorContains(t, r.shard.Load(r.db), "format version is 5, expected 1 to 4")
 }
 
 func TestRevisionNeverDecreases(t *testing.T) {
@@ -294,10 +294,10 @@ func TestRevisionNeverDecreases(t *testing.T) {
 func TestUnknownCommandRevisionStopsTheReplica(t *testing.T) {
 	r := newReplica(t)
 	command := r.newPut("key")
-	r.revision = 3
+	r.revision = 4
 	entry := r.encodeCommand(command)
 	// A leader refuses to propose it, so only a newer release can put it in the log.
-	require.ErrorContains(t, ValidateCommand(command), "revision 3")
+	require.ErrorContains(t, ValidateCommand(command), "revision 4")
 	batch := r.db.NewIndexedBatch()
 	defer batch.Close()
 	_, err := r.shard.Apply(batch, 1000, entry)
