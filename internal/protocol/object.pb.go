@@ -654,6 +654,8 @@ type Outcome struct {
 	ViolatesRetention bool `protobuf:"varint,13,opt,name=violates_retention,json=violatesRetention,proto3" json:"violates_retention,omitempty"`
 	// The write's own condition held, but the key has a version and the command has is_create_only.
 	LacksWriteGrant bool `protobuf:"varint,80,opt,name=lacks_write_grant,json=lacksWriteGrant,proto3" json:"lacks_write_grant,omitempty"`
+	// Only with kind UNRECORDED: the commit must be repeated with a Comparison of previous_version.
+	NeedsComparison bool `protobuf:"varint,100,opt,name=needs_comparison,json=needsComparison,proto3" json:"needs_comparison,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -761,6 +763,13 @@ func (x *Outcome) GetViolatesRetention() bool {
 func (x *Outcome) GetLacksWriteGrant() bool {
 	if x != nil {
 		return x.LacksWriteGrant
+	}
+	return false
+}
+
+func (x *Outcome) GetNeedsComparison() bool {
+	if x != nil {
+		return x.NeedsComparison
 	}
 	return false
 }
@@ -1031,7 +1040,7 @@ const file_object_proto_rawDesc = "" +
 	"\x11_if_renewal_index\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xc3\x03\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xee\x03\n" +
 	"\aOutcome\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.cpstore.OutcomeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
@@ -1045,7 +1054,8 @@ const file_object_proto_rawDesc = "" +
 	"\x10is_delete_marker\x18\v \x01(\bR\x0eisDeleteMarker\x12,\n" +
 	"\x12is_version_missing\x18\f \x01(\bR\x10isVersionMissing\x12-\n" +
 	"\x12violates_retention\x18\r \x01(\bR\x11violatesRetention\x12*\n" +
-	"\x11lacks_write_grant\x18P \x01(\bR\x0flacksWriteGrant\"\xdb\x01\n" +
+	"\x11lacks_write_grant\x18P \x01(\bR\x0flacksWriteGrant\x12)\n" +
+	"\x10needs_comparison\x18d \x01(\bR\x0fneedsComparison\"\xdb\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\x12\x12\n" +

@@ -245,6 +245,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.IsVersionMissing = m.IsVersionMissing
 	r.ViolatesRetention = m.ViolatesRetention
 	r.LacksWriteGrant = m.LacksWriteGrant
+	r.NeedsComparison = m.NeedsComparison
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -639,6 +640,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 		return false
 	}
 	if this.LacksWriteGrant != that.LacksWriteGrant {
+		return false
+	}
+	if this.NeedsComparison != that.NeedsComparison {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1279,6 +1283,18 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsComparison {
+		i--
+		if m.NeedsComparison {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LacksWriteGrant {
 		i--
 		if m.LacksWriteGrant {
@@ -1778,6 +1794,9 @@ func (m *Outcome) SizeVT() (n int) {
 		n += 2
 	}
 	if m.LacksWriteGrant {
+		n += 3
+	}
+	if m.NeedsComparison {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3707,6 +3726,26 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksWriteGrant = bool(v != 0)
+		case 100:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsComparison", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsComparison = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

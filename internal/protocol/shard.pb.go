@@ -1121,8 +1121,10 @@ type Commit struct {
 	Receipt []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// From Revision3: if this is the key's present version, its tags replace those of object.
 	TagsSourceVersion uint64 `protobuf:"varint,30,opt,name=tags_source_version,json=tagsSourceVersion,proto3" json:"tags_source_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set by a writer that can make a Comparison. From Revision3, its CRC then does not prove equal content.
+	Comparison    *Comparison `protobuf:"bytes,100,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
@@ -1218,6 +1220,67 @@ func (x *Commit) GetTagsSourceVersion() uint64 {
 	return 0
 }
 
+func (x *Commit) GetComparison() *Comparison {
+	if x != nil {
+		return x.Comparison
+	}
+	return nil
+}
+
+// Comparison is the result of hashing a stored version at the part boundaries of a commit's object.
+type Comparison struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 if no version has been read.
+	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	IsEqual       bool   `protobuf:"varint,2,opt,name=is_equal,json=isEqual,proto3" json:"is_equal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Comparison) Reset() {
+	*x = Comparison{}
+	mi := &file_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Comparison) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Comparison) ProtoMessage() {}
+
+func (x *Comparison) ProtoReflect() protoreflect.Message {
+	mi := &file_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
+func (*Comparison) Descriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Comparison) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Comparison) GetIsEqual() bool {
+	if x != nil {
+		return x.IsEqual
+	}
+	return false
+}
+
 // Delete removes the current version. Without a condition, deleting an absent key commits.
 type Delete struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1229,7 +1292,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1304,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1317,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delete) GetWrite() *Write {
@@ -1281,7 +1344,7 @@ type ResolveWrite struct {
 
 func (x *ResolveWrite) Reset() {
 	*x = ResolveWrite{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1356,7 @@ func (x *ResolveWrite) String() string {
 func (*ResolveWrite) ProtoMessage() {}
 
 func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1369,7 @@ func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveWrite.ProtoReflect.Descriptor instead.
 func (*ResolveWrite) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResolveWrite) GetWrite() *Write {
@@ -1325,7 +1388,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1400,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1413,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CreateUpload) GetUpload() *Upload {
@@ -1372,7 +1435,7 @@ type AttachAttempt struct {
 
 func (x *AttachAttempt) Reset() {
 	*x = AttachAttempt{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1447,7 @@ func (x *AttachAttempt) String() string {
 func (*AttachAttempt) ProtoMessage() {}
 
 func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1460,7 @@ func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachAttempt.ProtoReflect.Descriptor instead.
 func (*AttachAttempt) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AttachAttempt) GetUploadId() []byte {
@@ -1432,7 +1495,7 @@ type FinishPart struct {
 
 func (x *FinishPart) Reset() {
 	*x = FinishPart{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1444,7 +1507,7 @@ func (x *FinishPart) String() string {
 func (*FinishPart) ProtoMessage() {}
 
 func (x *FinishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1457,7 +1520,7 @@ func (x *FinishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishPart.ProtoReflect.Descriptor instead.
 func (*FinishPart) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FinishPart) GetUploadId() []byte {
@@ -1485,7 +1548,7 @@ type RenewUpload struct {
 
 func (x *RenewUpload) Reset() {
 	*x = RenewUpload{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1560,7 @@ func (x *RenewUpload) String() string {
 func (*RenewUpload) ProtoMessage() {}
 
 func (x *RenewUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1573,7 @@ func (x *RenewUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewUpload.ProtoReflect.Descriptor instead.
 func (*RenewUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RenewUpload) GetUploadId() []byte {
@@ -1536,7 +1599,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1611,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1624,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AbortUpload) GetUploadId() []byte {
@@ -1590,7 +1653,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1665,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1678,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SetTags) GetVersion() uint64 {
@@ -1676,7 +1739,7 @@ type ExtendRead struct {
 
 func (x *ExtendRead) Reset() {
 	*x = ExtendRead{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1751,7 @@ func (x *ExtendRead) String() string {
 func (*ExtendRead) ProtoMessage() {}
 
 func (x *ExtendRead) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1764,7 @@ func (x *ExtendRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRead.ProtoReflect.Descriptor instead.
 func (*ExtendRead) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExtendRead) GetVersion() uint64 {
@@ -1744,7 +1807,7 @@ type AbortAttempts struct {
 
 func (x *AbortAttempts) Reset() {
 	*x = AbortAttempts{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1819,7 @@ func (x *AbortAttempts) String() string {
 func (*AbortAttempts) ProtoMessage() {}
 
 func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1832,7 @@ func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortAttempts.ProtoReflect.Descriptor instead.
 func (*AbortAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AbortAttempts) GetAttemptIds() [][]byte {
@@ -1800,7 +1863,7 @@ type ReplaceFragments struct {
 
 func (x *ReplaceFragments) Reset() {
 	*x = ReplaceFragments{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1875,7 @@ func (x *ReplaceFragments) String() string {
 func (*ReplaceFragments) ProtoMessage() {}
 
 func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1888,7 @@ func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceFragments.ProtoReflect.Descriptor instead.
 func (*ReplaceFragments) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplaceFragments) GetExpected() *Stripe {
@@ -1868,7 +1931,7 @@ type SealBucket struct {
 
 func (x *SealBucket) Reset() {
 	*x = SealBucket{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1880,7 +1943,7 @@ func (x *SealBucket) String() string {
 func (*SealBucket) ProtoMessage() {}
 
 func (x *SealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1893,7 +1956,7 @@ func (x *SealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealBucket.ProtoReflect.Descriptor instead.
 func (*SealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SealBucket) GetGeneration() uint64 {
@@ -1925,7 +1988,7 @@ type SyncBucket struct {
 
 func (x *SyncBucket) Reset() {
 	*x = SyncBucket{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2000,7 @@ func (x *SyncBucket) String() string {
 func (*SyncBucket) ProtoMessage() {}
 
 func (x *SyncBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2013,7 @@ func (x *SyncBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncBucket.ProtoReflect.Descriptor instead.
 func (*SyncBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SyncBucket) GetMinPolicyEpoch() uint64 {
@@ -1976,7 +2039,7 @@ type UnsealBucket struct {
 
 func (x *UnsealBucket) Reset() {
 	*x = UnsealBucket{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1988,7 +2051,7 @@ func (x *UnsealBucket) String() string {
 func (*UnsealBucket) ProtoMessage() {}
 
 func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2001,7 +2064,7 @@ func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsealBucket.ProtoReflect.Descriptor instead.
 func (*UnsealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UnsealBucket) GetGeneration() uint64 {
@@ -2027,7 +2090,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2102,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2115,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Tick) GetPreviousIndex() uint64 {
@@ -2114,7 +2177,7 @@ type FenceDisks struct {
 
 func (x *FenceDisks) Reset() {
 	*x = FenceDisks{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2189,7 @@ func (x *FenceDisks) String() string {
 func (*FenceDisks) ProtoMessage() {}
 
 func (x *FenceDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2202,7 @@ func (x *FenceDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceDisks.ProtoReflect.Descriptor instead.
 func (*FenceDisks) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *FenceDisks) GetDrainingDiskIds() []DiskID {
@@ -2181,7 +2244,7 @@ type AcknowledgeDeletes struct {
 
 func (x *AcknowledgeDeletes) Reset() {
 	*x = AcknowledgeDeletes{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2256,7 @@ func (x *AcknowledgeDeletes) String() string {
 func (*AcknowledgeDeletes) ProtoMessage() {}
 
 func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2269,7 @@ func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletes.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AcknowledgeDeletes) GetDiskIds() []DiskID {
@@ -2234,7 +2297,7 @@ type IndexAttempts struct {
 
 func (x *IndexAttempts) Reset() {
 	*x = IndexAttempts{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2246,7 +2309,7 @@ func (x *IndexAttempts) String() string {
 func (*IndexAttempts) ProtoMessage() {}
 
 func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2259,7 +2322,7 @@ func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAttempts.ProtoReflect.Descriptor instead.
 func (*IndexAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *IndexAttempts) GetEndUnixMs() int64 {
@@ -2280,7 +2343,7 @@ type CompactIndex struct {
 
 func (x *CompactIndex) Reset() {
 	*x = CompactIndex{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2355,7 @@ func (x *CompactIndex) String() string {
 func (*CompactIndex) ProtoMessage() {}
 
 func (x *CompactIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2368,7 @@ func (x *CompactIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactIndex.ProtoReflect.Descriptor instead.
 func (*CompactIndex) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CompactIndex) GetDiskId() DiskID {
@@ -2336,7 +2399,7 @@ type RecordAudits struct {
 
 func (x *RecordAudits) Reset() {
 	*x = RecordAudits{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2411,7 @@ func (x *RecordAudits) String() string {
 func (*RecordAudits) ProtoMessage() {}
 
 func (x *RecordAudits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2424,7 @@ func (x *RecordAudits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAudits.ProtoReflect.Descriptor instead.
 func (*RecordAudits) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecordAudits) GetAuditedDisks() []*AuditedDisk {
@@ -2396,7 +2459,7 @@ type AuditedDisk struct {
 
 func (x *AuditedDisk) Reset() {
 	*x = AuditedDisk{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2471,7 @@ func (x *AuditedDisk) String() string {
 func (*AuditedDisk) ProtoMessage() {}
 
 func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2484,7 @@ func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedDisk.ProtoReflect.Descriptor instead.
 func (*AuditedDisk) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AuditedDisk) GetDiskId() DiskID {
@@ -2475,7 +2538,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2487,7 +2550,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2500,7 +2563,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LookupRequest) GetBucketId() BucketID {
@@ -2626,7 +2689,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2638,7 +2701,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2651,7 +2714,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LookupResponse) GetObject() *Object {
@@ -2777,7 +2840,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\x122\n" +
 	"\x15replaced_null_version\x18\x04 \x01(\x04R\x13replacedNullVersion\x12\"\n" +
 	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\x12+\n" +
-	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\"\xdf\x02\n" +
+	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\"\x94\x03\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -2788,7 +2851,14 @@ const file_shard_proto_rawDesc = "" +
 	"\tupload_id\x18\x06 \x01(\fR\buploadId\x12#\n" +
 	"\x05parts\x18\a \x03(\v2\r.cpstore.PartR\x05parts\x12\x18\n" +
 	"\areceipt\x18\b \x01(\fR\areceipt\x12.\n" +
-	"\x13tags_source_version\x18\x1e \x01(\x04R\x11tagsSourceVersion\"`\n" +
+	"\x13tags_source_version\x18\x1e \x01(\x04R\x11tagsSourceVersion\x123\n" +
+	"\n" +
+	"comparison\x18d \x01(\v2\x13.cpstore.ComparisonR\n" +
+	"comparison\"A\n" +
+	"\n" +
+	"Comparison\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
+	"\bis_equal\x18\x02 \x01(\bR\aisEqual\"`\n" +
 	"\x06Delete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"4\n" +
@@ -2924,7 +2994,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_shard_proto_goTypes = []any{
 	(ReadStep)(0),              // 0: cpstore.ReadStep
 	(*Command)(nil),            // 1: cpstore.Command
@@ -2936,102 +3006,104 @@ var file_shard_proto_goTypes = []any{
 	(*BucketStamp)(nil),        // 7: cpstore.BucketStamp
 	(*CommandResult)(nil),      // 8: cpstore.CommandResult
 	(*Commit)(nil),             // 9: cpstore.Commit
-	(*Delete)(nil),             // 10: cpstore.Delete
-	(*ResolveWrite)(nil),       // 11: cpstore.ResolveWrite
-	(*CreateUpload)(nil),       // 12: cpstore.CreateUpload
-	(*AttachAttempt)(nil),      // 13: cpstore.AttachAttempt
-	(*FinishPart)(nil),         // 14: cpstore.FinishPart
-	(*RenewUpload)(nil),        // 15: cpstore.RenewUpload
-	(*AbortUpload)(nil),        // 16: cpstore.AbortUpload
-	(*SetTags)(nil),            // 17: cpstore.SetTags
-	(*ExtendRead)(nil),         // 18: cpstore.ExtendRead
-	(*AbortAttempts)(nil),      // 19: cpstore.AbortAttempts
-	(*ReplaceFragments)(nil),   // 20: cpstore.ReplaceFragments
-	(*SealBucket)(nil),         // 21: cpstore.SealBucket
-	(*SyncBucket)(nil),         // 22: cpstore.SyncBucket
-	(*UnsealBucket)(nil),       // 23: cpstore.UnsealBucket
-	(*Tick)(nil),               // 24: cpstore.Tick
-	(*FenceDisks)(nil),         // 25: cpstore.FenceDisks
-	(*AcknowledgeDeletes)(nil), // 26: cpstore.AcknowledgeDeletes
-	(*IndexAttempts)(nil),      // 27: cpstore.IndexAttempts
-	(*CompactIndex)(nil),       // 28: cpstore.CompactIndex
-	(*RecordAudits)(nil),       // 29: cpstore.RecordAudits
-	(*AuditedDisk)(nil),        // 30: cpstore.AuditedDisk
-	(*LookupRequest)(nil),      // 31: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 32: cpstore.LookupResponse
-	(*RetentionPolicy)(nil),    // 33: cpstore.RetentionPolicy
-	(*Caller)(nil),             // 34: cpstore.Caller
-	(*Undelete)(nil),           // 35: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 36: cpstore.DeleteVersion
-	(*Error)(nil),              // 37: cpstore.Error
-	(*Outcome)(nil),            // 38: cpstore.Outcome
-	(*Write)(nil),              // 39: cpstore.Write
-	(*Condition)(nil),          // 40: cpstore.Condition
-	(*Object)(nil),             // 41: cpstore.Object
-	(*Stripe)(nil),             // 42: cpstore.Stripe
-	(*Part)(nil),               // 43: cpstore.Part
-	(*Upload)(nil),             // 44: cpstore.Upload
-	(*LookupRoute)(nil),        // 45: cpstore.LookupRoute
+	(*Comparison)(nil),         // 10: cpstore.Comparison
+	(*Delete)(nil),             // 11: cpstore.Delete
+	(*ResolveWrite)(nil),       // 12: cpstore.ResolveWrite
+	(*CreateUpload)(nil),       // 13: cpstore.CreateUpload
+	(*AttachAttempt)(nil),      // 14: cpstore.AttachAttempt
+	(*FinishPart)(nil),         // 15: cpstore.FinishPart
+	(*RenewUpload)(nil),        // 16: cpstore.RenewUpload
+	(*AbortUpload)(nil),        // 17: cpstore.AbortUpload
+	(*SetTags)(nil),            // 18: cpstore.SetTags
+	(*ExtendRead)(nil),         // 19: cpstore.ExtendRead
+	(*AbortAttempts)(nil),      // 20: cpstore.AbortAttempts
+	(*ReplaceFragments)(nil),   // 21: cpstore.ReplaceFragments
+	(*SealBucket)(nil),         // 22: cpstore.SealBucket
+	(*SyncBucket)(nil),         // 23: cpstore.SyncBucket
+	(*UnsealBucket)(nil),       // 24: cpstore.UnsealBucket
+	(*Tick)(nil),               // 25: cpstore.Tick
+	(*FenceDisks)(nil),         // 26: cpstore.FenceDisks
+	(*AcknowledgeDeletes)(nil), // 27: cpstore.AcknowledgeDeletes
+	(*IndexAttempts)(nil),      // 28: cpstore.IndexAttempts
+	(*CompactIndex)(nil),       // 29: cpstore.CompactIndex
+	(*RecordAudits)(nil),       // 30: cpstore.RecordAudits
+	(*AuditedDisk)(nil),        // 31: cpstore.AuditedDisk
+	(*LookupRequest)(nil),      // 32: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 33: cpstore.LookupResponse
+	(*RetentionPolicy)(nil),    // 34: cpstore.RetentionPolicy
+	(*Caller)(nil),             // 35: cpstore.Caller
+	(*Undelete)(nil),           // 36: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 37: cpstore.DeleteVersion
+	(*Error)(nil),              // 38: cpstore.Error
+	(*Outcome)(nil),            // 39: cpstore.Outcome
+	(*Write)(nil),              // 40: cpstore.Write
+	(*Condition)(nil),          // 41: cpstore.Condition
+	(*Object)(nil),             // 42: cpstore.Object
+	(*Stripe)(nil),             // 43: cpstore.Stripe
+	(*Part)(nil),               // 44: cpstore.Part
+	(*Upload)(nil),             // 45: cpstore.Upload
+	(*LookupRoute)(nil),        // 46: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	7,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	33, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
-	34, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
+	34, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
+	35, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
 	9,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
-	10, // 4: cpstore.Command.delete:type_name -> cpstore.Delete
-	11, // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	12, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	13, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	14, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	15, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	16, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	17, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	35, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	36, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	11, // 4: cpstore.Command.delete:type_name -> cpstore.Delete
+	12, // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	13, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	14, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	15, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	16, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	17, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	18, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	36, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	37, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
 	2,  // 14: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
 	3,  // 15: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
 	4,  // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
-	18, // 17: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	19, // 18: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	20, // 19: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	21, // 20: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	23, // 21: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	24, // 22: cpstore.Command.tick:type_name -> cpstore.Tick
-	25, // 23: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	26, // 24: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	22, // 25: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	27, // 26: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	28, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	29, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	19, // 17: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	20, // 18: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	21, // 19: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	22, // 20: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	24, // 21: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	25, // 22: cpstore.Command.tick:type_name -> cpstore.Tick
+	26, // 23: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	27, // 24: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	23, // 25: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	28, // 26: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	29, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	30, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
 	6,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	37, // 30: cpstore.CommandResult.error:type_name -> cpstore.Error
-	38, // 31: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	32, // 32: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	38, // 30: cpstore.CommandResult.error:type_name -> cpstore.Error
+	39, // 31: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	33, // 32: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
 	5,  // 33: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	39, // 34: cpstore.Commit.write:type_name -> cpstore.Write
-	40, // 35: cpstore.Commit.condition:type_name -> cpstore.Condition
-	41, // 36: cpstore.Commit.object:type_name -> cpstore.Object
-	42, // 37: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	43, // 38: cpstore.Commit.parts:type_name -> cpstore.Part
-	39, // 39: cpstore.Delete.write:type_name -> cpstore.Write
-	40, // 40: cpstore.Delete.condition:type_name -> cpstore.Condition
-	39, // 41: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	44, // 42: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	42, // 43: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	43, // 44: cpstore.FinishPart.part:type_name -> cpstore.Part
-	39, // 45: cpstore.SetTags.write:type_name -> cpstore.Write
-	42, // 46: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	30, // 47: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	0,  // 48: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	41, // 49: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	42, // 50: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	43, // 51: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	45, // 52: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	40, // 34: cpstore.Commit.write:type_name -> cpstore.Write
+	41, // 35: cpstore.Commit.condition:type_name -> cpstore.Condition
+	42, // 36: cpstore.Commit.object:type_name -> cpstore.Object
+	43, // 37: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	44, // 38: cpstore.Commit.parts:type_name -> cpstore.Part
+	10, // 39: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	40, // 40: cpstore.Delete.write:type_name -> cpstore.Write
+	41, // 41: cpstore.Delete.condition:type_name -> cpstore.Condition
+	40, // 42: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	45, // 43: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	43, // 44: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	44, // 45: cpstore.FinishPart.part:type_name -> cpstore.Part
+	40, // 46: cpstore.SetTags.write:type_name -> cpstore.Write
+	43, // 47: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	31, // 48: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	0,  // 49: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	42, // 50: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	43, // 51: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	44, // 52: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	46, // 53: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3077,7 +3149,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
