@@ -301,7 +301,7 @@ func TestUnknownCommandRevisionStopsTheReplica(t *testing.T) {
 	batch := r.db.NewIndexedBatch()
 	defer batch.Close()
 	_, err := r.shard.Apply(batch, 1000, entry)
-	require.ErrorContains(t, err, "revision 3")
+	require.ErrorContains(t, err, "revision 4")
 }
 
 // FuzzApply applies an arbitrary entry to a shard with an object and an open upload.
