@@ -27,7 +27,7 @@ head -c 67108865 /dev/urandom >"$directory/block"
 (while cat "$directory/block"; do :; done) | head -c "$byte_count" >"$directory/source" || [[ $(stat -c %s "$directory/source") == "$byte_count" ]]
 "$cpstore" bucket create stream >/dev/null
 time_cpstore "put file" put "$directory/source" stream/file >/dev/null
-dd if="$directory/source" bs=1M status=none | time_cpstore "put pipe" put - stream/pipe >/dev/null
+dd if="$directory/source" bs=1M status=none | time_cpstore "put pipe" put - stream/pipe --trust-eof >/dev/null
 time_cpstore "get file" get stream/pipe "$directory/copy" >/dev/null
 cmp "$directory/source" "$directory/copy"
 rm "$directory/copy"

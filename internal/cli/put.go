@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"os"
 	"os/exec"
 	"strconv"
@@ -17,8 +18,9 @@ import (
 
 type putCommand struct {
 	*application
-	options client.PutOptions
-	isExec  bool
+	options   client.PutOptions
+	isExec    bool
+	trustsEOF bool
 }
 
 func (a *application) newPutCommand() *cobra.Command {
@@ -27,7 +29,7 @@ func (a *application) newPutCommand() *cobra.Command {
 		Use:   "put FILE|- BUCKET/KEY",
 		Short: "Store a file, standard input or a command's output as an object",
 		Long: "Store a file, standard input or a command's output as an object.\n" +
-			"The end of a pipe does not show whether its producer failed.\n" +
+			"The end of a pipe does not show whether its producer failed, so a pipe needs --size or --trust-eof.\n" +
 			"With --exec or --size, a failure commits nothing.",
 		Example: "  cpstore put reads.bam runs/42/reads.bam --if-absent\n" +
 			"  cpstore put --exec runs/42/sorted.bam -- samtools sort reads.bam",
@@ -35,6 +37,10 @@ func (a *application) newPutCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if p.isExec {
 				return a.runOnObject(0, p.putObject)(command, arguments)
+			}
+			err := p.checkSourceEnd(arguments[0])
+			if err != nil {
+				return err
 			}
 			return a.runOnObject(1, p.putObject)(command, arguments)
 		},
@@ -46,6 +52,7 @@ func (a *application) newPutCommand() *cobra.Command {
 	flags.Func("metadata", "user metadata as `NAME=VALUE`; repeatable", p.addMetadata)
 	flags.Func("size", "fail unless the input has exactly `N` bytes", p.setSize)
 	flags.BoolVar(&p.isExec, "exec", false, "take BUCKET/KEY -- COMMAND..., and store its output if it exits with 0")
+	flags.BoolVar(&p.trustsEOF, "trust-eof", false, "commit at the end of a pipe, even if its producer has failed")
 	command.MarkFlagsMutuallyExclusive("if-absent", "if-version")
 	return command
 }
@@ -59,6 +66,31 @@ func (p *putCommand) validateArguments(command *cobra.Command, arguments []strin
 		return errors.New("--exec expects BUCKET/KEY -- COMMAND [ARGUMENT...]")
 	}
 	return nil
+}
+
+// checkSourceEnd refuses a source whose end does not show that the content is complete.
+func (p *putCommand) checkSourceEnd(path string) error {
+	if p.options.HasSize || p.trustsEOF || !p.isPipeOrSocket(path) {
+		return nil
+	}
+	return newUsageError("the input %q is a pipe or socket, whose end does not show whether its producer failed: "+
+		"declare its length with --size, run the producer with --exec, or accept partial output with --trust-eof", path)
+}
+
+// isPipeOrSocket does not open path, which would block on a FIFO. The put reports a source that cannot be read.
+func (p *putCommand) isPipeOrSocket(path string) bool {
+	var info fs.FileInfo
+	var err error
+	if path == standardStreamPath {
+		file, isFile := p.stdin.(*os.File)
+		if !isFile {
+			return false
+		}
+		info, err = file.Stat()
+	} else {
+		info, err = os.Stat(path)
+	}
+	return (err == nil) && (info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0)
 }
 
 // addMetadata takes everything after the first "=" literally.

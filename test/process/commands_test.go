@@ -41,7 +41,7 @@ func TestObjectCommands(t *testing.T) {
 	})
 
 	t.Run("ranges", func(t *testing.T) {
-		require.Zero(t, cluster.Run(strings.NewReader("0123456789"), "put", "-", "runs/digits").ExitCode)
+		require.Zero(t, cluster.Run(strings.NewReader("0123456789"), "put", "-", "runs/digits", "--trust-eof").ExitCode)
 		for byteRange, expected := range map[string]string{
 			"0-0": "0", "2-4": "234", "7-": "789", "-2": "89", "8-100": "89",
 		} {
@@ -78,7 +78,7 @@ func TestObjectCommands(t *testing.T) {
 	})
 
 	t.Run("listing keeps control characters out of the terminal", func(t *testing.T) {
-		require.Zero(t, cluster.Run(strings.NewReader(""), "put", "-", "runs/a/b/\x1b[2J\n").ExitCode)
+		require.Zero(t, cluster.Run(strings.NewReader(""), "put", "-", "runs/a/b/\x1b[2J\n", "--trust-eof").ExitCode)
 		assert.Regexp(t, `PREFIX  a/b/\n.*  a/file\n$`, cluster.RunSuccessfully("ls", "runs/a/"))
 		assert.Contains(t, cluster.RunSuccessfully("ls", "runs/a/", "--recursive"), `"a/b/\x1b[2J\n"`)
 		assert.Equal(
@@ -146,13 +146,13 @@ func TestAccessKeys(t *testing.T) {
 	)
 	require.Empty(t, key.Secret)
 	for _, path := range []string{"runs/key", "private/key"} {
-		require.Zero(t, cluster.Run(newRandomReader(1, 64<<10), "put", "-", path).ExitCode)
+		require.Zero(t, cluster.Run(newRandomReader(1, 64<<10), "put", "-", path, "--trust-eof").ExitCode)
 	}
 
 	require.Len(t, cluster.RunSuccessfully("--config", readerConfig, "get", "runs/key", "-"), 64<<10)
 	for _, arguments := range [][]string{
-		{"get", "private/key", "-"}, {"put", "-", "runs/key"}, {"rm", "runs/key"}, {"bucket", "create", "more"},
-		{"status"}, {"fsck"},
+		{"get", "private/key", "-"}, {"put", "-", "runs/key", "--trust-eof"}, {"rm", "runs/key"},
+		{"bucket", "create", "more"}, {"status"}, {"fsck"},
 		{"key", "list"}, {"key", "create", "root", "--admin"}, {"drain", "node", "storage-1"},
 		{"settings", "--repair-delay", "1h"},
 	} {

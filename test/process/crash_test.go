@@ -163,7 +163,7 @@ func TestKilledWriterSpaceIsReturned(t *testing.T) {
 	cluster := startCluster(t, func(options *devcluster.Options) {
 		options.Settings.StageTimeout.Duration = 5 * time.Second
 	})
-	put := cluster.NewCommand("put", "-", "runs/killed")
+	put := cluster.NewCommand("put", "-", "runs/killed", "--trust-eof")
 	input, err := put.StdinPipe()
 	require.NoError(t, err)
 	require.NoError(t, put.Start())
@@ -187,7 +187,7 @@ func TestStreamThroughPipes(t *testing.T) {
 	cluster := startCluster(t, nil)
 	sent := xxh3.New()
 	received := xxh3.New()
-	put := cluster.NewCommand("put", "-", "runs/stream")
+	put := cluster.NewCommand("put", "-", "runs/stream", "--trust-eof")
 	get := cluster.NewCommand("get", "runs/stream", "-")
 	put.Stdin = io.TeeReader(newRandomReader(1, *streamBytes), sent)
 	get.Stdout = received

@@ -14,10 +14,10 @@ import (
 func TestSignalsAndClosedPipes(t *testing.T) {
 	cluster := startCluster(t, nil)
 	const size = 8 << 20
-	require.Zero(t, cluster.Run(newRandomReader(1, size), "put", "-", "runs/large").ExitCode)
+	require.Zero(t, cluster.Run(newRandomReader(1, size), "put", "-", "runs/large", "--trust-eof").ExitCode)
 
 	t.Run("put is blocked on its input", func(t *testing.T) {
-		put := cluster.NewCommand("put", "-", "runs/truncated")
+		put := cluster.NewCommand("put", "-", "runs/truncated", "--trust-eof")
 		stdin, err := put.StdinPipe()
 		require.NoError(t, err)
 		require.NoError(t, put.Start())
@@ -51,7 +51,7 @@ func TestSignalsAndClosedPipes(t *testing.T) {
 	t.Run("put of a file is interrupted", func(t *testing.T) {
 		path := filepath.Join(t.TempDir(), "fifo")
 		require.NoError(t, syscall.Mkfifo(path, 0o600))
-		put := cluster.NewCommand("put", path, "runs/interrupted")
+		put := cluster.NewCommand("put", path, "runs/interrupted", "--trust-eof")
 		stderr := new(bytes.Buffer)
 		put.Stderr = stderr
 		require.NoError(t, put.Start())

@@ -37,7 +37,7 @@ func waitUntilDrained(pipe *os.File) error {
 
 // interruptPut does what Ctrl-C does to a pipeline: it signals a put that is reading, and ends its input at once.
 func interruptPut(cluster *testcluster.Cluster, source, key string, stopSignal os.Signal) error {
-	put := cluster.NewCommand("put", source, key)
+	put := cluster.NewCommand("put", source, key, "--trust-eof")
 	readEnd, stdin, err := os.Pipe()
 	if err != nil {
 		return err
@@ -79,6 +79,31 @@ func TestStreams(t *testing.T) {
 		assert.Empty(t, cluster.RunSuccessfully("ls", "runs/interrupted/", "--recursive"))
 	})
 
+	t.Run("a pipe, a FIFO or a socket of unknown length is refused", func(t *testing.T) {
+		fifoPath := filepath.Join(t.TempDir(), "fifo")
+		require.NoError(t, unix.Mkfifo(fifoPath, 0o600))
+		descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		require.NoError(t, err)
+		require.NoError(t, unix.Close(descriptors[1]))
+		socket := os.NewFile(uintptr(descriptors[0]), "socket")
+		defer socket.Close()
+		for _, source := range []struct {
+			path  string
+			stdin io.Reader
+		}{
+			{"-", strings.NewReader("partial")}, {"/dev/stdin", strings.NewReader("partial")},
+			{"-", socket}, {fifoPath, nil},
+		} {
+			output := cluster.Run(source.stdin, "put", source.path, "runs/piped")
+			require.Equal(t, 2, output.ExitCode, source.path)
+			assert.Regexp(t, "--size.*--exec.*--trust-eof", output.Stderr)
+		}
+		assert.Equal(t, 3, cluster.Run(nil, "stat", "runs/piped").ExitCode)
+
+		assert.Zero(t, cluster.Run(strings.NewReader("content"), "put", "-", "runs/piped", "--size", "7").ExitCode)
+		assert.Zero(t, cluster.Run(nil, "put", "-", "runs/piped").ExitCode, "the input is /dev/null")
+	})
+
 	t.Run("exec commits the output of a successful command", func(t *testing.T) {
 		const size = 17 << 20
 		input := newRandomReader(1, size)
@@ -113,7 +138,7 @@ func TestStreams(t *testing.T) {
 	})
 
 	t.Run("get appends to the standard output under any name", func(t *testing.T) {
-		require.Zero(t, cluster.Run(strings.NewReader("content\n"), "put", "-", "runs/line").ExitCode)
+		require.Zero(t, cluster.Run(strings.NewReader("content\n"), "put", "-", "runs/line", "--trust-eof").ExitCode)
 		assert.Equal(t, "content\n", cluster.RunSuccessfully("get", "runs/line", "/dev/stdout"))
 		for _, redirection := range []string{"/dev/stdout >>", "/dev/stderr 2>>", "/proc/self/fd/5 5>>"} {
 			path := filepath.Join(t.TempDir(), "output")

@@ -11,7 +11,7 @@ import (
 
 func TestWatchEndsWithTheReaderOfItsOutput(t *testing.T) {
 	cluster := startCluster(t, nil)
-	require.Zero(t, cluster.Run(strings.NewReader("content"), "put", "-", "runs/key").ExitCode)
+	require.Zero(t, cluster.Run(strings.NewReader("content"), "put", "-", "runs/key", "--trust-eof").ExitCode)
 	command := cluster.NewCommand("watch", "runs/")
 	stdout, err := command.StdoutPipe()
 	require.NoError(t, err)

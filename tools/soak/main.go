@@ -134,7 +134,7 @@ func (r *soakRun) abandonSmallWrite() {
 func (r *soakRun) killStreamWrite() {
 	writeIndex := len(r.writes)
 	r.writes = append(r.writes, abortedWrite{startedAt: time.Now(), minStoredBytes: streamWriteBytes, isStream: true})
-	put := r.cluster.NewCommand("put", "-", fmt.Sprintf("%s/%d", bucket, writeIndex))
+	put := r.cluster.NewCommand("put", "-", fmt.Sprintf("%s/%d", bucket, writeIndex), "--trust-eof")
 	stdin, err := put.StdinPipe()
 	require.NoError(r.b, err)
 	require.NoError(r.b, put.Start())
