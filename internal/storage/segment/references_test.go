@@ -39,7 +39,7 @@ func requireIntactAfterRestarts(t *testing.T, memory *filesystem.Memory, fragmen
 }
 
 // requireIndexIsRefused makes the first try of Open, which discards a corrupt index.
-func requireIndexIsRefused(t *testing.T, memory *filesystem.Memory) {
+func requireIndexIsRefused(t *testing.T, memory *filesystem.Memory, causePattern string) {
 	options := newOptions(memory)
 	options.Logger = slog.New(slog.DiscardHandler)
 	options.ListIndexParents = func() []IndexParent { return nil }
@@ -48,15 +48,19 @@ func requireIndexIsRefused(t *testing.T, memory *filesystem.Memory) {
 		require.NoError(t, store.Close())
 	}
 	require.ErrorIs(t, err, ErrIndexCorrupt)
+	require.Regexp(t, causePattern, err.Error())
 }
 
 func TestIndexWithoutLastSequenceNumberIsRebuilt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory := filesystem.NewMemory()
 		fragments := newFragments(60, 5000)
-		// One table is not compacted, so it keeps its sequence numbers.
-		writeAndClose(t, memory, "", fragments[:10]...)
-		writeAndClose(t, memory, "", fragments[10:]...)
+		writeAndClose(t, memory, "", fragments...)
+		// This flush begins a manifest whose first record lists the store's table. A compaction would replace it.
+		options := &pebble.Options{FS: memory, DisableWAL: true, DisableAutomaticCompactions: true}
+		db, err := pebble.Open(testIndexPath, options)
+		require.NoError(t, err)
+		require.NoError(t, errors.Join(db.Delete([]byte("absent"), pebble.NoSync), db.Flush(), db.Close()))
 		description, err := pebble.Peek(testIndexPath, memory)
 		require.NoError(t, err)
 		manifest, err := filesystem.ReadFile(memory, description.ManifestFilename)
@@ -65,7 +69,7 @@ func TestIndexWithoutLastSequenceNumberIsRebuilt(t *testing.T) {
 		firstRecordBytes := int64(binary.LittleEndian.Uint16(manifest[4:]))
 		flipBit(t, memory, description.ManifestFilename, 2*recordHeaderBytes+firstRecordBytes)
 
-		requireIndexIsRefused(t, memory)
+		requireIndexIsRefused(t, memory, "sequence number")
 		requireIntactAfterRestarts(t, memory, fragments...)
 	})
 }
@@ -97,7 +101,7 @@ func TestIndexWithFragmentsAfterItsPositionIsRebuilt(t *testing.T) {
 				summaryPath := testDirectory + "/" + summariesDirectory + "/" + listSegmentNames(t, memory)[0]
 				require.NoError(t, memory.RemoveAll(summaryPath))
 				allocatedBytes := getSegmentBytes(memory)
-				requireIndexIsRefused(t, memory)
+				requireIndexIsRefused(t, memory, "it covers the segment up to|but covers only")
 				require.Equal(t, allocatedBytes, getSegmentBytes(memory))
 			})
 		})
