@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -51,5 +52,23 @@ func TestDivergedReplicaIsReportedUntilItsServerIsEmptied(t *testing.T) {
 		_, err = admin.WaitUntilHealthy(f.newContext(5*time.Second), f.router)
 		require.NoError(t, err)
 		f.requireContents()
+	})
+}
+
+func TestDivergedLeaderStopsServing(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		time.Sleep(time.Minute)
+		shardID := f.computeShardID("key-0")
+		preferredLeader := f.GetLeader(shardID)
+		require.NoError(t, preferredLeader.Shutdown())
+		deleteVersionRows(t, preferredLeader, shardID)
+		f.startNodes(preferredLeader)
+		time.Sleep(2 * time.Minute)
+
+		require.NotEqual(t, preferredLeader.Config.Name, f.GetLeader(shardID).Config.Name)
+		f.requireContents()
+		_, err := admin.WaitUntilHealthy(f.newContext(5*time.Second), f.router)
+		require.ErrorContains(t, err, fmt.Sprintf("has diverged: %q differs", preferredLeader.Config.Name))
 	})
 }

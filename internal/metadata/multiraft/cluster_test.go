@@ -53,6 +53,7 @@ type testCluster struct {
 	faults     atomic.Pointer[networkFaults]
 	deliveries sync.WaitGroup
 	sentBytes  atomic.Int64
+	revision   atomic.Uint32
 
 	mutex sync.Mutex
 	// acknowledged maps each group's positions to the data that was acknowledged there.
@@ -121,6 +122,7 @@ func startCluster(t *testing.T, nodeCount, voterCount int, groupCount uint32) *t
 	}
 	seed := cmp.Or(*networkSeed, rand.Uint64())
 	t.Logf("-network-seed %d", seed)
+	c.revision.Store(protocol.LatestRevision)
 	c.random = simnet.NewRandom(seed)
 	c.faults.Store(&networkFaults{})
 	var nodeIDs []protocol.NodeID
@@ -192,7 +194,7 @@ func (c *testCluster) openHost(nodeID protocol.NodeID) (*Host, error) {
 	sizes.MaxLogBytes = 64 << 10
 	return Open(Options{
 		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID},
-		NewStateMachine: newSequenceMachine, Sizes: sizes,
+		NewStateMachine: newSequenceMachine, Sizes: sizes, GetRevision: c.revision.Load,
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID%2 == 1 },
 	})
 }

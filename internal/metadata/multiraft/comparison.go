@@ -39,7 +39,7 @@ const (
 type Divergence struct {
 	// LeaderReplicaID is 0 if there is no divergence.
 	LeaderReplicaID uint64
-	// Index is the log index at which the states differed.
+	// Index is the log index at which the states differed, or 0 if that is unknown.
 	Index uint64
 }
 
@@ -89,6 +89,7 @@ func decodeComparisonEntry(encoded []byte) (entry comparisonEntry, err error) {
 // comparisonResult is an immutable result of the last comparison entry that a replica applied.
 type comparisonResult struct {
 	stateChecksums
+	startKey []byte
 	// nextKey is the startKey of the next comparison. It advances only when the range has been read.
 	nextKey []byte
 	// isPending is set while the range is being read. rowChecksum is unknown until then.
@@ -144,13 +145,19 @@ func (c *groupComparison) addWrites(records []byte) {
 }
 
 // getDivergence returns g's divergence for as long as both replicas are in members.
+// Without one, a replica in the minority names the first other voter.
 func (g *group) getDivergence(members *configuration) Divergence {
 	divergence := *g.comparison.divergence.Load()
 	otherID := divergence.LeaderReplicaID
-	if otherID == g.ReplicaID || !slices.Contains(members.replicaIDs, otherID) {
-		return Divergence{}
+	if (otherID != g.ReplicaID) && slices.Contains(members.replicaIDs, otherID) {
+		return divergence
 	}
-	return divergence
+	for _, voterID := range members.voters {
+		if g.isInMinority.Load() && (voterID != g.ReplicaID) {
+			return Divergence{LeaderReplicaID: voterID}
+		}
+	}
+	return Divergence{}
 }
 
 // proposeComparison appends a comparison entry to a led group if one is due. The groups take turns.
@@ -163,9 +170,14 @@ func (l *eventLoop) proposeComparison(g *group) {
 	if result.isPending {
 		return
 	}
+	startKey := result.nextKey
+	if g.hasUndecidedRows(result.stateChecksums) {
+		// The range is repeated until enough replicas take part to show which one is in the minority.
+		startKey = result.startKey
+	}
 	data := comparisonEntry{
 		leaderReplicaID: g.ReplicaID, expected: result.stateChecksums,
-		startKey: result.nextKey, rangeBytes: uint64(l.host.options.Sizes.ComparedRangeBytes),
+		startKey: startKey, rangeBytes: uint64(l.host.options.Sizes.ComparedRangeBytes),
 	}.encode()
 	entries := []*raftpb.Entry{{Type: entryTypeComparison.Enum(), Data: data}}
 	l.step(g, &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: &g.ReplicaID, Entries: entries})
@@ -181,6 +193,7 @@ func (h *Host) applyComparison(batch *pebble.Batch, g *group, index uint64, data
 	h.compareChecksums(g, c.result.Load().stateChecksums, entry)
 	pending := &comparisonResult{
 		stateChecksums: stateChecksums{index: index, writeChecksum: c.writeChecksum},
+		startKey:       entry.startKey,
 		nextKey:        entry.startKey,
 		isPending:      true,
 	}
@@ -193,14 +206,17 @@ func (h *Host) applyComparison(batch *pebble.Batch, g *group, index uint64, data
 	return c.saveRecord(batch, g.GroupID, entry.startKey)
 }
 
+func areChecksumsDifferent(a, b uint64) bool {
+	return (a != b) && (a != unknownChecksum) && (b != unknownChecksum)
+}
+
 func (h *Host) compareChecksums(g *group, own stateChecksums, entry comparisonEntry) {
 	expected := entry.expected
 	if own.index != expected.index {
 		return
 	}
-	differs := func(a, b uint64) bool { return a != b && a != unknownChecksum && b != unknownChecksum }
-	haveWritesDiverged := differs(own.writeChecksum, expected.writeChecksum)
-	haveRowsDiverged := differs(own.rowChecksum, expected.rowChecksum)
+	haveWritesDiverged := areChecksumsDifferent(own.writeChecksum, expected.writeChecksum)
+	haveRowsDiverged := areChecksumsDifferent(own.rowChecksum, expected.rowChecksum)
 	if !haveWritesDiverged && !haveRowsDiverged {
 		return
 	}

@@ -49,6 +49,9 @@ func TestDivergedRowIsReportedUntilItsReplicaIsReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startComparedCluster(t, rangeCount)
+				if test.nodeID == 1 {
+					c.revision.Store(protocol.Revision2) // At a later revision, this leader resigns before it is reported.
+				}
 				require.NoError(t, test.damage(c.getHost(test.nodeID).DB()))
 				time.Sleep((rangeCount + 2) * comparisonInterval)
 				require.Equal(t, test.expected, c.listDivergences())

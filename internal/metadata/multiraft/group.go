@@ -37,6 +37,8 @@ type group struct {
 	reads         groupReads     // guarded by readTracker.mutex
 	redirects     heldRedirects
 	comparison    groupComparison
+	// isInMinority is set once this replica has differed from an agreeing majority. It then must not lead.
+	isInMinority atomic.Bool
 
 	// The event loop owns the remaining fields.
 	log           *raftlog.Group
@@ -64,6 +66,7 @@ type group struct {
 	awaitsSnapshotSlot bool
 	leadership         *leadership // nil unless Raft's state is leader
 	desired            desiredMembership
+	exchange           checksumExchange
 }
 
 // groupView is an immutable copy of what other goroutines need from the event loop.
@@ -95,6 +98,7 @@ type GroupStatus struct {
 	// ConfigurationEpoch is the last epoch of SetMembership that was carried out completely.
 	ConfigurationEpoch uint64
 	// Divergence is set from a failed state comparison until this replica or that leader's is replaced.
+	// A replica in the minority always has one.
 	Divergence Divergence
 }
 
@@ -207,7 +211,7 @@ func decodeAppliedState(encoded []byte) (appliedState, error) {
 
 // loadCaches replaces what the applier keeps in memory with the state in db. No entry may be applied meanwhile.
 func (g *group) loadCaches(db *pebble.DB) error {
-	return errors.Join(g.stateMachine.Load(db), g.comparison.loadRecord(db, g.GroupID))
+	return errors.Join(g.stateMachine.Load(db), g.comparison.loadRecord(db, g.GroupID), g.loadMinorityRecord(db))
 }
 
 // loadState loads the state machine and returns what it has applied. A

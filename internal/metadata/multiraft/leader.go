@@ -76,9 +76,7 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 	} else {
 		leader.noQuorumTicks++
 		if leader.noQuorumTicks > quorumTimeoutTicks {
-			// The first check clears the followers' activity, so the second one steps down.
-			l.stepLocal(g, raftpb.MsgCheckQuorum)
-			l.stepLocal(g, raftpb.MsgCheckQuorum)
+			l.stepDown(g)
 			return
 		}
 	}
@@ -118,11 +116,21 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 	if (isRaftTick || havePeersChanged || needsHeartbeat) && l.updateHealth(g) {
 		l.publishView(g)
 	}
+	if g.isInMinority.Load() {
+		l.resignLeadership(g)
+		return
+	}
 	if l.refusesLeadership() {
 		l.transferLeadership(g, g.configuration.isVoter)
 	}
 	l.advanceMembership(g)
 	l.proposeComparison(g)
+}
+
+func (l *eventLoop) stepDown(g *group) {
+	// The first check clears the followers' activity, so the second one steps down.
+	l.stepLocal(g, raftpb.MsgCheckQuorum)
+	l.stepLocal(g, raftpb.MsgCheckQuorum)
 }
 
 func (l *eventLoop) isReplicaResponsive(g *group, replicaID uint64) bool {
@@ -183,7 +191,7 @@ func (l *eventLoop) listSuccessors(g *group, isEligible func(replicaID uint64) b
 	}
 	return slices.DeleteFunc(l.listHealthyReplicas(g), func(replicaID uint64) bool {
 		return replicaID == g.ReplicaID || !slices.Contains(g.configuration.voters, replicaID) ||
-			!isEligible(replicaID) ||
+			!isEligible(replicaID) || g.exchange.received[replicaID].isInMinority ||
 			l.peers[getNodeID(replicaID)].contact.refusesLeadership
 	})
 }

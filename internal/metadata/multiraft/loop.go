@@ -162,8 +162,13 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 		l.receiveVoteRequest(g, m)
 		return
 	case raftpb.MsgTimeoutNow:
-		g.takeover = pendingTakeover{message: &m.message, tick: l.tickCount}
-		l.markDirty(g)
+		if !g.isInMinority.Load() {
+			g.takeover = pendingTakeover{message: &m.message, tick: l.tickCount}
+			l.markDirty(g)
+		}
+		return
+	case messageTypeChecksums:
+		l.receiveChecksums(g, m)
 		return
 	}
 	l.step(g, &m.message)
@@ -248,6 +253,11 @@ func (l *eventLoop) routeMessage(g *group, message *raftpb.Message) {
 		hasRecords := (len(message.Entries) > 0) || (message.Term != nil)
 		if hasRecords || (len(l.writingWaiters)+len(l.unsealedWaiters) < maxSyncWaiterCount) {
 			l.routeAppendResponses(g, message.Responses)
+		}
+	case raftpb.MsgPreVote:
+		// Without pre-votes, no campaign enters a new term.
+		if !g.isInMinority.Load() {
+			l.sendMessage(g, message)
 		}
 	case raftpb.MsgVote:
 		// A candidate that won before its term was durable could lead that term twice.
@@ -386,6 +396,7 @@ func (l *eventLoop) tick() {
 			l.markDirty(g)
 			l.expireProposals(g)
 		}
+		l.exchangeChecksums(g)
 		if g.leadership != nil {
 			l.tickLeader(g, havePeersChanged)
 		} else {

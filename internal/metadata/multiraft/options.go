@@ -107,9 +107,11 @@ type Options struct {
 	// AllowsFollowerLag, if set, selects the groups whose state only the leader reads. Their
 	// followers apply entries in runs, up to 500 ms after the leader instead of 100 ms.
 	AllowsFollowerLag func(groupID protocol.GroupID) bool
-	Logger            *slog.Logger
-	Registerer        prometheus.Registerer
-	Sizes             Sizes
+	// GetRevision, if set, returns the cluster's revision. It runs on the event loop after Start, and must not block.
+	GetRevision func() uint32
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+	Sizes       Sizes
 }
 
 func (o *Options) setDefaults() {
@@ -121,6 +123,9 @@ func (o *Options) setDefaults() {
 	o.Sizes.ComparedRangeBytes = cmp.Or(o.Sizes.ComparedRangeBytes, 1<<20)
 	if o.AllowsFollowerLag == nil {
 		o.AllowsFollowerLag = func(protocol.GroupID) bool { return false }
+	}
+	if o.GetRevision == nil {
+		o.GetRevision = func() uint32 { return protocol.Revision0 }
 	}
 	if o.OnLeaderChange == nil {
 		o.OnLeaderChange = func(protocol.GroupID, bool) {}

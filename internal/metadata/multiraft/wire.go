@@ -171,7 +171,8 @@ func decodeEntries(decoder *codec.Decoder, firstIndex uint64) []*raftpb.Entry {
 func isRemoteMessageType(messageType raftpb.MessageType) bool {
 	switch messageType {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
-		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow:
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
+		messageTypeChecksums:
 		return true
 	}
 	return false
