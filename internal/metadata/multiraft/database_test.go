@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"path"
+	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -66,4 +69,28 @@ func TestOpenReportsDamagedDatabaseAsCorrupt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Without filesystem.GuardManifest, Pebble panics in the compaction.
+func TestCompactionAfterFailedManifestWriteDoesNotPanic(t *testing.T) {
+	memory := filesystem.NewMemory()
+	host, err := Open(Options{FS: memory, Directory: "raft", Sizes: GetSmallSizes()})
+	require.NoError(t, err)
+	db := host.DB()
+	for _, keys := range []string{"abc", "xyz"} {
+		for _, key := range []byte(keys) {
+			require.NoError(t, db.Set([]byte{key}, nil, pebble.NoSync))
+		}
+		require.NoError(t, host.flushDatabase())
+	}
+	memory.SetFaultHook(func(operation filesystem.Operation, name string) error {
+		if (operation == filesystem.OperationWrite) && strings.Contains(name, "MANIFEST-") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_ = db.Excise(t.Context(), pebble.KeyRange{Start: []byte("b"), End: []byte("c")})
+	_ = db.Compact(t.Context(), []byte("x"), []byte("zz"), false)
+	require.ErrorIs(t, host.Err(), syscall.EIO)
+	require.NoError(t, host.Close())
 }
