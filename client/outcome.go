@@ -129,10 +129,14 @@ func (c *Client) proposeWrite(
 	default:
 		err = fmt.Errorf("%w: the key has version %d", ErrPreconditionFailed, outcome.PreviousVersion)
 	}
-	return Outcome{}, &Error{
+	failure := &Error{
 		Operation: operation, Bucket: t.bucket, Key: t.key, WriteID: outcome.WriteID,
 		CurrentVersion: outcome.PreviousVersion, Err: err,
 	}
+	if errors.Is(err, ErrOutcomeUnknown) {
+		c.recordAbandonedWrite(ctx, t, command, failure)
+	}
+	return Outcome{}, failure
 }
 
 // runWithWrite is runWithKey for one write. It encodes identity once, after the map has supplied the cluster's time.
@@ -192,9 +196,7 @@ func (c *Client) Resolve(ctx context.Context, bucket, key string, writeID WriteI
 func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identity Identity) (Outcome, error) {
 	outcome, err := c.fetchOutcome(ctx, "resolve", bucket, key, identity,
 		func(t target, write *protocol.Write) (*protocol.Outcome, error) {
-			operation := &protocol.Command_ResolveWrite{ResolveWrite: &protocol.ResolveWrite{Write: write}}
-			result, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
-			return result.Outcome, err
+			return c.resolveWrite(ctx, t, write)
 		})
 	err = convertWriteError(err, writeState{isResolving: true})
 	failure, isWrapped := errors.AsType[*Error](err)
@@ -202,6 +204,12 @@ func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identi
 		failure.WriteID = identity.WriteID
 	}
 	return outcome, err
+}
+
+func (c *Client) resolveWrite(ctx context.Context, t target, write *protocol.Write) (*protocol.Outcome, error) {
+	operation := &protocol.Command_ResolveWrite{ResolveWrite: &protocol.ResolveWrite{Write: write}}
+	result, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
+	return result.Outcome, err
 }
 
 // GetOutcome reads the outcome of a write without settling it, so OutcomeUnrecorded proves nothing.

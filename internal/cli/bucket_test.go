@@ -1,9 +1,6 @@
 package cli
 
 import (
-	"context"
-	"io"
-	"strings"
 	"testing"
 	"time"
 
@@ -28,18 +25,11 @@ func TestBucketRangeGuardSetting(t *testing.T) {
 
 func TestInterruptedBucketUpdateReportsItsEffect(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		const linkDelay = 5 * time.Millisecond
 		f.Network.SetDefaultDelay(linkDelay)
 		store := f.NewClient("observer")
 		exitCode := exitInterrupted
 		for delay := linkDelay / 2; exitCode != exitSuccess; delay += linkDelay {
-			ctx, cancel := context.WithCancel(t.Context())
-			time.AfterFunc(delay, cancel)
-			app := &application{
-				stdout: io.Discard, stderr: io.Discard, signals: absentSignals{},
-				loadConfig: func(string) (client.Config, error) { return f.NewClientConfig("client"), nil },
-			}
-			exitCode = app.runCommandLine(ctx, strings.Fields("--config=- bucket update runs --range-guard=false"))
+			exitCode = f.runInterrupted(delay, func() {}, "bucket", "update", "runs", "--range-guard=false")
 			time.Sleep(time.Second)
 			bucket, err := store.GetBucket(t.Context(), "runs")
 			require.NoError(t, err)

@@ -39,6 +39,16 @@ func (a *application) newKeyCommand() *cobra.Command {
 	return newParentCommand("key", "Create, list and revoke access keys", a.newKeyCreateCommand(), list, revoke)
 }
 
+// revokeUnsavedKey revokes a new key whose secret nobody has, because of saveErr. It returns the command's error.
+func revokeUnsavedKey(ctx context.Context, router *routing.Router, id string, saveErr error) error {
+	err := admin.RevokeKey(ctx, router, id)
+	if err == nil {
+		return saveErr
+	}
+	return errors.Join(saveErr,
+		fmt.Errorf("%w: access key %s was created, and its revocation failed: %w", admin.ErrOutcomeUnknown, id, err))
+}
+
 func (a *application) newKeyCreateCommand() *cobra.Command {
 	var readPaths, createPaths, writePaths []string
 	var isAdmin bool
@@ -71,15 +81,14 @@ but not runs/seq10/a. 'runs/seq1*' covers both.`,
 			}
 			clientConfig, err := a.loadClientConfig()
 			if err != nil {
-				return err
+				return revokeUnsavedKey(ctx, router, key.ID, err)
 			}
 			clientConfig.AccessKey = key.ID
 			clientConfig.SecretKey = key.Secret
 			key.Secret = ""
 			err = config.WriteFile(outputPath, clientConfig)
 			if err != nil {
-				// Nobody has the key's secret.
-				return errors.Join(fmt.Errorf("write %s: %w", outputPath, err), admin.RevokeKey(ctx, router, key.ID))
+				return revokeUnsavedKey(ctx, router, key.ID, fmt.Errorf("write %s: %w", outputPath, err))
 			}
 			return a.printResult(key, "wrote the configuration of key %s to %s", key.ID, outputPath)
 		}),

@@ -150,7 +150,7 @@ func (a *application) runWithClient(
 			return err
 		}
 		defer store.Close()
-		return run(command.Context(), store, arguments)
+		return run(client.TrackAbandonedWrites(command.Context()), store, arguments)
 	}
 }
 

@@ -183,12 +183,16 @@ func (a *application) newVerifyCommand() *cobra.Command {
 }
 
 // adviseResuming replaces the error of an interrupted command that continues when it is repeated.
-// No write of such a command needs to be resolved.
+// It first resolves the writes that were in flight. If that fails, the result is an ErrOutcomeUnknown.
 func adviseResuming(ctx context.Context, err error) error {
+	unknownErr := client.ResolveAbandonedWrites(ctx)
 	if ctx.Err() != nil {
-		return fmt.Errorf("%w; run the same command again to resume", errInterrupted)
+		err = fmt.Errorf("%w; run the same command again to resume", errInterrupted)
 	}
-	return err
+	if (unknownErr == nil) || errors.Is(err, unknownErr) {
+		return err
+	}
+	return errors.Join(unknownErr, err)
 }
 
 // printRunProblems prints every problem of a client.RunError as a JSON line, if --json is set.
