@@ -17,6 +17,9 @@ const (
 	minRoundInterval      = 100 * time.Millisecond
 	maxRoundInterval      = 10 * time.Second
 
+	// The first audit of a disk may use 1/firstAuditTimeDivisor of each round.
+	firstAuditTimeDivisor = 4
+
 	// unconfirmedPageSize bounds the collector's memory. A round reads as many pages as there are.
 	unconfirmedPageSize = 2 * protocol.MaxBatchFragments
 )
@@ -101,13 +104,32 @@ func (c *collector) runRound(ctx context.Context, r *round) {
 		err = c.recentPass.checkNextPage(ctx, r)
 	}
 	if err == nil {
-		err = c.digestPass.compareNextPage(ctx, r)
+		err = c.compareDigests(ctx, r)
 	}
 	if err != nil && ctx.Err() == nil {
 		c.disk.logger.Warn("the collector's round is interrupted", "error", err)
 	}
 	c.publishBacklog()
 	c.reportCorruptFragments(ctx, r)
+}
+
+// compareDigests compares one page. Until the digests have covered the disk, which the health check waits for,
+// it continues with further pages for a part of the round.
+func (c *collector) compareDigests(ctx context.Context, r *round) error {
+	deadline := time.Now().Add(getRoundInterval(r.settings) / firstAuditTimeDivisor)
+	for {
+		err := c.digestPass.compareNextPage(ctx, r)
+		if err != nil {
+			return err
+		}
+		if c.digestPass.hasCoveredDisk() {
+			c.disk.isAudited.Store(true)
+		}
+		isWaiting := (len(c.digestPass.deferredPages) > 0) || (r.settings.Revision < protocol.Revision1)
+		if c.disk.isAudited.Load() || isWaiting || time.Now().After(deadline) {
+			return nil
+		}
+	}
 }
 
 // visitUnconfirmed visits each page of the unconfirmed fragments, until visit fails.

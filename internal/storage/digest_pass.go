@@ -13,7 +13,7 @@ import (
 const (
 	// digestPageSize is the number of fragments in one compared range.
 	digestPageSize = 64 << 10
-	// A pass compares one page per round until it has covered the disk once since the store opened,
+	// A pass uses every round until it has covered the disk once since the store opened,
 	// because the disk may have been rolled back. Later passes use every roundsPerLaterPage-th round.
 	roundsPerLaterPage = 6
 	// The backlog is full once this many digests, or twice digestPageSize fragments, await their comparison.
@@ -70,6 +70,11 @@ func (p *digestPass) compareDeferredPages(ctx context.Context, r *round) error {
 	}
 	p.deferredPages = slices.DeleteFunc(p.deferredPages, func(page *digestPage) bool { return len(page.shards) == 0 })
 	return nil
+}
+
+// hasCoveredDisk reports whether every shard has compared every range since the pass was created.
+func (p *digestPass) hasCoveredDisk() bool {
+	return (p.fastPassCount == 0) && (len(p.deferredPages) == 0)
 }
 
 func (p *digestPass) isBacklogFull() bool {

@@ -27,6 +27,8 @@ type disk struct {
 	id atomic.Uint32
 	// registration is the map's record after the latest registration, or nil if that did not list this disk.
 	registration atomic.Pointer[protocol.Disk]
+	// isAudited is set once the digests have covered this opening of the store.
+	isAudited atomic.Bool
 	// refusals receives why the control group did not accept the store.
 	refusals chan error
 	// measuredStats has the latest sizes of the file system. Heartbeats and scrapes must not wait for a system call.

@@ -218,6 +218,10 @@ func (s *Server) checkFragments(
 	for i, id := range ids {
 		if request.VerifyData {
 			err = d.reads.RunRequest(ctx, call, func(*admission.Slot) error {
+				// Verify records its result, so it would wait for a disk whose writes hang.
+				if d.writeGate.getError() != nil {
+					return store.VerifyWithoutRecording(id)
+				}
 				_, err := store.Verify(id)
 				return err
 			})

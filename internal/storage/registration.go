@@ -201,7 +201,10 @@ func (s *Server) fillHeartbeat(heartbeat *protocol.HeartbeatRequest) {
 		report := slot.newReport()
 		if err == nil {
 			// The registration makes the shards audit a reopened store, which may have been rolled back.
-			report.DiskId = d.registration.Load().GetId()
+			record := d.registration.Load()
+			report.DiskId = record.GetId()
+			// No stripe predates the first opening.
+			report.IsUnaudited = (record.GetOpenCount() > 1) && !d.isAudited.Load()
 			err = errUnregistered
 		}
 		if (report.DiskId == 0) && (slot.writeGate.getError() == nil) {

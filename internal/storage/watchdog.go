@@ -169,13 +169,17 @@ func handleOnDisk[Request any, Pointer interface {
 				call.Fail(err)
 				return
 			}
-			claimAnswer := d.writeGate.admitCall(call)
+			diskGate := &d.writeGate
+			if (method == protocol.Method_CHECK_FRAGMENTS) || (method == protocol.Method_LIST_FRAGMENTS) {
+				diskGate = &d.readGate
+			}
+			claimAnswer := diskGate.admitCall(call)
 			if claimAnswer == nil {
 				return
 			}
 			ctx, cancel := context.WithCancel(call.Context())
 			defer cancel()
-			stopCancellation := context.AfterFunc(d.writeGate.getContext(), cancel)
+			stopCancellation := context.AfterFunc(diskGate.getContext(), cancel)
 			defer stopCancellation()
 			response, err := handle(ctx, call, d, request)
 			mustAnswer := claimAnswer()

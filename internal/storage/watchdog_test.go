@@ -93,6 +93,21 @@ func TestIdleFrozenDiskIsOfflineAndServesReads(t *testing.T) {
 	})
 }
 
+func TestFrozenDiskAnswersChecks(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		n := c.startNode("storage", 1)
+		intact := n.write(1, 0, 100_000)
+		corrupt := n.write(1, 0, 100_001)
+		expectedChecksums := n.checkFragments(false, intact, corrupt)
+		corruptFiles(t, n.memory, "/disk-1/segments", corrupt.data)
+		n.startHang(filesystem.OperationWrite)
+		time.Sleep(2*probeInterval + maxDetectionDelay + time.Second)
+		c.requireOffline(1, "hung: a write")
+		require.Equal(t, expectedChecksums, n.checkFragments(false, intact, corrupt))
+		require.Equal(t, []uint64{expectedChecksums[0], 0}, n.checkFragments(true, intact, corrupt))
+	})
+}
+
 func TestHangAnswersPendingWritesAndKeepsTheirData(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *testCluster) {
 		n := c.startNode("storage", 2)

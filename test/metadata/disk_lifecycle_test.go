@@ -38,7 +38,9 @@ func (f *fixture) getDiskStatus(nodeName, path string) (found admin.DiskStatus) 
 	require.NoError(f.t, err)
 	for _, node := range status.Nodes {
 		for _, disk := range node.Disks {
-			if (node.Name == nodeName) && (disk.Path == path) {
+			// A replaced disk is listed beside its successor until the stripes are counted and complete.
+			isPredecessor := (disk.State == "replaced") && (found.Path == path)
+			if (node.Name == nodeName) && (disk.Path == path) && !isPredecessor {
 				found = disk
 			}
 		}

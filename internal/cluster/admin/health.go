@@ -61,7 +61,8 @@ func (s *Status) listProblems() (problems []string) {
 		if node.State != "active" {
 			problems = append(problems, fmt.Sprintf("node %q is %s", node.Name, node.State))
 		} else if node.IsDown || node.HeartbeatAgeMs >= uint64(healthyPeriod.Milliseconds()) {
-			problems = append(problems, fmt.Sprintf("node %q sends no heartbeats", node.Name))
+			problems = append(problems,
+				fmt.Sprintf("node %q sends no heartbeats, or does not answer at %s", node.Name, node.Address))
 		}
 		if node.MetadataDisk.IsFull() {
 			problems = append(problems, fmt.Sprintf("metadata server %q has a full disk", node.Name))
@@ -70,15 +71,12 @@ func (s *Status) listProblems() (problems []string) {
 			if disk.State == stateMissing {
 				problems = append(problems, fmt.Sprintf("disk %q of node %q is missing", disk.Path, node.Name))
 			}
+			if disk.IsUnaudited {
+				problems = append(problems, fmt.Sprintf("disk %q of node %q is not yet audited", disk.Path, node.Name))
+			}
 		}
 	}
-	for _, node := range s.Details.GetMap().GetNodes() {
-		if node.IsRelabeling {
-			problems = append(
-				problems, fmt.Sprintf("stripes do not yet obey the new machine or rack of node %q", node.Name),
-			)
-		}
-	}
+	problems = append(problems, s.listPlacementProblems()...)
 	refusal := s.DescribePutRefusal()
 	if refusal != "" {
 		problems = append(problems, refusal)
@@ -139,13 +137,8 @@ func (s *Status) DescribePutRefusal() string {
 		s.Capacity.MissingFailureDomainCount, s.Capacity.FullDiskCount)
 }
 
-// isCountCurrent reports whether a shard has counted all its stripes with the map's present unreachable disks.
-func isCountCurrent(shard *protocol.GroupStatus, unreachableDisksHash uint64) bool {
-	report := shard.Report.GetRepair()
-	if shard.LeaderNodeId == 0 || report.GetIsCountIncomplete() {
-		return false
-	}
-	return report.GetUnreachableDisksHash() == unreachableDisksHash
+func isCountCurrent(shard *protocol.GroupStatus, basis clustermap.CountBasis) bool {
+	return (shard.LeaderNodeId != 0) && basis.IsCountCurrent(shard.Report.GetRepair())
 }
 
 func isOnline(report *protocol.DiskReport) bool { return report != nil && !report.IsOffline }

@@ -42,7 +42,7 @@ func PollServers(ctx context.Context, pool *rpc.Pool, nodes []*protocol.Node) ma
 			continue
 		}
 		calls.Go(func() {
-			result := pollServer(ctx, pool, node)
+			result := PollServer(ctx, pool, node)
 			mutex.Lock()
 			defer mutex.Unlock()
 			results[node.Id] = result
@@ -52,7 +52,8 @@ func PollServers(ctx context.Context, pool *rpc.Pool, nodes []*protocol.Node) ma
 	return results
 }
 
-func pollServer(ctx context.Context, pool *rpc.Pool, node *protocol.Node) PollResult {
+// PollServer asks one server for its present heartbeat, until ctx ends.
+func PollServer(ctx context.Context, pool *rpc.Pool, node *protocol.Node) PollResult {
 	heartbeat := new(protocol.HeartbeatRequest)
 	request := rpc.Request{Method: protocol.Method_GET_HEARTBEAT, Message: new(protocol.Empty), Response: heartbeat}
 	_, err := pool.Call(ctx, node.Address, request)

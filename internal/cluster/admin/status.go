@@ -172,6 +172,8 @@ type DiskStatus struct {
 	DrainedShardCount int `json:"drained_shard_count,omitempty"`
 	// IsReturned means that the disk is back after its replacement, and that nothing is deleted from it yet.
 	IsReturned bool `json:"is_returned,omitempty"`
+	// IsUnaudited means that the disk was reopened, and may lack fragments that no count includes yet.
+	IsUnaudited bool `json:"is_unaudited,omitempty"`
 
 	fileSystem fileSystemKey
 }
@@ -199,9 +201,9 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 	replicaCounts := map[protocol.NodeID]int{}
 	leaderCounts := map[protocol.NodeID]int{}
 	drainedShardCounts := map[protocol.DiskID]int{}
-	unreachableDisksHash := view.HashUnreachableDisks()
+	basis := view.ComputeCountBasis()
 	for _, group := range details.Groups {
-		status.addGroup(view, group, unreachableDisksHash)
+		status.addGroup(view, group, basis)
 		leaderCounts[group.LeaderNodeId]++
 		for _, replica := range view.Group(group.GroupId).GetReplicas() {
 			replicaCounts[replica.NodeID()]++
@@ -260,7 +262,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 	return status
 }
 
-func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, unreachableDisksHash uint64) {
+func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, basis clustermap.CountBasis) {
 	if group.LeaderNodeId == 0 {
 		s.LeaderlessShardCount++
 	}
@@ -285,11 +287,11 @@ func (s *Status) addGroup(view *clustermap.View, group *protocol.GroupStatus, un
 	}
 	if view.HasUnconfirmedRecovery(group.GroupId) {
 		s.UnconfirmedRecoveryShardCount++
-		if repair.GetIsSearching() || !isCountCurrent(group, unreachableDisksHash) {
+		if repair.GetIsSearching() || !isCountCurrent(group, basis) {
 			s.SearchingShardCount++
 		}
 	}
-	if !isCountCurrent(group, unreachableDisksHash) {
+	if !isCountCurrent(group, basis) {
 		s.UncountedShardCount++
 	}
 	s.DegradedStripeCount += repair.GetDegradedStripeCount()
@@ -326,7 +328,7 @@ func (s *Status) addDisks(
 		diskStatus.DrainedShardCount = drainedShardCounts[disk.Id]
 		disks[disk.NodeId] = append(disks[disk.NodeId], diskStatus)
 		// The shards learn of a failure from the map, which follows the heartbeats by seconds.
-		if !isOnline(reports[disk.Id]) && !view.IsDiskUnreachable(disk) {
+		if diskStatus.IsUnaudited || (!isOnline(reports[disk.Id]) && !view.IsDiskUnreachable(disk)) {
 			s.UncountedShardCount = s.ShardCount
 		}
 	}
@@ -346,6 +348,7 @@ func (s *Status) addDisk(node *protocol.Node, disk *protocol.Disk, report *proto
 	status.OfflineReason = report.GetOfflineReason()
 	status.fileSystem = newFileSystemKey(node, disk)
 	status.IsReturned = disk.IsReturned
+	status.IsUnaudited = report.GetIsUnaudited()
 	if report != nil && !report.IsOffline {
 		status.CapacityBytes = report.CapacityBytes
 		status.FreeBytes = report.FreeBytes

@@ -172,6 +172,7 @@ func (s *Status) listWarnings() (warnings []string) {
 	addWarningIf(s.UncountedShardCount > 0, "%d of %d shards have not yet counted their stripes",
 		s.UncountedShardCount, s.ShardCount)
 	addWarningIf(s.UnconfirmedRecoveryShardCount > 0, "%s", s.DescribeRecovery())
+	warnings = append(warnings, s.listPlacementProblems()...)
 	for _, divergence := range s.Divergences {
 		warnings = append(warnings, divergence.String())
 	}

@@ -98,11 +98,11 @@ func (b *balancer) balance(reports map[protocol.ShardID]*protocol.GroupReport, l
 		}
 	}
 	b.placeLeaders(reports, load)
-	if clustermap.IsRebalancingPaused(b.Settings, b.Nodes) {
-		return
-	}
+	isPaused := clustermap.IsRebalancingPaused(b.Settings, b.Nodes)
+	// A node in maintenance may stop at any time.
+	b.candidates = slices.DeleteFunc(slices.Clone(b.candidates), (*protocol.Node).IsInMaintenance)
 	for _, group := range stableGroups {
-		if unfinishedCount < maxOptionalMoves && b.startMove(group) {
+		if unfinishedCount < maxOptionalMoves && b.startMove(group, isPaused) {
 			unfinishedCount++
 		}
 	}
@@ -187,8 +187,8 @@ func (b *balancer) removeSurplus(group *protocol.Group, report *protocol.GroupRe
 	}
 }
 
-// startMove replaces a replica if that separates failure domains or evens out replica counts.
-func (b *balancer) startMove(group *protocol.Group) bool {
+// startMove replaces a replica if that separates failure domains or, unless isPaused is set, evens out replica counts.
+func (b *balancer) startMove(group *protocol.Group, isPaused bool) bool {
 	var source *protocol.Replica
 	var target *protocol.Node
 	// A move between nodes whose counts differ by one would only swap the counts.
@@ -203,7 +203,7 @@ func (b *balancer) startMove(group *protocol.Group) bool {
 			b.scoreConflicts(b.getNode(replica), kept) - b.scoreConflicts(node, kept),
 			b.replicaCounts[replica.NodeID()] - b.replicaCounts[node.Id],
 		}
-		if slices.Compare(gain, bestGain) > 0 {
+		if (slices.Compare(gain, bestGain) > 0) && (!isPaused || (gain[0] > 0)) {
 			source = replica
 			target = node
 			bestGain = gain

@@ -74,14 +74,12 @@ func (d *draft) checkFreeSpace(remaining []*protocol.Disk, observed *observation
 	return nil
 }
 
-// listReferencedDisks returns the disks that stripes may reference. Without a degraded stripe, no lost disk is one.
+// listReferencedDisks returns the disks that stripes may reference. If every stripe is known to be complete, no lost
+// disk is one.
 func (d *draft) listReferencedDisks(observed *observation) []*protocol.Disk {
-	hasDegradedStripe := false
-	for _, report := range observed.groupReports {
-		hasDegradedStripe = hasDegradedStripe || (report.GetRepair().GetDegradedStripeCount() > 0)
-	}
+	isComplete := d.findWorstStripeState(observed) == stripeComplete
 	return slices.DeleteFunc(slices.Clone(d.Disks), func(disk *protocol.Disk) bool {
-		return (disk.State == stateRemoved) || ((disk.State == stateLost) && !hasDegradedStripe)
+		return (disk.State == stateRemoved) || ((disk.State == stateLost) && isComplete)
 	})
 }
 

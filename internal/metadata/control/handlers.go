@@ -52,14 +52,7 @@ func (s *Service) registerHandlers() {
 	}
 	handleChange(s, protocol.Method_RECOVER_GROUPS, rpc.AccessNode, recoverGroups)
 	handleChange(s, protocol.Method_CONFIRM_RECOVERY, rpc.AccessAdmin, (*draft).confirmRecovery)
-	setMaintenance := func(d *draft, request *protocol.SetMaintenanceRequest) error {
-		err := d.checkAvailabilityDuring(request, collectReports(d))
-		if err != nil {
-			return err
-		}
-		return d.setMaintenance(request, s.options.WallClock())
-	}
-	handleChange(s, protocol.Method_SET_MAINTENANCE, rpc.AccessAdmin, setMaintenance)
+	rpc.Handle(server, protocol.Method_SET_MAINTENANCE, rpc.AccessAdmin, s.handleSetMaintenance)
 	handleChange(s, protocol.Method_FORGET_MOUNT, rpc.AccessAdmin, (*draft).forgetMount)
 	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin,
 		func(d *draft, request *protocol.UpdateSettingsRequest) error {
@@ -86,6 +79,26 @@ func handleChange[Request any, Pointer interface {
 			})
 			return &protocol.MapChange{Epoch: epoch}, err
 		})
+}
+
+func (s *Service) handleSetMaintenance(
+	ctx context.Context, call *rpc.Call, request *protocol.SetMaintenanceRequest,
+) (rpc.Message, error) {
+	// A poll must not delay the proposer, so it precedes the change.
+	_, observed, err := s.pollCluster(ctx)
+	if err != nil {
+		return nil, err
+	}
+	apply := func(d *draft) error {
+		err := d.checkAvailabilityDuring(request, observed)
+		if err != nil {
+			return err
+		}
+		return d.setMaintenance(request, s.options.WallClock())
+	}
+	audited := s.newAuditedChange(call, protocol.Method_SET_MAINTENANCE, request)
+	epoch, err := s.commit(ctx, &change{apply: apply, audited: audited})
+	return &protocol.MapChange{Epoch: epoch}, err
 }
 
 // authorizeChange requires the least that any change needs: an administrator key, or a write grant on every bucket.

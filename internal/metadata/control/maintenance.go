@@ -1,7 +1,6 @@
 package control
 
 import (
-	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -58,70 +57,6 @@ func (d *draft) checkMaintenance(request *protocol.SetMaintenanceRequest) error 
 		}
 	}
 	return nil
-}
-
-const maintenanceAdvice = "counting servers that are already down or in maintenance; " +
-	"select fewer servers, wait for the others, or use --force"
-
-// checkAvailabilityDuring refuses a maintenance, unless it is forced, if stopping its nodes could make objects
-// unreadable. Nodes that are already down or in maintenance make nothing worse, so they cause no refusal.
-func (d *draft) checkAvailabilityDuring(request *protocol.SetMaintenanceRequest, observed *observation) error {
-	if request.IsForced || (request.DurationMs == 0) {
-		return nil
-	}
-	// Each available node is in one of the two sets.
-	isStopping := map[protocol.NodeID]bool{}
-	isRemaining := map[protocol.NodeID]bool{}
-	for _, node := range d.Nodes {
-		if !node.IsDown && !node.IsInMaintenance() {
-			isStopping[node.Id] = slices.Contains(request.NodeIds, node.Id)
-			isRemaining[node.Id] = !isStopping[node.Id]
-		}
-	}
-	lostGroupCount := 0
-	hasStoppingNode := func(replica *protocol.Replica) bool { return isStopping[replica.NodeID()] }
-	for _, group := range d.Groups {
-		isAffected := slices.ContainsFunc(group.Replicas, hasStoppingNode)
-		if isAffected && !hasMajorityOn(group, observed.groupReports[group.Id], isRemaining) {
-			lostGroupCount++
-		}
-	}
-	if lostGroupCount > 0 {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"%d of %d metadata groups would lose their majority, %s", lostGroupCount, len(d.Groups), maintenanceAdvice)
-	}
-	unavailableDisks := slices.DeleteFunc(d.listReferencedDisks(observed), func(disk *protocol.Disk) bool {
-		return isRemaining[disk.NodeId] && !disk.IsOffline
-	})
-	isOnStoppingNode := func(disk *protocol.Disk) bool { return isStopping[disk.NodeId] }
-	fragmentCount := d.countPlaceableFragments(unavailableDisks)
-	if slices.ContainsFunc(unavailableDisks, isOnStoppingNode) && (fragmentCount > d.Settings.ParityFragmentCount) {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"objects could become unreadable: a stripe tolerates %d unavailable machines and could have %d, %s",
-			d.Settings.ParityFragmentCount, fragmentCount, maintenanceAdvice)
-	}
-	return nil
-}
-
-// hasMajorityOn reports whether the remaining nodes hold a majority of the group, both of its caught-up voters and
-// of the replicas that it has after an unfinished move. Without a report, every replica counts as caught up.
-func hasMajorityOn(group *protocol.Group, report *protocol.GroupReport, isRemaining map[protocol.NodeID]bool) bool {
-	var finalCount, remainingFinalCount, remainingVoterCount int
-	for _, replica := range group.Replicas {
-		if !replica.IsLeaving {
-			finalCount++
-		}
-		if !isRemaining[replica.NodeID()] {
-			continue
-		}
-		if !replica.IsLeaving {
-			remainingFinalCount++
-		}
-		if (report == nil) || slices.Contains(report.HealthyVoterIds, replica.Id) {
-			remainingVoterCount++
-		}
-	}
-	return min(remainingFinalCount, remainingVoterCount) > finalCount/2
 }
 
 // expireMaintenance ends the maintenances that are due at now.

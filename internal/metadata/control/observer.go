@@ -32,6 +32,7 @@ type nodeRecord struct {
 	heardAt time.Time
 	// heartbeat is nil between a registration and the next heartbeat.
 	heartbeat *protocol.HeartbeatRequest
+	probes    probeState
 }
 
 func newObserver() *observer {
@@ -50,13 +51,16 @@ func (o *observer) recordHeartbeat(view *clustermap.View, heartbeat *protocol.He
 	defer o.mutex.Unlock()
 	now := time.Now()
 	previous := o.nodes[heartbeat.NodeId]
+	probes := probeState{seriesStartTime: now}
 	if previous != nil && previous.heartbeat != nil && now.Sub(previous.heardAt) < downTimeout {
+		probes = previous.probes
 		o.history.addProgress(previous.heartbeat, heartbeat)
 		o.load.addProgress(previous.heartbeat, heartbeat, now.Sub(previous.heardAt))
 	}
-	o.nodes[heartbeat.NodeId] = &nodeRecord{heardAt: now, heartbeat: heartbeat}
+	o.nodes[heartbeat.NodeId] = &nodeRecord{heardAt: now, heartbeat: heartbeat, probes: probes}
 	for _, report := range heartbeat.Disks {
-		if !report.IsOffline && view.Disk(report.DiskId).GetNodeId() == heartbeat.NodeId {
+		isUsable := !report.IsOffline && !probes.isUnreachable
+		if isUsable && (view.Disk(report.DiskId).GetNodeId() == heartbeat.NodeId) {
 			o.diskUsableAt[report.DiskId] = now
 		}
 	}
@@ -104,6 +108,9 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 		record := o.nodes[node.Id]
 		if record != nil {
 			age := now.Sub(record.heardAt)
+			if record.probes.isUnreachable {
+				age = now.Sub(record.probes.failureStartTime)
+			}
 			state.silence = min(age, graceAge)
 			if age < reportLifetime {
 				state.heartbeat = record.heartbeat

@@ -16,7 +16,7 @@ func (d *draft) drainReplacedDisks(observed *observation, lostTimeout time.Durat
 	isDue := func(disk *protocol.Disk) bool {
 		return disk.IsReplaced && disk.State == stateLost && observed.diskOutages[disk.Id] >= lostTimeout
 	}
-	if !slices.ContainsFunc(d.Disks, isDue) || (d.findWorstStripeState(observed.groupReports) != stripeComplete) {
+	if !slices.ContainsFunc(d.Disks, isDue) || (d.findWorstStripeState(observed) != stripeComplete) {
 		return
 	}
 	for _, disk := range d.Disks {
@@ -33,7 +33,7 @@ func (d *draft) releaseReturnedDisks(observed *observation, lostTimeout time.Dur
 	if !slices.ContainsFunc(d.Disks, (*protocol.Disk).GetIsReturned) {
 		return
 	}
-	worstState := d.findWorstStripeState(observed.groupReports)
+	worstState := d.findWorstStripeState(observed)
 	mayBeNeeded := func(disk *protocol.Disk) bool {
 		if !disk.IsReplaced || (disk.State != stateLost) {
 			return false
@@ -58,14 +58,18 @@ const (
 	stripeUnreadable
 )
 
-// findWorstStripeState assumes stripeUnreadable for a shard without a complete count of the present unreachable disks.
-func (d *draft) findWorstStripeState(reports map[protocol.ShardID]*protocol.GroupReport) stripeState {
-	unreachableDisksHash := clustermap.New(d.CloneVT()).HashUnreachableDisks()
+// findWorstStripeState assumes stripeUnreadable while a disk is unaudited, or a shard's count is not current.
+func (d *draft) findWorstStripeState(observed *observation) stripeState {
+	for _, report := range observed.diskReports {
+		if report.IsUnaudited {
+			return stripeUnreadable
+		}
+	}
+	basis := clustermap.New(d.CloneVT()).ComputeCountBasis()
 	worstState := stripeComplete
 	for shardID := range protocol.ShardID(d.Settings.ShardCount) {
-		report := reports[shardID].GetRepair()
-		isCurrent := (report.GetUnreachableDisksHash() == unreachableDisksHash) && !report.IsCountIncomplete
-		if !isCurrent || (report.UnreadableStripeCount > 0) {
+		report := observed.groupReports[shardID].GetRepair()
+		if !basis.IsCountCurrent(report) || (report.UnreadableStripeCount > 0) {
 			return stripeUnreadable
 		}
 		if report.DegradedStripeCount > 0 {

@@ -65,6 +65,7 @@ func Start(options Options) *Service {
 	s.workers.Go(s.runProposer)
 	s.workers.Go(s.runPlanner)
 	s.workers.Go(s.runDeletions)
+	s.workers.Go(s.runProber)
 	s.registerHandlers()
 	return s
 }

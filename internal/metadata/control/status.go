@@ -11,25 +11,34 @@ import (
 )
 
 func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty) (rpc.Message, error) {
-	view, err := s.readView(ctx)
+	view, observed, err := s.pollCluster(ctx)
 	if err != nil {
 		return nil, err
 	}
-	// The periodic heartbeats would hide a server that was killed or emptied a moment ago.
+	status := buildStatus(view, observed)
+	status.History = s.observer.listSamples()
+	return status, nil
+}
+
+// pollCluster returns an observation with the servers' present heartbeats. The periodic ones would hide a server that
+// was killed or emptied a moment ago, and a new leader has not yet received them.
+func (s *Service) pollCluster(ctx context.Context) (*clustermap.View, *observation, error) {
+	view, err := s.readView(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
 	upNodes := slices.DeleteFunc(slices.Clone(view.Nodes()), (*protocol.Node).GetIsDown)
 	results := admin.PollServers(ctx, s.options.Router.Pool(), upNodes)
 	view, term, err := s.getLeaderView()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	observed := s.observer.observe(view, term)
 	for nodeID, result := range results {
 		observed.nodes[nodeID] = nodeObservation{silence: observed.nodes[nodeID].silence, heartbeat: result.Heartbeat}
 	}
 	observed.indexReports(view)
-	status := buildStatus(view, observed)
-	status.History = s.observer.listSamples()
-	return status, nil
+	return view, observed, nil
 }
 
 func buildStatus(view *clustermap.View, observed *observation) *protocol.ClusterStatus {

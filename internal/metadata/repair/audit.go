@@ -50,6 +50,12 @@ func (l *leader) runPromptAudits() {
 	}
 }
 
+// needsAudit reports whether disk has been reopened since the shard recorded its audit.
+func (t *topology) needsAudit(disk *protocol.Disk, recorded shard.DiskAudit) bool {
+	// No stripe predates the first opening. A recovery of the map can lower the count.
+	return !t.health[disk.Id].isRemoved() && (disk.OpenCount > 1) && (disk.OpenCount != recorded.OpenCount)
+}
+
 // findReopenings returns the unrecorded reopenings by disk ID, with the progress of those in previous.
 func (l *leader) findReopenings(previous map[protocol.DiskID]*reopening) map[protocol.DiskID]*reopening {
 	topology := l.topology.Load()
@@ -57,9 +63,7 @@ func (l *leader) findReopenings(previous map[protocol.DiskID]*reopening) map[pro
 	audits := l.machine.GetStats().DiskAudits
 	reopenings := map[protocol.DiskID]*reopening{}
 	for _, disk := range topology.view.Disks() {
-		isRemoved := topology.health[disk.Id].state == protocol.State_STATE_REMOVED
-		// No stripe predates the first opening. A recovery of the map can lower the count.
-		if isRemoved || (disk.OpenCount <= 1) || (disk.OpenCount == audits[disk.Id].OpenCount) {
+		if !topology.needsAudit(disk, audits[disk.Id]) {
 			continue
 		}
 		found := previous[disk.Id]
@@ -97,6 +101,9 @@ func (l *leader) auditReopenings(reopenings map[protocol.DiskID]*reopening) erro
 	record := &protocol.RecordAudits{}
 	for diskID, reopened := range reopenings {
 		if disks[diskID] {
+			l.mutex.Lock()
+			l.auditedOpenCounts[diskID] = reopened.openCount
+			l.mutex.Unlock()
 			reopened.dueAt = reopened.finalAt
 			reopened.isAudited = !startTime.Before(reopened.finalAt)
 		}

@@ -62,7 +62,8 @@
 //     a replacement, is either visible to the scan or refused.
 //  4. A count confirms its leadership after it scans, so its result never comes from a removed replica's empty rows.
 //  5. A report says when it may be too low: IsCountIncomplete is set from an election or a change of a disk's health
-//     until a later count has ended. It also identifies the map that it was counted with.
+//     until a later count has ended, and from a disk's reopening until its first audit. It also identifies the map that
+//     it was counted with.
 //
 // The last three matter for safety: the control group removes drained disks, and resumes the reclamation on returned
 // ones, from these reports.

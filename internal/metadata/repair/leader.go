@@ -31,9 +31,13 @@ type leader struct {
 	mutex  sync.Mutex
 	report *protocol.RepairReport
 	// suspectDisks may lack fragments that the map says they have, so a count checks each of theirs.
-	suspectDisks    diskSet
-	cancelCount     context.CancelFunc
-	cancelRebalance context.CancelFunc
+	suspectDisks diskSet
+	// hasLoadedSuspects means that the suspect disks of earlier terms are known.
+	hasLoadedSuspects bool
+	// auditedOpenCounts holds, by disk ID, the latest Disk.open_count that has had a first audit in this term.
+	auditedOpenCounts map[protocol.DiskID]uint64
+	cancelCount       context.CancelFunc
+	cancelRebalance   context.CancelFunc
 	// isCountStale means that a disk's health has changed since the latest count began.
 	isCountStale bool
 	// activeRound is the latest round that was started. Either round may be nil.
@@ -51,6 +55,7 @@ func startLeader(r replica) *leader {
 		cancelCount:     func() {},
 		cancelRebalance: func() {},
 	}
+	l.auditedOpenCounts = map[protocol.DiskID]uint64{}
 	l.ctx, l.cancel = context.WithCancel(r.ctx)
 	l.startEpoch = r.topology.Load().view.Epoch()
 	l.diskChangeEpoch.Store(l.startEpoch)

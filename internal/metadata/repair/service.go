@@ -169,7 +169,9 @@ func (s *Service) GetReport(shardID protocol.ShardID) *protocol.RepairReport {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.report.IsSearching = l.isSearchDue(l.report.DegradedStripeCount, l.report.UnreadableStripeCount)
-	return l.report.CloneVT()
+	report := l.report.CloneVT()
+	l.reportSuspectsLocked(report)
+	return report
 }
 
 func (s *Service) getLeader(shardID protocol.ShardID) *leader {

@@ -32,6 +32,33 @@ func (l *leader) loadSuspects() {
 		}
 	}
 	l.addSuspects(disks)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasLoadedSuspects = true
+}
+
+// reportSuspectsLocked adds the disks that may lack fragments without the map saying so: the suspect ones, and the
+// reopened ones without a first audit. A count takes its suspects out of suspectDisks, but logs them first.
+func (l *leader) reportSuspectsLocked(report *protocol.RepairReport) {
+	if !l.hasLoadedSuspects {
+		return
+	}
+	topology := l.topology.Load()
+	audits := l.machine.GetStats().DiskAudits
+	report.OpenCountSum = topology.view.SumDiskOpenCounts()
+	for _, disk := range topology.view.Disks() {
+		health := topology.health[disk.Id]
+		if health.isUnreachable && !health.isRemoved() {
+			continue
+		}
+		isUnaudited := topology.needsAudit(disk, audits[disk.Id]) && (l.auditedOpenCounts[disk.Id] != disk.OpenCount)
+		if isUnaudited {
+			report.IsCountIncomplete = true
+		}
+		if isUnaudited || l.suspectDisks[disk.Id] || audits[disk.Id].IsSuspect {
+			report.SuspectDiskIds = append(report.SuspectDiskIds, disk.Id)
+		}
+	}
 }
 
 // addSuspects has disks checked by the next count.

@@ -16,21 +16,31 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// loadInChromium returns the DOM at url. It also saves a screenshot, which `go test -artifacts` keeps.
-func loadInChromium(t *testing.T, url, windowSize string) string {
+func findChromium(t *testing.T) string {
 	chromium, err := exec.LookPath("chromium")
 	if (err != nil) || testing.Short() {
 		t.Skip("requires chromium on PATH, and no -short")
 	}
-	screenshotPath := filepath.Join(t.ArtifactDir(), "status.png")
+	return chromium
+}
+
+func listChromiumArguments(t *testing.T) []string {
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update", "--disable-sync", "--hide-scrollbars", "--user-data-dir=" + t.TempDir(),
-		"--window-size=" + windowSize, "--screenshot=" + screenshotPath, "--dump-dom",
 	}
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
+	return arguments
+}
+
+// loadInChromium returns the DOM at url. It also saves a screenshot, which `go test -artifacts` keeps.
+func loadInChromium(t *testing.T, url, windowSize string) string {
+	chromium := findChromium(t)
+	screenshotPath := filepath.Join(t.ArtifactDir(), "status.png")
+	arguments := append(listChromiumArguments(t),
+		"--window-size="+windowSize, "--screenshot="+screenshotPath, "--dump-dom")
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	output, err := exec.CommandContext(ctx, chromium, append(arguments, url)...).Output()
@@ -63,6 +73,35 @@ func CheckPhoneLayout(t *testing.T, page string) {
 func TestLargeClusterFitsAPhone(t *testing.T) {
 	_, page := fetchPage(t, startPage(t, newTestStatus(240, 9, 256), nil), http.MethodGet, "admin", testSecret)
 	CheckPhoneLayout(t, page)
+}
+
+func TestPageWithFragmentReloadsInChromium(t *testing.T) {
+	chromium := findChromium(t)
+	page := startPage(t, newTestStatus(8, 3, 16), nil)
+	queries := make(chan string, 100)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/" {
+			queries <- request.URL.RawQuery
+		}
+		request.SetBasicAuth("admin", testSecret)
+		page.Config.Handler.ServeHTTP(writer, request)
+	}))
+	defer proxy.Close()
+	arguments := append(listChromiumArguments(t), "--remote-debugging-port=0", proxy.URL+"/?find=runs#node-4")
+	command := exec.Command(chromium, arguments...)
+	require.NoError(t, command.Start())
+	defer func() {
+		_ = command.Process.Signal(os.Interrupt)
+		_ = command.Wait()
+	}()
+	for loadIndex := range 2 {
+		select {
+		case query := <-queries:
+			require.Equal(t, "find=runs", query)
+		case <-time.After(2 * time.Minute):
+			require.FailNow(t, "the browser did not request the page", "load %d", loadIndex)
+		}
+	}
 }
 
 func TestPageInChromium(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/subtle"
 	"net/http"
+	"net/url"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
@@ -29,7 +30,7 @@ func NewHandler(router *routing.Router) http.Handler {
 			http.Error(writer, "the status page is read-only", http.StatusMethodNotAllowed)
 			return
 		}
-		writer.Header().Set("Refresh", refreshSeconds)
+		setRefreshHeader(writer, request)
 		writer.Header().Set("Cache-Control", "no-store")
 		status, statusErr := admin.DiagnoseCluster(request.Context(), router, admin.ShortLeaderWait, statusTimeout)
 		if status == nil {
@@ -56,13 +57,19 @@ func NewHandler(router *routing.Router) http.Handler {
 	}))
 }
 
+// setRefreshHeader names the URL, without a fragment. A browser does not reload a URL that has one, but only scrolls.
+func setRefreshHeader(writer http.ResponseWriter, request *http.Request) {
+	target := url.URL{Path: request.URL.Path, RawQuery: request.URL.Query().Encode()}
+	writer.Header().Set("Refresh", refreshSeconds+"; url="+target.String())
+}
+
 // RequireAdmin passes on the requests whose HTTP Basic credentials are an administrator's access key ID and
 // secret, according to the router's cached map. The node key is not accepted.
 func RequireAdmin(router *routing.Router, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		view := router.View()
 		if view == nil {
-			writer.Header().Set("Refresh", refreshSeconds)
+			setRefreshHeader(writer, request)
 			http.Error(writer, "this node has no cluster map yet", http.StatusServiceUnavailable)
 			return
 		}

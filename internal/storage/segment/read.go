@@ -184,6 +184,13 @@ func (s *Store) Verify(id protocol.FragmentID) (size int, err error) {
 	return int(found.size), err
 }
 
+// VerifyWithoutRecording is Verify without any write.
+func (s *Store) VerifyWithoutRecording(id protocol.FragmentID) error {
+	_, data, err := s.readVerified(id, false)
+	data.Release()
+	return err
+}
+
 // readVerified returns a present entry with nil or with CORRUPT only.
 func (s *Store) readVerified(id protocol.FragmentID, shouldCache bool) (entry, *buffer.Buffer, error) {
 	found, data, err := s.readBlocks(id, allBlocks, shouldCache)

@@ -1,0 +1,121 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const maintenanceAdvice = "counting servers that are already down, in maintenance, damaged, unaudited or " +
+	"being relabeled; select fewer servers, wait for the others, or use --force"
+
+// checkAvailabilityDuring refuses a maintenance, unless it is forced, if stopping its nodes could make objects
+// unreadable. Nodes that are already down or in maintenance make nothing worse, so they cause no refusal.
+func (d *draft) checkAvailabilityDuring(request *protocol.SetMaintenanceRequest, observed *observation) error {
+	if request.IsForced || (request.DurationMs == 0) {
+		return nil
+	}
+	// A node remains only if it has answered the poll behind observed.
+	isStopping := map[protocol.NodeID]bool{}
+	isRemaining := map[protocol.NodeID]bool{}
+	for _, node := range d.Nodes {
+		if !node.IsDown && !node.IsInMaintenance() {
+			isStopping[node.Id] = slices.Contains(request.NodeIds, node.Id)
+			isRemaining[node.Id] = !isStopping[node.Id] && (observed.nodes[node.Id].heartbeat != nil)
+		}
+	}
+	lostGroupCount := 0
+	hasStoppingNode := func(replica *protocol.Replica) bool { return isStopping[replica.NodeID()] }
+	for _, group := range d.Groups {
+		isAffected := slices.ContainsFunc(group.Replicas, hasStoppingNode)
+		if isAffected && !hasMajorityOn(group, observed.groupReports[group.Id], isRemaining) {
+			lostGroupCount++
+		}
+	}
+	if lostGroupCount > 0 {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"%d of %d metadata groups would lose their majority, %s", lostGroupCount, len(d.Groups), maintenanceAdvice)
+	}
+	return d.checkStripesDuring(isStopping, isRemaining, observed)
+}
+
+// checkStripesDuring counts a disk as available only on evidence: it is online and audited, and no shard suspects it.
+func (d *draft) checkStripesDuring(isStopping, isRemaining map[protocol.NodeID]bool, observed *observation) error {
+	disks := d.listReferencedDisks(observed)
+	if !slices.ContainsFunc(disks, func(disk *protocol.Disk) bool { return isStopping[disk.NodeId] }) {
+		return nil
+	}
+	isSuspect, err := d.collectSuspectDisks(observed)
+	if err != nil {
+		return err
+	}
+	unavailableDisks := slices.DeleteFunc(slices.Clone(d.Disks), func(disk *protocol.Disk) bool {
+		report := observed.diskReports[disk.Id]
+		isServing := isRemaining[disk.NodeId] && !disk.IsOffline && (report != nil) && !report.IsOffline
+		isAvailable := isServing && !report.IsUnaudited
+		return !isSuspect[disk.Id] && (isAvailable || !slices.Contains(disks, disk))
+	})
+	fragmentCount := d.countStoredFragments(unavailableDisks)
+	if fragmentCount > d.Settings.ParityFragmentCount {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"objects could become unreadable: a stripe tolerates %d unavailable machines and could have %d, %s",
+			d.Settings.ParityFragmentCount, fragmentCount, maintenanceAdvice)
+	}
+	return nil
+}
+
+// collectSuspectDisks returns the disks that may lack fragments of any shard, or UNAVAILABLE until every shard has
+// reported them. A leader of an earlier release names none, so it must count no degraded stripe.
+func (d *draft) collectSuspectDisks(observed *observation) (map[protocol.DiskID]bool, error) {
+	basis := clustermap.New(d.CloneVT()).ComputeCountBasis()
+	isSuspect := map[protocol.DiskID]bool{}
+	for shardID := range protocol.ShardID(d.Settings.ShardCount) {
+		report := observed.groupReports[shardID].GetRepair()
+		isComplete := basis.IsCountCurrent(report) && (report.DegradedStripeCount == 0)
+		if !isComplete && !basis.HasCurrentSuspects(report) {
+			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
+				"shard %d has not reported which disks lack fragments; try again, or use --force", shardID)
+		}
+		for _, diskID := range report.SuspectDiskIds {
+			isSuspect[diskID] = true
+		}
+	}
+	return isSuspect, nil
+}
+
+// countStoredFragments returns how many fragments of one stored stripe may be on disks. Stripes do not yet obey the
+// labels of a relabeling node, so it may have one beside those that the placement rule allows on the other nodes.
+func (d *draft) countStoredFragments(disks []*protocol.Disk) uint32 {
+	isRelabeling := map[protocol.NodeID]bool{}
+	var labeledDisks []*protocol.Disk
+	for _, disk := range disks {
+		if getRecord(d.Nodes, disk.NodeId).IsRelabeling {
+			isRelabeling[disk.NodeId] = true
+		} else {
+			labeledDisks = append(labeledDisks, disk)
+		}
+	}
+	return d.countPlaceableFragments(labeledDisks) + uint32(len(isRelabeling))
+}
+
+// hasMajorityOn reports whether the remaining nodes hold a majority of the group, both of its caught-up voters and
+// of the replicas that it has after an unfinished move. Without a report, every replica counts as caught up.
+func hasMajorityOn(group *protocol.Group, report *protocol.GroupReport, isRemaining map[protocol.NodeID]bool) bool {
+	var finalCount, remainingFinalCount, remainingVoterCount int
+	for _, replica := range group.Replicas {
+		if !replica.IsLeaving {
+			finalCount++
+		}
+		if !isRemaining[replica.NodeID()] {
+			continue
+		}
+		if !replica.IsLeaving {
+			remainingFinalCount++
+		}
+		if (report == nil) || slices.Contains(report.HealthyVoterIds, replica.Id) {
+			remainingVoterCount++
+		}
+	}
+	return min(remainingFinalCount, remainingVoterCount) > finalCount/2
+}
