@@ -19,7 +19,8 @@ const (
 	minScrubCostBytes = 16 << 10
 )
 
-// scrubber verifies every fragment of a disk, at scrub_bytes_per_second.
+// scrubber verifies every fragment of a disk, at scrub_bytes_per_second. A scrub omits the fragments that are written
+// or moved after it began, so that it ends at any rate of writes. A move verifies its fragment.
 type scrubber struct {
 	disk    *disk
 	store   *segment.Store
@@ -42,11 +43,11 @@ func (s *scrubber) run(ctx context.Context) {
 			return
 		}
 		settings := view.Settings()
-		cursor := s.store.GetProgress().ScrubCursor
+		isInProgress := len(s.store.GetProgress().ScrubCursor) > 0
 		s.scrubFormatIfDue(settings.RepairDelay())
-		if len(cursor) > 0 || s.beginIfDue(scrubPeriodRepairDelays*settings.RepairDelay()) {
+		if isInProgress || s.beginIfDue(scrubPeriodRepairDelays*settings.RepairDelay()) {
 			s.limiter.SetLimit(rate.Limit(settings.ScrubBytesPerSecond))
-			err := s.scrubPage(ctx, record.Id, settings.ShardCount, cursor)
+			err := s.scrubPage(ctx, record.Id, settings.ShardCount)
 			if err == nil {
 				continue
 			}
@@ -76,14 +77,20 @@ func (s *scrubber) beginIfDue(period time.Duration) bool {
 		return false
 	}
 	s.store.UpdateProgress(func(progress *segment.Progress) {
+		progress.ScrubEndPosition = 0
 		progress.ScrubStartUnixMs = now.UnixMilli()
 		progress.ScrubCursor = make([]byte, protocol.FragmentIDSize)
 	})
 	return true
 }
 
-func (s *scrubber) scrubPage(ctx context.Context, diskID protocol.DiskID, shardCount uint32, cursor []byte) error {
-	ids, next, err := s.store.ScanFragments(cursor, scrubPageSize)
+func (s *scrubber) scrubPage(ctx context.Context, diskID protocol.DiskID, shardCount uint32) error {
+	endPosition := s.store.GetEndPosition()
+	if s.store.GetProgress().ScrubEndPosition == 0 {
+		s.store.UpdateProgress(func(progress *segment.Progress) { progress.ScrubEndPosition = endPosition })
+	}
+	current := s.store.GetProgress()
+	ids, next, err := s.store.ScanFragmentsBefore(current.ScrubEndPosition, current.ScrubCursor, scrubPageSize)
 	if err != nil {
 		return err
 	}

@@ -1,38 +1,42 @@
 package storage
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-func TestCorruptFormatFileIsRestored(t *testing.T) {
+func TestScrubReturnsToOldFragmentsUnderSustainedWrites(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, c *testCluster) {
+		const scrubPeriod = scrubPeriodRepairDelays * time.Second
+		c.inspect(func() {
+			c.clusterMap.Settings.RepairDelayMs = 1000
+			c.clusterMap.Settings.ScrubBytesPerSecond = 5 * minScrubCostBytes
+			c.publishMapLocked()
+		})
 		n := c.startNode("storage", 1)
-		fragment := n.write(1, 0, 100)
-		c.setVerdict(protocol.Verdict_VERDICT_KEEP, fragment)
-		flipBit := func(name string) {
-			contents, err := filesystem.ReadFile(n.memory, "/disk-1/"+name)
-			require.NoError(t, err)
-			contents[len(contents)-2] ^= 1
-			require.NoError(t, filesystem.ReplaceFile(n.memory, "/disk-1/"+name, contents))
+		old := n.write(1, 0, 1000)
+		c.setVerdict(protocol.Verdict_VERDICT_KEEP, old)
+		// The writes outpace the scrubber, so it always finds later fragments.
+		writeUntil := func(isDone func() bool) {
+			for !isDone() {
+				c.setVerdict(protocol.Verdict_VERDICT_KEEP, n.write(1, 0, 10))
+				time.Sleep(100 * time.Millisecond)
+			}
 		}
-		requireRestart := func() {
-			n.crash()
-			require.NoError(t, n.start())
-			n.requirePresent(fragment)
-		}
-		for _, name := range []string{"FORMAT", "FORMAT.copy", "FORMAT"} {
-			flipBit(name)
-			requireRestart()
-		}
-		flipBit("FORMAT")
-		flipBit("FORMAT.copy")
-		time.Sleep(repairDelay)
-		requireRestart()
+		startTime := time.Now()
+		writeUntil(func() bool { return time.Since(startTime) > scrubPeriod+10*time.Second })
+		require.Positive(t, n.getMetric("scrubbed_bytes_total"))
+
+		corruptFiles(t, n.memory, "/disk-1/segments", old.data)
+		writeUntil(func() (isReported bool) {
+			require.Less(t, time.Since(startTime), 5*scrubPeriod, "the corrupt fragment is not reported")
+			c.inspect(func() { isReported = slices.Contains(c.reportedIDs, old.id) })
+			return isReported
+		})
 	})
 }

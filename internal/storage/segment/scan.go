@@ -16,11 +16,27 @@ const searchPageCount = 16
 // ScanFragments returns up to limit IDs in order, from cursor on, and the cursor
 // of the next page. An empty cursor is the beginning, and the end. A page may be empty before the end.
 func (s *Store) ScanFragments(cursor []byte, limit int) (ids []protocol.FragmentID, next []byte, err error) {
+	return s.ScanFragmentsBefore(math.MaxUint64, cursor, limit)
+}
+
+// ScanFragmentsBefore is ScanFragments without the fragments that were written or moved since GetEndPosition was end.
+func (s *Store) ScanFragmentsBefore(
+	end Position, cursor []byte, limit int,
+) (ids []protocol.FragmentID, next []byte, err error) {
 	rows, next, err := s.index.scanEntries(cursor, limit)
 	for _, scanned := range rows {
-		ids = append(ids, scanned.id)
+		if scanned.value.getPosition() < end {
+			ids = append(ids, scanned.id)
+		}
 	}
 	return ids, next, err
+}
+
+// GetEndPosition returns a position that follows every stored fragment.
+func (s *Store) GetEndPosition() Position {
+	s.index.mutex.RLock()
+	defer s.index.mutex.RUnlock()
+	return s.index.state.Position
 }
 
 // listSegmentFragments returns the live fragments of a sealed segment. It runs on the maintainer.

@@ -302,6 +302,8 @@ type Progress struct {
 	DigestCursor []byte
 	// ScrubCursor is the ScanFragments cursor of the scrub in progress, or empty.
 	ScrubCursor []byte
+	// ScrubEndPosition follows the fragments that the latest scrub covers. It is 0 until its first page is read.
+	ScrubEndPosition Position
 	// ScrubStartUnixMs is the wall time at which the latest scrub began.
 	ScrubStartUnixMs int64
 }
