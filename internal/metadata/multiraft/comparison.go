@@ -110,24 +110,29 @@ func makeComparisonKey(groupID protocol.GroupID) []byte {
 	return append(makeGroupKey(groupID, keyTagAppliedState), 1)
 }
 
+// readComparisonRecord returns a decoder of the fields after the version, or nil if key is absent.
+func readComparisonRecord(reader pebble.Reader, key []byte) (*codec.Decoder, error) {
+	encoded, closer, err := reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return newComparisonDecoder(slices.Clone(encoded))
+}
+
 // loadRecord resets c to the stored record, at start and after a snapshot was installed.
 func (c *groupComparison) loadRecord(reader pebble.Reader, groupID protocol.GroupID) error {
 	c.writeChecksum = unknownChecksum
 	c.result.Store(&comparisonResult{})
 	c.divergence.Store(&Divergence{})
-	encoded, closer, err := reader.Get(makeComparisonKey(groupID))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	decoder, err := newComparisonDecoder(encoded)
-	if err != nil {
+	decoder, err := readComparisonRecord(reader, makeComparisonKey(groupID))
+	if (err != nil) || (decoder == nil) {
 		return err
 	}
 	c.divergence.Store(&Divergence{LeaderReplicaID: decoder.ReadUint(), Index: decoder.ReadUint()})
-	c.result.Store(&comparisonResult{nextKey: slices.Clone(decoder.ReadBytes())})
+	c.result.Store(&comparisonResult{nextKey: decoder.ReadBytes()})
 	return decoder.Err
 }
 

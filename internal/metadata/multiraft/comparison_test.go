@@ -50,7 +50,8 @@ func TestDivergedRowIsReportedUntilItsReplicaIsReplaced(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startComparedCluster(t, rangeCount)
 				if test.nodeID == 1 {
-					c.revision.Store(protocol.Revision2) // At a later revision, this leader resigns before it is reported.
+					// At a later revision, this leader resigns before the others report it.
+					c.revision.Store(protocol.Revision2)
 				}
 				require.NoError(t, test.damage(c.getHost(test.nodeID).DB()))
 				time.Sleep((rangeCount + 2) * comparisonInterval)

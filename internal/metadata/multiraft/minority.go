@@ -42,15 +42,8 @@ func makeMinorityKey(groupID protocol.GroupID) []byte {
 
 func (g *group) loadMinorityRecord(reader pebble.Reader) error {
 	g.isInMinority.Store(false)
-	encoded, closer, err := reader.Get(makeMinorityKey(g.GroupID))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer closer.Close()
-	decoder, err := newComparisonDecoder(encoded)
-	if err != nil {
+	decoder, err := readComparisonRecord(reader, makeMinorityKey(g.GroupID))
+	if (err != nil) || (decoder == nil) {
 		return err
 	}
 	g.isInMinority.Store(decoder.ReadUint() == g.ReplicaID)
