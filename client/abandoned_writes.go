@@ -28,6 +28,13 @@ type abandonedWrite struct {
 	addsManifest bool
 }
 
+// resolveOutcome reports whether the write is still undecided, or has added a manifest.
+func (w abandonedWrite) resolveOutcome(ctx context.Context) (mustReport bool) {
+	outcome, err := w.client.resolveWrite(ctx, w.target, w.write)
+	isCommitted := outcome.GetKind() == protocol.OutcomeKind_OUTCOME_KIND_COMMITTED
+	return (err != nil) || (isCommitted && w.addsManifest)
+}
+
 // abandonedWrites is the value that TrackAbandonedWrites adds to a context.
 type abandonedWrites struct {
 	mutex  sync.Mutex
@@ -75,9 +82,7 @@ func ResolveAbandonedWrites(ctx context.Context) error {
 	mustReport := make([]bool, len(writes))
 	for index, abandoned := range writes {
 		group.Go(func() error {
-			outcome, err := abandoned.client.resolveWrite(ctx, abandoned.target, abandoned.write)
-			isCommitted := outcome.GetKind() == protocol.OutcomeKind_OUTCOME_KIND_COMMITTED
-			mustReport[index] = (err != nil) || (isCommitted && abandoned.addsManifest)
+			mustReport[index] = abandoned.resolveOutcome(ctx)
 			return nil
 		})
 	}
