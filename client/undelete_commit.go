@@ -29,23 +29,28 @@ func countCommitSlots(manifest ObjectInfo) int64 {
 	return min(1+manifest.Size/manifestBytesPerSlot, deleteConcurrency)
 }
 
-// commitRun makes a retained manifest current on condition, if every file that it lists is current.
-func (r *prefixRestoration) commitRun(ctx context.Context, manifest ObjectInfo, condition Condition) error {
+// commitRun is restoreManifest within the limit on concurrency.
+func (r *prefixRestoration) commitRun(ctx context.Context, manifest ObjectInfo, isRun bool, condition Condition) error {
 	slotCount := countCommitSlots(manifest)
 	err := r.commitSlots.Acquire(ctx, slotCount)
 	if err != nil {
 		return err
 	}
 	defer r.commitSlots.Release(slotCount)
-	return r.restoreManifest(ctx, manifest.Key, manifest.VersionID, condition)
+	return r.restoreManifest(ctx, manifest.Key, manifest.VersionID, isRun, condition)
 }
 
+// restoreManifest makes a retained manifest current on condition, if every file that it lists is current.
+// Unless isRun is set, a version without the content type of a published manifest is an ordinary file.
 func (r *prefixRestoration) restoreManifest(
-	ctx context.Context, key string, versionID VersionID, condition Condition,
+	ctx context.Context, key string, versionID VersionID, isRun bool, condition Condition,
 ) error {
 	run, err := r.client.readManifestVersion(ctx, r.bucket, key, versionID)
-	// Another program's file of that name lists nothing.
 	if (err != nil) && !errors.Is(err, ErrInvalidManifest) {
+		return err
+	}
+	if (err != nil) || (!isRun && (run.ManifestInfo.SystemMetadata["Content-Type"] != manifestContentType)) {
+		_, err = r.client.Undelete(ctx, r.bucket, key, UndeleteOptions{Condition: condition, VersionID: versionID})
 		return err
 	}
 	commit := func(intent Condition) error {
@@ -102,7 +107,7 @@ func (r *prefixRestoration) restoreDeletedFile(ctx context.Context, key string, 
 	case versionID == 0:
 		_, err = r.client.Stat(ctx, r.bucket, key)
 	case runfence.IsManifestKey(key):
-		err = r.restoreManifest(ctx, key, versionID, condition)
+		err = r.restoreManifest(ctx, key, versionID, false, condition)
 	default:
 		_, err = r.client.Undelete(ctx, r.bucket, key, UndeleteOptions{Condition: condition, VersionID: versionID})
 	}

@@ -193,8 +193,8 @@ func (r *prefixRestoration) restoreVersion(ctx context.Context, plan *keyRestora
 	if selected.IsLatest || (err != nil) {
 		return err
 	}
-	if plan.describedRun != nil {
-		return r.commitRun(ctx, selected.ObjectInfo, condition)
+	if runfence.IsManifestKey(selected.Key) {
+		return r.commitRun(ctx, selected.ObjectInfo, plan.describedRun != nil, condition)
 	}
 	options := UndeleteOptions{Condition: condition, VersionID: selected.VersionID}
 	_, err = r.client.Undelete(ctx, r.bucket, selected.Key, options)

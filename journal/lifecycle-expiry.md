@@ -25,8 +25,8 @@ In one short run on a loaded machine, `cpstore dev` expired 50 runs of 1,000 obj
    Reading manifests would let unlisted files expire earlier, but one can have 256 MiB.
 2. A manifest could still be committed after that lookup, by a `publish` that adopts the files of an old, interrupted one. A second check after the
    deletes could only find the damage. So `publish` rewrites each file that is nearly due. Either that put comes first and the conditional delete fails, or the
-   delete comes first and `publish` uploads the file. This needs the last check and the commit to be less than the margin apart, and the rule to
-   be in the publisher's map.
+   delete comes first and `publish` uploads the file. This needed the last check and the commit to be less than the margin apart, and the rule to
+   be in the publisher's map. [Intents and renewals](run-fence.md) have replaced it in v0.4.0.
 
 ## Clocks
 

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const manifestKey = "run/manifest.json"
+
+func (r *replica) openIntent() uint64 {
+	return r.requireSuccess(newCommand(manifestKey, &protocol.OpenIntent{})).IntentIndex
+}
+
+func (r *replica) fenceManifest(keepsIntent bool) *protocol.FenceResult {
+	return r.requireSuccess(newCommand(manifestKey, &protocol.FenceManifest{KeepsIntent: keepsIntent})).Fence
+}
+
+func (r *replica) newManifestPut(intentIndex uint64) *protocol.Command {
+	put := r.newPut(manifestKey)
+	put.GetCommit().Condition = &protocol.Condition{IfIntentIndex: intentIndex}
+	return put
+}
+
+func TestFenceAbortsIntentForGood(t *testing.T) {
+	r := newReplica(t)
+	aborted := r.openIntent()
+	require.Equal(t, aborted, r.openIntent())
+	require.True(t, r.fenceManifest(true).HasIntent)
+	require.False(t, r.fenceManifest(false).HasIntent)
+	reopened := r.openIntent()
+	r.requireOutcome(kindFailed, r.newManifestPut(aborted))
+
+	put := r.newManifestPut(reopened)
+	version := r.requireOutcome(kindCommitted, put).Version
+	require.False(t, r.fenceManifest(true).HasIntent)
+	require.Equal(t, version, r.fenceManifest(false).Version)
+	require.Equal(t, version, r.requireOutcome(kindCommitted, put).Version, "a retry keeps its outcome")
+}
+
+func TestIdleIntentTimesOut(t *testing.T) {
+	r := newReplica(t)
+	index := r.openIntent()
+	for range 4 {
+		r.advanceTime(testStageTimeoutMs / 2)
+		require.Equal(t, index, r.openIntent())
+	}
+	r.advanceTime(pastRetentionMs)
+	r.requireNoLeak()
+	r.requireOutcome(kindFailed, r.newManifestPut(index))
+}
+
+func TestIntentIsRequiredOnceTheShardHasRevision3(t *testing.T) {
+	r := newReplicaAtRevision(t, protocol.Revision2)
+	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, newCommand(manifestKey, &protocol.FenceManifest{}))
+	r.requireOutcome(kindCommitted, r.newManifestPut(math.MaxUint64))
+	r.revision = protocol.Revision3
+	r.fenceManifest(false)
+	// The next leader has an old map.
+	r.revision = protocol.Revision2
+	r.requireOutcome(kindFailed, r.newManifestPut(math.MaxUint64))
+}
+
+func TestRenewalFailsEarlierDeletesAndKeepsTheVersion(t *testing.T) {
+	r := newReplica(t)
+	_, version := r.putObject(manifestKey)
+	newDelete := func() *protocol.Command {
+		deletion := r.newDelete(manifestKey)
+		renewalIndex := r.fenceManifest(false).RenewalIndex
+		deletion.GetDelete().Condition = &protocol.Condition{IfVersion: version, IfRenewalIndex: &renewalIndex}
+		return deletion
+	}
+	for range 2 {
+		earlier := newDelete()
+		r.requireSuccess(newCommand(manifestKey, &protocol.RenewVersion{Version: version}))
+		r.requireOutcome(kindFailed, earlier)
+	}
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newCommand(manifestKey, &protocol.RenewVersion{Version: 1}))
+	r.requireOutcome(kindCommitted, newDelete())
+	r.requireRefusal(protocol.Code_NOT_FOUND, newCommand(manifestKey, &protocol.RenewVersion{Version: version}))
+}
+
+func TestExpiryUnderEarlierRulesIsRefused(t *testing.T) {
+	r := newReplica(t)
+	r.putObject("key")
+	for _, epoch := range []uint64{10, 5} {
+		r.requireSuccess(newCommand("", &protocol.SyncBucket{MinBucketEpoch: epoch}))
+	}
+	r.reload()
+	deletion := r.newDelete("key")
+	deletion.ExpiryEpoch = 9
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, deletion)
+	deletion.ExpiryEpoch = 10
+	r.requireOutcome(kindCommitted, deletion)
+}

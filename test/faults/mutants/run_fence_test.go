@@ -1,0 +1,79 @@
+package mutants
+
+import (
+	"os/exec"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
+)
+
+const (
+	shardFencePath = "internal/metadata/shard/run_fence.go"
+	deleterPath    = "internal/cluster/runfence/runfence.go"
+)
+
+// runFenceMutants each lack one rule of package runfence's protocol.
+var runFenceMutants = map[string]substitution{
+	"intent-abort":     {shardFencePath, "if hasIntent && !request.KeepsIntent {", "if false {"},
+	"intent-keeps-run": {deleterPath, "if fence.HasIntent {", "if false {"},
+	"publish-intent":   {"client/publish.go", "condition.IfAbsent = true", "condition = Condition{IfAbsent: true}"},
+	"undelete-intent":  {"client/undelete_commit.go", "condition.intentIndex = intent.intentIndex", ""},
+	"publish-renewal":  {"client/publish.go", "if writtenVersion == info.Version {", "if writtenVersion != 0 {"},
+	"undelete-renewal": {
+		"client/undelete_commit.go", "isRenewed, err = r.client.renewVersion(ctx, info, false)", "isRenewed = true",
+	},
+	"manifest-renewal": {
+		"client/publish.go", "return run, p.renewManifest(ctx, run)", "return run, nil",
+	},
+	"unchanged-renewal": {
+		"client/undelete_prefix.go",
+		"selected.IsLatest, err = r.client.renewVersion(ctx, selected.ObjectInfo, false)", "",
+	},
+	"renewal-condition": {shardFencePath, "if (condition.IfRenewalIndex != nil) &&", "if false &&"},
+	"version-condition": {"client/run_fence.go", "Condition{IfVersion: object.Version, ", "Condition{"},
+	"listing-before-fence": {
+		"client/delete_prefix.go", "return d.client.fenceManifest(ctx, d.bucket, key, false)", `
+		if _, isFenced := d.ignoredVersions.LoadOrStore("fenced "+key, true); isFenced {
+			return &protocol.FenceResult{}, nil
+		}
+		return d.client.fenceManifest(ctx, d.bucket, key, false)`,
+	},
+	"nested-fence-first": {deleterPath, "range slices.Backward(levels) {", "range levels {"},
+	"outer-manifest-first": {
+		deleterPath, "for _, level := range levels {", "for _, level := range slices.Backward(levels) {",
+	},
+	"enclosing-run": {"client/delete_prefix.go", "if ignoredVersion == manifest.Version {", "if ignoredVersion != 0 {"},
+	"replacement-fence": {
+		"client/undelete_commit.go", "FenceObjects(ctx, []runfence.Object{object})", "FenceObjects(ctx, nil)",
+	},
+	"expiry-epoch": {"internal/expiry/pass.go", "command.ExpiryEpoch = p.confirmedEpoch", ""},
+}
+
+var runViolation = regexp.MustCompile(`run invariant violated: .*,`)
+
+func TestRunFenceSubstitutionsMatchTheSource(t *testing.T) {
+	for name, change := range runFenceMutants {
+		mutant{name: name, substitutions: []substitution{change}}.writeOverlay(t)
+	}
+}
+
+func TestRunFenceMutantsAreDetected(t *testing.T) {
+	if !*runsMutants {
+		t.Skip("run `make mutants`")
+	}
+	for name, change := range runFenceMutants {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			tested := mutant{name: name, substitutions: []substitution{change}}
+			executable := tested.buildExecutable(t, "./internal/expiry", "test", "-c", "-vet=off")
+			flags := []string{"-test.run=TestRunsSurviveRacingCommands", "-round-count=10000"}
+			output := testcluster.RunCommand(t, exec.Command(executable, flags...))
+			violations := runViolation.FindAllString(output.Stdout, -1)
+			require.NotEmpty(t, violations, "%.3000s", output.Stdout)
+			t.Log(violations)
+		})
+	}
+}
