@@ -5,6 +5,7 @@ run:
     - assertions
     - clients
     - devices
+    - known
     - release
     - upgrade
 

@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: tools test-devices test-upgrade test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: install-clients tools test-known test-devices test-upgrade test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -34,9 +34,12 @@ RACE_PACKAGES ?= ./...
 test-race:
 	go test -tags assertions -race -short -cpu 1 -timeout 45m -exec $(CURDIR)/scripts/exec-tests.sh $(RACE_PACKAGES)
 
-# Installs real S3 clients, with micromamba into .tools/ and with apt-get, and runs them against a local cluster.
-test-clients:
+# Installs real S3 clients, with micromamba into .tools/ and with apt-get.
+install-clients:
 	test/clients/install.sh .tools
+
+# Runs those clients against a local cluster.
+test-clients: install-clients
 	.tools/boto3/bin/ruff check --no-cache test/clients
 	.tools/boto3/bin/ruff format --check --no-cache test/clients
 	.tools/boto3/bin/mypy --strict --ignore-missing-imports --cache-dir .tools/mypy-cache test/clients
@@ -82,6 +85,14 @@ test-upgrade:
 # Freezes, fills, fails and swaps ext4 and XFS loop devices under a loaded cluster. Requires root and xfsprogs.
 test-devices:
 	GOFLAGS="$$GOFLAGS -tags=devices,assertions" go test -count 1 -timeout 20m -v -run Device ./test/operations
+
+# Shows each open bug, and fails if one no longer shows. Requires root, and the packages that .ci/run installs.
+test-known: install-clients
+	.tools/boto3/bin/ruff check --no-cache test/known/testdata
+	for directory in test/known/testdata/*/; do \
+		MYPYPATH=test/known/testdata/processes .tools/boto3/bin/mypy --ignore-missing-imports --cache-dir .tools/mypy-cache $$directory || exit 1; \
+	done
+	go test -tags known -count 1 -timeout 60m -parallel $$(($$(nproc) / 3 + 1)) -v ./test/known
 
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:

@@ -5,7 +5,6 @@ package operations
 import (
 	"log/slog"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -43,7 +42,7 @@ func TestRollingUpgrade(t *testing.T) {
 // runRollingUpgrade follows "Upgrade" in docs/operations.md, from releasedCommit to the working tree.
 func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uint32) {
 	releasedSource := extractReleasedSource(t, releasedCommit)
-	releasedExecutable := buildProgram(t, releasedSource, "./cmd/cpstore")
+	releasedExecutable := testcluster.BuildProgram(t, releasedSource, "./cmd/cpstore")
 	d := newDeploymentOf(t, releasedExecutable)
 	d.addServer(config.RoleGateway, 1)
 	d.addServer(config.RoleGateway, 2)
@@ -55,8 +54,8 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uin
 	const clientPackage = "./test/upgrade/clientprocess"
 	s3Client := d.newBalancedS3Client()
 	load := startMixedLoad(t, map[string]callFunc{
-		releasedClientName: d.startClientProcess(buildProgram(t, releasedSource, clientPackage)),
-		currentClientName:  d.startClientProcess(buildProgram(t, repositoryDirectory, clientPackage)),
+		releasedClientName: d.startClientProcess(testcluster.BuildProgram(t, releasedSource, clientPackage)),
+		currentClientName:  d.startClientProcess(testcluster.BuildProgram(t, repositoryDirectory, clientPackage)),
 		s3ClientName:       s3Client.call,
 	})
 	checkStep := func() {
@@ -110,35 +109,13 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uin
 	t.Log(load.callCount.Load(), "checked calls")
 }
 
-// runProgram runs a build tool in directory. failureHint explains a failure.
-func runProgram(t *testing.T, directory, failureHint string, arguments ...string) {
-	t.Helper()
-	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-	command.Dir = directory
-	command.Env = append(command.Environ(), "CGO_ENABLED=0")
-	output := testcluster.RunCommand(t, command)
-	require.Zero(t, output.ExitCode, "%s: %q: %s", failureHint, arguments, output.Stderr)
-}
-
 // extractReleasedSource returns a directory with the tree of releasedCommit and the present test/upgrade.
 func extractReleasedSource(t *testing.T, releasedCommit string) string {
-	directory := t.TempDir()
-	archivePath := filepath.Join(t.TempDir(), "source.tar")
-	runProgram(t, repositoryDirectory, "the git history must contain the released commit (git fetch --unshallow)",
-		"git", "archive", "--output", archivePath, releasedCommit)
-	runProgram(t, directory, "extract the released source", "tar", "--extract", "--file", archivePath)
+	directory := testcluster.ExtractCommit(t, repositoryDirectory, releasedCommit)
 	serviceDirectory := filepath.Join(directory, "test", "upgrade")
 	require.NoError(t, os.RemoveAll(serviceDirectory))
 	require.NoError(t, os.CopyFS(serviceDirectory, os.DirFS("../upgrade")))
 	return directory
-}
-
-// buildProgram returns the executable's path. -trimpath lets the build cache serve every temporary directory.
-func buildProgram(t *testing.T, moduleDirectory, packagePath string) string {
-	executable := filepath.Join(t.TempDir(), filepath.Base(packagePath))
-	runProgram(t, moduleDirectory, "build in "+moduleDirectory,
-		"go", "build", "-trimpath", "-buildvcs=false", "-o", executable, packagePath)
-	return executable
 }
 
 // getRevision reads the cluster's revision from the control leader.
