@@ -36,6 +36,8 @@ func ReadFile(path string, target any) error {
 	if len(text) > maxFileBytes {
 		return fmt.Errorf("%s: the file exceeds the limit of %d bytes", path, maxFileBytes)
 	}
+	// The decoder keeps a CR in a multi-line string, such as a certificate. TOML allows this normalization.
+	text = bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n"))
 	err = toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
 	unknown, ok := errors.AsType[*toml.StrictMissingError](err)
 	if ok {

@@ -2,6 +2,7 @@ package inventory
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -88,11 +89,9 @@ func Write(inventory Inventory, directory, rotationStep string) (Deployment, err
 	if err != nil {
 		return Deployment{}, err
 	}
-	// The first admin key may have been replaced since.
-	previous, err := config.LoadClient(filepath.Join(directory, ClientFileName))
-	if err == nil && previous.ClusterID == secrets.ClusterID {
-		deployment.Client.AccessKey = previous.AccessKey
-		deployment.Client.SecretKey = previous.SecretKey
+	err = deployment.mergeExistingFiles(directory)
+	if err != nil {
+		return Deployment{}, err
 	}
 	// The secrets come first: no configuration may exist whose secrets could be lost.
 	err = config.WriteFile(secretsPath, secrets)
@@ -100,6 +99,41 @@ func Write(inventory Inventory, directory, rotationStep string) (Deployment, err
 		return Deployment{}, err
 	}
 	return deployment, deployment.writeFiles(directory)
+}
+
+// mergeExistingFiles adopts the key in the client's file, which may be the only copy of the cluster's only admin key.
+// It fails if that file cannot be read, or if a file that writeFiles would replace belongs to another cluster.
+func (d *Deployment) mergeExistingFiles(directory string) error {
+	checkCluster := func(path, clusterID string) error {
+		if clusterID == d.Client.ClusterID {
+			return nil
+		}
+		return fmt.Errorf("%s belongs to cluster %s; put back its %s, or use an empty directory for a new cluster",
+			path, clusterID, secretsFileName)
+	}
+	for _, node := range d.Nodes {
+		path := GetNodePath(directory, node.Name)
+		// A node's file holds nothing that the secrets do not, so a damaged one is replaced.
+		previous, loadErr := config.LoadNode(path)
+		if loadErr != nil {
+			continue
+		}
+		err := checkCluster(path, previous.ClusterID)
+		if err != nil {
+			return err
+		}
+	}
+	path := filepath.Join(directory, ClientFileName)
+	previous, err := config.LoadClient(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("cannot keep the admin key: %w; correct the file, or move it away", err)
+	}
+	d.Client.AccessKey = previous.AccessKey
+	d.Client.SecretKey = previous.SecretKey
+	return checkCluster(path, previous.ClusterID)
 }
 
 // GetNodePath returns the configuration file of a node in a directory that Write filled.

@@ -115,6 +115,55 @@ func TestRotationKeepsAdjacentStepsCompatible(t *testing.T) {
 	require.ErrorContains(t, err, `the next rotation step is "add"`)
 }
 
+func TestWriteKeepsFilesThatItCannotReproduce(t *testing.T) {
+	example, err := Load(examplePath)
+	require.NoError(t, err)
+	for name, test := range map[string]struct {
+		removedNames  []string
+		clientSuffix  string
+		expectedError string
+	}{
+		"no secrets":               {removedNames: []string{secretsFileName}, expectedError: "put back its secrets.toml"},
+		"only node files":          {removedNames: []string{secretsFileName, ClientFileName}, expectedError: "put back"},
+		"a mistake in client.toml": {clientSuffix: "unknown = 1\n", expectedError: `unknown key "unknown"`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			deployment, err := Write(example, directory, "")
+			require.NoError(t, err)
+			clientPath := filepath.Join(directory, ClientFileName)
+			clientText, err := os.ReadFile(clientPath)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(clientPath, append(clientText, test.clientSuffix...), 0o600))
+			for _, removedName := range test.removedNames {
+				require.NoError(t, os.Remove(filepath.Join(directory, removedName)))
+			}
+			_, err = Write(example, directory, "")
+			require.ErrorContains(t, err, test.expectedError)
+			node, err := config.LoadNode(GetNodePath(directory, "metadata-1"))
+			require.NoError(t, err)
+			require.Equal(t, deployment.Client.ClusterID, node.ClusterID)
+		})
+	}
+}
+
+func TestCertificatesSurviveRepeatedConversionToCRLF(t *testing.T) {
+	example, err := Load(examplePath)
+	require.NoError(t, err)
+	directory := t.TempDir()
+	first, err := Write(example, directory, "")
+	require.NoError(t, err)
+	for range 3 {
+		path := filepath.Join(directory, secretsFileName)
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte(strings.ReplaceAll(string(text), "\n", "\r\n")), 0o600))
+		deployment, err := Write(example, directory, "")
+		require.NoError(t, err)
+		require.Equal(t, first.Client.CACertificate, deployment.Client.CACertificate)
+	}
+}
+
 func TestSecretsOfAnotherVersionAreRefused(t *testing.T) {
 	inventory, err := Load(examplePath)
 	require.NoError(t, err)
