@@ -15,6 +15,8 @@ const (
 	minWeight, maxWeight = 1.0 / 64, 2.0
 	// maxDrawCount bounds the random draws for one fragment, before a scan of all disks.
 	maxDrawCount = 24
+	// fullDiskPenalty exceeds the penalty of every disk with space.
+	fullDiskPenalty = protocol.MaxStripeFragments + 1
 )
 
 // Picker chooses disks at random, in proportion to their free space. It is
@@ -35,6 +37,8 @@ type candidate struct {
 	weight float64
 	// rackShare is the rack's fraction of the weight of all classes.
 	rackShare float64
+	// isFull means that the map shows no space for a large fragment.
+	isFull bool
 }
 
 // NewPicker indexes the active disks that are online on a server that is up.
@@ -51,7 +55,8 @@ func newPicker(view *clustermap.View, includeDown bool) *Picker {
 		isActive := node != nil && node.State == protocol.State_STATE_ACTIVE &&
 			disk.State == protocol.State_STATE_ACTIVE
 		if isActive && (includeDown || (!node.IsDown && !disk.IsOffline)) {
-			candidates = append(candidates, candidate{diskID: disk.Id, node: node})
+			isFull := disk.FreeBytes < min(protocol.MaxFragmentBytes, disk.CapacityBytes/spillFreeSpaceRatio)
+			candidates = append(candidates, candidate{diskID: disk.Id, node: node, isFull: isFull})
 		}
 	}
 	picker := &Picker{view: view}
@@ -177,7 +182,8 @@ func (p *Picker) pickCandidate(
 }
 
 // drawCandidate returns a valid candidate, or nil with the highest penalty. The penalty is 0 if its rack is below
-// its share of the fragments, and otherwise the number of fragments that the rack has.
+// its share of the fragments, and otherwise the number of fragments that the rack has. A full disk has
+// fullDiskPenalty in addition, since the spread over racks is only a preference.
 func (p *Picker) drawCandidate(
 	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID protocol.DiskID) bool,
 ) (chosen *candidate, penalty int) {
@@ -188,7 +194,7 @@ func (p *Picker) drawCandidate(
 	rackLimit := int(p.view.Settings().MaxFragmentsPerRack)
 	var fallback *candidate
 	index := 0
-	fallbackRackCount := math.MaxInt
+	fallbackPenalty := math.MaxInt
 	for tryIndex := range maxDrawCount + len(p.candidates) {
 		if tryIndex < maxDrawCount {
 			index, _ = slices.BinarySearch(p.cumulativeWeights, rand.Float64()*totalWeight)
@@ -202,15 +208,20 @@ func (p *Picker) drawCandidate(
 			continue
 		}
 		// The tolerance keeps a rounding error from raising an integral share.
-		if float64(rackCount) < candidate.rackShare*float64(fragmentCount)-1e-9 {
+		isBelowShare := float64(rackCount) < candidate.rackShare*float64(fragmentCount)-1e-9
+		if isBelowShare && !candidate.isFull {
 			return candidate, 0
 		}
-		if rackCount < fallbackRackCount {
+		penalty = rackCount
+		if candidate.isFull {
+			penalty += fullDiskPenalty
+		}
+		if penalty < fallbackPenalty {
 			fallback = candidate
-			fallbackRackCount = rackCount
+			fallbackPenalty = penalty
 		}
 	}
-	return fallback, fallbackRackCount
+	return fallback, fallbackPenalty
 }
 
 // countNeighbors returns how many of usedNodes share node's rack, and whether one shares its machine.

@@ -32,6 +32,30 @@ func newMap(nodeCount, diskCount, rackCount int) *protocol.ClusterMap {
 	return clusterMap
 }
 
+func TestFullRackIsTheLastResort(t *testing.T) {
+	// rack0 and rack1 have two servers each, and rack2 has five.
+	clusterMap := newMap(9, 4, 2)
+	for _, node := range clusterMap.Nodes[4:] {
+		node.Rack = "rack2"
+	}
+	freeBytesByRack := map[string]uint64{"rack0": 0, "rack1": 1 << 40, "rack2": 1 << 36}
+	for _, disk := range clusterMap.Disks {
+		disk.CapacityBytes = 1 << 40
+		disk.FreeBytes = freeBytesByRack[clusterMap.Nodes[disk.NodeId-1].Rack]
+	}
+	view := clustermap.New(clusterMap)
+	for range 100 {
+		diskIDs, err := NewPicker(view).Pick(7, nil, nil)
+		require.NoError(t, err)
+		for _, diskID := range diskIDs {
+			require.NotEqual(t, "rack0", view.NodeByDisk(diskID).Rack)
+		}
+	}
+	// The map's free space may be out of date.
+	_, err := NewPicker(view).Pick(9, nil, nil)
+	require.NoError(t, err)
+}
+
 func TestValidateStripe(t *testing.T) {
 	clusterMap := newMap(6, 2, 2)
 	clusterMap.Settings.MaxFragmentsPerRack = 2
