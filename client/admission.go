@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,10 +52,18 @@ func convertAdmissionError(ctx context.Context, err error) error {
 func (c *Client) admitWrite(ctx context.Context, t target, command *protocol.Command) (admission.Step, error) {
 	commits := c.getLeaderResource(t, admission.Commits)
 	commit := command.GetCommit()
-	if (commit.GetStripe() != nil) || (commit.GetUploadId() != nil) {
-		return c.limiter.StartStep(ctx, commits), nil
+	admit := func() (admission.Step, error) {
+		if (commit.GetStripe() != nil) || (commit.GetUploadId() != nil) {
+			return c.limiter.StartStep(ctx, commits), nil
+		}
+		return c.admitOperation(ctx, commits, noResource)
 	}
-	return c.admitOperation(ctx, commits, noResource)
+	condition := cmp.Or(commit.GetCondition(), command.GetDelete().GetCondition())
+	if (condition.GetIfVersion() == 0) && (condition.GetIfEtag() == "") {
+		return admit()
+	}
+	// The leader holds the refusals of a contended key until the writer that has the turn commits.
+	return c.limiter.AdmitGroupMember([2]string{t.bucket, t.key}, admit)
 }
 
 // endStep passes the latency of a step to its window, unless the step failed.

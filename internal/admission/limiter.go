@@ -47,6 +47,8 @@ type Limiter struct {
 	windows map[Resource]*window
 	// boundsByKey has an element for each access key that has been used.
 	boundsByKey map[string]*queueBound
+	// occupiedGroups holds the groups of AdmitGroupMember that have a step.
+	occupiedGroups map[any]bool
 }
 
 type keyIDKey struct{}
@@ -78,6 +80,8 @@ type Step struct {
 	startTime     time.Time
 	// startStepCount is the number of steps in current at startTime.
 	startStepCount int
+	// group is set by AdmitGroupMember.
+	group any
 }
 
 func (s *Step) recordStartLocked() {
@@ -122,6 +126,31 @@ func (l *Limiter) StartStep(ctx context.Context, resource Resource) Step {
 	}
 	step.recordStartLocked()
 	return step
+}
+
+// AdmitGroupMember is for requests that a server delays behind each other, whatever its load. One step of a group at a
+// time comes from admit. The others take no slot, since the request that they wait for would then wait for theirs.
+// group must be comparable.
+func (l *Limiter) AdmitGroupMember(group any, admit func() (Step, error)) (Step, error) {
+	l.mutex.Lock()
+	if l.occupiedGroups == nil {
+		l.occupiedGroups = map[any]bool{}
+	}
+	isOccupied := l.occupiedGroups[group]
+	l.occupiedGroups[group] = true
+	l.mutex.Unlock()
+	if isOccupied {
+		return Step{}, nil
+	}
+	step, err := admit()
+	if err != nil {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		delete(l.occupiedGroups, group)
+		return Step{}, err
+	}
+	step.group = group
+	return step, nil
 }
 
 func (l *Limiter) openStepLocked(keyID string) Step {
@@ -265,6 +294,9 @@ func (s Step) ReleaseSlots() {
 }
 
 func (s Step) releaseSlotsLocked() {
+	if s.group != nil {
+		delete(s.limiter.occupiedGroups, s.group)
+	}
 	s.bound.openCount--
 	if s.next != nil {
 		s.next.reservedCount--

@@ -55,6 +55,37 @@ func TestConditionalWritersTakeTurns(t *testing.T) {
 	})
 }
 
+func TestConditionalWritersOfOneClientTakeTurns(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObject("latest", 1)
+		f.Network.SetDefaultDelay(time.Millisecond)
+		countSwaps := func(writerCount int) int64 {
+			endTime := time.Now().Add(5 * time.Second)
+			var swapCount atomic.Int64
+			var writers sync.WaitGroup
+			for range writerCount {
+				writers.Go(func() {
+					for time.Now().Before(endTime) {
+						info, err := f.store.Stat(t.Context(), bucketName, "latest")
+						assert.NoError(t, err)
+						options := client.PutOptions{Condition: client.Condition{IfVersion: info.Version}}
+						_, err = f.store.Put(t.Context(), bucketName, "latest", strings.NewReader("value"), options)
+						if err == nil {
+							swapCount.Add(1)
+						} else {
+							assert.ErrorIs(t, err, client.ErrPreconditionFailed)
+						}
+					}
+				})
+			}
+			writers.Wait()
+			return swapCount.Load()
+		}
+		singleWriterCount := countSwaps(1)
+		require.Greater(t, countSwaps(500), singleWriterCount*7/10)
+	})
+}
+
 // The shard scans for misplaced stripes while the swap is deferred, so no later scan would find its stripe.
 func TestDeferredSwapObeysCorrectedRack(t *testing.T) {
 	racks := map[string]string{
