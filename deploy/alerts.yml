@@ -158,7 +158,7 @@ groups:
           summary: "The oldest unreclaimed aborted write is {{ $value | humanizeDuration }} old."
           description: "Space is due back within 15 minutes at the default stage_timeout. Check that every shard has a leader that the storage servers can reach."
       - alert: CpstoreDeletesStalled
-        expr: max(cpstore_cluster_queued_deletes) > 100000 and max(cpstore_cluster_queued_deletes) >= max(cpstore_cluster_queued_deletes offset 30m)
+        expr: max(cpstore_cluster_queued_deletes) > 100000 and max(cpstore_cluster_queued_deletes) >= max(cpstore_cluster_queued_deletes offset 30m) unless max(cpstore_cluster_planned_down_nodes) > 0
         for: 30m
         labels: {severity: warning}
         annotations:

@@ -195,6 +195,7 @@ tests:
       - {series: 'cpstore_cluster_planned_down_nodes{instance="metadata-1"}', values: 2x90}
       - {series: 'cpstore_cluster_under_replicated_shards{instance="metadata-1"}', values: 33x90}
       - {series: 'cpstore_cluster_degraded_stripes{instance="metadata-1"}', values: 9000x90}
+      - {series: 'cpstore_cluster_queued_deletes{instance="metadata-1"}', values: 140000x90}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 89m

@@ -155,11 +155,14 @@ func (a *application) newStartCommand() *cobra.Command {
 		Short: "Run every node of one machine, from a directory that init wrote",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			reloadSignals := make(chan os.Signal, 1)
+			signal.Notify(reloadSignals, syscall.SIGHUP)
 			processes, err := startMachine(arguments[0], machine, logDirectory)
 			defer supervisor.StopAll(processes)
 			if err != nil {
 				return err
 			}
+			go forwardReloadSignals(reloadSignals, processes)
 			fmt.Fprintf(a.stderr, "started %d nodes; logs are in %s\n", len(processes), logDirectory)
 			return a.watchProcesses(command.Context(), processes)
 		},
@@ -170,6 +173,14 @@ func (a *application) newStartCommand() *cobra.Command {
 	command.Flags().StringVar(&logDirectory, "log-dir", "/var/log/cpstore", "directory for NAME.log of each node")
 	cobra.CheckErr(command.MarkFlagRequired("machine"))
 	return command
+}
+
+func forwardReloadSignals(signals <-chan os.Signal, processes []*supervisor.Process) {
+	for range signals {
+		for _, process := range processes {
+			process.Signal(syscall.SIGHUP)
+		}
+	}
 }
 
 // startMachine returns the processes that it started, also on error.

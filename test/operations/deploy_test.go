@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -28,6 +29,10 @@ func TestDeployWithOneCommandPerMachine(t *testing.T) {
 	d.waitUntilReady(d.listNames("")...)
 	require.Len(t, d.waitUntilHealthy().Nodes, 8)
 	load := d.startLoad()
+
+	d.processes["start-storage-1"].Signal(syscall.SIGHUP)
+	d.waitUntil(func(t *assert.CollectT) { assert.Contains(t, d.readLog("storage-1"), "reloaded") })
+	require.False(t, d.processes["start-storage-1"].HasExited())
 
 	for name, metricPrefix := range map[string]string{
 		"metadata-1": "cpstore_metadata_", "storage-1": "cpstore_storage_", "gateway-1": "cpstore_",
