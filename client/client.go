@@ -57,6 +57,7 @@ type Client struct {
 	ownsRouter bool
 	fullShards fullShards
 	signer     *sigv4.Signer
+	accessKey  string
 }
 
 // Option adjusts a Client.
@@ -105,6 +106,7 @@ func New(config Config, options ...Option) (*Client, error) {
 		return nil, &Error{Operation: "create client", Err: fmt.Errorf("%w: %w", ErrInvalidArgument, err)}
 	}
 	c.wallClock = c.router.ReadTime
+	c.accessKey = config.AccessKey
 	c.signer = sigv4.NewSigner(config.AccessKey, config.SecretKey, sigv4.DefaultRegion)
 	c.transfer = stripeio.New(c.router)
 	c.transfer.Timeout = c.timeout

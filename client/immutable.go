@@ -35,8 +35,10 @@ func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version 
 // newImmutableError describes a put that the shard has refused because of its content.
 func (c *Client) newImmutableError(t target) error {
 	if c.router.View().Bucket(t.bucketID).GetIsWriteOnce() {
-		return fmt.Errorf("%w: the bucket is write-once, and the key has held other content", ErrPreconditionFailed)
+		return fmt.Errorf("%w: the bucket is write-once, and the key has held other content, or content "+
+			"in other parts that cannot be compared", ErrPreconditionFailed)
 	}
-	return fmt.Errorf("%w: the key holds other content and is immutable, as the files of a published run are; "+
-		"delete it first to replace it", ErrPreconditionFailed)
+	return fmt.Errorf("%w: the key is immutable, as the files of a published run are, and holds other content, "+
+		"or content in other parts that cannot be compared without a read grant; delete it first to replace it",
+		ErrPreconditionFailed)
 }

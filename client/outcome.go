@@ -109,6 +109,8 @@ func (c *Client) proposeWrite(
 		return outcome, nil
 	case outcome.Kind == OutcomeAborted:
 		err = ErrWriteAborted
+	case result.GetOutcome().GetRequiredContent() != nil:
+		err = comparisonError{required: result.Outcome.RequiredContent}
 	case outcome.Kind != OutcomePreconditionFailed:
 		err = fmt.Errorf("%w: the shard reported the outcome %s", ErrOutcomeUnknown, outcome.Kind)
 	case result.Outcome.LacksWriteGrant:

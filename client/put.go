@@ -350,9 +350,7 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 func (c *Client) commitObject(
 	ctx context.Context, operation string, t target, commit *protocol.Commit,
 ) (ObjectInfo, error) {
-	outcome, err := c.proposeWrite(
-		ctx, operation, t, commit.Write, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}},
-	)
+	outcome, err := c.proposeCommit(ctx, operation, t, commit)
 	if err != nil {
 		return ObjectInfo{}, err
 	}

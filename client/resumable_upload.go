@@ -27,7 +27,7 @@ const (
 )
 
 // resumableUpload stages a source as a sequence of parts, and reuses those of an interrupted put of the same
-// key. The object that it commits is an ordinary one, with the checksum of its whole content.
+// key and access key. The object that it commits is an ordinary one, with the checksum of its whole content.
 //
 // The upload expires after stage_timeout like that of any put. Its earlier owner may still be running:
 // each owner commits only the part IDs whose content it has hashed, and stages again if one was replaced.
@@ -69,7 +69,8 @@ func (u *resumableUpload) findInterruptedUpload(ctx context.Context) error {
 		return err
 	}
 	for _, upload := range uploads {
-		if upload.Key != u.target.key || upload.IsMultipart {
+		hasOtherOwner := (upload.OwnerKeyId != "") && (upload.OwnerKeyId != u.client.accessKey)
+		if (upload.Key != u.target.key) || upload.IsMultipart || hasOtherOwner {
 			continue
 		}
 		parts, err := u.listParts(ctx, upload.UploadId)

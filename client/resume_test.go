@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -87,6 +88,18 @@ func (f *fixture) interruptPublish(directory string) {
 
 func generateLargeRun() fstest.MapFS {
 	return fstest.MapFS{"reads": {Data: testutil.GenerateBytes(largeFileBytes)}}
+}
+
+func TestPublishDoesNotResumeUploadOfOtherAccessKey(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		run := generateLargeRun()
+		directory := writeRun(t, run)
+		f.interruptPublish(directory)
+		creator := f.newClientWithGrants("creator", admin.Grant{Bucket: bucket, CanCreate: true})
+		_, err := creator.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{})
+		require.NoError(t, err)
+		f.requireDownload("run", run)
+	})
 }
 
 func TestPublishResumesWithinAFile(t *testing.T) {

@@ -220,7 +220,9 @@ func (c *Client) CompleteUpload(
 		commit.Receipt = []byte(options.Receipt)
 		for _, part := range parts {
 			object.Size += uint64(part.Size)
-			commit.Parts = append(commit.Parts, &protocol.Part{Number: uint32(part.Number), PartId: part.ID[:]})
+			commit.Parts = append(commit.Parts, &protocol.Part{
+				Number: uint32(part.Number), PartId: part.ID[:], Size: uint64(part.Size),
+			})
 		}
 		info, err = c.commitObject(ctx, operation, t, commit)
 		return err

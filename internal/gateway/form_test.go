@@ -125,7 +125,8 @@ func TestFormUploadVerifiesDigestFields(t *testing.T) {
 			{"x-amz-content-sha256", computePayloadHash(content), "XAmzContentSHA256Mismatch"},
 		} {
 			fields := map[string]string{test.name: test.value}
-			f.postForm(f.encodeForm([]byte("damaged"), fields, test.name)).requireError(http.StatusBadRequest, test.code)
+			damaged := f.encodeForm([]byte("damaged"), fields, test.name)
+			f.postForm(damaged).requireError(http.StatusBadRequest, test.code)
 			f.requireAbsent("/runs/inbox/sheet.csv")
 			f.postForm(f.encodeForm(content, fields, test.name)).requireStatus(http.StatusNoContent)
 			f.deletePath("/runs/inbox/sheet.csv")

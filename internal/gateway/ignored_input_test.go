@@ -100,8 +100,8 @@ func TestUnknownXMLElementsAreRefused(t *testing.T) {
 			"PUT /runs/key?tagging": "<Tagging><Tag><Key>qc</Key><Value>failed</Value></Tag></Tagging>",
 			"PUT /runs?cors": "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET" +
 				"</AllowedMethod><ExposeHeaders>ETag</ExposeHeaders></CORSRule></CORSConfiguration>",
-			"POST " + upload: "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + computeETag(parts[0]) +
-				"</ETag></Part><part><PartNumber>2</PartNumber></part></CompleteMultipartUpload>",
+			"POST " + upload: "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" +
+				computeETag(parts[0]) + "</ETag></Part><part/></CompleteMultipartUpload>",
 		} {
 			f.send(line, []byte(body)).requireError(http.StatusNotImplemented, "NotImplemented")
 		}

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"errors"
 	"net/http"
 	"os"
@@ -13,6 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/crc"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -111,4 +114,36 @@ func TestWriteOnceBucketAcceptsIdenticalBytes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// addCRCPolynomial returns other bytes with the same size and CRC-64/NVME.
+func addCRCPolynomial(content []byte) []byte {
+	altered := slices.Clone(content)
+	subtle.XORBytes(altered, content, []byte{0x6b, 0x93, 0x97, 0x58, 0x53, 0x26, 0xd9, 0x34, 0x01})
+	return altered
+}
+
+func TestEqualCRCDoesNotReplaceImmutableContent(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		const path = "/once/key"
+		require.NoError(f, f.store.CreateBucket(f.Context(), "once", client.BucketOptions{IsWriteOnce: true}))
+		content := testutil.GenerateBytes(minPartSize + 1000)
+		altered := addCRCPolynomial(content)
+		require.Equal(f, crc.Compute64(content), crc.Compute64(altered))
+		requireRefusals := func() {
+			for _, method := range writeMethods {
+				require.Equal(f, http.StatusPreconditionFailed, method.write(f, path, altered), method.name)
+			}
+		}
+		for _, method := range []writeMethod{writeMethods[0], writeMethods[2]} {
+			require.Equal(f, http.StatusOK, method.write(f, path, content), method.name)
+			requireRefusals()
+			f.requireContent(path, content)
+			f.deletePath(path)
+			requireRefusals()
+		}
+
+		writer := f.withGrants(admin.Grant{Bucket: "once", CanWrite: true})
+		require.Equal(f, http.StatusOK, writeMethods[0].write(writer, path, content), "without a read grant")
+	})
 }

@@ -2,6 +2,8 @@ package gateway_test
 
 import (
 	"net/http"
+	"slices"
+	"strings"
 	"testing"
 
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
@@ -27,7 +29,12 @@ func TestCreateGrantAddsKeysButOverwritesNone(t *testing.T) {
 				return creator.send("PUT /runs/"+key, nil, "X-Amz-Copy-Source: /runs/inbox/source", invocationHeader)
 			},
 			"multipart": func(key string) reply {
-				return creator.send("POST "+f.stageUpload("/runs/"+key, [][]byte{content}), formatCompletion(content))
+				owner := creator
+				if strings.HasPrefix(key, "inbox2/") {
+					owner = f
+				}
+				upload := owner.stageUpload("/runs/"+key, [][]byte{content})
+				return creator.send("POST "+upload, formatCompletion(content))
 			},
 			"presigned": func(key string) reply {
 				input := &sdk.PutObjectInput{Bucket: new(bucket), Key: new(key)}
@@ -51,6 +58,26 @@ func TestCreateGrantAddsKeysButOverwritesNone(t *testing.T) {
 		f.postForm(formSigner.encodeForm([]byte("other"), nil)).requireAccessDenied()
 		f.postForm(formSigner.encodeForm(content, map[string]string{"key": "inbox/other"})).requireAccessDenied()
 		f.requireContent("/runs/inbox/sheet.csv", content)
+	})
+}
+
+func TestCreateGrantChangesOnlyOwnUploads(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		owner := f.withGrants(inboxCreateGrant)
+		other := f.withGrants(inboxCreateGrant)
+		parts := [][]byte{make([]byte, minPartSize), []byte("end")}
+		upload := owner.stageUpload("/runs/inbox/key", parts)
+		other.send("PUT "+upload+"&partNumber=2", []byte("other")).requireAccessDenied()
+		other.send("PUT "+upload+"&partNumber=2", nil).requireAccessDenied()
+		other.send("POST "+upload, formatCompletion(parts[0])).requireAccessDenied()
+		other.send("POST "+upload, formatCompletion(parts...)).requireAccessDenied()
+		other.send("DELETE "+upload, nil).requireAccessDenied()
+		owner.send("POST "+upload, formatCompletion(parts...)).requireOK()
+		f.requireContent("/runs/inbox/key", slices.Concat(parts...))
+
+		for _, caller := range []*fixture{owner, f.withReadWriteKey()} {
+			caller.deletePath(owner.createUpload("/runs/inbox/aborted"))
+		}
 	})
 }
 

@@ -78,7 +78,12 @@ func (s *Server) handleListParts(
 ) (rpc.Message, error) {
 	request.Limit = min(request.Limit, protocol.MaxListEntries)
 	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
-		return machine.ListParts(s.host.DB(), request)
+		response, err := machine.ListParts(s.host.DB(), request)
+		if (err == nil) && (len(request.PartId) > 0) && (response.Upload.OwnerKeyId != call.KeyID()) {
+			// A stripe's descriptor gives access to its fragments.
+			_, err = s.admitKey(call, request.BucketId, request.Key, clustermap.Read)
+		}
+		return response, err
 	})
 }
 

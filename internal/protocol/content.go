@@ -1,6 +1,10 @@
 package protocol
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+)
 
 // HasSameContent reports whether two objects are known to have the same bytes. The checksum of a multipart
 // object depends on its part boundaries, so the weaker CRC decides for it, unless a writer has recorded none.
@@ -16,4 +20,19 @@ func (o *Object) HasSameContent(other *Object) bool {
 	}
 	hasParts := (o.PartCount > 0) || (other.PartCount > 0)
 	return hasParts && hasCRCs
+}
+
+// HasSameChecksum reports whether the checksums show, without the CRCs, that two objects of one size have the same
+// bytes. They cannot if the objects have different part boundaries.
+func (o *Object) HasSameChecksum(other *Object) bool {
+	return (o.Size == 0) || bytes.Equal(o.computeMultipartChecksum(), other.computeMultipartChecksum())
+}
+
+// computeMultipartChecksum treats an object without parts as one with a single part.
+func (o *Object) computeMultipartChecksum() []byte {
+	if o.PartCount > 0 {
+		return o.Checksum
+	}
+	sum := xxh3.Hash128(o.Checksum).Bytes()
+	return sum[:]
 }

@@ -1000,7 +1000,11 @@ type ListPartsRequest struct {
 	UploadId    []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	AfterNumber uint32                 `protobuf:"varint,4,opt,name=after_number,json=afterNumber,proto3" json:"after_number,omitempty"`
 	// 0 returns the upload alone.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// From Revision3, selects up to MaxLookupStripes stripes of this part, from offset on.
+	// The caller must own the upload, or have a read grant on the key.
+	PartId        []byte `protobuf:"bytes,100,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
+	Offset        uint64 `protobuf:"varint,101,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1070,11 +1074,26 @@ func (x *ListPartsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListPartsRequest) GetPartId() []byte {
+	if x != nil {
+		return x.PartId
+	}
+	return nil
+}
+
+func (x *ListPartsRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type ListPartsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Upload        *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
 	Parts         []*Part                `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
 	IsTruncated   bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	Stripes       []*Stripe              `protobuf:"bytes,100,rep,name=stripes,proto3" json:"stripes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1147,13 @@ func (x *ListPartsResponse) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *ListPartsResponse) GetStripes() []*Stripe {
+	if x != nil {
+		return x.Stripes
+	}
+	return nil
 }
 
 // GetOutcomeRequest reads an outcome without fencing the write, so
@@ -1852,17 +1878,20 @@ const file_metadata_proto_rawDesc = "" +
 	"\x13ListUploadsResponse\x12)\n" +
 	"\auploads\x18\x01 \x03(\v2\x0f.cpstore.UploadR\auploads\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\x97\x01\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xc8\x01\n" +
 	"\x10ListPartsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\fR\buploadId\x12!\n" +
 	"\fafter_number\x18\x04 \x01(\rR\vafterNumber\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limit\"\x84\x01\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x17\n" +
+	"\apart_id\x18d \x01(\fR\x06partId\x12\x16\n" +
+	"\x06offset\x18e \x01(\x04R\x06offset\"\xaf\x01\n" +
 	"\x11ListPartsResponse\x12'\n" +
 	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\x12#\n" +
 	"\x05parts\x18\x02 \x03(\v2\r.cpstore.PartR\x05parts\x12!\n" +
-	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\"h\n" +
+	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12)\n" +
+	"\astripes\x18d \x03(\v2\x0f.cpstore.StripeR\astripes\"h\n" +
 	"\x11GetOutcomeRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -1954,8 +1983,8 @@ var file_metadata_proto_goTypes = []any{
 	(*Object)(nil),                  // 30: cpstore.Object
 	(*Upload)(nil),                  // 31: cpstore.Upload
 	(*Part)(nil),                    // 32: cpstore.Part
-	(*Write)(nil),                   // 33: cpstore.Write
-	(*Stripe)(nil),                  // 34: cpstore.Stripe
+	(*Stripe)(nil),                  // 33: cpstore.Stripe
+	(*Write)(nil),                   // 34: cpstore.Write
 	(*LookupRequest)(nil),           // 35: cpstore.LookupRequest
 	(*LookupResponse)(nil),          // 36: cpstore.LookupResponse
 	(*Error)(nil),                   // 37: cpstore.Error
@@ -1976,19 +2005,20 @@ var file_metadata_proto_depIdxs = []int32{
 	4,  // 12: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
 	31, // 13: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
 	32, // 14: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	33, // 15: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	4,  // 16: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	34, // 17: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	21, // 18: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	35, // 19: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	23, // 20: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	36, // 21: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	37, // 22: cpstore.LookupResult.error:type_name -> cpstore.Error
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	33, // 15: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
+	34, // 16: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	4,  // 17: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	33, // 18: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	21, // 19: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	35, // 20: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	23, // 21: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	36, // 22: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	37, // 23: cpstore.LookupResult.error:type_name -> cpstore.Error
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }

@@ -252,7 +252,9 @@ type Object struct {
 	// Only in lookups by version ID and in listings of versions.
 	IsDeleteMarker bool `protobuf:"varint,13,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
 	// The log index of the latest RenewVersion, or 0.
-	RenewalIndex  uint64 `protobuf:"varint,150,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
+	RenewalIndex uint64 `protobuf:"varint,150,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
+	// Only in Outcome.required_content and, from Revision3, in the tombstone of a write-once key.
+	PartSizes     []uint64 `protobuf:"varint,100,rep,packed,name=part_sizes,json=partSizes,proto3" json:"part_sizes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +385,13 @@ func (x *Object) GetRenewalIndex() uint64 {
 		return x.RenewalIndex
 	}
 	return 0
+}
+
+func (x *Object) GetPartSizes() []uint64 {
+	if x != nil {
+		return x.PartSizes
+	}
+	return nil
 }
 
 type Attributes struct {
@@ -654,8 +663,8 @@ type Outcome struct {
 	ViolatesRetention bool `protobuf:"varint,13,opt,name=violates_retention,json=violatesRetention,proto3" json:"violates_retention,omitempty"`
 	// The write's own condition held, but the key has a version and the command has is_create_only.
 	LacksWriteGrant bool `protobuf:"varint,80,opt,name=lacks_write_grant,json=lacksWriteGrant,proto3" json:"lacks_write_grant,omitempty"`
-	// Only with kind UNRECORDED: the commit must be repeated with a Comparison of previous_version.
-	NeedsComparison bool `protobuf:"varint,100,opt,name=needs_comparison,json=needsComparison,proto3" json:"needs_comparison,omitempty"`
+	// Only with kind UNRECORDED: the commit must be repeated with a Comparison to this checksum and these part_sizes.
+	RequiredContent *Object `protobuf:"bytes,100,opt,name=required_content,json=requiredContent,proto3" json:"required_content,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -767,11 +776,11 @@ func (x *Outcome) GetLacksWriteGrant() bool {
 	return false
 }
 
-func (x *Outcome) GetNeedsComparison() bool {
+func (x *Outcome) GetRequiredContent() *Object {
 	if x != nil {
-		return x.NeedsComparison
+		return x.RequiredContent
 	}
-	return false
+	return nil
 }
 
 // Part is one finished part of an upload.
@@ -992,7 +1001,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xa6\x03\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xc5\x03\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1012,7 +1021,9 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\f \x01(\x04R\tversionId\x12(\n" +
 	"\x10is_delete_marker\x18\r \x01(\bR\x0eisDeleteMarker\x12$\n" +
-	"\rrenewal_index\x18\x96\x01 \x01(\x04R\frenewalIndex\"\xae\x02\n" +
+	"\rrenewal_index\x18\x96\x01 \x01(\x04R\frenewalIndex\x12\x1d\n" +
+	"\n" +
+	"part_sizes\x18d \x03(\x04R\tpartSizes\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +
@@ -1040,7 +1051,7 @@ const file_object_proto_rawDesc = "" +
 	"\x11_if_renewal_index\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xee\x03\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xff\x03\n" +
 	"\aOutcome\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.cpstore.OutcomeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
@@ -1054,8 +1065,8 @@ const file_object_proto_rawDesc = "" +
 	"\x10is_delete_marker\x18\v \x01(\bR\x0eisDeleteMarker\x12,\n" +
 	"\x12is_version_missing\x18\f \x01(\bR\x10isVersionMissing\x12-\n" +
 	"\x12violates_retention\x18\r \x01(\bR\x11violatesRetention\x12*\n" +
-	"\x11lacks_write_grant\x18P \x01(\bR\x0flacksWriteGrant\x12)\n" +
-	"\x10needs_comparison\x18d \x01(\bR\x0fneedsComparison\"\xdb\x01\n" +
+	"\x11lacks_write_grant\x18P \x01(\bR\x0flacksWriteGrant\x12:\n" +
+	"\x10required_content\x18d \x01(\v2\x0f.cpstore.ObjectR\x0frequiredContent\"\xdb\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\x12\x12\n" +
@@ -1120,11 +1131,12 @@ var file_object_proto_depIdxs = []int32{
 	12, // 2: cpstore.Attributes.system_metadata:type_name -> cpstore.Attributes.SystemMetadataEntry
 	13, // 3: cpstore.Tags.tags:type_name -> cpstore.Tags.TagsEntry
 	0,  // 4: cpstore.Outcome.kind:type_name -> cpstore.OutcomeKind
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	3,  // 5: cpstore.Outcome.required_content:type_name -> cpstore.Object
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }

@@ -118,6 +118,11 @@ func (m *Object) CloneVT() *Object {
 		copy(tmpBytes, rhs)
 		r.WriteId = tmpBytes
 	}
+	if rhs := m.PartSizes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PartSizes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -245,7 +250,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.IsVersionMissing = m.IsVersionMissing
 	r.ViolatesRetention = m.ViolatesRetention
 	r.LacksWriteGrant = m.LacksWriteGrant
-	r.NeedsComparison = m.NeedsComparison
+	r.RequiredContent = m.RequiredContent.CloneVT()
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -463,6 +468,15 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.IsDeleteMarker != that.IsDeleteMarker {
 		return false
 	}
+	if len(this.PartSizes) != len(that.PartSizes) {
+		return false
+	}
+	for i, vx := range this.PartSizes {
+		vy := that.PartSizes[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.RenewalIndex != that.RenewalIndex {
 		return false
 	}
@@ -642,7 +656,7 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 	if this.LacksWriteGrant != that.LacksWriteGrant {
 		return false
 	}
-	if this.NeedsComparison != that.NeedsComparison {
+	if !this.RequiredContent.EqualVT(that.RequiredContent) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -909,6 +923,28 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if len(m.PartSizes) > 0 {
+		var pksize2 int
+		for _, num := range m.PartSizes {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.PartSizes {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.IsDeleteMarker {
 		i--
@@ -1283,17 +1319,17 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.NeedsComparison {
-		i--
-		if m.NeedsComparison {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if m.RequiredContent != nil {
+		size, err := m.RequiredContent.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x6
 		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0xa2
 	}
 	if m.LacksWriteGrant {
 		i--
@@ -1655,6 +1691,13 @@ func (m *Object) SizeVT() (n int) {
 	if m.IsDeleteMarker {
 		n += 2
 	}
+	if len(m.PartSizes) > 0 {
+		l = 0
+		for _, e := range m.PartSizes {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.RenewalIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalIndex))
 	}
@@ -1796,8 +1839,9 @@ func (m *Outcome) SizeVT() (n int) {
 	if m.LacksWriteGrant {
 		n += 3
 	}
-	if m.NeedsComparison {
-		n += 3
+	if m.RequiredContent != nil {
+		l = m.RequiredContent.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2627,6 +2671,82 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeleteMarker = bool(v != 0)
+		case 100:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.PartSizes = append(m.PartSizes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.PartSizes) == 0 {
+					m.PartSizes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.PartSizes = append(m.PartSizes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartSizes", wireType)
+			}
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RenewalIndex", wireType)
@@ -3727,10 +3847,10 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LacksWriteGrant = bool(v != 0)
 		case 100:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NeedsComparison", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredContent", wireType)
 			}
-			var v int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3740,12 +3860,28 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.NeedsComparison = bool(v != 0)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RequiredContent == nil {
+				m.RequiredContent = &Object{}
+			}
+			if err := m.RequiredContent.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

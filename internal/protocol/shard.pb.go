@@ -1227,14 +1227,14 @@ func (x *Commit) GetComparison() *Comparison {
 	return nil
 }
 
-// Comparison is the result of hashing a stored version at the part boundaries of a commit's object.
+// Comparison is the result of hashing a commit's content at the part boundaries of Outcome.required_content.
 type Comparison struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// 0 if no version has been read.
-	Version       uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	IsEqual       bool   `protobuf:"varint,2,opt,name=is_equal,json=isEqual,proto3" json:"is_equal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The checksum of required_content. Empty before the first comparison.
+	RequiredChecksum []byte `protobuf:"bytes,1,opt,name=required_checksum,json=requiredChecksum,proto3" json:"required_checksum,omitempty"`
+	IsEqual          bool   `protobuf:"varint,2,opt,name=is_equal,json=isEqual,proto3" json:"is_equal,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Comparison) Reset() {
@@ -1267,11 +1267,11 @@ func (*Comparison) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *Comparison) GetVersion() uint64 {
+func (x *Comparison) GetRequiredChecksum() []byte {
 	if x != nil {
-		return x.Version
+		return x.RequiredChecksum
 	}
-	return 0
+	return nil
 }
 
 func (x *Comparison) GetIsEqual() bool {
@@ -1336,8 +1336,10 @@ func (x *Delete) GetCondition() *Condition {
 
 // ResolveWrite returns the recorded outcome, or records an abort.
 type ResolveWrite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Write         *Write                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Write *Write                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	// As in Commit. From Revision3 it is recorded with the abort.
+	Receipt       []byte `protobuf:"bytes,100,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1375,6 +1377,13 @@ func (*ResolveWrite) Descriptor() ([]byte, []int) {
 func (x *ResolveWrite) GetWrite() *Write {
 	if x != nil {
 		return x.Write
+	}
+	return nil
+}
+
+func (x *ResolveWrite) GetReceipt() []byte {
+	if x != nil {
+		return x.Receipt
 	}
 	return nil
 }
@@ -2854,16 +2863,17 @@ const file_shard_proto_rawDesc = "" +
 	"\x13tags_source_version\x18\x1e \x01(\x04R\x11tagsSourceVersion\x123\n" +
 	"\n" +
 	"comparison\x18d \x01(\v2\x13.cpstore.ComparisonR\n" +
-	"comparison\"A\n" +
+	"comparison\"T\n" +
 	"\n" +
-	"Comparison\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
+	"Comparison\x12+\n" +
+	"\x11required_checksum\x18\x01 \x01(\fR\x10requiredChecksum\x12\x19\n" +
 	"\bis_equal\x18\x02 \x01(\bR\aisEqual\"`\n" +
 	"\x06Delete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
-	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"4\n" +
+	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"N\n" +
 	"\fResolveWrite\x12$\n" +
-	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\"7\n" +
+	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x12\x18\n" +
+	"\areceipt\x18d \x01(\fR\areceipt\"7\n" +
 	"\fCreateUpload\x12'\n" +
 	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\"n\n" +
 	"\rAttachAttempt\x12\x1b\n" +

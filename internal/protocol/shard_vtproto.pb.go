@@ -475,8 +475,12 @@ func (m *Comparison) CloneVT() *Comparison {
 		return (*Comparison)(nil)
 	}
 	r := new(Comparison)
-	r.Version = m.Version
 	r.IsEqual = m.IsEqual
+	if rhs := m.RequiredChecksum; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RequiredChecksum = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -512,6 +516,11 @@ func (m *ResolveWrite) CloneVT() *ResolveWrite {
 	}
 	r := new(ResolveWrite)
 	r.Write = m.Write.CloneVT()
+	if rhs := m.Receipt; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Receipt = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2005,7 +2014,7 @@ func (this *Comparison) EqualVT(that *Comparison) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.Version != that.Version {
+	if string(this.RequiredChecksum) != string(that.RequiredChecksum) {
 		return false
 	}
 	if this.IsEqual != that.IsEqual {
@@ -2050,6 +2059,9 @@ func (this *ResolveWrite) EqualVT(that *ResolveWrite) bool {
 		return false
 	}
 	if !this.Write.EqualVT(that.Write) {
+		return false
+	}
+	if string(this.Receipt) != string(that.Receipt) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3954,10 +3966,12 @@ func (m *Comparison) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x10
 	}
-	if m.Version != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
+	if len(m.RequiredChecksum) > 0 {
+		i -= len(m.RequiredChecksum)
+		copy(dAtA[i:], m.RequiredChecksum)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequiredChecksum)))
 		i--
-		dAtA[i] = 0x8
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -4044,6 +4058,15 @@ func (m *ResolveWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Receipt) > 0 {
+		i -= len(m.Receipt)
+		copy(dAtA[i:], m.Receipt)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Receipt)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Write != nil {
 		size, err := m.Write.MarshalToSizedBufferVT(dAtA[:i])
@@ -5941,8 +5964,9 @@ func (m *Comparison) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.Version != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	l = len(m.RequiredChecksum)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsEqual {
 		n += 2
@@ -5978,6 +6002,10 @@ func (m *ResolveWrite) SizeVT() (n int) {
 	if m.Write != nil {
 		l = m.Write.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Receipt)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9162,10 +9190,10 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 		}
 		switch fieldNum {
 		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredChecksum", wireType)
 			}
-			m.Version = 0
+			var byteLen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9175,11 +9203,26 @@ func (m *Comparison) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Version |= uint64(b&0x7F) << shift
+				byteLen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequiredChecksum = append(m.RequiredChecksum[:0], dAtA[iNdEx:postIndex]...)
+			if m.RequiredChecksum == nil {
+				m.RequiredChecksum = []byte{}
+			}
+			iNdEx = postIndex
 		case 2:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsEqual", wireType)
@@ -9408,6 +9451,40 @@ func (m *ResolveWrite) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Write.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 100:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Receipt", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Receipt = append(m.Receipt[:0], dAtA[iNdEx:postIndex]...)
+			if m.Receipt == nil {
+				m.Receipt = []byte{}
 			}
 			iNdEx = postIndex
 		default:

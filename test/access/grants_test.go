@@ -105,9 +105,13 @@ func TestPrefixGrantsLimitNativeOperations(t *testing.T) {
 				f.requireAccess(mayCreate, getError(store.Resolve(ctx, "runs", key, existing.WriteID)))
 				identity := client.Identity{WriteID: existing.WriteID}
 				f.requireAccess(mayCreate, getError(store.GetOutcome(ctx, "runs", key, identity)))
-				f.requireAccess(mayCreate, getError(store.CreateUpload(ctx, "runs", key, client.UploadOptions{})))
+				ownUpload, err := store.CreateUpload(ctx, "runs", key, client.UploadOptions{})
+				f.requireAccess(mayCreate, err)
+				if mayCreate {
+					require.NoError(f, store.AbortUpload(ctx, "runs", key, ownUpload.UploadID))
+				}
 				f.requireAccess(mayCreate, getError(store.GetUpload(ctx, "runs", key, upload.UploadID)))
-				f.requireAccess(mayCreate, store.AbortUpload(ctx, "runs", key, upload.UploadID))
+				f.requireAccess(mayWrite, store.AbortUpload(ctx, "runs", key, upload.UploadID))
 				for _, condition := range []client.Condition{{IfVersion: existing.Version}, {IfExists: true}, {}} {
 					f.requireAccess(
 						mayWrite, getError(f.putObject(store, key, client.PutOptions{Condition: condition})),

@@ -38,17 +38,20 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 	}
 	previous := t.getVersion(t.command.BucketId, t.command.Key)
 	isConditionMet := t.meetsCondition(commit.Condition, previous.GetObject())
+	isViolation, uncompared := t.matchRequiredContent(previous, commit)
 	switch {
 	case isConditionMet && (previous != nil) && t.command.IsCreateOnly && (t.getRevision() >= protocol.Revision2):
 		refusal := t.addReceipt(newFailedOutcome(previous), commit)
 		refusal.LacksWriteGrant = true
 		t.recordOutcome(write, fingerprint, refusal)
 		t.releaseStagedContent(commit)
-	case !isConditionMet || t.violatesImmutability(previous, commit.Object):
+	case !isConditionMet || isViolation:
 		outcome := t.addReceipt(newFailedOutcome(previous), commit)
 		outcome.ViolatesImmutability = isConditionMet && (t.getRevision() >= protocol.Revision2)
 		t.recordOutcome(write, fingerprint, outcome)
 		t.releaseStagedContent(commit)
+	case uncompared != nil:
+		t.result.Outcome = &protocol.Outcome{RequiredContent: uncompared}
 	case isProbe(commit):
 		t.result.Outcome = &protocol.Outcome{PreviousVersion: previous.GetObject().GetVersion()}
 	default:
@@ -115,7 +118,7 @@ func (t *transaction) releaseStagedContent(commit *protocol.Commit) {
 	}
 	if len(commit.UploadId) > 0 {
 		upload := t.getUpload(t.command.BucketId, t.command.Key, commit.UploadId)
-		if upload != nil && !upload.Upload.IsMultipart {
+		if (upload != nil) && !upload.Upload.IsMultipart && (t.checkUploadOwner(upload) == nil) {
 			t.abortUpload(t.command.BucketId, upload)
 		}
 	}
@@ -137,7 +140,7 @@ func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
 func (t *transaction) removeCurrent(current *row.Version) {
 	t.replaceVersion(current, nil)
 	if t.command.IsWriteOnce {
-		t.saveTombstone(current.Object)
+		t.saveTombstone(current)
 	}
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -24,6 +26,44 @@ func (t *transaction) violatesImmutability(previous *row.Version, object *protoc
 	return !required.HasSameContent(object)
 }
 
+// matchRequiredContent is violatesImmutability for a commit, whose writer can make any bytes match a CRC.
+// If only the CRCs agree, it returns the content to which the writer must first compare its own.
+func (t *transaction) matchRequiredContent(
+	previous *row.Version, commit *protocol.Commit,
+) (isViolation bool, uncompared *protocol.Object) {
+	isViolation = t.violatesImmutability(previous, commit.Object)
+	comparison := commit.Comparison
+	if isViolation || (t.getRevision() < protocol.Revision3) || (comparison == nil) {
+		return isViolation, nil
+	}
+	required := t.findRequiredContent(previous.GetObject())
+	if (required == nil) || required.HasSameChecksum(commit.Object) {
+		return false, nil
+	}
+	if bytes.Equal(comparison.RequiredChecksum, required.Checksum) {
+		return !comparison.IsEqual, nil
+	}
+	partSizes := required.PartSizes
+	switch {
+	case required.PartCount == 1:
+		partSizes = []uint64{required.Size}
+	case previous != nil:
+		partSizes = t.listPartSizes(previous)
+	}
+	if len(partSizes) != int(required.PartCount) {
+		return true, nil // The tombstone is from before Revision3.
+	}
+	return false, &protocol.Object{Checksum: required.Checksum, PartSizes: partSizes}
+}
+
+// listPartSizes returns nil unless version is a multipart object.
+func (r *reader) listPartSizes(version *row.Version) (sizes []uint64) {
+	for _, part := range r.listCommittedParts(version) {
+		sizes = append(sizes, part.Size)
+	}
+	return sizes
+}
+
 // findRequiredContent returns the only content that the command's key may hold, or nil. current may be nil.
 func (t *transaction) findRequiredContent(current *protocol.Object) *protocol.Object {
 	if !t.command.IsWriteOnce && !current.GetIsImmutable() {
@@ -40,12 +80,17 @@ func (t *transaction) findRequiredContent(current *protocol.Object) *protocol.Ob
 }
 
 // saveTombstone records the deletion of a write-once key. Before Revision2 the row is empty, and matches no content.
-func (t *transaction) saveTombstone(deleted *protocol.Object) {
+func (t *transaction) saveTombstone(version *row.Version) {
 	if t.getRevision() < protocol.Revision2 {
 		t.setBytes(t.makeTombstoneKey(t.command.BucketId, t.command.Key), nil)
 		return
 	}
-	t.setRow(t.makeTombstoneKey(t.command.BucketId, t.command.Key), &protocol.Object{
+	deleted := version.Object
+	tombstone := &protocol.Object{
 		Size: deleted.Size, Checksum: deleted.Checksum, PartCount: deleted.PartCount, Crc64: deleted.Crc64,
-	})
+	}
+	if t.getRevision() >= protocol.Revision3 {
+		tombstone.PartSizes = t.listPartSizes(version)
+	}
+	t.setRow(t.makeTombstoneKey(t.command.BucketId, t.command.Key), tombstone)
 }

@@ -71,3 +71,37 @@ func TestTombstoneOfRevision1MatchesNoContent(t *testing.T) {
 	emptyObject := &protocol.Object{Checksum: []byte("empty")}
 	r.requireOutcome(kindFailed, newCommand("key", &protocol.Commit{Write: r.newWrite(), Object: emptyObject}))
 }
+
+func TestEqualCRCNeedsComparison(t *testing.T) {
+	r := newReplicaAtRevision(t, protocol.Revision2)
+	r.isWriteOnce = true
+	newCompletion := func(checksum string, comparison *protocol.Comparison) *protocol.Command {
+		uploadID := r.createUpload("key", true)
+		first, _ := r.uploadPart(uploadID, 1, 2)
+		second, _ := r.uploadPart(uploadID, 2, 1)
+		completion := r.newCompletion("key", uploadID, first, second)
+		completion.GetCommit().Object.Checksum = []byte(checksum)
+		completion.GetCommit().Object.Crc64 = 7
+		completion.GetCommit().Comparison = comparison
+		return completion
+	}
+	r.requireOutcome(kindCommitted, newCompletion("a", &protocol.Comparison{}))
+	r.requireOutcome(kindCommitted, newCompletion("b", &protocol.Comparison{}))
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+
+	r.revision = protocol.Revision3
+	r.requireOutcome(kindFailed, newCompletion("c", &protocol.Comparison{})) // The tombstone has no part sizes.
+	r.requireOutcome(kindCommitted, newCompletion("c", nil))                 // A client of v0.3.0.
+	required := []byte("c")
+	for _, checksum := range []string{"over a version", "over a tombstone"} {
+		r.requireOutcome(kindFailed, newCompletion(checksum, &protocol.Comparison{RequiredChecksum: required}))
+		completion := newCompletion(checksum, &protocol.Comparison{RequiredChecksum: []byte("a"), IsEqual: true})
+		undecided := r.requireOutcome(protocol.OutcomeKind_OUTCOME_KIND_UNRECORDED, completion).RequiredContent
+		require.Equal(t, required, undecided.Checksum)
+		require.Equal(t, []uint64{2 * testStripeSize, testStripeSize}, undecided.PartSizes)
+		completion.GetCommit().Comparison.RequiredChecksum = required
+		r.requireOutcome(kindCommitted, completion)
+		r.requireOutcome(kindCommitted, r.newDelete("key"))
+		required = []byte(checksum)
+	}
+}

@@ -142,6 +142,9 @@ func (s *Shard) ListParts(db *pebble.DB, request *protocol.ListPartsRequest) (*p
 			return nil, newUploadNotFoundError(request.UploadId)
 		}
 		response := &protocol.ListPartsResponse{Upload: upload.Upload}
+		if len(request.PartId) > 0 {
+			response.Stripes = r.listStagedStripes(upload, request.PartId, request.Offset)
+		}
 		start := r.makeContentKey(upload.ContentId, sectionPartNumbers).addUint32(request.AfterNumber).computeEnd()
 		for key, value := range r.scanRange(
 			start, r.makeContentKey(upload.ContentId, sectionPartNumbers).computeEnd(),

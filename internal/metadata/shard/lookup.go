@@ -62,14 +62,23 @@ func (s *Shard) lookUpKey(
 		return nil, nil
 	}
 	response := r.readRange(version, request.Offset, request.Length)
-	if request.IncludeParts && version.Object.PartCount > 0 && version.ContentId != 0 {
-		for key, value := range r.scanPrefix(r.makeContentKey(version.ContentId, sectionExtents)) {
-			part := &protocol.Part{}
-			r.decodeRow(key, value, part)
-			response.Parts = append(response.Parts, part)
-		}
+	if request.IncludeParts {
+		response.Parts = r.listCommittedParts(version)
 	}
 	return response, nil
+}
+
+// listCommittedParts returns nil unless version is a multipart object.
+func (r *reader) listCommittedParts(version *row.Version) (parts []*protocol.Part) {
+	if (version.Object.PartCount == 0) || (version.ContentId == 0) {
+		return nil
+	}
+	for key, value := range r.scanPrefix(r.makeContentKey(version.ContentId, sectionExtents)) {
+		part := &protocol.Part{}
+		r.decodeRow(key, value, part)
+		parts = append(parts, part)
+	}
+	return parts
 }
 
 func newAbsentKeyError(key string) *protocol.Error {

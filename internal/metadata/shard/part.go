@@ -78,6 +78,18 @@ func (p keyspace) makeStripeBounds(contentID uint64, partID []byte, offset uint6
 	return start.addUint64(offset + 1), end
 }
 
+// listStagedStripes returns the first MaxLookupStripes stripes of a part that end above offset.
+func (r *reader) listStagedStripes(upload *row.Upload, partID []byte, offset uint64) (stripes []*protocol.Stripe) {
+	for _, attemptID := range r.scanRange(r.makeStripeBounds(upload.ContentId, partID, offset)) {
+		stripe := r.getAttempt(attemptID).GetStripe()
+		if (stripe == nil) || (len(stripes) == protocol.MaxLookupStripes) {
+			break
+		}
+		stripes = append(stripes, stripe)
+	}
+	return stripes
+}
+
 // findOverlap returns the first attached attempt that overlaps stripe, or nil.
 func (t *transaction) findOverlap(upload *row.Upload, partID []byte, stripe *protocol.Stripe) *row.Attempt {
 	for _, attemptID := range t.scanRange(t.makeStripeBounds(upload.ContentId, partID, stripe.Offset)) {

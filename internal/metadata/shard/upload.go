@@ -36,7 +36,7 @@ func (t *transaction) openUpload(uploadID []byte) (*row.Upload, *protocol.Error)
 		t.abortUpload(t.command.BucketId, upload)
 		return nil, newUploadNotFoundError(uploadID)
 	}
-	return upload, nil
+	return upload, t.checkUploadOwner(upload)
 }
 
 func (t *transaction) saveUpload(bucketID protocol.BucketID, upload *row.Upload) {
@@ -112,8 +112,11 @@ func (t *transaction) applyAbortUpload(abort *protocol.AbortUpload) *protocol.Er
 	key := t.command.Key
 	upload := t.getUpload(bucketID, key, abort.UploadId)
 	if upload != nil {
-		t.abortUpload(bucketID, upload)
-		return nil
+		err := t.checkUploadOwner(upload)
+		if err == nil {
+			t.abortUpload(bucketID, upload)
+		}
+		return err
 	}
 	closed := &row.ClosedUpload{}
 	if !t.getRow(t.makeClosedUploadKey(bucketID, key, abort.UploadId), closed) &&
