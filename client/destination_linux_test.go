@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -140,7 +141,8 @@ func TestDownloadIntoAMountPoint(t *testing.T) {
 func TestDownloadAfterAKilledDownload(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		run := f.publishSmallRun("run")
-		directory := writeRun(t, fstest.MapFS{".cpstore-download-KILLED/log": {}, "lost+found": {Mode: fs.ModeDir}})
+		stagingName := fmt.Sprintf(".cpstore-download-%016x-HOST-KILLED", xxh3.HashString("."))
+		directory := writeRun(t, fstest.MapFS{stagingName + "/log": {}, "lost+found": {Mode: fs.ModeDir}})
 		require.NoError(t, f.downloadRun("run", directory))
 		requireRun(t, run, directory)
 		require.Equal(t, []string{"lane", "log", "lost+found"}, listNames(t, directory))

@@ -16,6 +16,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // DownloadOptions are the options of Download.
@@ -81,8 +82,9 @@ func (c *Client) downloadRun(
 	}
 	d := &download{client: c, bucket: bucket, prefix: prefix}
 	err = localfile.WriteDirectory(ctx, directory, localfile.Content{
-		Layout:      buildLayout(run.Manifest),
-		IsTransient: func(err error) bool { return isTransient(convertLocalError(ctx, err)) },
+		Layout:          buildLayout(run.Manifest),
+		IsTransient:     func(err error) bool { return isTransient(convertLocalError(ctx, err)) },
+		DescriptorLimit: rpc.GetDescriptorLimit(),
 		WriteFiles: func(tree *localfile.Tree) error {
 			d.tree = tree
 			return processFiles(ctx, run.Manifest.Files, options.Concurrency, options.Progress, d.downloadFile)

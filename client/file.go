@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"syscall"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
@@ -66,6 +68,10 @@ func (c *Client) GetFile(ctx context.Context, bucket, key, path string, options 
 func convertLocalError(ctx context.Context, err error) error {
 	if errors.Is(err, localfile.ErrNotEmpty) {
 		return convertInvalid(err)
+	}
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+		err = fmt.Errorf("no file descriptor is free (ulimit -n, fs.file-max): %w", err)
+		return convertError(ctx, err, ErrUnavailable)
 	}
 	if err == ctx.Err() { //nolint:errorlint // A wrapped context error has its sentinel already.
 		return convertError(ctx, err, ErrUnavailable)

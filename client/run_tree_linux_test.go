@@ -60,8 +60,11 @@ func writeInstrumentRun(t *testing.T) string {
 	modes := map[string]fs.FileMode{
 		"demultiplex.sh": 0o775, "50%": 0o444, "Logs": 0o770, "Data": 0o555, "Data/L001": 0o500,
 	}
+	// A download narrows the modes by the umask, as it narrowed that of this directory.
+	created, err := os.Stat(directory + "/pod5_fail")
+	require.NoError(t, err)
 	for path, mode := range modes {
-		require.NoError(t, os.Chmod(filepath.Join(directory, path), mode))
+		require.NoError(t, os.Chmod(filepath.Join(directory, path), mode&created.Mode().Perm()))
 		require.NoError(t, os.Chtimes(filepath.Join(directory, path), time.Time{}, time.Unix(1e9, int64(mode))))
 	}
 	require.NoError(t, os.Chtimes(directory+"/a%20b", time.Time{}, time.Unix(0, 0)))

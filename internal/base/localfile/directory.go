@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 )
@@ -50,6 +51,10 @@ func listUserNames(directory string, ignoresMarker bool) ([]string, error) {
 
 func checkNoUserEntries(directory string, ignoresMarker bool) error {
 	names, err := listUserNames(directory, ignoresMarker)
+	if slices.Contains(names, markerName) {
+		return fmt.Errorf("directory %s %w: it holds %q of another download; if that has ended, empty the directory",
+			directory, ErrNotEmpty, markerName)
+	}
 	if len(names) > 0 {
 		return fmt.Errorf("directory %s %w: it holds %q", directory, ErrNotEmpty, names[0])
 	}
@@ -62,6 +67,11 @@ func IsReservedPath(entryPath string) bool {
 	return name == markerName || strings.HasPrefix(name, stagingPrefix)
 }
 
+// IsTemporaryName reports whether name is that of an entry that an unfinished WriteDirectory or WriteFile leaves.
+func IsTemporaryName(name string) bool {
+	return IsReservedPath(name) || strings.HasPrefix(name, temporaryFilePrefix)
+}
+
 // Content describes what WriteDirectory writes.
 type Content struct {
 	Layout Layout
@@ -69,6 +79,8 @@ type Content struct {
 	WriteFiles func(*Tree) error
 	// IsTransient reports whether the staged files are kept for another call after an error.
 	IsTransient func(error) bool
+	// DescriptorLimit is that of the process. It bounds the directories that are open at a time.
+	DescriptorLimit int
 }
 
 // WriteDirectory builds content in a staging directory, and then makes that the durable content of
@@ -119,19 +131,15 @@ func writeAbsentDirectory(ctx context.Context, path string, content Content) (er
 }
 
 func writeExistingDirectory(ctx context.Context, directory string, content Content) (err error) {
+	err = recoverInterruptedMoves(directory, content.Layout)
+	if err != nil {
+		return err
+	}
 	staging, err := openStagingDirectory(directory, ".")
 	if err != nil {
 		return err
 	}
-	// Earlier releases chose other names.
-	staging.destinationPrefix = stagingPrefix
 	defer func() { staging.release(err, content) }()
-	if staging.isResumed && hasInterruptedMoves(directory) {
-		err := reverseMoves(directory, staging.path, content.Layout)
-		if err != nil {
-			return err
-		}
-	}
 	err = checkNoUserEntries(directory, false)
 	if err != nil {
 		return err
@@ -171,9 +179,22 @@ func createParents(path string) error {
 	if err != nil {
 		return err
 	}
-	err = os.Mkdir(parent, 0o777)
+	err = createWritableDirectory(parent)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	return SyncParent(parent)
+}
+
+// createWritableDirectory creates a directory with all of the owner's permissions, whatever the umask.
+func createWritableDirectory(path string) error {
+	err := os.Mkdir(path, 0o777)
+	if err != nil {
+		return err
+	}
+	info, err := os.Lstat(path)
+	if (err != nil) || (info.Mode()&ownerPermissions == ownerPermissions) {
+		return err
+	}
+	return ignoreFixedAttributes(os.Chmod(path, info.Mode()|ownerPermissions))
 }

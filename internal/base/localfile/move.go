@@ -11,9 +11,10 @@ import (
 
 // fillDirectory moves the entries of stagingPath into directory. The marker is durable
 // before the first move, and is removed only once all moves, or their reversal, are durable.
+// The moves, their reversal and that removal are renames through stagingPath, so they fail after a takeover.
 func fillDirectory(directory, stagingPath string, layout Layout) error {
 	markerPath := filepath.Join(directory, markerName)
-	err := os.Mkdir(markerPath, 0o777)
+	err := createWritableDirectory(markerPath)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("directory %s %w: another download is filling it", directory, ErrNotEmpty)
 	}
@@ -25,18 +26,13 @@ func fillDirectory(directory, stagingPath string, layout Layout) error {
 		err = syncDirectory(directory)
 	}
 	if err != nil {
-		return errors.Join(err, os.Remove(markerPath))
+		return errors.Join(err, moveMarkerAway(directory, stagingPath))
 	}
 	movedNames, moveErr := moveEntries(stagingPath, directory, layout)
 	if moveErr != nil {
-		for _, name := range movedNames {
-			err := removeTree(filepath.Join(directory, name))
-			if err != nil {
-				return errors.Join(moveErr, err)
-			}
-		}
+		return errors.Join(moveErr, returnEntries(directory, stagingPath, movedNames))
 	}
-	return errors.Join(moveErr, removeMarker(directory))
+	return removeMarker(directory, stagingPath)
 }
 
 // moveEntries returns the names that it moved, also after an error.
@@ -77,16 +73,26 @@ func setDirectoryWritable(path string, isWritable bool) error {
 	return syncDirectory(path)
 }
 
-func removeMarker(directory string) error {
+func removeMarker(directory, stagingPath string) error {
 	err := syncDirectory(directory)
 	if err != nil {
 		return err
 	}
-	err = os.Remove(filepath.Join(directory, markerName))
+	err = moveMarkerAway(directory, stagingPath)
 	if err != nil {
 		return err
 	}
 	return syncDirectory(directory)
+}
+
+// moveMarkerAway fails if another writer has taken over stagingPath, and with it the marker.
+func moveMarkerAway(directory, stagingPath string) error {
+	movedPath := filepath.Join(stagingPath, markerName)
+	err := os.Rename(filepath.Join(directory, markerName), movedPath)
+	if err == nil {
+		_ = os.Remove(movedPath) // The staging directory is removed or pruned later in any case.
+	}
+	return err
 }
 
 // hasInterruptedMoves reports whether directory has the marker and
@@ -102,6 +108,32 @@ func hasInterruptedMoves(directory string) bool {
 		}
 	}
 	return hasMarker && (stagingCount == 1)
+}
+
+// recoverInterruptedMoves reverses the moves of an abandoned staging directory of any host, and leaves that directory
+// for openStagingDirectory. Otherwise any marker remains, for which the caller refuses the directory.
+func recoverInterruptedMoves(directory string, layout Layout) error {
+	stagingPaths := listOwnDirectories(directory, getDestinationPrefix("."))
+	if (len(stagingPaths) != 1) || !hasInterruptedMoves(directory) {
+		return nil
+	}
+	hostPrefix, err := getHostPrefix(".")
+	if err != nil {
+		return err
+	}
+	stagingPath, lock, err := takeOverStagingDirectory(stagingPaths[0], hostPrefix)
+	if errors.Is(err, errLocked) || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if !hasInterruptedMoves(directory) {
+		// The writer was running on another host, and may still write to its directory.
+		return removeTree(stagingPath)
+	}
+	return reverseMoves(directory, stagingPath, layout)
 }
 
 // reverseMoves undoes an interrupted fillDirectory. It moves nothing if directory holds a file that layout lacks.
@@ -121,6 +153,11 @@ func reverseMoves(directory, stagingPath string, layout Layout) error {
 			return err
 		}
 	}
+	return returnEntries(directory, stagingPath, names)
+}
+
+// returnEntries moves the named entries of directory back to stagingPath, and then removes the marker.
+func returnEntries(directory, stagingPath string, names []string) error {
 	for _, name := range names {
 		movedPath := filepath.Join(directory, name)
 		err := setDirectoryWritable(movedPath, true)
@@ -132,7 +169,7 @@ func reverseMoves(directory, stagingPath string, layout Layout) error {
 			return err
 		}
 	}
-	return removeMarker(directory)
+	return removeMarker(directory, stagingPath)
 }
 
 // checkWithinLayout fails with ErrNotEmpty if the entry name of directory is or holds a file that layout lacks.

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -31,27 +33,35 @@ type stagingDirectory struct {
 	// destinationPrefix begins the names of all staging directories of the destination.
 	destinationPrefix string
 	// lock is nil if the file system has no locks.
-	lock      *os.File
-	isResumed bool
+	lock *os.File
+}
+
+// getDestinationPrefix returns the start of the names of all staging directories of a destination.
+func getDestinationPrefix(destinationName string) string {
+	return fmt.Sprintf("%s%016x-", stagingPrefix, xxh3.HashString(destinationName))
+}
+
+// getHostPrefix returns the start of the names of those that this host may continue.
+func getHostPrefix(destinationName string) (string, error) {
+	hostName, err := os.Hostname()
+	return fmt.Sprintf("%s%016x-", getDestinationPrefix(destinationName), xxh3.HashString(hostName)), err
 }
 
 // openStagingDirectory locks an abandoned staging directory of destinationName in parent, or creates one.
 func openStagingDirectory(parent, destinationName string) (*stagingDirectory, error) {
-	hostName, err := os.Hostname()
+	hostPrefix, err := getHostPrefix(destinationName)
 	if err != nil {
 		return nil, err
 	}
-	s := &stagingDirectory{destinationPrefix: fmt.Sprintf("%s%016x-", stagingPrefix, xxh3.HashString(destinationName))}
-	hostPrefix := fmt.Sprintf("%s%016x-", s.destinationPrefix, xxh3.HashString(hostName))
+	s := &stagingDirectory{destinationPrefix: getDestinationPrefix(destinationName)}
 	for _, s.path = range listOwnDirectories(parent, hostPrefix) {
 		s.lock, err = lockDirectory(s.path)
 		if err == nil {
-			s.isResumed = true
 			return s, nil
 		}
 	}
 	s.path = filepath.Join(parent, hostPrefix+rand.Text())
-	err = os.Mkdir(s.path, 0o777)
+	err = createWritableDirectory(s.path)
 	if err != nil {
 		return nil, err
 	}
@@ -60,6 +70,23 @@ func openStagingDirectory(parent, destinationName string) (*stagingDirectory, er
 		return nil, fmt.Errorf("lock %s: %w", s.path, err)
 	}
 	return s, nil
+}
+
+// takeOverStagingDirectory locks the staging directory at path, and renames it within its parent to a name that begins
+// with prefix. It fails with errLocked if its writer is seen to run. A writer whose lock is not visible fails later,
+// since each step that changes its destination is a rename through path. lock is nil if the file system has no locks.
+func takeOverStagingDirectory(path, prefix string) (newPath string, lock *os.File, err error) {
+	lock, err = lockDirectory(path)
+	if errors.Is(err, errLocked) {
+		return "", nil, err
+	}
+	newPath = filepath.Join(filepath.Dir(path), prefix+rand.Text())
+	err = os.Rename(path, newPath)
+	if err != nil {
+		_ = lock.Close()
+		return "", nil, err
+	}
+	return newPath, lock, nil
 }
 
 // listOwnDirectories returns the paths of this user's directories in parent whose names begin with prefix.
@@ -100,6 +127,10 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 	if err != nil {
 		return err
 	}
+	tree.creationPermissions, err = probeCreationPermissions(root)
+	if err != nil {
+		return err
+	}
 	err = content.WriteFiles(tree)
 	if err != nil {
 		return err
@@ -108,11 +139,41 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 	if err != nil {
 		return err
 	}
-	err = tree.finishDirectories(keepsMovable)
+	err = tree.finishDirectories(keepsMovable, content.DescriptorLimit)
 	if err == nil && tree.defersSyncs {
-		return syncFileSystem(directory)
+		err = syncFileSystem(directory)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return tree.checkEntriesExist()
+}
+
+// probeCreationPermissions returns the permission bits that the umask, or a default ACL, leaves to a new entry of root.
+// A process cannot read its umask portably without changing it. No layout contains markerName.
+func probeCreationPermissions(root *os.Root) (fs.FileMode, error) {
+	err := root.Mkdir(markerName, 0o777)
+	if err != nil {
+		return 0, err
+	}
+	info, err := root.Lstat(markerName)
+	if err != nil {
+		return 0, err
+	}
+	return info.Mode().Perm(), root.Remove(markerName)
+}
+
+// checkEntriesExist detects a removal by a program that ignores the lock. finishDirectories has opened the directories.
+func (t *Tree) checkEntriesExist() error {
+	for _, paths := range []iter.Seq[string]{maps.Keys(t.layout.Files), maps.Keys(t.layout.LinkTargets)} {
+		for entryPath := range paths {
+			_, err := t.root.Lstat(entryPath)
+			if err != nil {
+				return fmt.Errorf("check the staging directory %s: %w", t.root.Name(), err)
+			}
+		}
+	}
+	return nil
 }
 
 // pruneDirectory removes all entries below directoryPath except
@@ -175,18 +236,28 @@ func removeTree(treePath string) error {
 	return emptyTree.pruneEntry(filepath.Base(treePath), info.Mode())
 }
 
-// release unlocks the directory. After success it removes every staging directory of the destination, since no
-// other writer can succeed any more. After an error it removes this one, unless a later call can use its content.
+// release unlocks the directory. After success it removes the destination's abandoned staging directories.
+// After an error it removes this one, unless a later call can use its content.
 func (s *stagingDirectory) release(writeErr error, content Content) {
 	defer s.lock.Close()
 	switch {
 	case writeErr == nil:
-		for _, stagingPath := range listOwnDirectories(filepath.Dir(s.path), s.destinationPrefix) {
-			_ = removeTree(stagingPath)
-		}
+		_ = removeTree(s.path)
+		s.removeAbandonedDirectories()
 	case content.IsTransient(writeErr):
 		_ = os.Remove(s.path) // It fails unless the directory is empty.
 	default:
 		_ = removeTree(s.path)
+	}
+}
+
+// removeAbandonedDirectories renames each directory before it removes an entry, so that no writer commits the rest.
+func (s *stagingDirectory) removeAbandonedDirectories() {
+	for _, stagingPath := range listOwnDirectories(filepath.Dir(s.path), s.destinationPrefix) {
+		removedPath, lock, err := takeOverStagingDirectory(stagingPath, s.destinationPrefix+"removed-")
+		if err == nil {
+			_ = removeTree(removedPath)
+			_ = lock.Close()
+		}
 	}
 }

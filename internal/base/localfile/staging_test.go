@@ -60,6 +60,70 @@ func TestInterruptedMovesAreResumed(t *testing.T) {
 	require.NoDirExists(t, staging.path)
 }
 
+// writeTwoFiles writes a directory with the files first and second, and calls interfere between them.
+func writeTwoFiles(t *testing.T, path string, interfere func(stagingPath string)) error {
+	return WriteDirectory(t.Context(), path, Content{
+		Layout:      Layout{Files: map[string]Attributes{"first": {}, "second": {}}},
+		IsTransient: func(error) bool { return false },
+		WriteFiles: func(tree *Tree) error {
+			require.NoError(t, tree.WriteFile("first", writeNothing))
+			interfere(tree.root.Name())
+			return tree.WriteFile("second", writeNothing)
+		},
+	})
+}
+
+func TestSuccessKeepsTheStagingDirectoryOfARunningWriter(t *testing.T) {
+	for _, otherName := range []string{".", "reads"} {
+		parent := t.TempDir()
+		require.NoError(t, writeTwoFiles(t, parent+"/reads", func(string) {
+			require.NoError(t, writeTree(t, filepath.Join(parent, otherName), writeNothing))
+			if otherName == "reads" {
+				require.NoError(t, os.Rename(parent+"/reads", parent+"/processed"))
+			}
+		}), otherName)
+		require.Equal(t, "first second", listVisibleNames(parent+"/reads"))
+	}
+}
+
+func TestSuccessKeepsTheStagingDirectoryOfAnotherDestination(t *testing.T) {
+	parent := t.TempDir()
+	staging, err := openStagingDirectory(parent, "reads")
+	require.NoError(t, err)
+	require.NoError(t, staging.lock.Close())
+	require.NoError(t, writeTree(t, parent, writeNothing))
+	require.DirExists(t, staging.path)
+}
+
+func TestRemovedStagedFileFailsTheWrite(t *testing.T) {
+	parent := t.TempDir()
+	for _, path := range []string{parent, parent + "/absent"} {
+		err := writeTwoFiles(t, path, func(stagingPath string) { require.NoError(t, os.Remove(stagingPath+"/first")) })
+		require.ErrorIs(t, err, fs.ErrNotExist)
+		require.Empty(t, listVisibleNames(parent))
+	}
+}
+
+func TestInterruptedMovesOfAnotherHostAreReversed(t *testing.T) {
+	directory := t.TempDir()
+	stagingPath := filepath.Join(directory, getDestinationPrefix(".")+"HOST-RANDOM")
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
+		markerName: {Mode: fs.ModeDir}, "first": {}, filepath.Base(stagingPath) + "/second": {},
+	}))
+	lock, err := lockDirectory(stagingPath)
+	require.NoError(t, err)
+	require.ErrorContains(t, writeTwoFiles(t, directory, func(string) {}), markerName)
+	require.NoError(t, lock.Close())
+
+	require.NoError(t, writeTwoFiles(t, directory, func(string) {
+		// The earlier writer may still run, with a lock that this host does not see. It must not finish.
+		require.NoError(t, os.Mkdir(filepath.Join(directory, markerName), 0o700))
+		require.ErrorIs(t, removeMarker(directory, stagingPath), fs.ErrNotExist)
+		require.NoError(t, os.Remove(filepath.Join(directory, markerName)))
+	}))
+	require.Equal(t, "first second", listVisibleNames(directory))
+}
+
 func TestFailedMoveIsReversed(t *testing.T) {
 	directory := t.TempDir()
 	err := WriteDirectory(t.Context(), directory, Content{

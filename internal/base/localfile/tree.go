@@ -18,8 +18,13 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// syncConcurrency lets the file system commit many directories with one journal write.
-const syncConcurrency = 64
+const (
+	// maxSyncConcurrency lets the file system commit many directories with one journal write.
+	maxSyncConcurrency = 64
+	// descriptorLimitPerSync leaves most descriptors to the connections: each sync needs up to two.
+	descriptorLimitPerSync             = 32
+	ownerPermissions       fs.FileMode = 0o700
+)
 
 // Attributes are what a file or a directory receives besides its content. The zero value keeps the defaults.
 type Attributes struct {
@@ -67,6 +72,8 @@ type Tree struct {
 	partialPaths map[string]bool
 	// hasDefaultACL means that the destination dictates access rights, which Attributes may only narrow.
 	hasDefaultACL bool
+	// creationPermissions are the bits that the umask or the default ACL leaves to a new entry.
+	creationPermissions fs.FileMode
 	// defersSyncs means that one sync of the file system follows, instead of one for each entry.
 	defersSyncs bool
 
@@ -141,12 +148,24 @@ func (t *Tree) createDirectoryLocked(directoryPath string) error {
 	if err != nil {
 		return err
 	}
-	err = t.root.Mkdir(directoryPath, t.layout.Directories[directoryPath].getInitialPermissions(0o777))
+	permissions := t.layout.Directories[directoryPath].getInitialPermissions(0o777)
+	err = t.root.Mkdir(directoryPath, permissions)
+	if (err == nil) && (t.creationPermissions&ownerPermissions != ownerPermissions) {
+		err = t.addOwnerPermissions(directoryPath)
+	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	t.directoryPaths[directoryPath] = true
 	return nil
+}
+
+func (t *Tree) addOwnerPermissions(entryPath string) error {
+	info, err := t.root.Lstat(entryPath)
+	if err != nil {
+		return err
+	}
+	return ignoreFixedAttributes(t.root.Chmod(entryPath, info.Mode()|ownerPermissions))
 }
 
 // setAttributes changes the entry at entryPath, which is open as file.
@@ -159,7 +178,8 @@ func (t *Tree) setAttributes(entryPath string, file *os.File, attributes Attribu
 	if err != nil {
 		return err
 	}
-	permissions := attributes.Permissions
+	// The bits come from the publisher, who must not grant others more than the umask does.
+	permissions := attributes.Permissions & (t.creationPermissions | ownerPermissions)
 	if t.hasDefaultACL {
 		permissions &= info.Mode().Perm()
 	}
@@ -208,9 +228,9 @@ func (t *Tree) createRemainingEntries(ctx context.Context) error {
 
 // finishDirectories sets the attributes of every directory, and syncs it. With keepsMovable,
 // the top-level directories stay writable, which a move to another parent requires.
-func (t *Tree) finishDirectories(keepsMovable bool) error {
+func (t *Tree) finishDirectories(keepsMovable bool, descriptorLimit int) error {
 	var group errgroup.Group
-	group.SetLimit(syncConcurrency)
+	group.SetLimit(min(max(descriptorLimit/descriptorLimitPerSync, 1), maxSyncConcurrency))
 	for directoryPath := range t.directoryPaths {
 		attributes := t.layout.Directories[directoryPath]
 		// The owner can always list a directory, so they can be finished in any order.
