@@ -5,10 +5,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
-	"strings"
 	"unicode/utf8"
-
-	"github.com/bmatcuk/doublestar/v4"
 )
 
 // escapedManifestName is the Path of a run's own top-level file named ManifestName.
@@ -56,29 +53,6 @@ func unescapeText(text string, isEscaped bool) string {
 		text, _ = url.PathUnescape(text)
 	}
 	return text
-}
-
-// globSet holds doublestar patterns for whole local paths.
-type globSet []string
-
-// parseGlobs accepts the patterns that PublishOptions.Exclude describes.
-func parseGlobs(globs []string) (globSet, error) {
-	var patterns globSet
-	for _, glob := range globs {
-		pattern := strings.TrimRight(glob, "/")
-		if pattern == "" || !doublestar.ValidatePattern(pattern) {
-			return nil, fmt.Errorf("%w: glob %q is malformed", ErrInvalidArgument, glob)
-		}
-		if !strings.Contains(pattern, "/") {
-			pattern = "**/" + pattern
-		}
-		patterns = append(patterns, strings.TrimPrefix(path.Clean(pattern), "/"))
-	}
-	return patterns, nil
-}
-
-func (s globSet) matchesPath(localPath string) bool {
-	return slices.ContainsFunc(s, func(pattern string) bool { return doublestar.MatchUnvalidated(pattern, localPath) })
 }
 
 // coversPath reports whether localPath or one of its parents matches.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"strings"
 	"testing"
 	"unicode/utf8"
 
@@ -45,12 +46,15 @@ func TestGlobs(t *testing.T) {
 		"*.gz": true, "*.{bam,fastq.gz}": true, "L00[12]": true, "L001/": true, "Data/*/*.gz": true, "/Data": true,
 		"./Data/L001": true, "Data/**/*.gz": true, "**/L001/*": true,
 		"*.fastq": false, "/L001": false, "L001/*": false, "Data/*.gz": false, "data": false,
+		"Data[!_]*": false, "Data[.-0]L001": false, "Data/L001[^x]*": false, "{Data*,b}{,.gz}": true, "{,x}": false,
+		"{x,Data/{L001,L002}}/*": true, "{x,Data/L002}/*": false, `L00[{1,]`: true, `\{Data,x\}`: false,
+		"**/**/L001/**": true, "**/Data/**/Data": false,
 	} {
 		globs, err := parseGlobs([]string{glob})
 		require.NoError(t, err)
 		require.Equal(t, expected, globs.coversPath(localPath), glob)
 	}
-	for _, glob := range []string{"", "/", "[", "{a"} {
+	for _, glob := range []string{"", "/", "[", "{a", strings.Repeat("{a,b}", 64)} {
 		_, err := parseGlobs([]string{glob})
 		require.ErrorIs(t, err, ErrInvalidArgument, glob)
 	}
