@@ -1,15 +1,18 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
@@ -18,7 +21,8 @@ const commandStopTimeout = 5 * time.Second
 
 // PutCommand starts command and is Put from its standard output, which must be unset. It commits only if the
 // command exits with 0; otherwise the error wraps an *exec.ExitError. If the put fails or ctx ends
-// first, it terminates the command. In each case it waits for the command.
+// first, it terminates the command. In each case it waits for the command, but not for its child processes.
+// Unless command.WaitDelay is set, the put fails if those keep a Stderr that is no *os.File open for 5 s more.
 func (c *Client) PutCommand(
 	ctx context.Context, bucket, key string, command *exec.Cmd, options PutOptions,
 ) (ObjectInfo, error) {
@@ -27,8 +31,6 @@ func (c *Client) PutCommand(
 		return ObjectInfo{}, wrapError("put", bucket, key, err)
 	}
 	defer source.stopCommand()
-	stop := context.AfterFunc(ctx, func() { _ = source.output.Close() })
-	defer stop()
 	return c.Put(ctx, bucket, key, source, options)
 }
 
@@ -37,6 +39,10 @@ type commandSource struct {
 	ctx     context.Context
 	command *exec.Cmd
 	output  *os.File
+	// interrupted ends the wait of Read for the exit.
+	interrupted chan struct{}
+	// startWait is first called after the last read, so that WaitDelay closes no pipe of a child that still produces.
+	startWait func()
 	// exited is closed once waitErr is set.
 	exited  chan struct{}
 	waitErr error
@@ -54,27 +60,34 @@ func startCommandSource(ctx context.Context, command *exec.Cmd) (*commandSource,
 	defer writeEnd.Close()
 	localfile.EnlargePipe(readEnd)
 	command.Stdout = writeEnd
+	command.WaitDelay = cmp.Or(command.WaitDelay, commandStopTimeout)
 	err = command.Start()
 	if err != nil {
 		return nil, errors.Join(err, readEnd.Close())
 	}
-	source := &commandSource{ctx: ctx, command: command, output: readEnd, exited: make(chan struct{})}
-	go func() {
-		source.waitErr = command.Wait()
-		close(source.exited)
-	}()
+	source := &commandSource{
+		ctx: ctx, command: command, output: readEnd, interrupted: make(chan struct{}, 1), exited: make(chan struct{}),
+	}
+	source.startWait = sync.OnceFunc(func() {
+		go func() {
+			source.waitErr = command.Wait()
+			close(source.exited)
+		}()
+	})
 	return source, nil
 }
 
 func (s *commandSource) Read(destination []byte) (int, error) {
 	readCount, err := s.output.Read(destination)
 	if errors.Is(err, io.EOF) {
+		s.startWait()
 		select {
 		case <-s.exited:
 			if s.waitErr != nil {
 				err = fmt.Errorf("command %s failed: %w", s.command.Path, s.waitErr)
 			}
-		case <-s.ctx.Done():
+		case <-s.interrupted:
+			err = os.ErrClosed
 		}
 	}
 	if s.ctx.Err() != nil {
@@ -83,10 +96,16 @@ func (s *commandSource) Read(destination []byte) (int, error) {
 	return readCount, err
 }
 
+func (s *commandSource) interruptRead() {
+	_ = s.output.Close()
+	async.Notify(s.interrupted)
+}
+
 // stopCommand returns once the command has exited. Signals to a process that has exited have no effect.
 func (s *commandSource) stopCommand() {
-	_ = s.output.Close()
+	s.interruptRead()
 	_ = s.command.Process.Signal(syscall.SIGTERM)
+	s.startWait()
 	timer := time.AfterFunc(commandStopTimeout, func() { _ = s.command.Process.Kill() })
 	defer timer.Stop()
 	<-s.exited

@@ -27,11 +27,19 @@ type stripeData struct {
 	reservedBytes int
 }
 
+// interruptibleSource is a source whose blocked Read the client can end.
+type interruptibleSource interface {
+	// interruptRead makes the current and all later reads fail.
+	interruptRead()
+}
+
 // sourceReader cuts a source into stripes and checks its length.
 type sourceReader struct {
 	source   io.Reader
 	memory   *memoryBudget
 	settings *protocol.Settings
+	// interruptible is the original source, or nil if that cannot be interrupted.
+	interruptible interruptibleSource
 	// expectedSize may be unknownSize.
 	expectedSize int64
 	// offset is the number of bytes returned in stripes.
@@ -55,7 +63,9 @@ func (c *Client) newSourceReader(source io.Reader, size int64) (*sourceReader, e
 	default:
 		size = unknownSize
 	}
-	return &sourceReader{source: source, memory: &c.memory, settings: c.getSettings(), expectedSize: size}, nil
+	reader := &sourceReader{source: source, memory: &c.memory, settings: c.getSettings(), expectedSize: size}
+	reader.interruptible, _ = source.(interruptibleSource)
+	return reader, nil
 }
 
 // allocateStripe returns a buffer for the next stripe, if the budget allows it. With
@@ -115,6 +125,11 @@ func (r *sourceReader) readFirstStripe(ctx context.Context) (stripeData, error) 
 func (r *sourceReader) fillStripe(ctx context.Context, data stripeData, filledCount int) error {
 	span := tracing.StartSpan(ctx, "read_source")
 	defer span.End()
+	if r.interruptible != nil {
+		// ctx also ends when an earlier stripe fails.
+		stop := context.AfterFunc(ctx, r.interruptible.interruptRead)
+		defer stop()
+	}
 	if r.hasLookahead && filledCount < len(data.Bytes) {
 		data.Bytes[filledCount] = r.lookahead[0]
 		r.hasLookahead = false
