@@ -7,7 +7,10 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"path"
+	"strings"
 
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -24,6 +27,10 @@ func PlanPublish(ctx context.Context, directory, bucket, prefix string, options 
 
 // scanAndValidate sets p.scan.
 func (p *publication) scanAndValidate(ctx context.Context, directory string) error {
+	// Such a run would enclose every other key, and DeletePrefix would refuse it.
+	if strings.TrimRight(p.prefix, "/") == "" {
+		return fmt.Errorf("%w: the prefix is empty", ErrInvalidArgument)
+	}
 	exclude, err := parseGlobs(p.options.Exclude)
 	if err != nil {
 		return err
@@ -50,6 +57,12 @@ func (p *publication) validateScan() error {
 	}
 	for _, link := range manifest.Links {
 		p.scan.addProblem(link.GetLocalPath(), link.validateEntry())
+	}
+	// The scan refuses these names only at the top level, because a stored run may have them below it.
+	for localPath := range manifest.listEntries() {
+		if localfile.IsTemporaryName(path.Base(localPath)) {
+			p.scan.addProblem(localPath, errReservedPath)
+		}
 	}
 	manifestBytes := p.computeMaxManifestBytes()
 	if manifestBytes > maxManifestBytes {

@@ -94,7 +94,7 @@ func (v *verification) verifyFile(ctx context.Context, file *ManifestFile, addBy
 // verifyLocalFile accepts a file that the scan lacks or could not open, since that problem is already recorded.
 func (v *verification) verifyLocalFile(ctx context.Context, expected ManifestFile) error {
 	state := v.scan.getState(expected.GetLocalPath())
-	if state.ModifiedAt.IsZero() {
+	if state.IsZero() {
 		return nil
 	}
 	local, err := v.scan.describeFile(ctx, expected, expected.getSelection())

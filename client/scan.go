@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"syscall"
 	"time"
 	"unicode/utf8"
 
@@ -99,10 +100,10 @@ func (s *directoryScan) addEntries(ctx context.Context, parentPath string, entri
 			if err != nil {
 				return err
 			}
-		case entry.Type().IsRegular() || s.isReadAsFile(localPath, entry):
-			var file ManifestFile
-			file.Path, file.IsEscaped = encodePath(localPath, s.hasEntry)
-			s.manifest.Files = append(s.manifest.Files, file)
+		case entry.Type().IsRegular():
+			s.addFile(localPath)
+		case (entry.Type() == fs.ModeSymlink) && s.followsLinks:
+			s.addProblem(localPath, s.addLinkTarget(localPath))
 		case entry.Type() == fs.ModeSymlink:
 			s.addProblem(localPath, s.addLink(localPath))
 		default:
@@ -112,13 +113,24 @@ func (s *directoryScan) addEntries(ctx context.Context, parentPath string, entri
 	return ctx.Err()
 }
 
-// isReadAsFile reports whether entry is a link to a regular file that the scan follows.
-func (s *directoryScan) isReadAsFile(localPath string, entry fs.DirEntry) bool {
-	if !s.followsLinks || entry.Type() != fs.ModeSymlink {
-		return false
-	}
+func (s *directoryScan) addFile(localPath string) {
+	var file ManifestFile
+	file.Path, file.IsEscaped = encodePath(localPath, s.hasEntry)
+	s.manifest.Files = append(s.manifest.Files, file)
+}
+
+// addLinkTarget adds a link to a regular file as that file, and any other as a link. It fails if it cannot tell which.
+func (s *directoryScan) addLinkTarget(localPath string) error {
 	target, err := os.Stat(s.getFullPath(localPath))
-	return err == nil && target.Mode().IsRegular()
+	isDangling := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
+	switch {
+	case (err == nil) && target.Mode().IsRegular():
+		s.addFile(localPath)
+		return nil
+	case (err == nil) || isDangling:
+		return s.addLink(localPath)
+	}
+	return fmt.Errorf("follow the link: %w", err)
 }
 
 func (s *directoryScan) addDirectory(ctx context.Context, localPath string, entry fs.DirEntry) error {

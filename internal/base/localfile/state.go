@@ -42,7 +42,7 @@ func GetState(file *os.File, info fs.FileInfo) State {
 	}
 	hasWriter, isKnown := probeWriters(file)
 	isRecent := state.observedAt.Sub(state.getTimestamp()) < maxWritebackDelay
-	state.MayBeMapped = hasWriter || (!isKnown && isRecent)
+	state.MayBeMapped = hasWriter || (!isKnown && isRecent) || hidesMappedWrites(file)
 	return state
 }
 
@@ -65,6 +65,9 @@ func ReadState(path string) (State, error) {
 	}
 	return GetState(file, info), nil
 }
+
+// IsZero reports whether s is the zero State, which describes no file. Each attribute of a file may be zero.
+func (s State) IsZero() bool { return s.observedAt.IsZero() }
 
 // IsModifiedSince reports whether the size or the modification time differs.
 func (s State) IsModifiedSince(earlier State) bool {

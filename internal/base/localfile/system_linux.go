@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -117,8 +118,13 @@ func copyExtendedAttributes(descriptor int, path string) error {
 	if err != nil {
 		return err
 	}
-	for name := range strings.SplitSeq(string(buffer[:length]), "\x00") {
-		isACL := name == posixACLName || name == "system.nfs4_acl"
+	names := strings.Split(string(buffer[:length]), "\x00")
+	// A user attribute needs write permission, which the umask may have removed, and which the ACL may remove.
+	_ = unix.Fchmod(descriptor, 0o600) // File systems with fixed permissions refuse it.
+	otherNames := slices.DeleteFunc(slices.Clone(names), isACLName)
+	aclNames := slices.DeleteFunc(names, func(name string) bool { return !isACLName(name) })
+	for _, name := range slices.Concat(otherNames, aclNames) {
+		isACL := isACLName(name)
 		if !isACL && name != "security.selinux" && !strings.HasPrefix(name, "user.") {
 			continue
 		}
@@ -132,6 +138,8 @@ func copyExtendedAttributes(descriptor int, path string) error {
 	}
 	return nil
 }
+
+func isACLName(name string) bool { return (name == posixACLName) || (name == "system.nfs4_acl") }
 
 // evictCleanPages is only advice, so it reports no error.
 func (f regularFile) evictCleanPages() { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) }
@@ -162,6 +170,22 @@ func probeReadLease(descriptor uintptr) (hasWriter, isKnown bool) {
 		return false, false
 	}
 	return true, true
+}
+
+// hidesMappedWrites reports whether neither probeWriters nor the timestamps of file exclude a write through a mapping.
+// A file system in memory has no writeback, so a store to a page that is mapped updates no timestamp. A mapping on
+// overlayfs holds only the file of the upper layer, which a lease does not cover, and that layer may be in memory.
+func hidesMappedWrites(file *os.File) bool {
+	var fileSystemType uint32
+	raw, err := file.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(descriptor uintptr) { fileSystemType = getFileSystemType(descriptor) })
+	}
+	switch fileSystemType {
+	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
+		return true
+	}
+	return false
 }
 
 // getFileSystemType returns the magic number of statfs(2), or 0 after an error.

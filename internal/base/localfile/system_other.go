@@ -26,6 +26,8 @@ func (regularFile) evictCleanPages() {}
 
 func probeWriters(*os.File) (hasWriter, isKnown bool) { return false, false }
 
+func hidesMappedWrites(*os.File) bool { return false }
+
 func hasDefaultACL(string) bool { return false }
 
 func hasReliableSyncfs(*os.File) bool { return false }

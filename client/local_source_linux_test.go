@@ -1,0 +1,127 @@
+package client_test
+
+import (
+	"io/fs"
+	"os"
+	"strings"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/curlew-genomics/cpstore/client"
+)
+
+// mountFileSystem returns the mount point of a new file system, or skips the test.
+func mountFileSystem(t *testing.T, fileSystemType, options string) string {
+	directory := t.TempDir()
+	err := unix.Mount(fileSystemType, directory, fileSystemType, 0, options)
+	if err != nil {
+		t.Skipf("mount %s: %v", fileSystemType, err)
+	}
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(directory, unix.MNT_DETACH)) })
+	return directory
+}
+
+// mapFile maps the file at path for writing, and closes its descriptor.
+func mapFile(t *testing.T, path string) []byte {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, rewrittenFileBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	return mapping
+}
+
+func TestRewriteThroughAMappingIsDetectedInMemoryAndOnOverlays(t *testing.T) {
+	for _, fileSystemType := range []string{"tmpfs", "overlay"} {
+		t.Run(fileSystemType, func(t *testing.T) {
+			directory := mountFileSystem(t, "tmpfs", "size=16m")
+			if fileSystemType == "overlay" {
+				for _, name := range []string{"/lower", "/upper", "/work"} {
+					require.NoError(t, os.Mkdir(directory+name, 0o700))
+				}
+				options := "lowerdir=DIR/lower,upperdir=DIR/upper,workdir=DIR/work"
+				directory = mountFileSystem(t, "overlay", strings.ReplaceAll(options, "DIR", directory))
+			}
+			path := directory + "/file"
+			require.NoError(t, os.WriteFile(path, make([]byte, rewrittenFileBytes), 0o600))
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				rewrite := func() error {
+					mapping := mapFile(t, path)
+					// A page that is read first takes no fault at the store.
+					for _, offset := range []int{rewrittenFileBytes / 2, rewrittenFileBytes - 1} {
+						assert.Less(t, mapping[offset], byte(255))
+						mapping[offset]++
+					}
+					return unix.Munmap(mapping)
+				}
+				// The rewrites spare the first stripe, which is always read twice, and the delay ends that range.
+				store := f.newClient("unpipelined", client.WithMemoryLimit(0))
+				_, err := store.PutFile(f.ctx, bucket, "key", path, client.PutOptions{Progress: func(int64) {
+					time.Sleep(time.Second)
+					assert.NoError(t, rewrite())
+				}})
+				assert.ErrorIs(t, err, client.ErrFileChanged)
+				assert.ErrorIs(t, f.publishWithChange(directory, "run", rewrite), client.ErrFileChanged)
+
+				_, err = store.PutFile(f.ctx, bucket, "key", path, client.PutOptions{})
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
+func TestVerifyComparesAFileWithTheZeroTime(t *testing.T) {
+	directory := mountFileSystem(t, "tmpfs", "size=1m")
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, os.WriteFile(directory+"/reads", []byte("published"), 0o600))
+		_, err := f.publishRun(directory, "run")
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(directory+"/reads", []byte("other"), 0o600))
+		zeroTime := unix.Timespec{Sec: time.Time{}.Unix()}
+		require.NoError(t, unix.UtimesNano(directory+"/reads", []unix.Timespec{zeroTime, zeroTime}))
+		_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{Directory: directory})
+		require.Equal(t, []string{"reads"}, listProblemPaths(t, err))
+	})
+}
+
+func TestPublishRefusesALinkThatItCannotFollow(t *testing.T) {
+	newLink := func(target string) *fstest.MapFile {
+		return &fstest.MapFile{Mode: fs.ModeSymlink, Data: []byte(target)}
+	}
+	// Root may search every directory, so a name above NAME_MAX stands for the errors that do not prove absence.
+	directory := writeRun(t, fstest.MapFS{
+		"file": {}, "dangling": newLink("absent"), "below-file": newLink("file/name"), "loop": newLink("loop"),
+		"unresolved": newLink(strings.Repeat("n", 300)),
+	})
+	_, err := client.PlanPublish(t.Context(), directory, bucket, "run", client.PublishOptions{FollowsLinks: true})
+	require.Equal(t, []string{"unresolved"}, listProblemPaths(t, err))
+}
+
+func TestPublishRefusesUnfinishedDownloadsAtAnyDepth(t *testing.T) {
+	directory := writeRun(t, fstest.MapFS{
+		".cpstore-get-A": {}, "a/.cpstore-download-B/reads": {}, "b/c/CPSTORE-DOWNLOAD-INCOMPLETE": {Mode: fs.ModeDir},
+		"log": {},
+	})
+	_, err := client.PlanPublish(t.Context(), directory, bucket, "run", client.PublishOptions{})
+	expected := []string{".cpstore-get-A", "a/.cpstore-download-B", "b/c/CPSTORE-DOWNLOAD-INCOMPLETE"}
+	require.Equal(t, expected, listProblemPaths(t, err))
+
+	options := client.PublishOptions{Exclude: []string{".cpstore-*", "b"}}
+	_, err = client.PlanPublish(t.Context(), directory, bucket, "run", options)
+	require.NoError(t, err)
+}
+
+func TestPublishRefusesAnEmptyPrefix(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		for _, prefix := range []string{"", "/"} {
+			_, err := f.publishRun(writeRun(t, generateSmallRun()), prefix)
+			require.ErrorIs(t, err, client.ErrInvalidArgument)
+		}
+		f.requireAbsent("log")
+	})
+}
