@@ -75,3 +75,25 @@ func TestVersionListingShowsOverwrittenNullVersionOnce(t *testing.T) {
 		require.Equal(t, []string{"first", "second"}, keys)
 	})
 }
+
+func TestVersionListingFindsUndeletedVersionBelowManyNewOnes(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setVersioning(client.VersioningEnabled)
+		oldID := f.putData("key", nil).VersionID
+		newID := f.putData("key", nil).VersionID
+		var listedIDs []client.VersionID
+		for entry, err := range f.store.ListKeyVersions(f.ctx, bucket, "key", 1) {
+			require.NoError(t, err)
+			listedIDs = append(listedIDs, entry.VersionID)
+			if len(listedIDs) > 1 {
+				continue
+			}
+			_, err = f.store.Undelete(f.ctx, bucket, "key", client.UndeleteOptions{VersionID: oldID})
+			require.NoError(t, err)
+			for range client.MaxPageSize {
+				f.putData("key", nil)
+			}
+		}
+		require.Equal(t, []client.VersionID{newID, oldID}, listedIDs)
+	})
+}
