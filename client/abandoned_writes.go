@@ -30,7 +30,7 @@ type abandonedWrite struct {
 
 // resolveOutcome reports whether the write is still undecided, or has added a manifest.
 func (w abandonedWrite) resolveOutcome(ctx context.Context) (mustReport bool) {
-	outcome, err := w.client.resolveWrite(ctx, w.target, w.write)
+	outcome, err := w.client.resolveWrite(ctx, w.target, &protocol.ResolveWrite{Write: w.write})
 	isCommitted := outcome.GetKind() == protocol.OutcomeKind_OUTCOME_KIND_COMMITTED
 	return (err != nil) || (isCommitted && w.addsManifest)
 }

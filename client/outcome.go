@@ -196,9 +196,17 @@ func (c *Client) Resolve(ctx context.Context, bucket, key string, writeID WriteI
 
 // ResolveIdentity is Resolve for a write ID or an idempotency key.
 func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identity Identity) (Outcome, error) {
+	return c.ResolveWithReceipt(ctx, bucket, key, identity, "")
+}
+
+// ResolveWithReceipt is ResolveIdentity. If it aborts the write, it records receipt as in CommitOptions,
+// unless a metadata server runs v0.3.0.
+func (c *Client) ResolveWithReceipt(
+	ctx context.Context, bucket, key string, identity Identity, receipt string,
+) (Outcome, error) {
 	outcome, err := c.fetchOutcome(ctx, "resolve", bucket, key, identity,
 		func(t target, write *protocol.Write) (*protocol.Outcome, error) {
-			return c.resolveWrite(ctx, t, write)
+			return c.resolveWrite(ctx, t, &protocol.ResolveWrite{Write: write, Receipt: []byte(receipt)})
 		})
 	err = convertWriteError(err, writeState{isResolving: true})
 	failure, isWrapped := errors.AsType[*Error](err)
@@ -208,8 +216,10 @@ func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identi
 	return outcome, err
 }
 
-func (c *Client) resolveWrite(ctx context.Context, t target, write *protocol.Write) (*protocol.Outcome, error) {
-	operation := &protocol.Command_ResolveWrite{ResolveWrite: &protocol.ResolveWrite{Write: write}}
+func (c *Client) resolveWrite(
+	ctx context.Context, t target, request *protocol.ResolveWrite,
+) (*protocol.Outcome, error) {
+	operation := &protocol.Command_ResolveWrite{ResolveWrite: request}
 	result, err := c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
 	return result.Outcome, err
 }

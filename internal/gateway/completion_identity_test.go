@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,8 @@ func TestCompletionFingerprintIsStable(t *testing.T) {
 	require.NoError(t, decodeXML([]byte(document), full))
 	require.Equal(t, "1517b42a3830af4558a9fca1ec7217741581c5359e0a368088f77f6636e1478e", plain.computeFingerprint())
 	require.Equal(t, "403c1b15509968ddecb166f6ee007eca669f14593b6ace27d344d349fed120f4", full.computeFingerprint())
-	require.Equal(t, 5, reflect.TypeFor[client.Condition]().NumField(),
+	// The gateway cannot set an unexported field.
+	isUnexported := func(field reflect.StructField) bool { return !field.IsExported() }
+	require.Len(t, slices.DeleteFunc(reflect.VisibleFields(reflect.TypeFor[client.Condition]()), isUnexported), 5,
 		"formatCondition must encode a new field, and only if it is set")
 }

@@ -22,6 +22,16 @@ type receipt struct {
 	RequestDigest string            `json:"request"`
 	ETag          string            `json:"etag"`
 	Checksum      map[string]string `json:"checksum,omitempty"`
+	// These are set in the receipt of an abort.
+	RefusalCode   string `json:"code,omitempty"`
+	RefusalStatus int    `json:"status,omitempty"`
+}
+
+func (r receipt) encode() string {
+	r.FormatVersion = receiptFormatVersion
+	// Encoding cannot fail for these field types.
+	encoded, _ := json.Marshal(r)
+	return string(encoded)
 }
 
 // encodeReceipt returns "" if requestDigest is empty.
@@ -33,9 +43,7 @@ func encodeReceipt(requestDigest, etag string, systemMetadata map[string]string)
 	if checksumMetadata != nil {
 		checksumMetadata[checksumTypeKey] = getChecksumType(systemMetadata)
 	}
-	// Encoding cannot fail for these field types.
-	encoded, _ := json.Marshal(receipt{receiptFormatVersion, requestDigest, etag, checksumMetadata})
-	return string(encoded)
+	return receipt{RequestDigest: requestDigest, ETag: etag, Checksum: checksumMetadata}.encode()
 }
 
 // computeRequestDigest digests the operation's name and the parameters that every retry repeats.
@@ -64,11 +72,7 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.Obje
 	if write.identity == (client.Identity{}) || code == apierror.ServiceUnavailable || c.checkRevocation() != nil {
 		return client.ObjectInfo{}, tryErr
 	}
-	fetchOutcome := c.Client.GetOutcome
-	if write.mustFence && (code.Status < http.StatusInternalServerError) {
-		fetchOutcome = c.Client.ResolveIdentity
-	}
-	outcome, err := fetchOutcome(c.ctx, c.bucket, c.key, write.identity)
+	outcome, err := c.fetchFirstOutcome(write, code)
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
@@ -83,16 +87,31 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.Obje
 			return client.ObjectInfo{}, tryErr
 		}
 	}
+	// A native writer chooses its own receipt, so the status is checked.
+	isRefusal := (outcome.Kind == client.OutcomeAborted) && (recorded.RefusalStatus/100 == 4)
+	hasOtherRefusal := isRefusal && (recorded.RefusalCode != code.Name)
 	switch {
 	case (outcome.Kind == client.OutcomePreconditionFailed) && (code != apierror.AccessDenied):
 		err := c.newOutcomeError(c.key, outcome, client.ErrPreconditionFailed)
 		return client.ObjectInfo{}, convertAbsentKey(err, write.condition)
+	case hasOtherRefusal && (code != apierror.AccessDenied):
+		firstCode := apierror.Code{Name: recorded.RefusalCode, Status: recorded.RefusalStatus}
+		return client.ObjectInfo{}, firstCode.Errorf("an earlier try of this request was refused with this code")
 	case outcome.Kind != client.OutcomeCommitted:
 		return client.ObjectInfo{}, tryErr
 	case outcome.Receipt == "":
 		return c.findResultWithoutReceipt(write, outcome, tryErr)
 	}
 	return newCommittedInfo(outcome, recorded.ETag, recorded.Checksum), nil
+}
+
+// fetchFirstOutcome records code as the write's result if it is a refusal that must be fenced, and is the first one.
+func (c *call) fetchFirstOutcome(write repeatableWrite, code apierror.Code) (client.Outcome, error) {
+	if !write.mustFence || (code.Status >= http.StatusInternalServerError) {
+		return c.Client.GetOutcome(c.ctx, c.bucket, c.key, write.identity)
+	}
+	refusal := receipt{RequestDigest: write.requestDigest, RefusalCode: code.Name, RefusalStatus: code.Status}
+	return c.Client.ResolveWithReceipt(c.ctx, c.bucket, c.key, write.identity, refusal.encode())
 }
 
 // findResultWithoutReceipt handles a commit from before the upgrade to v0.2.0,

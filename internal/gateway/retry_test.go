@@ -109,3 +109,16 @@ func TestRetryOfCopyWithoutReceipt(t *testing.T) {
 		f.send("PUT /runs/copy", nil, headers...).requireError(http.StatusInternalServerError, "InternalError")
 	})
 }
+
+func TestRetriedCopyReturnsFirstRefusal(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		for _, identity := range []string{formatWriteIDHeader(f.store.NewWriteID()), invocationHeader} {
+			f.send("PUT /runs/copy", nil, identity, sourceHeader).requireError(http.StatusNotFound, "NoSuchKey")
+			f.put("/runs/source", []byte("content"))
+			f.viaGateway(1).send("PUT /runs/copy", nil, identity, sourceHeader).
+				requireError(http.StatusNotFound, "NoSuchKey")
+			f.requireAbsent("/runs/copy")
+			f.deletePath("/runs/source")
+		}
+	})
+}

@@ -146,7 +146,11 @@ func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protoco
 			"the outcome of write ID %x is unknown: shard %d was recovered from a copy that may lack it", write.id,
 			t.id)
 	}
-	t.recordOutcome(write, 0, &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_ABORTED})
+	outcome := &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_ABORTED}
+	if t.command.Revision >= protocol.Revision3 {
+		outcome.Receipt = resolve.Receipt
+	}
+	t.recordOutcome(write, 0, outcome)
 	return nil
 }
 

@@ -35,3 +35,15 @@ func TestReceiptOfFailedPreconditionIsRecordedFromRevision1(t *testing.T) {
 		require.Equal(t, expectedReceipt, string(outcome.Receipt))
 	}
 }
+
+func TestReceiptOfAbortIsRecordedFromRevision3(t *testing.T) {
+	r := newReplicaAtRevision(t, protocol.Revision2)
+	applyResolve := func(receiptBytes int) *protocol.CommandResult {
+		resolve := &protocol.ResolveWrite{Write: r.newWrite(), Receipt: make([]byte, receiptBytes)}
+		return r.apply(newCommand("key", resolve))
+	}
+	require.Empty(t, applyResolve(protocol.MaxReceiptBytes+1).Outcome.Receipt)
+	r.revision = protocol.Revision3
+	require.Len(t, applyResolve(protocol.MaxReceiptBytes).Outcome.Receipt, protocol.MaxReceiptBytes)
+	require.Equal(t, protocol.Code_INVALID_ARGUMENT, applyResolve(protocol.MaxReceiptBytes+1).Error.GetCode())
+}

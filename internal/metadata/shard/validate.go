@@ -72,7 +72,7 @@ func validateKeyOperation(command *protocol.Command) error {
 	case *protocol.Command_DeleteVersion:
 		return validateVersionCommand(command, operation.DeleteVersion.GetCondition())
 	case *protocol.Command_ResolveWrite:
-		return validateWrite(operation.ResolveWrite.GetWrite())
+		return validateResolveWrite(command, operation.ResolveWrite)
 	case *protocol.Command_CreateUpload:
 		upload := operation.CreateUpload.GetUpload()
 		return cmp.Or(
@@ -103,6 +103,15 @@ func validateKeyOperation(command *protocol.Command) error {
 		return nil
 	}
 	return newInvalidError("command has no known operation")
+}
+
+func validateResolveWrite(command *protocol.Command, resolve *protocol.ResolveWrite) error {
+	err := validateWrite(resolve.GetWrite())
+	// Earlier replicas ignore the receipt.
+	if (err != nil) || (command.Revision < protocol.Revision3) {
+		return err
+	}
+	return validateLength("receipt", len(resolve.Receipt), protocol.MaxReceiptBytes)
 }
 
 func validateVersionCommand(command *protocol.Command, condition *protocol.Condition) error {
