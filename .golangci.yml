@@ -135,6 +135,7 @@ linters:
           allow:
             - github.com/curlew-genomics/cpstore/internal/base
             - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/rpc
             - github.com/curlew-genomics/cpstore/internal/cluster
             - github.com/curlew-genomics/cpstore/client
           deny:

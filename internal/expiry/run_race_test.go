@@ -44,13 +44,17 @@ var (
 func TestRunsSurviveRacingCommands(t *testing.T) {
 	// One seed's failure ends the others.
 	var hasFailed atomic.Bool
+	roundCount := *raceRoundCount
+	if testing.Short() {
+		roundCount /= 5
+	}
 	for seed := *raceFirstSeed; seed < *raceFirstSeed+raceSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithBucket(t, client.BucketOptions{Retention: raceAge}, func(f *fixture) {
 				random := simnet.NewRandom(seed)
 				var confirmationCount, lateCount int
 				defer func() { hasFailed.CompareAndSwap(false, f.Failed()) }()
-				for index := 0; (index < *raceRoundCount) && !hasFailed.Load(); index++ {
+				for index := 0; (index < roundCount) && !hasFailed.Load(); index++ {
 					r := &raceRound{fixture: f, random: random, outer: fmt.Sprintf("%d/run", index)}
 					r.inner = r.outer + "/nested"
 					r.prepareRuns()
