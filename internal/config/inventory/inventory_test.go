@@ -123,9 +123,9 @@ func TestWriteKeepsFilesThatItCannotReproduce(t *testing.T) {
 		clientSuffix  string
 		expectedError string
 	}{
-		"no secrets":               {removedNames: []string{secretsFileName}, expectedError: "put back its secrets.toml"},
-		"only node files":          {removedNames: []string{secretsFileName, ClientFileName}, expectedError: "put back"},
-		"a mistake in client.toml": {clientSuffix: "unknown = 1\n", expectedError: `unknown key "unknown"`},
+		"no secrets":      {removedNames: []string{secretsFileName}, expectedError: "put back its secrets.toml"},
+		"only node files": {removedNames: []string{secretsFileName, ClientFileName}, expectedError: "put back"},
+		"invalid client":  {clientSuffix: "unknown = 1\n", expectedError: `unknown key "unknown"`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
