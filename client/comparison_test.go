@@ -48,7 +48,7 @@ func (f *fixture) putImmutableInParts(key string, data []byte) {
 }
 
 func TestComparisonAcceptsIdenticalBytesOfAnySize(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	runInCluster(t, func(_ *testing.T, f *fixture) {
 		for key, size := range map[string]int{"inline": 10, "stripe": smallSize, "upload": 2*stripeSize + 1} {
 			data := testutil.GenerateBytes(size)
 			f.putImmutableInParts(key, data)
