@@ -132,5 +132,6 @@ func matchElements(elements, names []string) bool {
 			return false
 		}
 	}
-	return !slices.ContainsFunc(elements[elementIndex:], func(element string) bool { return element != anyDepthElement })
+	needsName := func(element string) bool { return element != anyDepthElement }
+	return !slices.ContainsFunc(elements[elementIndex:], needsName)
 }

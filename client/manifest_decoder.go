@@ -43,13 +43,25 @@ type manifestDecoder struct {
 	manifest Manifest
 	// entryTypes holds the entries of all lists, by local path.
 	entryTypes map[string]entryType
+	// sampleCount, if positive, is the number of files after which the decoding ends with errSampleComplete.
+	sampleCount int
 }
 
+var errSampleComplete = errors.New("the sample is complete")
+
 // decodeManifest reads source to its end. It returns the error of source, or ErrInvalidManifest.
-func decodeManifest(source io.Reader) (Manifest, error) {
+func decodeManifest(source io.Reader) (Manifest, error) { return decodeManifestStart(source, 0) }
+
+// decodeManifestStart is decodeManifest that stops after sampleCount files, if that is positive.
+func decodeManifestStart(source io.Reader, sampleCount int) (Manifest, error) {
 	input := &boundedReader{source: source}
-	d := &manifestDecoder{input: input, decoder: json.NewDecoder(input), entryTypes: map[string]entryType{}}
+	d := &manifestDecoder{
+		input: input, decoder: json.NewDecoder(input), entryTypes: map[string]entryType{}, sampleCount: sampleCount,
+	}
 	err := d.decodeDocument()
+	if errors.Is(err, errSampleComplete) {
+		return d.manifest, nil
+	}
 	if input.sourceErr != nil {
 		return Manifest{}, input.sourceErr
 	}
@@ -179,6 +191,9 @@ func decodeEntries[Entry manifestEntry](d *manifestDecoder, listType entryType, 
 		}
 		d.entryTypes[entry.GetLocalPath()] = listType
 		*entries = append(*entries, entry)
+		if (listType == typeFile) && (len(*entries) == d.sampleCount) {
+			return errSampleComplete
+		}
 		previousPath = encodedPath
 		d.startElement()
 	}

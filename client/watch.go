@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -16,6 +18,9 @@ import (
 // watch, the bucket was deleted and created again, or the metadata was recovered from a copy. A watch without a cursor
 // reports every current object again.
 var ErrInvalidCursor = errors.New("invalid watch cursor")
+
+// maxSkipDelay bounds the delay of a request for the initial positions, by which SkipExisting starts late.
+const maxSkipDelay = time.Second
 
 // WatchOptions are the options of Watch.
 type WatchOptions struct {
@@ -30,6 +35,7 @@ type WatchOptions struct {
 	// It cannot be combined with Cursor.
 	CursorFile string
 	// SkipExisting omits the objects that were committed before Watch was called. It has no effect with a cursor.
+	// Watch fails with ErrUnavailable if a shard cannot tell them from later ones, as after a restart during the call.
 	SkipExisting bool
 }
 
@@ -43,6 +49,9 @@ type Watcher struct {
 	cursorFile string
 	// cursor covers exactly the objects that ReadObjects has returned.
 	cursor *watchCursor
+	// latestObjects is the latest result of ReadObjects, and previousShards has the positions from before it.
+	latestObjects  []objectVersion
+	previousShards []shardPosition
 	// savedCursor is the content of cursorFile, or nil if that is unknown.
 	savedCursor []byte
 	poller      *watchPoller
@@ -50,8 +59,14 @@ type Watcher struct {
 	err error
 }
 
+// objectVersion identifies a reported object. Versions are unique within a shard.
+type objectVersion struct {
+	shardID protocol.ShardID
+	version uint64
+}
+
 // Watch starts a Watcher, which must be closed. Without a cursor, the Watcher also reports the objects that
-// already exist. ctx applies only to this call.
+// already exist. ctx applies only to this call, which fails with ErrUnavailable in an outage.
 func (c *Client) Watch(ctx context.Context, bucket string, options WatchOptions) (*Watcher, error) {
 	w := &Watcher{client: c, cursorFile: options.CursorFile}
 	err := w.openCursor(ctx, bucket, options)
@@ -68,6 +83,7 @@ func (c *Client) Watch(ctx context.Context, bucket string, options WatchOptions)
 }
 
 func (w *Watcher) openCursor(ctx context.Context, bucket string, options WatchOptions) error {
+	startTime := time.Now()
 	if options.RunsOnly {
 		if options.Suffix != "" {
 			return fmt.Errorf("%w: both RunsOnly and Suffix are set", ErrInvalidArgument)
@@ -98,19 +114,22 @@ func (w *Watcher) openCursor(ctx context.Context, bucket string, options WatchOp
 	case stored != nil:
 		return w.cursor.resumeFrom(stored)
 	case options.SkipExisting:
-		return w.skipExisting(ctx)
+		err = w.skipExisting(ctx, startTime)
+		if (err == nil) && (view.Settings().Revision < protocol.Revision3) && (time.Since(startTime) > maxSkipDelay) {
+			return fmt.Errorf("%w: the start took over %s, and skipping only the objects from before it "+
+				"requires v0.4.0 on every metadata server", ErrUnavailable, maxSkipDelay)
+		}
+		return err
 	}
 	return nil
 }
 
-// skipExisting moves the cursor to the end of every shard's log.
-func (w *Watcher) skipExisting(ctx context.Context) error {
+// skipExisting moves the cursor to the end that every shard's log had at startTime.
+func (w *Watcher) skipExisting(ctx context.Context, startTime time.Time) error {
 	var mutex sync.Mutex
 	initial := w.cursor.clone()
 	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-		request := initial.newRequest(shardIDs)
-		request.SkipsExisting = true
-		response, err := w.client.callWatch(ctx, address, request)
+		response, err := w.client.fetchInitialPositions(ctx, address, initial.newRequest(shardIDs), startTime)
 		if err != nil {
 			return nil, err
 		}
@@ -120,8 +139,28 @@ func (w *Watcher) skipExisting(ctx context.Context) error {
 		return response.Redirects, nil
 	}
 	return w.client.runStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-		return w.client.router.CallShards(ctx, listShardIDs(uint32(len(initial.Shards))), callServer)
+		err := w.client.router.CallShards(ctx, listShardIDs(uint32(len(initial.Shards))), callServer)
+		if protocol.GetCode(err) == protocol.Code_PRECONDITION_FAILED {
+			// No retry with this startTime can succeed, but a later call can.
+			return protocol.Errorf(protocol.Code_UNAVAILABLE, "%v", err)
+		}
+		return err
 	})
+}
+
+// fetchInitialPositions repeats a slow request, since the server counts the age of the watch from its arrival.
+func (c *Client) fetchInitialPositions(
+	ctx context.Context, address string, request *protocol.WatchObjectsRequest, startTime time.Time,
+) (*protocol.WatchObjectsResponse, error) {
+	request.SkipsExisting = true
+	for {
+		sentAt := time.Now()
+		request.WatchAgeNs = int64(sentAt.Sub(startTime))
+		response, err := c.callWatch(ctx, address, request)
+		if (err != nil) || (time.Since(sentAt) <= maxSkipDelay) {
+			return response, err
+		}
+	}
 }
 
 // ReadObjects blocks until it can return at least one committed object. As in a listing, their maps are nil.
@@ -131,10 +170,12 @@ func (w *Watcher) skipExisting(ctx context.Context) error {
 // ErrBucketNotFound, ErrInvalidCursor or, for a revoked key, ErrUnauthenticated.
 func (w *Watcher) ReadObjects(ctx context.Context) ([]ObjectInfo, error) {
 	var objects []ObjectInfo
+	w.latestObjects = w.latestObjects[:0]
 	for (len(objects) == 0) && (w.err == nil) && (ctx.Err() == nil) {
+		w.previousShards = append(w.previousShards[:0], w.cursor.Shards...)
 		w.err = w.poller.receiveResponses(ctx, func(events []*protocol.WatchEvent) error {
 			decoded, err := decodeWatchEvents(w.cursor.Bucket, events)
-			objects = append(objects, decoded...)
+			objects = w.appendUnreported(objects, decoded)
 			return err
 		})
 	}
@@ -145,6 +186,19 @@ func (w *Watcher) ReadObjects(ctx context.Context) ([]ObjectInfo, error) {
 		return nil, w.wrapError(w.err)
 	}
 	return nil, w.wrapError(ctx.Err())
+}
+
+// appendUnreported appends the received objects that the cursor does not cover to objects, and to latestObjects.
+func (w *Watcher) appendUnreported(objects, received []ObjectInfo) []ObjectInfo {
+	for _, object := range received {
+		shardID := protocol.ComputeShardID(w.cursor.BucketID, object.Key, uint32(len(w.cursor.Shards)))
+		_, isReported := slices.BinarySearch(w.cursor.Shards[shardID].ReportedVersions, object.Version)
+		if !isReported {
+			objects = append(objects, object)
+			w.latestObjects = append(w.latestObjects, objectVersion{shardID, object.Version})
+		}
+	}
+	return objects
 }
 
 func decodeWatchEvents(bucket string, events []*protocol.WatchEvent) ([]ObjectInfo, error) {
@@ -168,11 +222,29 @@ func (w *Watcher) GetCursor() []byte { return w.cursor.encode() }
 
 // SaveCursor atomically and durably writes the result of GetCursor to WatchOptions.CursorFile, if that is set.
 // A program that calls it after it has processed the objects gets each of them at least once, across crashes.
-func (w *Watcher) SaveCursor() error {
+func (w *Watcher) SaveCursor() error { return w.saveCursor(w.cursor) }
+
+// SavePartialCursor is SaveCursor for a program that stops after the first
+// processedCount objects of the latest ReadObjects. A watch that resumes from the file reports the others.
+func (w *Watcher) SavePartialCursor(processedCount int) error {
+	if (processedCount < 0) || (processedCount > len(w.latestObjects)) {
+		return w.wrapError(fmt.Errorf("%w: processedCount is %d, expected 0 to %d",
+			ErrInvalidArgument, processedCount, len(w.latestObjects)))
+	}
+	if processedCount == len(w.latestObjects) {
+		return w.SaveCursor()
+	}
+	partial := w.cursor.clone()
+	copy(partial.Shards, w.previousShards)
+	partial.addReportedVersions(w.latestObjects[:processedCount])
+	return w.saveCursor(partial)
+}
+
+func (w *Watcher) saveCursor(cursor *watchCursor) error {
 	if w.cursorFile == "" {
 		return nil
 	}
-	encoded := w.GetCursor()
+	encoded := cursor.encode()
 	if bytes.Equal(encoded, w.savedCursor) {
 		return nil
 	}

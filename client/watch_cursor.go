@@ -43,6 +43,8 @@ type shardPosition struct {
 	NextIndex    uint64 `json:"next_index"`
 	ScanEndIndex uint64 `json:"scan_end_index,omitzero"`
 	ScanKey      string `json:"scan_key,omitzero"`
+	// ReportedVersions holds the reported versions from NextIndex on, sorted. Clones share it, so it is immutable.
+	ReportedVersions []uint64 `json:"reported_versions,omitempty"`
 }
 
 func getWatchHistory(view *clustermap.View, bucketName string) (watchHistory, error) {
@@ -174,6 +176,23 @@ func (c *watchCursor) newRequest(shardIDs []protocol.ShardID) *protocol.WatchObj
 
 func (c *watchCursor) setPositions(positions []*protocol.WatchPosition) {
 	for _, position := range positions {
-		c.Shards[position.ShardId] = shardPosition{position.NextIndex, position.ScanEndIndex, position.ScanKey}
+		reportedVersions := c.Shards[position.ShardId].ReportedVersions
+		coveredCount, _ := slices.BinarySearch(reportedVersions, position.NextIndex)
+		c.Shards[position.ShardId] = shardPosition{
+			position.NextIndex, position.ScanEndIndex, position.ScanKey, reportedVersions[coveredCount:],
+		}
+	}
+}
+
+// addReportedVersions makes the cursor cover objects, without a change of its positions.
+func (c *watchCursor) addReportedVersions(objects []objectVersion) {
+	versionsByShard := map[protocol.ShardID][]uint64{}
+	for _, object := range objects {
+		versionsByShard[object.shardID] = append(versionsByShard[object.shardID], object.version)
+	}
+	for shardID, versions := range versionsByShard {
+		versions = append(versions, c.Shards[shardID].ReportedVersions...)
+		slices.Sort(versions)
+		c.Shards[shardID].ReportedVersions = versions
 	}
 }

@@ -28,8 +28,7 @@ type longPoll struct {
 }
 
 func (p *watchPoller) startLongPoll(address string, shardIDs []protocol.ShardID) {
-	request := p.cursor.newRequest(shardIDs)
-	request.ContentType = p.contentType
+	request := p.newRequest(p.cursor, shardIDs)
 	// Both limits are random, so that the watchers of one prefix do not renew their requests together.
 	request.WaitMs = uint32(async.AddJitter(maxWatchWait, 75, 100).Milliseconds())
 	request.PartialReplyCount = 1 + rand.Uint32N(protocol.MaxPartialWatchReplyCount)

@@ -22,8 +22,9 @@ type watchPoller struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	calls  sync.WaitGroup
-	// contentType is that of every request.
-	contentType string
+	// runsOnly is WatchOptions.RunsOnly.
+	runsOnly bool
+	bucket   string
 	// results has the responses of one long poll in their order. It has room for one element per shard.
 	results chan watchResult
 	// routesChanged is signalled after a change of the map or the announcement of a leader.
@@ -50,10 +51,8 @@ type watchResult struct {
 func startWatchPoller(client *Client, cursor *watchCursor, runsOnly bool) *watchPoller {
 	p := &watchPoller{
 		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
+		runsOnly: runsOnly, bucket: cursor.Bucket,
 		polls: map[string]*longPoll{}, idleShardIDs: map[string][]protocol.ShardID{},
-	}
-	if runsOnly {
-		p.contentType = manifestContentType
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.routesChanged, p.unsubscribe = client.router.SubscribeToRoutes()
@@ -191,9 +190,7 @@ func (p *watchPoller) startLeaderSearch(shardIDs []protocol.ShardID) {
 	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
 		ctx, cancel := p.client.limitStep(ctx)
 		defer cancel()
-		request := cursor.newRequest(shardIDs)
-		request.ContentType = p.contentType
-		response, err := p.client.callWatch(ctx, address, request)
+		response, err := p.client.callWatch(ctx, address, p.newRequest(cursor, shardIDs))
 		if err != nil {
 			return nil, err
 		}
@@ -217,8 +214,25 @@ func (p *watchPoller) startLeaderSearch(shardIDs []protocol.ShardID) {
 	})
 }
 
+func (p *watchPoller) newRequest(cursor *watchCursor, shardIDs []protocol.ShardID) *protocol.WatchObjectsRequest {
+	request := cursor.newRequest(shardIDs)
+	if p.runsOnly {
+		request.ContentType = manifestContentType
+		// The manifest of a run without a prefix has no slash.
+		request.Suffix = ManifestName
+	}
+	return request
+}
+
 // sendResult blocks while results is full, until the watcher is read or closed.
 func (p *watchPoller) sendResult(result watchResult) {
+	if p.runsOnly && (result.err == nil) {
+		var err error
+		result.response.Events, err = p.client.selectRunEvents(p.ctx, p.bucket, result.response.Events)
+		if err != nil {
+			result = watchResult{err: err}
+		}
+	}
 	select {
 	case p.results <- result:
 	case <-p.ctx.Done():

@@ -1,13 +1,18 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"fmt"
+	"io"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 // readKeys returns the keys that watcher reports within a minute.
@@ -60,5 +65,144 @@ func TestResumedWatchOfRunsOmitsRemovedRuns(t *testing.T) {
 		require.NoError(t, err)
 		defer resumed.Close()
 		require.Equal(t, []string{"kept/manifest.json"}, f.readKeys(resumed))
+	})
+}
+
+// putJSON stores data as an S3 tool stores a file with the extension .json.
+func (f *fixture) putJSON(key string, data []byte) {
+	options := client.PutOptions{SystemMetadata: map[string]string{"Content-Type": "application/json"}}
+	_, err := f.store.Put(f.ctx, bucket, key, bytes.NewReader(data), options)
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) startWatcher(options client.WatchOptions) *client.Watcher {
+	watcher, err := f.store.Watch(f.ctx, bucket, options)
+	require.NoError(f.t, err)
+	f.t.Cleanup(watcher.Close)
+	return watcher
+}
+
+func TestWatchOfRunsReportsOnlyTheManifestOfACopiedRun(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		run := f.publishSmallRun("source")
+		manifest, err := io.ReadAll(f.openObject("source/manifest.json", client.GetOptions{}))
+		require.NoError(t, err)
+		watcher := f.startWatcher(client.WatchOptions{RunsOnly: true, SkipExisting: true})
+		for _, prefix := range []string{"copy/", ""} {
+			for path, file := range run {
+				f.putData(prefix+path, file.Data)
+			}
+			f.putJSON(prefix+"report/manifest.json", []byte(`{"name": "QC report"}`))
+			f.putJSON(prefix+"input/manifest.json", manifest)
+			f.putJSON(prefix+"old-manifest.json", manifest)
+			require.Empty(t, f.readKeys(watcher))
+			f.putJSON(prefix+"manifest.json", manifest)
+			require.Equal(t, []string{prefix + "manifest.json"}, f.readKeys(watcher))
+		}
+	})
+}
+
+func TestWatchOfRunsWaitsUntilItCanReadACopiedManifest(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		entry := formatFileEntry("file", f.putData("copy/file", nil), "")
+		padding := bytes.Repeat([]byte(" "), 100<<10)
+		f.putJSON("copy/manifest.json", append([]byte(`{"format_version":1,"files":[`+entry+`]}`), padding...))
+		f.putJSON("copy/report/manifest.json", append([]byte("{}"), padding...))
+		for _, node := range f.listStorageNodes() {
+			f.Network.Block(node.Config.Name, "client")
+		}
+		watcher := f.startWatcher(client.WatchOptions{RunsOnly: true})
+		require.Empty(t, f.readKeys(watcher))
+		f.Network.Heal()
+		require.Equal(t, []string{"copy/manifest.json"}, f.readKeys(watcher))
+	})
+}
+
+func TestSkipExistingReportsCommitsDuringASlowStart(t *testing.T) {
+	for name, delayRequests := range map[string]func(*fixture) (resume func()){
+		"the link is down": func(f *fixture) func() {
+			f.Network.Isolate("watcher")
+			return f.Network.Heal
+		},
+		"the requests are delayed": func(f *fixture) func() {
+			setDelays := func(delay time.Duration) {
+				for _, node := range f.ListNodes(config.RoleMetadata) {
+					f.Network.SetDelay("watcher", node.Config.Name, delay)
+				}
+			}
+			setDelays(1500 * time.Millisecond)
+			return func() { setDelays(0) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				store := f.newClient("watcher")
+				// This opens the connections.
+				earlier, err := store.Watch(f.ctx, bucket, client.WatchOptions{SkipExisting: true})
+				require.NoError(t, err)
+				earlier.Close()
+				f.putData("before", nil)
+				resume := delayRequests(f)
+				time.AfterFunc(500*time.Millisecond, func() { f.putData("during", nil) })
+				time.AfterFunc(6*time.Second, resume)
+				watcher, err := store.Watch(f.ctx, bucket, client.WatchOptions{SkipExisting: true})
+				require.NoError(t, err)
+				defer watcher.Close()
+				require.Equal(t, []string{"during"}, f.readKeys(watcher))
+			})
+		})
+	}
+}
+
+func TestSkipExistingFailsIfTheChangeLogBeginsAfterTheCall(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		store := f.newClient("watcher")
+		f.Network.Isolate("watcher")
+		result := make(chan error)
+		go func() {
+			watcher, err := store.Watch(f.ctx, bucket, client.WatchOptions{SkipExisting: true})
+			if err == nil {
+				watcher.Close()
+			}
+			result <- err
+		}()
+		time.Sleep(time.Second)
+		f.putData("during", nil)
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			node.Kill()
+			require.NoError(t, node.Start())
+		}
+		f.Network.Heal()
+		err := <-result
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "start of the watch")
+	})
+}
+
+func TestPartialCursorCoversOnlyTheProcessedObjects(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		options := client.WatchOptions{CursorFile: filepath.Join(t.TempDir(), "cursor")}
+		// The first round reads by a scan, and the second from the change log.
+		for round := range 2 {
+			var expected, processed []string
+			for index := range 20 {
+				expected = append(expected, f.putData(fmt.Sprintf("%d/%d", round, index), nil).Key)
+			}
+			for range expected {
+				watcher := f.startWatcher(options)
+				time.Sleep(time.Second)
+				objects, err := watcher.ReadObjects(f.ctx)
+				require.NoError(t, err)
+				processed = append(processed, objects[0].Key)
+				require.ErrorIs(t, watcher.SavePartialCursor(len(objects)+1), client.ErrInvalidArgument)
+				require.NoError(t, watcher.SavePartialCursor(1))
+				watcher.Close()
+			}
+			require.ElementsMatch(t, expected, processed)
+			watcher := f.startWatcher(options)
+			require.Empty(t, f.readKeys(watcher))
+			require.NotContains(t, string(watcher.GetCursor()), "reported_versions")
+			require.NoError(t, watcher.SaveCursor())
+		}
 	})
 }

@@ -142,7 +142,8 @@ func (a *application) newWaitCommand() *cobra.Command {
 				defer cancel()
 			}
 			info, err := store.Wait(ctx, bucket, key, afterVersion)
-			if errors.Is(err, context.DeadlineExceeded) {
+			// An unavailable cluster ends in the timeout of one request, while ctx is still live.
+			if errors.Is(err, context.DeadlineExceeded) && (ctx.Err() != nil) {
 				// Not ErrNotFound: an unreachable shard also ends in a timeout.
 				return fmt.Errorf(
 					"wait %s/%s: no version above %d was seen within %s", bucket, quoteText(key), afterVersion, timeout,

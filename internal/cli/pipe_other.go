@@ -2,7 +2,13 @@
 
 package cli
 
-import "io"
+import (
+	"context"
+	"io"
+)
 
 // isBrokenPipe leaves the detection to the next write.
 func isBrokenPipe(io.Writer) bool { return false }
+
+// waitUntilWritable leaves the wait to the next write.
+func waitUntilWritable(context.Context, io.Writer) {}

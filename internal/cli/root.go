@@ -30,7 +30,9 @@ type application struct {
 	stdout, stderr io.Writer
 	signals        signalState
 	tracing        traceState
-	loadConfig     func(path string) (client.Config, error)
+	// logger, unless nil, receives the warnings of the client.
+	logger     *slog.Logger
+	loadConfig func(path string) (client.Config, error)
 	// hasStarted separates cobra's usage errors from the errors of a running command.
 	hasStarted bool
 }
@@ -145,7 +147,7 @@ func (a *application) runWithClient(
 		if err != nil {
 			return err
 		}
-		store, err := client.New(clientConfig, a.tracing.getClientOptions()...)
+		store, err := client.New(clientConfig, append(a.tracing.getClientOptions(), client.WithLogger(a.logger))...)
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"os"
 	"strings"
 	"time"
 
@@ -29,6 +32,10 @@ No version that stays current is missed. Deletes are not printed.
 With --cursor-file, the command resumes where it stopped. After a crash, it may repeat its last lines.`,
 		Example: "  cpstore watch runs/2027/ --runs --cursor-file runs.cursor --json",
 		Args:    cobra.ExactArgs(1),
+		// A watch that waits through an outage is silent otherwise.
+		PreRun: func(*cobra.Command, []string) {
+			a.logger = slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		},
 		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 			bucket, prefix, _ := strings.Cut(arguments[0], "/")
 			options.Prefix = prefix
@@ -52,17 +59,31 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 func (a *application) runWatch(
 	ctx context.Context, store *client.Client, bucket string, options client.WatchOptions,
 ) error {
-	watcher, err := store.Watch(ctx, bucket, options)
+	watcher, err := a.startWatcher(ctx, store, bucket, options)
 	if err != nil {
 		return err
 	}
 	defer watcher.Close()
+	err = endPartialLine(a.stdout)
+	if err != nil {
+		return err
+	}
 	for ctx.Err() == nil {
-		err = a.printNextObjects(ctx, watcher)
+		objects, err := a.readNextObjects(ctx, watcher)
 		if err != nil {
 			return err
 		}
-		// The cursor is saved after the lines are written, so a crash may repeat lines but omits none.
+		printedCount, err := a.printObjects(ctx, objects)
+		if (err == nil) && (printedCount > 0) && (options.CursorFile != "") {
+			err = syncOutput(a.stdout)
+		}
+		if err != nil {
+			return err
+		}
+		// The cursor is saved after the lines are durable, so a crash may repeat lines but omits none.
+		if printedCount < len(objects) {
+			return cmp.Or(watcher.SavePartialCursor(printedCount), errInterrupted)
+		}
 		err = watcher.SaveCursor()
 		if err != nil {
 			return err
@@ -73,6 +94,23 @@ func (a *application) runWatch(
 		}
 	}
 	return ctx.Err()
+}
+
+// startWatcher waits through an outage, unless another try would move the start of a watch with SkipExisting.
+func (a *application) startWatcher(
+	ctx context.Context, store *client.Client, bucket string, options client.WatchOptions,
+) (*client.Watcher, error) {
+	cursorInfo, err := os.Stat(options.CursorFile)
+	hasCursor := (err == nil) && (cursorInfo.Size() > 0)
+	mayRetry := hasCursor || !options.SkipExisting
+	for {
+		watcher, err := store.Watch(ctx, bucket, options)
+		isTimeout := errors.Is(err, client.ErrUnavailable) && errors.Is(err, context.DeadlineExceeded)
+		if !isTimeout || !mayRetry || (ctx.Err() != nil) {
+			return watcher, err
+		}
+		a.logger.Warn("the watch cannot start, and keeps trying", "error", err)
+	}
 }
 
 // readNextObjects returns nothing, and succeeds, if ctx ends, idleSaveInterval passes or the output is closed first.
@@ -89,19 +127,4 @@ func (a *application) readNextObjects(ctx context.Context, watcher *client.Watch
 		}
 	}
 	return nil, nil
-}
-
-func (a *application) printNextObjects(ctx context.Context, watcher *client.Watcher) error {
-	objects, err := a.readNextObjects(ctx, watcher)
-	if err != nil {
-		return err
-	}
-	for _, object := range objects {
-		// Each line is one write, so that a killed command leaves no partial line in a pipe.
-		err = a.printObject(object)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -7,12 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 // runWatch runs a watch of runs/a/ with a cursor file, and interrupts it after a minute.
@@ -61,5 +63,59 @@ func TestWatchKeepsFileThatIsNoCursor(t *testing.T) {
 		output = f.runCommand(exitFailure, "watch", "runs", "--cursor-file", filepath.Join(t.TempDir(), "absent", "c"))
 		require.Contains(t, output.stderr, "save the cursor")
 		f.runCommand(exitNotFound, "watch", "absent/prefix")
+	})
+}
+
+// failingSyncFile is a regular file whose content never becomes durable.
+type failingSyncFile struct{ *os.File }
+
+func (failingSyncFile) Sync() error { return syscall.EIO }
+
+func TestWatchCursorCoversOnlyDurableLines(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		f.runCommand(exitSuccess, "put", "-", "runs/a/1.json")
+		output, err := os.Create(directory + "/queue")
+		require.NoError(t, err)
+		defer output.Close()
+		require.Equal(t, exitFailure, f.runWatch(failingSyncFile{output}, directory+"/cursor"))
+
+		var stdout strings.Builder
+		require.Equal(t, exitInterrupted, f.runWatch(&stdout, directory+"/cursor"))
+		require.Contains(t, stdout.String(), "a/1.json")
+	})
+}
+
+func TestWatchAndWaitStartDuringAnOutage(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.runCommand(exitSuccess, "put", "-", "runs/a/1.json")
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.Block("client", node.Config.Name)
+		}
+		f.runCommand(exitUnavailable, "wait", "runs/a/1.json")
+		f.runCommand(exitFailure, "wait", "runs/a/1.json", "--timeout", "1s")
+		f.runCommand(exitUnavailable, "watch", "runs", "--skip-existing")
+
+		time.AfterFunc(client.DefaultTimeout+10*time.Second, f.Network.Heal)
+		var stdout strings.Builder
+		require.Equal(t, exitInterrupted, f.runWatch(&stdout, t.TempDir()+"/cursor"))
+		require.Contains(t, stdout.String(), "a/1.json")
+	})
+}
+
+func TestWatchAppendsAfterAPartialLineOnANewLine(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.runCommand(exitSuccess, "put", "-", "runs/a/1.json")
+		for _, earlier := range []string{`{"bucket":"ru`, "{}\n"} {
+			directory := t.TempDir()
+			require.NoError(t, os.WriteFile(directory+"/queue", []byte(earlier), 0o600))
+			output, err := os.OpenFile(directory+"/queue", os.O_WRONLY|os.O_APPEND, 0)
+			require.NoError(t, err)
+			require.Equal(t, exitInterrupted, f.runWatch(output, directory+"/cursor"))
+			require.NoError(t, output.Close())
+			content, err := os.ReadFile(directory + "/queue")
+			require.NoError(t, err)
+			require.Regexp(t, `^[^\n]+\n\{"bucket":"runs","key":"a/1.json"[^\n]+\n$`, string(content))
+		}
 	})
 }

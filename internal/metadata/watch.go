@@ -89,7 +89,10 @@ func (q *watchQuery) validateRequest() error {
 	return protocol.ValidateWatchPositions(q.request.Positions, uint32(len(q.server.shards)))
 }
 
+// skipExisting answers with the positions that the shards had at the start of the watch.
 func (q *watchQuery) skipExisting(ctx context.Context) error {
+	age := max(time.Duration(q.request.WatchAgeNs), 0)
+	startTime := time.Now().Add(-age)
 	var shardIDs []protocol.ShardID
 	for _, position := range q.request.Positions {
 		shardIDs = append(shardIDs, position.ShardId)
@@ -100,11 +103,17 @@ func (q *watchQuery) skipExisting(ctx context.Context) error {
 	}
 	q.response.Redirects = redirects
 	for _, read := range reads {
-		position := &protocol.WatchPosition{ShardId: read.shard.id}
-		position.NextIndex, err = q.readEndIndex(read)
-		if err != nil {
-			return err
+		window := q.server.changeLog.GetWindow(read.shard.id)
+		nextIndex, isFound := window.FindIndexAt(startTime)
+		// An earlier client sends no age, and starts its watch at any time during the request.
+		if !isFound && (age > 0) {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"the leader of shard %d cannot tell which commits preceded the start of the watch, %s ago: "+
+					"its change log is more recent", read.shard.id, age.Round(time.Millisecond))
 		}
+		// FirstWatchIndex would start a scan. The entry at that index is a leader's empty one, and never a commit.
+		nextIndex = max(nextIndex, protocol.FirstWatchIndex+1)
+		position := &protocol.WatchPosition{ShardId: read.shard.id, NextIndex: nextIndex}
 		q.response.Positions = append(q.response.Positions, position)
 	}
 	return nil

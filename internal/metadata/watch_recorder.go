@@ -1,6 +1,8 @@
 package metadata
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/changelog"
@@ -46,9 +48,11 @@ func (r *changeRecorder) Publish() {
 // recordKeys is the shard's OnKeysChanged.
 func (r *changeRecorder) recordKeys(keys []shard.ChangedKey) {
 	r.state.waiters.wakeKeys(keys)
+	appliedAt := time.Now()
 	for _, key := range keys {
 		r.changes = append(r.changes, changelog.Change{
 			BucketID: key.BucketID, Key: key.Key, Version: key.Version, EncodedObject: encodeWatchedObject(key.Object),
+			AppliedAt: appliedAt,
 		})
 	}
 }

@@ -114,8 +114,11 @@ type WatchObjectsRequest struct {
 	// How many responses the server may send as partial replies, at most MaxPartialWatchReplyCount.
 	// Each continues from the positions of the previous one, and restarts wait_ms.
 	PartialReplyCount uint32 `protobuf:"varint,10,opt,name=partial_reply_count,json=partialReplyCount,proto3" json:"partial_reply_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With skips_existing: how long ago the watch started. Each position then stays before the commits that the server
+	// has applied since, or the request fails with PRECONDITION_FAILED. v0.3.0 ignores it.
+	WatchAgeNs    int64 `protobuf:"varint,11,opt,name=watch_age_ns,json=watchAgeNs,proto3" json:"watch_age_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchObjectsRequest) Reset() {
@@ -214,6 +217,13 @@ func (x *WatchObjectsRequest) GetContentType() string {
 func (x *WatchObjectsRequest) GetPartialReplyCount() uint32 {
 	if x != nil {
 		return x.PartialReplyCount
+	}
+	return 0
+}
+
+func (x *WatchObjectsRequest) GetWatchAgeNs() int64 {
+	if x != nil {
+		return x.WatchAgeNs
 	}
 	return 0
 }
@@ -343,7 +353,7 @@ const file_watch_proto_rawDesc = "" +
 	"\n" +
 	"next_index\x18\x02 \x01(\x06R\tnextIndex\x12$\n" +
 	"\x0escan_end_index\x18\x03 \x01(\x04R\fscanEndIndex\x12\x19\n" +
-	"\bscan_key\x18\x04 \x01(\tR\ascanKey\"\xf9\x02\n" +
+	"\bscan_key\x18\x04 \x01(\tR\ascanKey\"\x9b\x03\n" +
 	"\x13WatchObjectsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x16\n" +
@@ -355,7 +365,9 @@ const file_watch_proto_rawDesc = "" +
 	"\x0eskips_existing\x18\b \x01(\bR\rskipsExisting\x12!\n" +
 	"\fcontent_type\x18\t \x01(\tR\vcontentType\x12.\n" +
 	"\x13partial_reply_count\x18\n" +
-	" \x01(\rR\x11partialReplyCount\"6\n" +
+	" \x01(\rR\x11partialReplyCount\x12 \n" +
+	"\fwatch_age_ns\x18\v \x01(\x03R\n" +
+	"watchAgeNs\"6\n" +
 	"\n" +
 	"WatchEvent\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +

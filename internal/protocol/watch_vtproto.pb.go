@@ -54,6 +54,7 @@ func (m *WatchObjectsRequest) CloneVT() *WatchObjectsRequest {
 	r.SkipsExisting = m.SkipsExisting
 	r.ContentType = m.ContentType
 	r.PartialReplyCount = m.PartialReplyCount
+	r.WatchAgeNs = m.WatchAgeNs
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*WatchPosition, len(rhs))
 		for k, v := range rhs {
@@ -207,6 +208,9 @@ func (this *WatchObjectsRequest) EqualVT(that *WatchObjectsRequest) bool {
 		return false
 	}
 	if this.PartialReplyCount != that.PartialReplyCount {
+		return false
+	}
+	if this.WatchAgeNs != that.WatchAgeNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -393,6 +397,11 @@ func (m *WatchObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WatchAgeNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WatchAgeNs))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.PartialReplyCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartialReplyCount))
@@ -645,6 +654,9 @@ func (m *WatchObjectsRequest) SizeVT() (n int) {
 	}
 	if m.PartialReplyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartialReplyCount))
+	}
+	if m.WatchAgeNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WatchAgeNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1097,6 +1109,25 @@ func (m *WatchObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartialReplyCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WatchAgeNs", wireType)
+			}
+			m.WatchAgeNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WatchAgeNs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

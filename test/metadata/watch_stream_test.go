@@ -64,8 +64,10 @@ func TestWatchOfRunsContinuesAfterPagesOfOmittedEvents(t *testing.T) {
 		cursor := f.startWatcher(f.store, client.WatchOptions{RunsOnly: true, SkipExisting: true}).GetCursor()
 		// These files fill more than two pages of the change log, and none is the manifest of a run.
 		f.putVersions(strings.Repeat("d", 1000)+"%d/manifest.json", 300)
-		options := client.PutOptions{SystemMetadata: map[string]string{"Content-Type": "application/json"}}
-		manifest, err := f.putContent("run/manifest.json", []byte("{}"), options)
+		options := client.PutOptions{
+			SystemMetadata: map[string]string{"Content-Type": "application/json"}, IsImmutable: true,
+		}
+		manifest, err := f.putContent("run/manifest.json", []byte(`{"format_version":1,"files":[]}`), options)
 		require.NoError(t, err)
 
 		watcher := f.startWatcher(f.store, client.WatchOptions{RunsOnly: true, Cursor: cursor})

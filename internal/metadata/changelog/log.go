@@ -8,7 +8,9 @@ package changelog
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"sync"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -23,6 +25,8 @@ type Change struct {
 	Version  uint64
 	// EncodedObject is the object field of a protocol.WatchEvent.
 	EncodedObject []byte
+	// AppliedAt has a monotonic clock reading.
+	AppliedAt time.Time
 }
 
 func (c *Change) computeSize() int64 {
@@ -37,6 +41,8 @@ type Window struct {
 	// Every entry below EndIndex is applied to the database.
 	EndIndex uint64
 	IsLeader bool
+	// Every commit below FirstIndex was applied by FirstTime.
+	FirstTime time.Time
 }
 
 // ListChanges returns the commits from firstIndex on, which must not be below w.FirstIndex.
@@ -45,6 +51,17 @@ func (w *Window) ListChanges(firstIndex uint64) []Change {
 		return cmp.Compare(change.Version, index)
 	})
 	return w.Changes[offset:]
+}
+
+// FindIndexAt returns the index that separates the commits applied by cutoff from the later ones.
+// isFound is false if the window may lack a later one.
+func (w *Window) FindIndexAt(cutoff time.Time) (index uint64, isFound bool) {
+	offset := sort.Search(len(w.Changes), func(offset int) bool { return w.Changes[offset].AppliedAt.After(cutoff) })
+	index = w.EndIndex
+	if offset < len(w.Changes) {
+		index = w.Changes[offset].Version
+	}
+	return index, !w.FirstTime.After(cutoff)
 }
 
 // replicaLog shares the array of Changes with the windows that were copied from it, so it never overwrites an element.
@@ -94,7 +111,15 @@ func (l *Log) ResetReplica(shardID protocol.ShardID, appliedIndex uint64) {
 	replica := l.getReplicaLocked(shardID)
 	replica.Changes = nil
 	replica.FirstIndex = appliedIndex + 1
+	replica.FirstTime = time.Now()
 	replica.EndIndex = appliedIndex + 1
+}
+
+// GetWindow returns the current window of a shard.
+func (l *Log) GetWindow(shardID protocol.ShardID) Window {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getReplicaLocked(shardID).Window
 }
 
 // SetLeader records whether the server leads a shard. Only a leader's commits wake subscriptions.
@@ -137,6 +162,7 @@ func (l *Log) evictOldestLocked() {
 	if (len(replica.Changes) == 0) || (replica.Changes[0].Version != oldest.version) {
 		return // ResetReplica has removed the change.
 	}
+	replica.FirstTime = replica.Changes[0].AppliedAt
 	replica.Changes = replica.Changes[1:]
 	replica.FirstIndex = oldest.version + 1
 	replica.evictedCount++

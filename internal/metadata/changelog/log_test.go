@@ -3,6 +3,7 @@ package changelog
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -122,4 +123,22 @@ func TestSubscriptionCountIsLimited(t *testing.T) {
 	last.Close()
 	_, err = log.Subscribe(Filter{}, nil)
 	require.NoError(t, err)
+}
+
+func TestIndexAtATimeIsFoundOnlyWithinTheWindow(t *testing.T) {
+	log := New(2 * changeOverheadBytes)
+	log.ResetReplica(0, 0)
+	startTime := time.Now().Add(time.Hour)
+	for version := range uint64(3) {
+		change := Change{Version: 10 + version, AppliedAt: startTime.Add(time.Duration(version) * time.Second)}
+		log.AppendChanges(0, []Change{change}, 10+version)
+	}
+	window := log.GetWindow(0)
+	_, isFound := window.FindIndexAt(startTime.Add(-1))
+	require.False(t, isFound, "version 10 is evicted")
+	for offset, expected := range map[time.Duration]uint64{0: 11, time.Second - 1: 11, time.Second: 12, time.Hour: 13} {
+		index, isFound := window.FindIndexAt(startTime.Add(offset))
+		require.True(t, isFound)
+		require.Equal(t, expected, index)
+	}
 }
