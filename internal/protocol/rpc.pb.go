@@ -377,6 +377,8 @@ type Error struct {
 	Route *LookupRoute `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
 	// With UNAVAILABLE: the cluster has not formed, and message says why.
 	IsClusterUnformed bool `protobuf:"varint,12,opt,name=is_cluster_unformed,json=isClusterUnformed,proto3" json:"is_cluster_unformed,omitempty"`
+	// With UNAVAILABLE: the client and the server belong to clusters that formed separately.
+	IsGenesisMismatch bool `protobuf:"varint,13,opt,name=is_genesis_mismatch,json=isGenesisMismatch,proto3" json:"is_genesis_mismatch,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -442,6 +444,13 @@ func (x *Error) GetRoute() *LookupRoute {
 func (x *Error) GetIsClusterUnformed() bool {
 	if x != nil {
 		return x.IsClusterUnformed
+	}
+	return false
+}
+
+func (x *Error) GetIsGenesisMismatch() bool {
+	if x != nil {
+		return x.IsGenesisMismatch
 	}
 	return false
 }
@@ -596,6 +605,8 @@ type Handshake struct {
 	CallId uint64 `protobuf:"varint,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// The client accepts answers that carry the server's queue and service time.
 	AcceptsTiming bool `protobuf:"varint,8,opt,name=accepts_timing,json=acceptsTiming,proto3" json:"accepts_timing,omitempty"`
+	// ClusterMap.genesis_id of the sender's map, or 0 if it has none. Releases before v0.4.0 omit it.
+	GenesisId     *uint64 `protobuf:"fixed64,9,opt,name=genesis_id,json=genesisId,proto3,oneof" json:"genesis_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +697,13 @@ func (x *Handshake) GetAcceptsTiming() bool {
 	return false
 }
 
+func (x *Handshake) GetGenesisId() uint64 {
+	if x != nil && x.GenesisId != nil {
+		return *x.GenesisId
+	}
+	return 0
+}
+
 // Caller is the origin of a request. In a request, it names the S3 client on whose behalf a gateway sends it,
 // and is ignored unless the sender is a node.
 type Caller struct {
@@ -745,19 +763,20 @@ var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\trpc.proto\x12\acpstore\"\xc6\x01\n" +
+	"\trpc.proto\x12\acpstore\"\xf6\x01\n" +
 	"\x05Error\x12!\n" +
 	"\x04code\x18\x01 \x01(\x0e2\r.cpstore.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\x12*\n" +
 	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12.\n" +
-	"\x13is_cluster_unformed\x18\f \x01(\bR\x11isClusterUnformed\"N\n" +
+	"\x13is_cluster_unformed\x18\f \x01(\bR\x11isClusterUnformed\x12.\n" +
+	"\x13is_genesis_mismatch\x18\r \x01(\bR\x11isGenesisMismatch\"N\n" +
 	"\vLookupRoute\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +
 	"\fAnnouncement\x12\"\n" +
 	"\rled_group_ids\x18\x01 \x03(\rR\vledGroupIds\"\a\n" +
-	"\x05Empty\"\xfc\x01\n" +
+	"\x05Empty\"\xaf\x02\n" +
 	"\tHandshake\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x15\n" +
@@ -767,7 +786,10 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12'\n" +
 	"\x06method\x18\x06 \x01(\x0e2\x0f.cpstore.MethodR\x06method\x12\x17\n" +
 	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
-	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming\"9\n" +
+	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming\x12\"\n" +
+	"\n" +
+	"genesis_id\x18\t \x01(\x06H\x00R\tgenesisId\x88\x01\x01B\r\n" +
+	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress*\xe0\b\n" +
@@ -908,6 +930,7 @@ func file_rpc_proto_init() {
 	if File_rpc_proto != nil {
 		return
 	}
+	file_rpc_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

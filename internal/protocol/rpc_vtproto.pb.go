@@ -5,6 +5,7 @@
 package protocol
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -29,6 +30,7 @@ func (m *Error) CloneVT() *Error {
 	r.LeaderNodeId = m.LeaderNodeId
 	r.Route = m.Route.CloneVT()
 	r.IsClusterUnformed = m.IsClusterUnformed
+	r.IsGenesisMismatch = m.IsGenesisMismatch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -120,6 +122,10 @@ func (m *Handshake) CloneVT() *Handshake {
 		copy(tmpBytes, rhs)
 		r.Proof = tmpBytes
 	}
+	if rhs := m.GenesisId; rhs != nil {
+		tmpVal := *rhs
+		r.GenesisId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -168,6 +174,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.IsClusterUnformed != that.IsClusterUnformed {
+		return false
+	}
+	if this.IsGenesisMismatch != that.IsGenesisMismatch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -279,6 +288,9 @@ func (this *Handshake) EqualVT(that *Handshake) bool {
 	if this.AcceptsTiming != that.AcceptsTiming {
 		return false
 	}
+	if p, q := this.GenesisId, that.GenesisId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -340,6 +352,16 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsGenesisMismatch {
+		i--
+		if m.IsGenesisMismatch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsClusterUnformed {
 		i--
@@ -555,6 +577,12 @@ func (m *Handshake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GenesisId != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.GenesisId))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.AcceptsTiming {
 		i--
 		if m.AcceptsTiming {
@@ -686,6 +714,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.IsClusterUnformed {
 		n += 2
 	}
+	if m.IsGenesisMismatch {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -771,6 +802,9 @@ func (m *Handshake) SizeVT() (n int) {
 	}
 	if m.AcceptsTiming {
 		n += 2
+	}
+	if m.GenesisId != nil {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -949,6 +983,26 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClusterUnformed = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGenesisMismatch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGenesisMismatch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1550,6 +1604,17 @@ func (m *Handshake) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsTiming = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GenesisId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.GenesisId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
