@@ -2382,7 +2382,9 @@ type GetWitnessResponse struct {
 	// The answering node, which may have taken over another node's address. Empty at revision 0.
 	NodeName string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// The wall clock of the node's machine. 0 at revision 0.
-	ClockUnixMs   int64 `protobuf:"varint,4,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	ClockUnixMs int64 `protobuf:"varint,4,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	// The node has promised a ballot, and has not learned its result. False before revision 3.
+	HasOpenBallot bool `protobuf:"varint,5,opt,name=has_open_ballot,json=hasOpenBallot,proto3" json:"has_open_ballot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2443,6 +2445,13 @@ func (x *GetWitnessResponse) GetClockUnixMs() int64 {
 		return x.ClockUnixMs
 	}
 	return 0
+}
+
+func (x *GetWitnessResponse) GetHasOpenBallot() bool {
+	if x != nil {
+		return x.HasOpenBallot
+	}
+	return false
 }
 
 var File_control_proto protoreflect.FileDescriptor
@@ -2675,12 +2684,13 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetWitnessRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"\x9a\x01\n" +
+	"knownEpoch\"\xc2\x01\n" +
 	"\x12GetWitnessResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12-\n" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12\"\n" +
-	"\rclock_unix_ms\x18\x04 \x01(\x03R\vclockUnixMsB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\rclock_unix_ms\x18\x04 \x01(\x03R\vclockUnixMs\x12&\n" +
+	"\x0fhas_open_ballot\x18\x05 \x01(\bR\rhasOpenBallotB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once

@@ -779,6 +779,7 @@ func (m *GetWitnessResponse) CloneVT() *GetWitnessResponse {
 	r.Changes = m.Changes.CloneVT()
 	r.NodeName = m.NodeName
 	r.ClockUnixMs = m.ClockUnixMs
+	r.HasOpenBallot = m.HasOpenBallot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1939,6 +1940,9 @@ func (this *GetWitnessResponse) EqualVT(that *GetWitnessResponse) bool {
 		return false
 	}
 	if this.ClockUnixMs != that.ClockUnixMs {
+		return false
+	}
+	if this.HasOpenBallot != that.HasOpenBallot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4144,6 +4148,16 @@ func (m *GetWitnessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasOpenBallot {
+		i--
+		if m.HasOpenBallot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ClockUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUnixMs))
 		i--
@@ -5040,6 +5054,9 @@ func (m *GetWitnessResponse) SizeVT() (n int) {
 	}
 	if m.ClockUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUnixMs))
+	}
+	if m.HasOpenBallot {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10580,6 +10597,26 @@ func (m *GetWitnessResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOpenBallot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOpenBallot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

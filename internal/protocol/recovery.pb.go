@@ -25,7 +25,9 @@ type GetCachedMapResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// Complete, or unset if the node has none.
-	Map           *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	Map *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	// The node's latest revision, or 0 before revision 3.
+	Revision      uint32 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,223 @@ func (x *GetCachedMapResponse) GetMap() *ClusterMap {
 	return nil
 }
 
+func (x *GetCachedMapResponse) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+// BallotState is a witness's durable part in the agreement on recovered maps. See docs/recovery.md.
+type BallotState struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	GenesisId      uint64                 `protobuf:"fixed64,1,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	PromisedBallot uint64                 `protobuf:"varint,2,opt,name=promised_ballot,json=promisedBallot,proto3" json:"promised_ballot,omitempty"`
+	AcceptedBallot uint64                 `protobuf:"varint,3,opt,name=accepted_ballot,json=acceptedBallot,proto3" json:"accepted_ballot,omitempty"`
+	// Complete, or unset if accepted_ballot proposed no map.
+	AcceptedMap *ClusterMap `protobuf:"bytes,4,opt,name=accepted_map,json=acceptedMap,proto3" json:"accepted_map,omitempty"`
+	// The highest ballot of which the node knows that a quorum accepted it.
+	DecidedBallot uint64 `protobuf:"varint,5,opt,name=decided_ballot,json=decidedBallot,proto3" json:"decided_ballot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BallotState) Reset() {
+	*x = BallotState{}
+	mi := &file_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BallotState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BallotState) ProtoMessage() {}
+
+func (x *BallotState) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BallotState.ProtoReflect.Descriptor instead.
+func (*BallotState) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BallotState) GetGenesisId() uint64 {
+	if x != nil {
+		return x.GenesisId
+	}
+	return 0
+}
+
+func (x *BallotState) GetPromisedBallot() uint64 {
+	if x != nil {
+		return x.PromisedBallot
+	}
+	return 0
+}
+
+func (x *BallotState) GetAcceptedBallot() uint64 {
+	if x != nil {
+		return x.AcceptedBallot
+	}
+	return 0
+}
+
+func (x *BallotState) GetAcceptedMap() *ClusterMap {
+	if x != nil {
+		return x.AcceptedMap
+	}
+	return nil
+}
+
+func (x *BallotState) GetDecidedBallot() uint64 {
+	if x != nil {
+		return x.DecidedBallot
+	}
+	return 0
+}
+
+type BallotRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GenesisId uint64                 `protobuf:"fixed64,1,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	Ballot    uint64                 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
+	// As BallotState.accepted_map. Unset in PREPARE_BALLOT.
+	Map           *ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BallotRequest) Reset() {
+	*x = BallotRequest{}
+	mi := &file_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BallotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BallotRequest) ProtoMessage() {}
+
+func (x *BallotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BallotRequest.ProtoReflect.Descriptor instead.
+func (*BallotRequest) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BallotRequest) GetGenesisId() uint64 {
+	if x != nil {
+		return x.GenesisId
+	}
+	return 0
+}
+
+func (x *BallotRequest) GetBallot() uint64 {
+	if x != nil {
+		return x.Ballot
+	}
+	return 0
+}
+
+func (x *BallotRequest) GetMap() *ClusterMap {
+	if x != nil {
+		return x.Map
+	}
+	return nil
+}
+
+type BallotResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// If positive, the node has refused the request, because it has promised this ballot.
+	ConflictingBallot uint64 `protobuf:"varint,2,opt,name=conflicting_ballot,json=conflictingBallot,proto3" json:"conflicting_ballot,omitempty"`
+	// As in BallotState. Set only by PREPARE_BALLOT.
+	AcceptedBallot uint64      `protobuf:"varint,3,opt,name=accepted_ballot,json=acceptedBallot,proto3" json:"accepted_ballot,omitempty"`
+	AcceptedMap    *ClusterMap `protobuf:"bytes,4,opt,name=accepted_map,json=acceptedMap,proto3" json:"accepted_map,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BallotResponse) Reset() {
+	*x = BallotResponse{}
+	mi := &file_recovery_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BallotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BallotResponse) ProtoMessage() {}
+
+func (x *BallotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BallotResponse.ProtoReflect.Descriptor instead.
+func (*BallotResponse) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BallotResponse) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *BallotResponse) GetConflictingBallot() uint64 {
+	if x != nil {
+		return x.ConflictingBallot
+	}
+	return 0
+}
+
+func (x *BallotResponse) GetAcceptedBallot() uint64 {
+	if x != nil {
+		return x.AcceptedBallot
+	}
+	return 0
+}
+
+func (x *BallotResponse) GetAcceptedMap() *ClusterMap {
+	if x != nil {
+		return x.AcceptedMap
+	}
+	return nil
+}
+
 // InstallMapRequest makes a node cache a map durably, unless it has a later one.
 type InstallMapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -86,7 +305,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_recovery_proto_msgTypes[1]
+	mi := &file_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +317,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[1]
+	mi := &file_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +330,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{1}
+	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InstallMapRequest) GetMap() *ClusterMap {
@@ -147,7 +366,7 @@ type GetReplicasResponse struct {
 
 func (x *GetReplicasResponse) Reset() {
 	*x = GetReplicasResponse{}
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -159,7 +378,7 @@ func (x *GetReplicasResponse) String() string {
 func (*GetReplicasResponse) ProtoMessage() {}
 
 func (x *GetReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -172,7 +391,7 @@ func (x *GetReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicasResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{2}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetReplicasResponse) GetNode() *Node {
@@ -227,7 +446,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +458,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +471,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{3}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReplicaReport) GetGroupId() GroupID {
@@ -318,7 +537,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +549,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +562,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoverGroupsRequest) GetKnownEpoch() uint64 {
@@ -382,7 +601,7 @@ type GroupAssignment struct {
 
 func (x *GroupAssignment) Reset() {
 	*x = GroupAssignment{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +613,7 @@ func (x *GroupAssignment) String() string {
 func (*GroupAssignment) ProtoMessage() {}
 
 func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +626,7 @@ func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignment.ProtoReflect.Descriptor instead.
 func (*GroupAssignment) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GroupAssignment) GetGroupId() GroupID {
@@ -440,16 +659,18 @@ func (x *GroupAssignment) GetImportId() uint64 {
 
 // ReplicaRequest names the first replica of a generation.
 type ReplicaRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	ReplicaId     uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GroupId   GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	ReplicaId uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// The median of the witnesses' clocks, read after the fence. ACTIVATE_REPLICA requires it.
+	ClusterUnixMs int64 `protobuf:"varint,3,opt,name=cluster_unix_ms,json=clusterUnixMs,proto3" json:"cluster_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +682,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +695,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaRequest) GetGroupId() GroupID {
@@ -491,6 +712,13 @@ func (x *ReplicaRequest) GetReplicaId() uint64 {
 	return 0
 }
 
+func (x *ReplicaRequest) GetClusterUnixMs() int64 {
+	if x != nil {
+		return x.ClusterUnixMs
+	}
+	return 0
+}
+
 type ListNonemptyBucketsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -500,7 +728,7 @@ type ListNonemptyBucketsRequest struct {
 
 func (x *ListNonemptyBucketsRequest) Reset() {
 	*x = ListNonemptyBucketsRequest{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +740,7 @@ func (x *ListNonemptyBucketsRequest) String() string {
 func (*ListNonemptyBucketsRequest) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +753,7 @@ func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListNonemptyBucketsRequest) GetShardId() ShardID {
@@ -544,7 +772,7 @@ type ListNonemptyBucketsResponse struct {
 
 func (x *ListNonemptyBucketsResponse) Reset() {
 	*x = ListNonemptyBucketsResponse{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +784,7 @@ func (x *ListNonemptyBucketsResponse) String() string {
 func (*ListNonemptyBucketsResponse) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +797,7 @@ func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListNonemptyBucketsResponse) GetBucketIds() []BucketID {
@@ -583,10 +811,28 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\acpstore\x1a\x11cluster_map.proto\"Z\n" +
+	"\x0erecovery.proto\x12\acpstore\x1a\x11cluster_map.proto\"v\n" +
 	"\x14GetCachedMapResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12%\n" +
-	"\x03map\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\x03map\"e\n" +
+	"\x03map\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\rR\brevision\"\xdd\x01\n" +
+	"\vBallotState\x12\x1d\n" +
+	"\n" +
+	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12'\n" +
+	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x12'\n" +
+	"\x0faccepted_ballot\x18\x03 \x01(\x04R\x0eacceptedBallot\x126\n" +
+	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\x12%\n" +
+	"\x0edecided_ballot\x18\x05 \x01(\x04R\rdecidedBallot\"m\n" +
+	"\rBallotRequest\x12\x1d\n" +
+	"\n" +
+	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x16\n" +
+	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12%\n" +
+	"\x03map\x18\x03 \x01(\v2\x13.cpstore.ClusterMapR\x03map\"\xbd\x01\n" +
+	"\x0eBallotResponse\x12\x1b\n" +
+	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12-\n" +
+	"\x12conflicting_ballot\x18\x02 \x01(\x04R\x11conflictingBallot\x12'\n" +
+	"\x0faccepted_ballot\x18\x03 \x01(\x04R\x0eacceptedBallot\x126\n" +
+	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\"e\n" +
 	"\x11InstallMapRequest\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
 	"\x10replaces_genesis\x18\x02 \x01(\bR\x0freplacesGenesis\"\xf2\x01\n" +
@@ -618,11 +864,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\timport_id\x18\x04 \x01(\x06R\bimportId\"J\n" +
+	"\timport_id\x18\x04 \x01(\x06R\bimportId\"r\n" +
 	"\x0eReplicaRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\x02 \x01(\x04R\treplicaId\"7\n" +
+	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12&\n" +
+	"\x0fcluster_unix_ms\x18\x03 \x01(\x03R\rclusterUnixMs\"7\n" +
 	"\x1aListNonemptyBucketsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\"<\n" +
 	"\x1bListNonemptyBucketsResponse\x12\x1d\n" +
@@ -641,32 +888,38 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_recovery_proto_goTypes = []any{
 	(*GetCachedMapResponse)(nil),        // 0: cpstore.GetCachedMapResponse
-	(*InstallMapRequest)(nil),           // 1: cpstore.InstallMapRequest
-	(*GetReplicasResponse)(nil),         // 2: cpstore.GetReplicasResponse
-	(*ReplicaReport)(nil),               // 3: cpstore.ReplicaReport
-	(*RecoverGroupsRequest)(nil),        // 4: cpstore.RecoverGroupsRequest
-	(*GroupAssignment)(nil),             // 5: cpstore.GroupAssignment
-	(*ReplicaRequest)(nil),              // 6: cpstore.ReplicaRequest
-	(*ListNonemptyBucketsRequest)(nil),  // 7: cpstore.ListNonemptyBucketsRequest
-	(*ListNonemptyBucketsResponse)(nil), // 8: cpstore.ListNonemptyBucketsResponse
-	(*ClusterMap)(nil),                  // 9: cpstore.ClusterMap
-	(*Node)(nil),                        // 10: cpstore.Node
+	(*BallotState)(nil),                 // 1: cpstore.BallotState
+	(*BallotRequest)(nil),               // 2: cpstore.BallotRequest
+	(*BallotResponse)(nil),              // 3: cpstore.BallotResponse
+	(*InstallMapRequest)(nil),           // 4: cpstore.InstallMapRequest
+	(*GetReplicasResponse)(nil),         // 5: cpstore.GetReplicasResponse
+	(*ReplicaReport)(nil),               // 6: cpstore.ReplicaReport
+	(*RecoverGroupsRequest)(nil),        // 7: cpstore.RecoverGroupsRequest
+	(*GroupAssignment)(nil),             // 8: cpstore.GroupAssignment
+	(*ReplicaRequest)(nil),              // 9: cpstore.ReplicaRequest
+	(*ListNonemptyBucketsRequest)(nil),  // 10: cpstore.ListNonemptyBucketsRequest
+	(*ListNonemptyBucketsResponse)(nil), // 11: cpstore.ListNonemptyBucketsResponse
+	(*ClusterMap)(nil),                  // 12: cpstore.ClusterMap
+	(*Node)(nil),                        // 13: cpstore.Node
 }
 var file_recovery_proto_depIdxs = []int32{
-	9,  // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
-	9,  // 1: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
-	10, // 2: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
-	3,  // 3: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
-	9,  // 4: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
-	5,  // 5: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	12, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
+	12, // 1: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
+	12, // 2: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
+	12, // 3: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
+	12, // 4: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
+	13, // 5: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
+	6,  // 6: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
+	12, // 7: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
+	8,  // 8: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -681,7 +934,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -70,6 +70,9 @@ const (
 	Method_GET_WITNESS    Method = 50
 	Method_GET_CACHED_MAP Method = 113 // Takes Empty.
 	Method_INSTALL_MAP    Method = 114
+	Method_PREPARE_BALLOT Method = 117 // Takes BallotRequest, as do the next two.
+	Method_ACCEPT_BALLOT  Method = 118
+	Method_DECIDE_BALLOT  Method = 119
 	Method_GET_HEARTBEAT  Method = 51 // Takes Empty; returns HeartbeatRequest.
 	// The control group's leader.
 	Method_GET_MAP          Method = 60 // Linearizable; returns ClusterMap.
@@ -134,6 +137,9 @@ var (
 		50:  "GET_WITNESS",
 		113: "GET_CACHED_MAP",
 		114: "INSTALL_MAP",
+		117: "PREPARE_BALLOT",
+		118: "ACCEPT_BALLOT",
+		119: "DECIDE_BALLOT",
 		51:  "GET_HEARTBEAT",
 		60:  "GET_MAP",
 		61:  "REGISTER_NODE",
@@ -194,6 +200,9 @@ var (
 		"GET_WITNESS":           50,
 		"GET_CACHED_MAP":        113,
 		"INSTALL_MAP":           114,
+		"PREPARE_BALLOT":        117,
+		"ACCEPT_BALLOT":         118,
+		"DECIDE_BALLOT":         119,
 		"GET_HEARTBEAT":         51,
 		"GET_MAP":               60,
 		"REGISTER_NODE":         61,
@@ -792,7 +801,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xe0\b\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\x9a\t\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -834,7 +843,10 @@ const file_rpc_proto_rawDesc = "" +
 	"\rREPORT_BACKUP\x10\x8e\x01\x12\x0f\n" +
 	"\vGET_WITNESS\x102\x12\x12\n" +
 	"\x0eGET_CACHED_MAP\x10q\x12\x0f\n" +
-	"\vINSTALL_MAP\x10r\x12\x11\n" +
+	"\vINSTALL_MAP\x10r\x12\x12\n" +
+	"\x0ePREPARE_BALLOT\x10u\x12\x11\n" +
+	"\rACCEPT_BALLOT\x10v\x12\x11\n" +
+	"\rDECIDE_BALLOT\x10w\x12\x11\n" +
 	"\rGET_HEARTBEAT\x103\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +
 	"\rREGISTER_NODE\x10=\x12\r\n" +
