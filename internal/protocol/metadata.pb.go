@@ -511,6 +511,9 @@ type ListEntry struct {
 	IsLatest bool   `protobuf:"varint,12,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
 	// When the version ceased to be current, or the delete marker was added. 0 for a current version.
 	RetiredUnixMs int64 `protobuf:"varint,13,opt,name=retired_unix_ms,json=retiredUnixMs,proto3" json:"retired_unix_ms,omitempty"`
+	// See the fields of the same names in the shard's Retained row.
+	MinRemovedId  uint64 `protobuf:"varint,170,opt,name=min_removed_id,json=minRemovedId,proto3" json:"min_removed_id,omitempty"`
+	MaxRemovedId  uint64 `protobuf:"varint,171,opt,name=max_removed_id,json=maxRemovedId,proto3" json:"max_removed_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +586,20 @@ func (x *ListEntry) GetIsLatest() bool {
 func (x *ListEntry) GetRetiredUnixMs() int64 {
 	if x != nil {
 		return x.RetiredUnixMs
+	}
+	return 0
+}
+
+func (x *ListEntry) GetMinRemovedId() uint64 {
+	if x != nil {
+		return x.MinRemovedId
+	}
+	return 0
+}
+
+func (x *ListEntry) GetMaxRemovedId() uint64 {
+	if x != nil {
+		return x.MaxRemovedId
 	}
 	return 0
 }
@@ -1840,7 +1857,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\fis_exact_key\x18\x1a \x01(\bR\n" +
 	"isExactKey\x12+\n" +
 	"\x11requires_all_keys\x18\x96\x01 \x01(\bR\x0frequiresAllKeys\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xca\x01\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x98\x02\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +
@@ -1848,7 +1865,9 @@ const file_metadata_proto_rawDesc = "" +
 	" \x01(\bR\vneedsReopen\x12\x1a\n" +
 	"\bsequence\x18\v \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tis_latest\x18\f \x01(\bR\bisLatest\x12&\n" +
-	"\x0fretired_unix_ms\x18\r \x01(\x03R\rretiredUnixMs\"\x97\x01\n" +
+	"\x0fretired_unix_ms\x18\r \x01(\x03R\rretiredUnixMs\x12%\n" +
+	"\x0emin_removed_id\x18\xaa\x01 \x01(\x04R\fminRemovedId\x12%\n" +
+	"\x0emax_removed_id\x18\xab\x01 \x01(\x04R\fmaxRemovedId\"\x97\x01\n" +
 	"\x13ListObjectsResponse\x12,\n" +
 	"\aentries\x18\x01 \x03(\v2\x12.cpstore.ListEntryR\aentries\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +

@@ -154,6 +154,8 @@ func (m *ListEntry) CloneVT() *ListEntry {
 	r.Sequence = m.Sequence
 	r.IsLatest = m.IsLatest
 	r.RetiredUnixMs = m.RetiredUnixMs
+	r.MinRemovedId = m.MinRemovedId
+	r.MaxRemovedId = m.MaxRemovedId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -860,6 +862,12 @@ func (this *ListEntry) EqualVT(that *ListEntry) bool {
 		return false
 	}
 	if this.RetiredUnixMs != that.RetiredUnixMs {
+		return false
+	}
+	if this.MinRemovedId != that.MinRemovedId {
+		return false
+	}
+	if this.MaxRemovedId != that.MaxRemovedId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1982,6 +1990,20 @@ func (m *ListEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRemovedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRemovedId))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.MinRemovedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRemovedId))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.RetiredUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredUnixMs))
@@ -3369,6 +3391,12 @@ func (m *ListEntry) SizeVT() (n int) {
 	}
 	if m.RetiredUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetiredUnixMs))
+	}
+	if m.MinRemovedId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRemovedId))
+	}
+	if m.MaxRemovedId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRemovedId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4927,6 +4955,44 @@ func (m *ListEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetiredUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRemovedId", wireType)
+			}
+			m.MinRemovedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRemovedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRemovedId", wireType)
+			}
+			m.MaxRemovedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRemovedId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

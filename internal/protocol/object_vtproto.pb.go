@@ -198,6 +198,7 @@ func (m *Condition) CloneVT() *Condition {
 	r.IfEtag = m.IfEtag
 	r.IfNotEtag = m.IfNotEtag
 	r.IfIntentIndex = m.IfIntentIndex
+	r.IfHistoryKept = m.IfHistoryKept
 	if rhs := m.IfRenewalIndex; rhs != nil {
 		tmpVal := *rhs
 		r.IfRenewalIndex = &tmpVal
@@ -583,6 +584,9 @@ func (this *Condition) EqualVT(that *Condition) bool {
 		return false
 	}
 	if this.IfIntentIndex != that.IfIntentIndex {
+		return false
+	}
+	if this.IfHistoryKept != that.IfHistoryKept {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1188,6 +1192,18 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfHistoryKept {
+		i--
+		if m.IfHistoryKept {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IfIntentIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfIntentIndex))
 		i--
@@ -1777,6 +1793,9 @@ func (m *Condition) SizeVT() (n int) {
 	}
 	if m.IfIntentIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfIntentIndex))
+	}
+	if m.IfHistoryKept {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3462,6 +3481,26 @@ func (m *Condition) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfHistoryKept", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IfHistoryKept = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

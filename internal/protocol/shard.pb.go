@@ -1028,9 +1028,11 @@ type CommandResult struct {
 	// OpenIntent: the log index of the entry that created the intent.
 	IntentIndex uint64 `protobuf:"varint,150,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
 	// FenceManifest.
-	Fence         *FenceResult `protobuf:"bytes,151,opt,name=fence,proto3" json:"fence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fence *FenceResult `protobuf:"bytes,151,opt,name=fence,proto3" json:"fence,omitempty"`
+	// SyncBucket with expires_versions: the entry has reached its limit, so further versions may be due.
+	HasDueVersions bool `protobuf:"varint,170,opt,name=has_due_versions,json=hasDueVersions,proto3" json:"has_due_versions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
@@ -1103,6 +1105,13 @@ func (x *CommandResult) GetFence() *FenceResult {
 		return x.Fence
 	}
 	return nil
+}
+
+func (x *CommandResult) GetHasDueVersions() bool {
+	if x != nil {
+		return x.HasDueVersions
+	}
+	return false
 }
 
 // Commit installs a version. Its content is inline_data, stripe, or the parts of upload_id.
@@ -1991,8 +2000,10 @@ type SyncBucket struct {
 	// The leader answers STALE_MAP while Bucket.epoch in its map is lower.
 	// From Revision3, the shard then refuses each command with a lower expiry_epoch.
 	MinBucketEpoch uint64 `protobuf:"varint,150,opt,name=min_bucket_epoch,json=minBucketEpoch,proto3" json:"min_bucket_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From Revision3, the entry also removes a bounded number of the bucket's versions whose lifetime has passed.
+	ExpiresVersions bool `protobuf:"varint,170,opt,name=expires_versions,json=expiresVersions,proto3" json:"expires_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SyncBucket) Reset() {
@@ -2037,6 +2048,13 @@ func (x *SyncBucket) GetMinBucketEpoch() uint64 {
 		return x.MinBucketEpoch
 	}
 	return 0
+}
+
+func (x *SyncBucket) GetExpiresVersions() bool {
+	if x != nil {
+		return x.ExpiresVersions
+	}
+	return false
 }
 
 type UnsealBucket struct {
@@ -2842,14 +2860,15 @@ const file_shard_proto_rawDesc = "" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
-	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\x97\x02\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xc2\x02\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
 	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\x122\n" +
 	"\x15replaced_null_version\x18\x04 \x01(\x04R\x13replacedNullVersion\x12\"\n" +
 	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\x12+\n" +
-	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\"\x94\x03\n" +
+	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\x12)\n" +
+	"\x10has_due_versions\x18\xaa\x01 \x01(\bR\x0ehasDueVersions\"\x94\x03\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -2919,11 +2938,12 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12\x19\n" +
-	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"a\n" +
+	"\bis_probe\x18\x02 \x01(\bR\aisProbe\"\x8d\x01\n" +
 	"\n" +
 	"SyncBucket\x12(\n" +
 	"\x10min_policy_epoch\x18\x01 \x01(\x04R\x0eminPolicyEpoch\x12)\n" +
-	"\x10min_bucket_epoch\x18\x96\x01 \x01(\x04R\x0eminBucketEpoch\".\n" +
+	"\x10min_bucket_epoch\x18\x96\x01 \x01(\x04R\x0eminBucketEpoch\x12*\n" +
+	"\x10expires_versions\x18\xaa\x01 \x01(\bR\x0fexpiresVersions\".\n" +
 	"\fUnsealBucket\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +

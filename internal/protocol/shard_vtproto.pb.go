@@ -415,6 +415,7 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.ReplacedNullVersion = m.ReplacedNullVersion
 	r.IntentIndex = m.IntentIndex
 	r.Fence = m.Fence.CloneVT()
+	r.HasDueVersions = m.HasDueVersions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -774,6 +775,7 @@ func (m *SyncBucket) CloneVT() *SyncBucket {
 	r := new(SyncBucket)
 	r.MinPolicyEpoch = m.MinPolicyEpoch
 	r.MinBucketEpoch = m.MinBucketEpoch
+	r.ExpiresVersions = m.ExpiresVersions
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1938,6 +1940,9 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 	if !this.Fence.EqualVT(that.Fence) {
 		return false
 	}
+	if this.HasDueVersions != that.HasDueVersions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2343,6 +2348,9 @@ func (this *SyncBucket) EqualVT(that *SyncBucket) bool {
 		return false
 	}
 	if this.MinBucketEpoch != that.MinBucketEpoch {
+		return false
+	}
+	if this.ExpiresVersions != that.ExpiresVersions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3744,6 +3752,18 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDueVersions {
+		i--
+		if m.HasDueVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Fence != nil {
 		size, err := m.Fence.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4667,6 +4687,18 @@ func (m *SyncBucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpiresVersions {
+		i--
+		if m.ExpiresVersions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.MinBucketEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinBucketEpoch))
@@ -5903,6 +5935,9 @@ func (m *CommandResult) SizeVT() (n int) {
 		l = m.Fence.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HasDueVersions {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6227,6 +6262,9 @@ func (m *SyncBucket) SizeVT() (n int) {
 	}
 	if m.MinBucketEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinBucketEpoch))
+	}
+	if m.ExpiresVersions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8752,6 +8790,26 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDueVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDueVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10934,6 +10992,26 @@ func (m *SyncBucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiresVersions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpiresVersions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

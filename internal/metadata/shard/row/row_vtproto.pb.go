@@ -233,6 +233,8 @@ func (m *Retained) CloneVT() *Retained {
 	r.Version = m.Version.CloneVT()
 	r.RetiredMs = m.RetiredMs
 	r.RetiredUnixMs = m.RetiredUnixMs
+	r.MinRemovedId = m.MinRemovedId
+	r.MaxRemovedId = m.MaxRemovedId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -833,6 +835,12 @@ func (this *Retained) EqualVT(that *Retained) bool {
 		return false
 	}
 	if this.RetiredUnixMs != that.RetiredUnixMs {
+		return false
+	}
+	if this.MinRemovedId != that.MinRemovedId {
+		return false
+	}
+	if this.MaxRemovedId != that.MaxRemovedId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1802,6 +1810,20 @@ func (m *Retained) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRemovedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRemovedId))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.MinRemovedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRemovedId))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.RetiredUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredUnixMs))
 		i--
@@ -2768,6 +2790,12 @@ func (m *Retained) SizeVT() (n int) {
 	}
 	if m.RetiredUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetiredUnixMs))
+	}
+	if m.MinRemovedId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRemovedId))
+	}
+	if m.MaxRemovedId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRemovedId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4647,6 +4675,44 @@ func (m *Retained) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetiredUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRemovedId", wireType)
+			}
+			m.MinRemovedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRemovedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRemovedId", wireType)
+			}
+			m.MaxRemovedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRemovedId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
