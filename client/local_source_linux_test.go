@@ -1,9 +1,11 @@
 package client_test
 
 import (
+	"errors"
 	"io/fs"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -123,5 +125,30 @@ func TestPublishRefusesAnEmptyPrefix(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrInvalidArgument)
 		}
 		f.requireAbsent("log")
+	})
+}
+
+func TestVerifyReportsChangesOfTheDirectoryDuringTheCall(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		file := &fstest.MapFile{Data: []byte("content")}
+		directory := writeRun(t, fstest.MapFS{"appended": file, "removed": file, "rewritten": file, "chmod": file})
+		_, err := f.publishRun(directory, "run")
+		require.NoError(t, err)
+		changeFiles := sync.OnceFunc(func() {
+			assert.NoError(t, errors.Join(
+				os.WriteFile(directory+"/added", nil, 0o600), os.WriteFile(directory+"/excluded", nil, 0o600),
+				os.WriteFile(directory+"/appended", []byte("content, longer"), 0o600), os.Remove(directory+"/removed"),
+				overwriteKeepingModificationTime(directory+"/rewritten"), os.Chmod(directory+"/chmod", 0o400),
+			))
+		})
+		_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{
+			Directory: directory, Exclude: []string{"excluded"},
+			Progress: func(progress client.Progress) {
+				if progress.DoneFileCount == progress.TotalFileCount {
+					changeFiles()
+				}
+			},
+		})
+		require.Equal(t, []string{"added", "appended", "removed", "rewritten"}, listProblemPaths(t, err))
 	})
 }

@@ -62,18 +62,50 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	if v.options.Directory != "" {
-		local := localRun{directory: v.options.Directory, exclude: exclude, followsLinks: v.options.FollowsLinks}
-		v.scan, err = local.scanDirectory(ctx)
+	local := localRun{directory: v.options.Directory, exclude: exclude, followsLinks: v.options.FollowsLinks}
+	if local.directory != "" {
+		err := v.scanAndCompare(ctx, local, include, run.Manifest)
 		if err != nil {
 			return RunInfo{}, err
 		}
-		v.problems = slices.DeleteFunc(v.scan.problems, func(problem RunProblem) bool {
-			return len(include) > 0 && !include.coversPath(problem.Path)
-		})
-		v.problems = append(v.problems, compareStructure(v.scan.manifest.selectEntries(include, nil), run.Manifest)...)
 	}
-	return run, processFiles(ctx, run.Manifest.Files, v.options.Concurrency, v.options.Progress, v.verifyFile)
+	err = processFiles(ctx, run.Manifest.Files, v.options.Concurrency, v.options.Progress, v.verifyFile)
+	if (err != nil) || (v.scan == nil) || (len(v.problems) > 0) {
+		return run, err
+	}
+	return run, v.verifyLateChanges(ctx, include, run.Manifest)
+}
+
+// scanAndCompare sets v.scan, and adds the entries whose type differs from that in expected.
+func (v *verification) scanAndCompare(ctx context.Context, local localRun, include globSet, expected Manifest) error {
+	var err error
+	v.scan, err = local.scanDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	v.problems = slices.DeleteFunc(v.scan.problems, func(problem RunProblem) bool {
+		return len(include) > 0 && !include.coversPath(problem.Path)
+	})
+	v.problems = append(v.problems, compareStructure(v.scan.manifest.selectEntries(include, nil), expected)...)
+	return nil
+}
+
+// verifyLateChanges scans the directory again, since the caller may delete it next, and compares the changed files.
+func (v *verification) verifyLateChanges(ctx context.Context, include globSet, expected Manifest) error {
+	earlierScan := v.scan
+	err := v.scanAndCompare(ctx, earlierScan.localRun, include, expected)
+	if err != nil {
+		return err
+	}
+	changedFiles := slices.DeleteFunc(slices.Clone(expected.Files), func(file ManifestFile) bool {
+		earlier := earlierScan.getState(file.GetLocalPath())
+		current := v.scan.getState(file.GetLocalPath())
+		return !current.IsModifiedSince(earlier) && !current.IsInodeChangedSince(earlier)
+	})
+	return forEachFile(ctx, changedFiles, v.options.Concurrency, func(ctx context.Context, file *ManifestFile) error {
+		v.addProblem(file.GetLocalPath(), v.verifyLocalFile(ctx, *file))
+		return convertError(ctx, ctx.Err(), ErrUnavailable)
+	})
 }
 
 func (v *verification) verifyFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
