@@ -28,14 +28,15 @@ func parseGlobs(globs []string) (globSet, error) {
 		if pattern == "" || !doublestar.ValidatePattern(pattern) {
 			return nil, fmt.Errorf("%w: glob %q is malformed", ErrInvalidArgument, glob)
 		}
-		alternatives := expandBraces(pattern, nil)
+		// Cleaning an alternative would remove its empty element, which must match nothing.
+		alternatives := expandBraces(strings.TrimPrefix(path.Clean(pattern), "/"), nil)
 		if len(alternatives) > maxGlobAlternativeCount {
 			return nil, fmt.Errorf("%w: glob %q exceeds the limit of %d alternatives",
 				ErrInvalidArgument, glob, maxGlobAlternativeCount)
 		}
 		isName := len(findOperators(pattern, "/")) == 0
 		for _, alternative := range alternatives {
-			elements := splitElements(strings.TrimPrefix(path.Clean(alternative), "/"))
+			elements := splitElements(alternative)
 			if isName {
 				elements = slices.Insert(elements, 0, anyDepthElement)
 			}

@@ -48,7 +48,8 @@ func TestGlobs(t *testing.T) {
 		"*.fastq": false, "/L001": false, "L001/*": false, "Data/*.gz": false, "data": false,
 		"Data[!_]*": false, "Data[.-0]L001": false, "Data/L001[^x]*": false, "{Data*,b}{,.gz}": true, "{,x}": false,
 		"{x,Data/{L001,L002}}/*": true, "{x,Data/L002}/*": false, `L00[{1,]`: true, `\{Data,x\}`: false,
-		"**/**/L001/**": true, "**/Data/**/Data": false,
+		"**/**/L001/**": true, "**/Data/**/Data": false, "**/{,.gz}": false, "Data/{,x}/L001": false,
+		"{,x}/Data": false,
 	} {
 		globs, err := parseGlobs([]string{glob})
 		require.NoError(t, err)
