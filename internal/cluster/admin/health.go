@@ -57,7 +57,12 @@ func (s *Status) listProblems() (problems []string) {
 			problems = append(problems, fmt.Sprintf("%d %s", count, description))
 		}
 	}
+	// The check precedes the confirmation of a recovery, and no drain of a disk finishes before that.
+	awaitsDrains := s.UnconfirmedRecoveryShardCount == 0
 	for _, node := range s.Nodes {
+		if (node.State == "draining") && !awaitsDrains {
+			continue
+		}
 		if node.State != "active" {
 			problems = append(problems, fmt.Sprintf("node %q is %s", node.Name, node.State))
 		} else if node.IsDown || node.HeartbeatAgeMs >= uint64(healthyPeriod.Milliseconds()) {
@@ -92,7 +97,9 @@ func (s *Status) listProblems() (problems []string) {
 	problems = append(problems, s.DescribeSwappedDisks()...)
 	// A lost disk matters only until its stripes are rebuilt, and those count as degraded.
 	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount-s.lostOfflineDiskCount))
-	addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
+	if awaitsDrains {
+		addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
+	}
 	addCount("under-replicated shards", uint64(s.UnderReplicatedShardCount))
 	addCount("shards without a leader", uint64(s.LeaderlessShardCount))
 	addCount("shards whose stripes are not yet counted", uint64(s.UncountedShardCount))

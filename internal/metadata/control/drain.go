@@ -186,8 +186,11 @@ func (d *draft) finishDrains(reports map[protocol.ShardID]*protocol.GroupReport)
 			}
 		}
 	}
+	// A better copy, from which the recovery can be repeated, may reference fragments that these shards do not.
+	mayRecoverAgain := slices.ContainsFunc(d.Groups, (*protocol.Group).HasUnconfirmedRecovery)
 	for _, disk := range d.Disks {
-		if disk.State == stateDraining && drainedShardCounts[disk.Id] == d.Settings.ShardCount {
+		isDrained := (disk.State == stateDraining) && (drainedShardCounts[disk.Id] == d.Settings.ShardCount)
+		if isDrained && !mayRecoverAgain {
 			disk.State = stateRemoved
 		}
 	}
