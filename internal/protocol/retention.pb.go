@@ -79,10 +79,14 @@ type RetentionPolicy struct {
 	// If positive, every version is retained for this much shard time, whatever the versioning.
 	RetentionMs uint64     `protobuf:"varint,2,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	Versioning  Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=cpstore.Versioning" json:"versioning,omitempty"`
-	// A recovery of the control group may have lost a later policy. A shard keeps its own if that retains for longer.
-	IsRecovered   bool `protobuf:"varint,4,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In the map: a recovery of the control group may have lost a policy, and no administrator has set retention_ms
+	// since. In a shard, from Revision3: the policy includes the protection of such a lost one.
+	IsRecovered bool `protobuf:"varint,4,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
+	// With is_recovered, the exclusive bounds of the epoch of a lost policy. Both are 0 if v0.3.0 has set is_recovered.
+	SurvivingEpoch uint64 `protobuf:"varint,180,opt,name=surviving_epoch,json=survivingEpoch,proto3" json:"surviving_epoch,omitempty"`
+	RecoveryEpoch  uint64 `protobuf:"varint,181,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RetentionPolicy) Reset() {
@@ -141,6 +145,20 @@ func (x *RetentionPolicy) GetIsRecovered() bool {
 		return x.IsRecovered
 	}
 	return false
+}
+
+func (x *RetentionPolicy) GetSurvivingEpoch() uint64 {
+	if x != nil {
+		return x.SurvivingEpoch
+	}
+	return 0
+}
+
+func (x *RetentionPolicy) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
 }
 
 // Undelete makes a retained version current, under a new version number. Needs Revision2.
@@ -283,14 +301,16 @@ var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x0fretention.proto\x12\acpstore\x1a\fobject.proto\"\xa2\x01\n" +
+	"\x0fretention.proto\x12\acpstore\x1a\fobject.proto\"\xf4\x01\n" +
 	"\x0fRetentionPolicy\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x123\n" +
 	"\n" +
 	"versioning\x18\x03 \x01(\x0e2\x13.cpstore.VersioningR\n" +
 	"versioning\x12!\n" +
-	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\"\x81\x01\n" +
+	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\x12(\n" +
+	"\x0fsurviving_epoch\x18\xb4\x01 \x01(\x04R\x0esurvivingEpoch\x12&\n" +
+	"\x0erecovery_epoch\x18\xb5\x01 \x01(\x04R\rrecoveryEpoch\"\x81\x01\n" +
 	"\bUndelete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12\x1d\n" +

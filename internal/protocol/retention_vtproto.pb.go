@@ -28,6 +28,8 @@ func (m *RetentionPolicy) CloneVT() *RetentionPolicy {
 	r.RetentionMs = m.RetentionMs
 	r.Versioning = m.Versioning
 	r.IsRecovered = m.IsRecovered
+	r.SurvivingEpoch = m.SurvivingEpoch
+	r.RecoveryEpoch = m.RecoveryEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -94,6 +96,12 @@ func (this *RetentionPolicy) EqualVT(that *RetentionPolicy) bool {
 		return false
 	}
 	if this.IsRecovered != that.IsRecovered {
+		return false
+	}
+	if this.SurvivingEpoch != that.SurvivingEpoch {
+		return false
+	}
+	if this.RecoveryEpoch != that.RecoveryEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -188,6 +196,20 @@ func (m *RetentionPolicy) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecoveryEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryEpoch))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.SurvivingEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurvivingEpoch))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsRecovered {
 		i--
@@ -361,6 +383,12 @@ func (m *RetentionPolicy) SizeVT() (n int) {
 	if m.IsRecovered {
 		n += 2
 	}
+	if m.SurvivingEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SurvivingEpoch))
+	}
+	if m.RecoveryEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -516,6 +544,44 @@ func (m *RetentionPolicy) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovered = bool(v != 0)
+		case 180:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SurvivingEpoch", wireType)
+			}
+			m.SurvivingEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SurvivingEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryEpoch", wireType)
+			}
+			m.RecoveryEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
