@@ -22,6 +22,8 @@ import (
 
 const (
 	repositoryDirectory = "../.."
+	revision1Commit     = "684a4a2dcfa2e79c9ac347dbc42a25b4c4e6f251"
+	revision2Commit     = "c4ae0f4b86cb677764d7e66c504acd216e4ddbd4"
 	// callsPerStep is the least load that each combination of releases receives.
 	callsPerStep = 600
 	// comparisonTime covers three of the comparisons by which replicas detect a divergence.
@@ -30,12 +32,44 @@ const (
 
 var alarmingLogLine = regexp.MustCompile(`(?im)^.*(level=ERROR|quarantin|diverge|panic).*$`)
 
+// TestUpgradeRefusesWhatOldNodesIgnore requires an error where a node of v0.2.0 would give a weaker answer.
+func TestUpgradeRefusesWhatOldNodesIgnore(t *testing.T) {
+	d := newDeploymentOf(t, testcluster.BuildProgram(t, extractReleasedSource(t, revision1Commit), "./cmd/cpstore"))
+	gatewayName := d.addServer(config.RoleGateway, 1)
+	d.runInit()
+	d.startNodes(d.listNames("")...)
+	d.waitUntilHealthy()
+	d.executable = testcluster.Executable
+	d.runSuccessfully("bucket", "create", bucketName)
+	sourcePath := filepath.Join(t.TempDir(), "reads")
+	require.NoError(t, os.WriteFile(sourcePath, newRandomContent(1<<20), 0o600))
+	d.runSuccessfully("put", sourcePath, bucketName+"/reads")
+
+	assert.Contains(t, d.run("maintenance", "start", "node", "storage-1").Stderr, "v0.2.0")
+	storageNames := d.listNames(config.RoleStorage)
+	for _, name := range storageNames {
+		d.processes[name].Stop()
+	}
+	assert.Contains(t, d.run("fsck", "--list-unreadable").Stderr, "v0.2.0")
+	d.startNodes(storageNames...)
+
+	for _, name := range d.listNames(config.RoleMetadata) {
+		d.restartNode(name)
+		d.waitUntilHealthy()
+	}
+	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.LatestRevision, d.getRevision()) })
+	enableVersioning := []string{"bucket", "update", bucketName, "--versioning", "enabled"}
+	assert.Contains(t, d.run(enableVersioning...).Stderr, gatewayName)
+	d.restartNode(gatewayName)
+	d.waitUntil(func(t *assert.CollectT) { assert.Zero(t, d.run(enableVersioning...).ExitCode) })
+}
+
 func TestRollingUpgrade(t *testing.T) {
 	t.Run("v0.2.0", func(t *testing.T) {
-		runRollingUpgrade(t, "684a4a2dcfa2e79c9ac347dbc42a25b4c4e6f251", protocol.Revision1)
+		runRollingUpgrade(t, revision1Commit, protocol.Revision1)
 	})
 	t.Run("v0.3.0", func(t *testing.T) {
-		runRollingUpgrade(t, "c4ae0f4b86cb677764d7e66c504acd216e4ddbd4", protocol.Revision2)
+		runRollingUpgrade(t, revision2Commit, protocol.Revision2)
 	})
 }
 
