@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 )
 
 // PublishOptions are the options of Publish.
@@ -48,6 +49,9 @@ type publication struct {
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
 
+	recoveryViewOnce sync.Once
+	recoveryView     *clustermap.View
+
 	conflictMutex sync.Mutex
 	// conflicts are the objects of an unpublished prefix that differ from their files.
 	conflicts []ManifestFile
@@ -56,6 +60,7 @@ type publication struct {
 // Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
 // Success means that the manifest lists exactly the directory's entries, and that each file is stored.
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
+// It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
@@ -270,25 +275,33 @@ func (p *publication) protectObject(
 	ctx context.Context, file *ManifestFile, info ObjectInfo,
 ) (isProtected bool, err error) {
 	if !p.client.supportsRunFence() && !p.isPublished && p.client.isAboutToExpire(info) {
-		return p.rewriteObject(ctx, file, info)
+		return p.rewriteObject(ctx, file, info, "a lifecycle rule is about to delete it")
 	}
 	writtenVersion, _ := p.writtenVersions.Load(file.Path)
 	if writtenVersion == info.Version {
 		return true, nil
 	}
+	isLost, err := p.isLostByRecovery(ctx, info)
+	if err != nil {
+		return false, err
+	}
+	if isLost {
+		return p.rewriteObject(ctx, file, info, "its fragments are unreadable")
+	}
 	return p.client.renewVersion(ctx, info, true)
 }
 
-// rewriteObject fails the conditional delete of a server of v0.3.0 whose pass has selected the object.
+// rewriteObject replaces the version of info by the same content. That also fails the conditional delete of a server
+// of v0.3.0 whose pass has selected the object. reason is for the error of a key without a write grant.
 func (p *publication) rewriteObject(
-	ctx context.Context, file *ManifestFile, info ObjectInfo,
+	ctx context.Context, file *ManifestFile, info ObjectInfo, reason string,
 ) (isRewritten bool, err error) {
 	options := p.newRewriteOptions(file, nil)
 	options.IfVersion = info.Version
 	rewritten, err := p.uploadFile(ctx, file, options)
 	switch {
 	case errors.Is(err, ErrPermissionDenied):
-		return false, fmt.Errorf("a lifecycle rule is about to delete %q, and rewriting it failed: %w", info.Key, err)
+		return false, fmt.Errorf("rewrite %q, because %s: %w", info.Key, reason, err)
 	case isVersionReplaced(err, info.Version):
 		return false, nil
 	}

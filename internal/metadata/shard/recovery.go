@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -25,7 +28,14 @@ func (s *Shard) RecordRecovery(db *pebble.DB, buckets []*protocol.Bucket, nowUni
 			return fmt.Errorf("repeat the deletion of bucket %q: %w", bucket.Name, err)
 		}
 	}
+	err = s.discardUploadedParts(db)
+	if err != nil {
+		return fmt.Errorf("discard the parts of the open uploads: %w", err)
+	}
 	return s.changeRows(db, 0, func(t *transaction) {
+		// A lost entry may have fenced an intent, after which its files were deleted.
+		intents := t.makeKey(tableIntents)
+		t.deleteRange(intents, intents.computeEnd())
 		// An upgrade may lower a horizon of Revision0. The search after an earlier recovery may not have ended.
 		if (t.state.RecoveryUnixMs == 0) && (t.getRevision() > protocol.Revision0) {
 			t.state.RecoveryHorizonUnixMs = t.state.HorizonUnixMs
@@ -36,6 +46,49 @@ func (s *Shard) RecordRecovery(db *pebble.DB, buckets []*protocol.Bucket, nowUni
 		t.state.FormatVersion = max(t.state.FormatVersion, protocol.Revision2+1)
 		t.saveState()
 	})
+}
+
+// discardUploadedParts releases the stripes of every open upload, since a lost entry may have deleted their fragments.
+func (s *Shard) discardUploadedParts(db *pebble.DB) error {
+	for startKey := s.keyPrefix.makeKey(tableUploads); startKey != nil; {
+		err := s.changeRows(db, 0, func(t *transaction) { startKey = t.discardNextUpload(startKey) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// discardNextUpload aborts the first upload from startKey on or, if it is multipart, closes all its parts.
+// It returns the key at which to continue, or nil if there is no such upload.
+func (t *transaction) discardNextUpload(startKey rowKey) (nextKey rowKey) {
+	// The cursor of the release queue has passed only the rows up to the last tick's index.
+	t.index = t.state.TickIndex + 1
+	for key, value := range t.scanRange(startKey, t.makeKey(tableUploads).computeEnd()) {
+		upload := &row.Upload{}
+		if !t.decodeRow(key, value, upload) {
+			return nil
+		}
+		bucketID := protocol.BucketID(binary.BigEndian.Uint32(t.trimTable(key)))
+		if upload.Upload.IsMultipart {
+			t.closeAllParts(upload)
+			t.saveUpload(bucketID, upload)
+		} else {
+			t.abortUpload(bucketID, upload)
+		}
+		return rowKey(slices.Clone(key)).addByte(0)
+	}
+	return nil
+}
+
+// closeAllParts records no part numbers, so that a repeated FinishPart fails too. The caller saves upload.
+func (t *transaction) closeAllParts(upload *row.Upload) {
+	parts := t.makeContentKey(upload.ContentId, sectionParts)
+	for key := range t.scanPrefix(parts) {
+		t.closePart(upload, key[len(parts):], &row.Part{})
+	}
+	numbers := t.makeContentKey(upload.ContentId, sectionPartNumbers)
+	t.deleteRange(numbers, numbers.computeEnd())
 }
 
 // mayHaveLostOutcome reports whether a write without a recorded outcome may have been decided by a lost entry.

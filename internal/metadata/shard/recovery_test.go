@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,42 @@ func TestRecoveredShardRefusesEarlierAttemptsOfClients(t *testing.T) {
 	r.requireRefusal(protocol.Code_ATTEMPT_EXPIRED, put)
 	r.requireOutcome(protocol.OutcomeKind_OUTCOME_KIND_COMMITTED, r.restagePut(put))
 	r.requireSuccess(lostMove)
+}
+
+// A lost entry may have aborted the upload or replaced the part, and deleted their fragments.
+func TestRecoveredShardDiscardsUploadedParts(t *testing.T) {
+	r := newReplica(t)
+	// The release of this upload advances the queue's cursor.
+	r.requireSuccess(newCommand("key", &protocol.AbortUpload{UploadId: r.createUpload("key", true)}))
+	putID := r.createUpload("key", false)
+	putPart, putStripes := r.uploadPart(putID, 1, 2)
+	multipartID := r.createUpload("key", true)
+	finished, finishedStripes := r.uploadPart(multipartID, 1, 2)
+	unfinished, unfinishedStripes := r.attachPart(multipartID, 2, 1)
+	r.recordRecovery()
+	r.recordRecovery()
+
+	r.requireRefusal(protocol.Code_UPLOAD_NOT_FOUND, r.newCompletion("key", putID, putPart))
+	r.requireRefusal(protocol.Code_INVALID_PART, newFinishPart("key", multipartID, finished))
+	r.requireRefusal(protocol.Code_INVALID_PART, newFinishPart("key", multipartID, unfinished))
+	r.requireRefusal(protocol.Code_INVALID_PART, r.newCompletion("key", multipartID, finished))
+	repeated, repeatedStripes := r.uploadPart(multipartID, 1, 2)
+	r.requireOutcome(kindCommitted, r.newCompletion("key", multipartID, repeated))
+
+	r.advanceTime(pastRetentionMs)
+	discardedStripes := slices.Concat(putStripes, finishedStripes, unfinishedStripes)
+	require.ElementsMatch(t, listCopies(discardedStripes...), r.drainDeletes())
+	r.requireVerdict(verdictKeep, repeatedStripes...)
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	r.requireNoLeak()
+}
+
+func TestRecoveredShardAbortsIntents(t *testing.T) {
+	r := newReplica(t)
+	intentIndex := r.openIntent()
+	r.recordRecovery()
+	r.requireOutcome(kindFailed, r.newManifestPut(intentIndex))
+	r.requireOutcome(kindCommitted, r.newManifestPut(r.openIntent()))
 }
 
 func TestRecoveredShardResolvesOnlyLaterWritesAsAborted(t *testing.T) {

@@ -1,0 +1,43 @@
+package metadata_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+// The copy has a run, of which one file was deleted and reclaimed later.
+func TestPublishRewritesFileThatARecoveryLeftUnreadable(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		for _, name := range []string{"intact.bam", "reclaimed.bam"} {
+			content := testutil.GenerateBytes(stripedSize)
+			f.contents["42/"+name] = content
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
+		}
+		publishRun := func() (transferredCount int) {
+			run, err := f.store.Publish(t.Context(), directory, bucketName, "42", client.PublishOptions{})
+			require.NoError(t, err)
+			return run.TransferredCount
+		}
+		publishRun()
+		source := f.copyMetadata()
+		_, err := f.store.Delete(t.Context(), bucketName, "42/reclaimed.bam", client.DeleteOptions{})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		f.restoreMetadata(source)
+		f.WaitUntilReady()
+		_, err = f.readObject(t.Context(), "42/reclaimed.bam")
+		require.ErrorIs(t, err, client.ErrUnreadable)
+
+		require.Equal(t, 1, publishRun())
+		f.requireContents()
+		require.Zero(t, publishRun())
+	})
+}
