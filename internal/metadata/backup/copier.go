@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -102,6 +103,11 @@ func (c *groupCopier) updateCopy(ctx context.Context) error {
 	}
 	// Even without a base, this request keeps a group that has no leader from occupying a snapshot slot.
 	extended, err := c.readLog(ctx, base)
+	// An append fails too if the last block of the log is unreadable.
+	if errors.Is(classifyFileError(err), ErrCorrupt) {
+		c.markDamaged(base.Group, err)
+		return errNeedsSnapshot
+	}
 	if err != nil {
 		return err
 	}
@@ -133,7 +139,7 @@ func (c *groupCopier) reportCurrentCopy(ctx context.Context) error {
 }
 
 // reportCopy tells a shard the time of its durable copy. With ShouldFollow, the shard then keeps the log after
-// followed, and the fragments that followed refers to.
+// followed, and the fragments that followed and the durable copy refer to.
 func (c *groupCopier) reportCopy(ctx context.Context, followed groupCopy) error {
 	if c.groupID == protocol.ControlGroupID {
 		return nil
@@ -142,7 +148,19 @@ func (c *groupCopier) reportCopy(ctx context.Context, followed groupCopy) error 
 	groups := c.directory.newReader().Groups
 	request.UnixMs = max(min(groups[c.groupID].Time.UnixMilli(), groups[protocol.ControlGroupID].Time.UnixMilli()), 0)
 	if c.ShouldFollow {
+		followed.ShardTimeMs = computeHeldShardTimeMs(groups[c.groupID], followed.Group)
 		request.Followed = followed.getPoint()
 	}
 	return c.callLeader(ctx, rpc.Request{Method: protocol.Method_REPORT_BACKUP, Message: request})
+}
+
+// computeHeldShardTimeMs returns the shard time from which the shard must keep its garbage. An unfinished copy takes
+// over from the durable one only once the shard has ceased to wait for that.
+func computeHeldShardTimeMs(durable, followed Group) uint64 {
+	isAwaited := (durable.ShardTimeMs != 0) && (durable.RecoveryEpoch == followed.RecoveryEpoch) &&
+		(followed.ShardTimeMs < durable.ShardTimeMs+shard.MaxBackupLagMs)
+	if isAwaited {
+		return min(durable.ShardTimeMs, followed.ShardTimeMs)
+	}
+	return followed.ShardTimeMs
 }

@@ -88,11 +88,14 @@ func (d *directory) prepare() error {
 	return d.fileSystem.RestrictDirectory(d.path)
 }
 
+// loadManifest needs no free space if the manifest exists, because the unlisted files may have filled the disk.
 func (d *directory) loadManifest(identity Manifest) (err error) {
 	d.manifest, err = readManifest(d.fileSystem, d.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		d.manifest = identity
-	} else if err != nil {
+		return writeManifest(d.fileSystem, d.path, d.manifest)
+	}
+	if err != nil {
 		return err
 	}
 	if (d.manifest.ClusterID != identity.ClusterID) || (d.manifest.GenesisID != identity.GenesisID) {
@@ -100,7 +103,7 @@ func (d *directory) loadManifest(identity Manifest) (err error) {
 			d.path, d.manifest.ClusterID, d.manifest.GenesisID, identity.ClusterID, identity.GenesisID)
 	}
 	// A killed backup may have left a manifest whose rename is not durable, and files are removed on its authority.
-	return writeManifest(d.fileSystem, d.path, d.manifest)
+	return filesystem.SyncDirectory(d.fileSystem, d.path)
 }
 
 // removeUnlistedFiles removes the unfinished and the replaced copies that an interrupted backup has left.
@@ -152,7 +155,7 @@ func (d *directory) openRecordWriter(file File) (*recordWriter, error) {
 	return &recordWriter{output: output, File: file}, err
 }
 
-// checkSizes returns ErrCorrupt if a file of the group is missing or truncated.
+// checkSizes returns ErrCorrupt if a file of the group is missing, truncated or unreadable.
 func (d *directory) checkSizes(group Group) error {
 	for _, file := range []File{group.Snapshot, group.Log} {
 		info, err := d.fileSystem.Stat(d.getPath(file.Name))
@@ -160,7 +163,7 @@ func (d *directory) checkSizes(group Group) error {
 			return fmt.Errorf("%w: %s is missing or truncated", ErrCorrupt, file.Name)
 		}
 		if err != nil {
-			return err
+			return classifyFileError(err)
 		}
 	}
 	return nil

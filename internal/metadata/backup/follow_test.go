@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -123,6 +125,46 @@ func TestFragmentsOutliveAShortReadLeaseUntilTheBackupHasMovedOnOrExpired(t *tes
 		time.Sleep(90 * time.Second)
 		storedCount, _ := f.countFragments()
 		require.Zero(t, storedCount, "a stopped backup must not keep garbage")
+	})
+}
+
+func TestUnfinishedSnapshotReleasesNoFragmentOfTheDurableCopy(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.Settings.ReadLease.Duration = time.Second
+		options.Settings.ShardCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		// The inline objects give the snapshot several chunks.
+		f.putObjects(200, inlineSize)
+		clear(f.versions)
+		f.putObjects(8, stripedSize)
+		follower := f.startFollower()
+		time.Sleep(catchUpTime)
+		require.ErrorIs(t, follower.stop(), context.Canceled)
+		f.putObjects(8, stripedSize)
+		time.Sleep(5 * time.Second)
+
+		// The next follower takes the log for damaged, and the disk is full before the end of its snapshot.
+		durable := f.openBackup().Groups[0]
+		var snapshotWriteCount atomic.Int64
+		f.fileSystem.SetFaultHook(func(operation filesystem.Operation, name string) error {
+			switch {
+			case operation != filesystem.OperationWrite:
+			case strings.HasSuffix(name, durable.Log.Name):
+				return syscall.EIO
+			case strings.HasSuffix(name, ".snapshot") && (snapshotWriteCount.Add(1) > 2):
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		follower = f.startFollower()
+		time.Sleep(30 * time.Second)
+		require.ErrorIs(t, follower.stop(), syscall.ENOSPC)
+
+		require.Equal(t, durable, f.openBackup().Groups[0])
+		storedCount, missingCount := f.countFragments()
+		require.Positive(t, storedCount)
+		require.Zero(t, missingCount)
 	})
 }
 

@@ -18,7 +18,7 @@ const (
 	manifestFileName = "backup.json"
 )
 
-// ErrCorrupt marks the error for a file of a backup that is damaged or truncated.
+// ErrCorrupt marks the error for a file of a backup that is damaged, truncated or unreadable.
 var ErrCorrupt = errors.New("the backup is corrupt")
 
 // Manifest lists the contents of a backup directory.
@@ -41,8 +41,10 @@ type Group struct {
 	Time time.Time `json:"time"`
 	// RecoveryEpoch is the Recovery.epoch of the group that was copied, or 0. Indexes compare only within one.
 	RecoveryEpoch uint64 `json:"recovery_epoch,string"`
-	Snapshot      File   `json:"snapshot"`
-	Log           File   `json:"log"`
+	// ShardTimeMs is BackupPoint.shard_time_ms. It is 0 in a manifest of v0.3.0.
+	ShardTimeMs uint64 `json:"shard_time_ms,omitzero"`
+	Snapshot    File   `json:"snapshot"`
+	Log         File   `json:"log"`
 }
 
 // File describes the committed prefix of a record file.

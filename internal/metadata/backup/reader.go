@@ -50,7 +50,7 @@ func (r *Reader) openGroup(groupID protocol.GroupID) (groupFiles, error) {
 	for {
 		files, openErr := r.openFiles(group)
 		if !errors.Is(openErr, fs.ErrNotExist) {
-			return files, openErr
+			return files, classifyFileError(openErr)
 		}
 		latest, err := readManifest(r.fileSystem, r.directory)
 		successor, exists := latest.Groups[groupID]

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,15 @@ const (
 	maxRecordBytes = 64 << 20
 )
 
+// classifyFileError adds ErrCorrupt to the errors by which a disk or a file system reports damage. err may be nil.
+func classifyFileError(err error) error {
+	// ext4 and XFS report a wrong checksum of their metadata as EBADMSG.
+	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
+
 // readRecords passes the verified payloads in the committed prefix of a file to consume, which must not retain them.
 func readRecords(ctx context.Context, source io.Reader, file File, consume func(payload []byte) error) error {
 	var payload []byte
@@ -28,6 +38,7 @@ func readRecords(ctx context.Context, source io.Reader, file File, consume func(
 	for offset < file.SizeBytes {
 		var err error
 		payload, checksum, err = readRecord(source, payload, checksum)
+		err = classifyFileError(err)
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			err = fmt.Errorf("%w: the record is truncated", ErrCorrupt)
 		}

@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"context"
 	"io/fs"
 	"maps"
 	"math"
@@ -152,6 +153,52 @@ func TestFullDiskKeepsTheEarlierBackup(t *testing.T) {
 		f.fileSystem.SetCapacity(1 << 30)
 		require.NoError(t, f.runBackup())
 		f.requireCurrentBackup()
+	})
+}
+
+func TestBackupResumesOnADiskThatItsUnlistedFilesHaveFilled(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.runBackup())
+		f.putObjects(8, inlineSize)
+		unfinishedPath := path.Join(directory, "shard-0000-0123456789abcdef.snapshot")
+		require.NoError(t, filesystem.ReplaceFile(f.fileSystem, unfinishedPath, make([]byte, 1<<20)))
+		f.fileSystem.SetCapacity(f.fileSystem.GetAllocatedBytes("/"))
+
+		require.NoError(t, f.runBackup())
+
+		f.requireCurrentBackup()
+		f.requireNoUnlistedFiles()
+	})
+}
+
+func TestUnreadableFileIsReplaced(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects(8, stripedSize)
+		require.NoError(t, f.runBackup())
+		failAccess := func(failingOperation filesystem.Operation, file backup.File) {
+			f.fileSystem.SetFaultHook(func(operation filesystem.Operation, name string) error {
+				if (operation == failingOperation) && (path.Base(name) == file.Name) {
+					return syscall.EIO
+				}
+				return nil
+			})
+		}
+
+		failAccess(filesystem.OperationRead, f.openBackup().Groups[1].Snapshot)
+		require.ErrorIs(t, f.verifyBackup(), backup.ErrCorrupt)
+		require.NoError(t, f.runBackup())
+		f.requireCurrentBackup()
+
+		for _, operation := range []filesystem.Operation{filesystem.OperationRead, filesystem.OperationWrite} {
+			f.putObjects(8, stripedSize)
+			require.NoError(t, f.runBackup())
+			failAccess(operation, f.openBackup().Groups[1].Log)
+			f.putObjects(8, stripedSize)
+			follower := f.startFollower()
+			time.Sleep(2 * catchUpTime)
+			require.ErrorIs(t, follower.stop(), context.Canceled)
+			f.requireCurrentBackup()
+		}
 	})
 }
 

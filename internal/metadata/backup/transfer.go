@@ -20,8 +20,6 @@ var (
 // groupCopy is a copy whose files are synced. The zero value stands for no copy.
 type groupCopy struct {
 	Group
-	// shardTimeMs is BackupPoint.shard_time_ms, or 0 if that is unknown.
-	shardTimeMs uint64
 }
 
 func (g *groupCopy) exists() bool { return g.Snapshot.Name != "" }
@@ -30,7 +28,7 @@ func (g *groupCopy) getPoint() *protocol.BackupPoint {
 	if !g.exists() {
 		return nil
 	}
-	return &protocol.BackupPoint{Index: g.Index, RecoveryEpoch: g.RecoveryEpoch, ShardTimeMs: g.shardTimeMs}
+	return &protocol.BackupPoint{Index: g.Index, RecoveryEpoch: g.RecoveryEpoch, ShardTimeMs: g.ShardTimeMs}
 }
 
 func (g *groupCopy) setPoint(point *protocol.BackupPoint) {
@@ -38,7 +36,7 @@ func (g *groupCopy) setPoint(point *protocol.BackupPoint) {
 	g.Term = point.GetTerm()
 	g.RecoveryEpoch = point.GetRecoveryEpoch()
 	g.Time = time.UnixMilli(point.GetUnixMs()).UTC()
-	g.shardTimeMs = point.GetShardTimeMs()
+	g.ShardTimeMs = point.GetShardTimeMs()
 }
 
 func (c *groupCopier) callLeader(ctx context.Context, request rpc.Request) error {
