@@ -200,7 +200,7 @@ func (d *download) fetchFile(
 	if !errors.Is(currentErr, ErrVersionChanged) {
 		return currentErr
 	}
-	versionID, err := d.client.findRetainedFile(ctx, d.bucket, key, file)
+	versionID, err := d.client.findRetainedFile(ctx, d.bucket, key, file, true)
 	if versionID == 0 {
 		return cmp.Or(err, currentErr)
 	}

@@ -21,6 +21,8 @@ type Condition struct {
 	// These are the conditions of package runfence. renewalIndex applies only with checksRenewal.
 	intentIndex, renewalIndex uint64
 	checksRenewal             bool
+	// keepsHistory fails a Delete or an Undelete that would destroy a version.
+	keepsHistory bool
 }
 
 func (c Condition) encode() *protocol.Condition {
@@ -29,7 +31,7 @@ func (c Condition) encode() *protocol.Condition {
 	}
 	condition := &protocol.Condition{
 		IfAbsent: c.IfAbsent, IfVersion: c.IfVersion, IfExists: c.IfExists, IfEtag: c.IfETag, IfNotEtag: c.IfNotETag,
-		IfIntentIndex: c.intentIndex,
+		IfIntentIndex: c.intentIndex, IfHistoryKept: c.keepsHistory,
 	}
 	if c.checksRenewal {
 		condition.IfRenewalIndex = new(c.renewalIndex)

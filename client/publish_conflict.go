@@ -139,7 +139,9 @@ func (p *publication) checkOtherRuns(ctx context.Context) error {
 			files, isRead := filesByDirectory[directory]
 			var err error
 			if !isRead {
-				files, err = p.readOtherRun(ctx, manifestKey)
+				var run RunInfo
+				run, err = p.client.readRunIfPresent(ctx, p.bucket, manifestKey)
+				files = run.Manifest.Files
 				filesByDirectory[directory] = files
 			}
 			_, isListed := findFile(files, key[len(directory):])
@@ -154,17 +156,4 @@ func (p *publication) checkOtherRuns(ctx context.Context) error {
 		}
 	}
 	return nil
-}
-
-// readOtherRun is readListedFiles, but needs no read grant on an absent key.
-func (p *publication) readOtherRun(ctx context.Context, manifestKey string) ([]ManifestFile, error) {
-	files, readErr := p.client.readListedFiles(ctx, p.bucket, manifestKey)
-	if !errors.Is(readErr, ErrPermissionDenied) || !p.client.supportsRunFence() {
-		return files, readErr
-	}
-	fence, err := p.client.fenceManifest(ctx, p.bucket, manifestKey, true)
-	if fence.GetVersion() == 0 {
-		return nil, err
-	}
-	return nil, readErr
 }

@@ -30,6 +30,9 @@ const (
 var errCommitInterrupted = fmt.Errorf("%w: objects of the run were being deleted during each of %d tries to "+
 	"commit its manifest; repeat the command once the removal has ended", ErrUnavailable, maxIntentCount)
 
+// errRunUnknown accompanies an ErrPermissionDenied for a manifest key that may also be absent.
+var errRunUnknown = errors.New("the access key cannot check whether that manifest exists")
+
 // supportsRunFence requires that a bucket has been resolved.
 func (c *Client) supportsRunFence() bool { return c.getSettings().Revision >= protocol.Revision3 }
 
@@ -135,21 +138,47 @@ func newUnchangedCondition(object runfence.Object) Condition {
 // readListedFiles returns the files of the manifest at key, sorted by path.
 // There are none if the key is absent, or holds another program's file of that name.
 func (c *Client) readListedFiles(ctx context.Context, bucket, key string) ([]ManifestFile, error) {
+	run, err := c.readCurrentRun(ctx, bucket, key)
+	return run.Manifest.Files, err
+}
+
+// readCurrentRun is readListedFiles for the whole run, which is zero if key holds no manifest.
+func (c *Client) readCurrentRun(ctx context.Context, bucket, key string) (RunInfo, error) {
 	run, err := c.readManifestVersion(ctx, bucket, key, 0)
 	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidManifest) {
-		return nil, nil
+		return RunInfo{}, nil
 	}
 	run.Manifest.sortEntries()
-	return run.Manifest.Files, err
+	return run, err
+}
+
+// readRunIfPresent is readCurrentRun, but needs no read grant on an absent key, given a create grant below it.
+func (c *Client) readRunIfPresent(ctx context.Context, bucket, key string) (RunInfo, error) {
+	run, readErr := c.readCurrentRun(ctx, bucket, key)
+	if !errors.Is(readErr, ErrPermissionDenied) {
+		return run, readErr
+	}
+	if !c.supportsRunFence() {
+		return RunInfo{}, fmt.Errorf("%w before every metadata server runs v0.4.0: %w", errRunUnknown, readErr)
+	}
+	fence, err := c.fenceManifest(ctx, bucket, key, true)
+	switch {
+	case errors.Is(err, ErrPermissionDenied):
+		return RunInfo{}, fmt.Errorf("%w: %w", errRunUnknown, err)
+	case fence.GetVersion() == 0:
+		return RunInfo{}, err
+	}
+	return RunInfo{}, readErr
 }
 
 // getManifestDirectory returns the prefix of the keys that the manifest at key lists.
 func getManifestDirectory(key string) string { return key[:len(key)-len(ManifestName)] }
 
+func compareFilePath(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
+
 // findFile searches files, which are sorted by path.
 func findFile(files []ManifestFile, path string) (_ ManifestFile, isFound bool) {
-	comparePath := func(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
-	index, isFound := slices.BinarySearchFunc(files, path, comparePath)
+	index, isFound := slices.BinarySearchFunc(files, path, compareFilePath)
 	if !isFound {
 		return ManifestFile{}, false
 	}

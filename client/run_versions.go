@@ -31,7 +31,10 @@ func (c *Client) selectFileVersion(
 }
 
 // findRetainedFile returns the ID of a retained version of key with the expected content, or 0.
-func (c *Client) findRetainedFile(ctx context.Context, bucket, key string, expected ManifestFile) (VersionID, error) {
+// trustsLast is as in selectFileVersion, for a caller that verifies what it reads.
+func (c *Client) findRetainedFile(
+	ctx context.Context, bucket, key string, expected ManifestFile, trustsLast bool,
+) (VersionID, error) {
 	var candidates []VersionEntry
 	for entry, err := range c.ListKeyVersions(ctx, bucket, key, MaxPageSize) {
 		if err != nil {
@@ -41,8 +44,7 @@ func (c *Client) findRetainedFile(ctx context.Context, bucket, key string, expec
 			candidates = append(candidates, entry)
 		}
 	}
-	// The download verifies what it reads.
-	selected, err := c.selectFileVersion(ctx, candidates, expected, true)
+	selected, err := c.selectFileVersion(ctx, candidates, expected, trustsLast)
 	if (selected == nil) || (err != nil) {
 		return 0, err
 	}

@@ -24,6 +24,12 @@ type keyVersion struct {
 	version uint64
 }
 
+// multipartContent identifies the content of a multipart version by its stored checksum.
+type multipartContent struct {
+	key      string
+	checksum Checksum
+}
+
 // countCommitSlots returns the concurrency of one manifest's commit. All commits share deleteConcurrency.
 func countCommitSlots(manifest ObjectInfo) int64 {
 	return min(1+manifest.Size/manifestBytesPerSlot, deleteConcurrency)
@@ -49,7 +55,7 @@ func (r *prefixRestoration) restoreManifest(
 	if (err != nil) && !errors.Is(err, ErrInvalidManifest) {
 		return err
 	}
-	if (err != nil) || (!isRun && (run.ManifestInfo.SystemMetadata["Content-Type"] != manifestContentType)) {
+	if (err != nil) || (!isRun && !hasManifestContentType(run.ManifestInfo)) {
 		_, err = r.client.Undelete(ctx, r.bucket, key, UndeleteOptions{Condition: condition, VersionID: versionID})
 		return err
 	}
@@ -100,7 +106,7 @@ func (r *prefixRestoration) renewFile(ctx context.Context, key string, file Mani
 
 // restoreDeletedFile also succeeds if the key is no longer absent.
 func (r *prefixRestoration) restoreDeletedFile(ctx context.Context, key string, file ManifestFile) error {
-	versionID, err := r.client.findRetainedFile(ctx, r.bucket, key, file)
+	versionID, err := r.client.findRetainedFile(ctx, r.bucket, key, file, false)
 	condition := Condition{IfAbsent: true}
 	switch {
 	case err != nil:
@@ -117,11 +123,19 @@ func (r *prefixRestoration) restoreDeletedFile(ctx context.Context, key string, 
 	return err
 }
 
+// isKnownToHoldFile reports, without a read, whether a version has the content of file.
+// For a multipart version, that is known only if the key's plan has read it.
+func (r *prefixRestoration) isKnownToHoldFile(info ObjectInfo, file ManifestFile) bool {
+	if info.PartCount == 0 {
+		return haveSameBytes(ManifestFile{Size: info.Size, Checksum: info.Checksum}, file)
+	}
+	checksum, _ := r.multipartChecksums.Load(multipartContent{info.Key, info.Checksum})
+	return (info.Size == file.Size) && (checksum == file.Checksum)
+}
+
 // checkContent fails unless a current version has the content of file.
-// It reads a multipart version only if that is not the one that the key's plan has selected.
 func (r *prefixRestoration) checkContent(ctx context.Context, info ObjectInfo, file ManifestFile) error {
-	selectedChecksum, _ := r.multipartChecksums.Load(info.Key)
-	if (info.PartCount > 0) && (selectedChecksum == info.Checksum) && (info.Size == file.Size) {
+	if r.isKnownToHoldFile(info, file) {
 		return nil
 	}
 	stored, err := r.client.describeObject(ctx, file, info)
@@ -136,10 +150,7 @@ func (r *prefixRestoration) checkContent(ctx context.Context, info ObjectInfo, f
 func (r *prefixRestoration) fenceReplacement(
 	ctx context.Context, current ListEntry, selected *VersionEntry,
 ) (Condition, error) {
-	err := r.client.checkRetainable(current.ObjectInfo)
-	if err == nil {
-		err = r.client.checkRunFenceSupport(ctx)
-	}
+	err := r.client.checkRunFenceSupport(ctx)
 	if err != nil {
 		return Condition{}, err
 	}
@@ -155,7 +166,7 @@ func (r *prefixRestoration) fenceReplacement(
 			}
 			files, err := r.readCurrentFiles(ctx, manifest)
 			file, isListed := findFile(files, current.Key[len(getManifestDirectory(manifest.Key)):])
-			if isListed && ((selected == nil) || !selected.mayHoldFile(file)) {
+			if isListed && ((selected == nil) || !r.isKnownToHoldFile(selected.ObjectInfo, file)) {
 				return runfence.KeepRun, nil
 			}
 			return runfence.IgnoreManifest, err
@@ -167,7 +178,9 @@ func (r *prefixRestoration) fenceReplacement(
 	}
 	object := newObservedObject(current)
 	_, err = deleter.FenceObjects(ctx, []runfence.Object{object})
-	return newUnchangedCondition(object), errors.Join(err, keptErr)
+	condition := newUnchangedCondition(object)
+	condition.keepsHistory = true
+	return condition, errors.Join(err, keptErr)
 }
 
 // readCurrentFiles is readListedFiles, once for each version of a manifest.

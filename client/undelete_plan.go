@@ -1,26 +1,24 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"iter"
+	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
-var errManifestsDisagree = errors.New("the manifest of an enclosing run describes other content")
+var errManifestsDisagree = fmt.Errorf("%w: the manifests of two runs describe different content", ErrPreconditionFailed)
 
 // runStatus is shared by the plans of one run's keys.
 type runStatus struct {
 	manifestVersionID VersionID
 	publishedAt       time.Time
 	// isPublished means that the manifest is already current.
-	isPublished  bool
+	isPublished bool
+	// isExcluded means that the run conflicts with a current one, and so requires and restores nothing.
+	isExcluded   bool
 	isIncomplete atomic.Bool
 }
 
@@ -52,6 +50,10 @@ type keyRestoration struct {
 	minRetiredAt time.Time
 	// describedRun is set if the key is a run's manifest.
 	describedRun *runStatus
+	// isExcluded means that the key is a file or the manifest of an excluded run. Another run may still require it.
+	isExcluded bool
+	// hasRetainedNull means that a version with NullVersionID is retained.
+	hasRetainedNull bool
 }
 
 // planRestorations passes the plan of each key below the prefix to emit.
@@ -63,7 +65,10 @@ func (r *prefixRestoration) planRestorations(ctx context.Context, emit func(*key
 	if err != nil {
 		return err
 	}
-	var runs []plannedRun
+	runs, err := r.openEnclosingRuns(ctx)
+	if err != nil {
+		return err
+	}
 	var plan *keyRestoration
 	for entry, err := range entries {
 		if err != nil {
@@ -74,7 +79,7 @@ func (r *prefixRestoration) planRestorations(ctx context.Context, emit func(*key
 			plan = nil
 		}
 		if plan == nil {
-			runs, err = r.client.openRuns(ctx, closeRuns(runs, entry.Key, emit), manifests, entry.Key)
+			runs, err = r.openRuns(ctx, closeRuns(runs, entry.Key, emit), manifests, entry.Key)
 			if err != nil {
 				return err
 			}
@@ -103,84 +108,32 @@ func closeRuns(runs []plannedRun, key string, emit func(*keyRestoration)) []plan
 // emitMissingFiles emits a plan without candidates for each file whose key has no version at all.
 func (r plannedRun) emitMissingFiles(emit func(*keyRestoration)) {
 	for index, file := range r.files {
-		if !r.hasHistory[index] {
+		if !r.hasHistory[index] && !r.isExcluded {
 			requirement := fileRequirement{runStatus: r.runStatus, file: file}
 			emit(&keyRestoration{key: r.prefix + file.Path, requirements: []fileRequirement{requirement}})
 		}
 	}
 }
 
-// findManifests returns the selected or else the newest version of each manifest, by the prefix of its run.
-func (r *prefixRestoration) findManifests(
-	ctx context.Context, entries iter.Seq2[VersionEntry, error],
-) (map[string]VersionEntry, error) {
-	manifests := map[string]VersionEntry{}
-	if r.options.ManifestVersionID != 0 {
-		run, err := r.client.readManifestVersion(ctx, r.bucket, r.prefix+ManifestName, r.options.ManifestVersionID)
-		if err != nil {
-			return nil, err
-		}
-		manifests[r.prefix] = VersionEntry{ListEntry: ListEntry{ObjectInfo: run.ManifestInfo}}
-	}
-	for entry, err := range entries {
-		if err != nil {
-			return nil, err
-		}
-		prefix := strings.TrimSuffix(entry.Key, ManifestName)
-		_, isKnown := manifests[prefix]
-		if runfence.IsManifestKey(entry.Key) && !entry.IsDeleteMarker && !isKnown {
-			manifests[prefix] = entry
-		}
-	}
-	return manifests, nil
-}
-
-// openRuns appends to runs the further ones that contain key, outermost first.
-// It removes the manifests that it has read from unread.
-func (c *Client) openRuns(
-	ctx context.Context, runs []plannedRun, unread map[string]VersionEntry, key string,
-) ([]plannedRun, error) {
-	prefixLength := 0
-	for element := range strings.SplitAfterSeq(key, "/") {
-		prefix := key[:prefixLength]
-		prefixLength += len(element)
-		manifest, isUnread := unread[prefix]
-		delete(unread, prefix)
-		if !isUnread || !newKeyRestoration(manifest.Key, runs).acceptsVersion(manifest) {
-			continue
-		}
-		run, err := c.readManifestVersion(ctx, manifest.Bucket, manifest.Key, manifest.VersionID)
-		// Other programs write files of that name too.
-		if errors.Is(err, ErrInvalidManifest) {
-			continue
-		}
-		if err != nil {
-			return nil, err
-		}
-		run.Manifest.sortEntries()
-		runs = append(runs, plannedRun{
-			runStatus: &runStatus{
-				manifestVersionID: manifest.VersionID, publishedAt: manifest.ModifiedAt, isPublished: manifest.IsLatest,
-			},
-			prefix: prefix, files: run.Manifest.Files, hasHistory: make([]bool, len(run.Manifest.Files)),
-		})
-	}
-	return runs, nil
-}
-
 // newKeyRestoration requires a key that the listing contains, and records that in runs.
 func newKeyRestoration(key string, runs []plannedRun) *keyRestoration {
 	plan := &keyRestoration{key: key}
-	comparePath := func(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
 	for _, run := range runs {
 		path := key[len(run.prefix):]
 		if path == ManifestName {
-			plan.describedRun = run.runStatus
+			plan.isExcluded = run.isExcluded
+			if !run.isExcluded {
+				plan.describedRun = run.runStatus
+			}
 			continue
 		}
 		plan.minRetiredAt = run.publishedAt
-		index, isListed := slices.BinarySearchFunc(run.files, path, comparePath)
-		if isListed {
+		index, isListed := slices.BinarySearchFunc(run.files, path, compareFilePath)
+		switch {
+		case !isListed:
+		case run.isExcluded:
+			plan.isExcluded = true
+		default:
 			run.hasHistory[index] = true
 			requirement := fileRequirement{runStatus: run.runStatus, file: run.files[index]}
 			plan.requirements = append(plan.requirements, requirement)
@@ -196,13 +149,17 @@ func (p *keyRestoration) acceptsVersion(entry VersionEntry) bool {
 	if p.describedRun != nil {
 		return entry.VersionID == p.describedRun.manifestVersionID
 	}
-	return !entry.IsDeleteMarker && (entry.IsLatest || !entry.RetiredAt.Before(p.minRetiredAt))
+	isRestorable := !p.isExcluded && !entry.RetiredAt.Before(p.minRetiredAt)
+	return !entry.IsDeleteMarker && (entry.IsLatest || isRestorable)
 }
 
 // addEntry receives the key's history, newest first.
 func (p *keyRestoration) addEntry(entry VersionEntry) {
 	if entry.IsLatest && !entry.IsDeleteMarker {
 		p.current = &entry
+	}
+	if !entry.IsLatest && !entry.IsDeleteMarker && (entry.VersionID == NullVersionID) {
+		p.hasRetainedNull = true
 	}
 	lastIndex := len(p.candidates) - 1
 	isDecided := (lastIndex >= 0) && ((len(p.requirements) == 0) || (p.candidates[lastIndex].PartCount == 0))
@@ -213,20 +170,14 @@ func (p *keyRestoration) addEntry(entry VersionEntry) {
 
 // selectVersion returns the version that the key should have, or nil if it should stay deleted or on an error.
 func (p *keyRestoration) selectVersion(ctx context.Context, c *Client) (*VersionEntry, error) {
-	var expected ManifestFile
-	trustsLast := true
-	if (len(p.requirements) > 0) && (len(p.candidates) > 0) {
-		requirement := p.requirements[0]
-		expected = requirement.file
-		// A version that is newer than the manifest may have replaced a file that is no longer retained.
-		last := p.candidates[len(p.candidates)-1]
-		trustsLast = !last.ModifiedAt.After(requirement.publishedAt) || (last.IsLatest && requirement.isPublished)
+	if len(p.requirements) == 0 {
+		return c.selectFileVersion(ctx, p.candidates, ManifestFile{}, true)
 	}
-	selected, err := c.selectFileVersion(ctx, p.candidates, expected, trustsLast)
-	if err != nil {
+	selected, err := c.selectFileVersion(ctx, p.candidates, p.requirements[0].file, false)
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if (selected == nil) && (len(p.requirements) > 0) {
+	case selected == nil:
 		return nil, errContentNotRetained
 	}
 	return selected, nil
@@ -238,13 +189,21 @@ func (p *keyRestoration) markRunsIncomplete() {
 	}
 }
 
-// checkInnerRuns marks the runs as incomplete that need other content than the outermost one, which got selected.
-func (p *keyRestoration) checkInnerRuns(selected VersionEntry) (err error) {
+// checkInnerRuns marks the runs as incomplete that need other content than the outermost one, which takes precedence.
+// It fails if one of them is current.
+func (p *keyRestoration) checkInnerRuns() (hasDisagreement bool, _ error) {
 	for _, requirement := range p.requirements {
-		if !selected.mayHoldFile(requirement.file) {
-			requirement.isIncomplete.Store(true)
-			err = errManifestsDisagree
+		if haveSameBytes(requirement.file, p.requirements[0].file) {
+			continue
 		}
+		if requirement.isPublished {
+			return true, errManifestsDisagree
+		}
+		requirement.isIncomplete.Store(true)
+		hasDisagreement = true
 	}
-	return err
+	return hasDisagreement, nil
 }
+
+// haveSameBytes compares the entries of two manifests, whose paths are relative to different prefixes.
+func haveSameBytes(a, b ManifestFile) bool { return (a.Size == b.Size) && (a.Checksum == b.Checksum) }

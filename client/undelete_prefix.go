@@ -47,7 +47,7 @@ type prefixRestoration struct {
 
 	// commitSlots is weighted by countCommitSlots.
 	commitSlots *semaphore.Weighted
-	// multipartChecksums maps a key to the Checksum of the multipart version that its plan has selected.
+	// multipartChecksums maps the multipartContent that a plan has read to the Checksum of its bytes.
 	multipartChecksums sync.Map
 	// currentFiles is the cache of readCurrentFiles.
 	currentFiles sync.Map
@@ -62,7 +62,9 @@ type prefixRestoration struct {
 //
 // The manifests come last, so no run appears published while it lacks files. A run with a file that is no longer
 // retained gets its other files but no manifest, and the error is an ErrNotFound with a *RunError.
-// It replaces no content that a current manifest describes, and needs a read grant on the whole prefix.
+// It changes no current run, above or below the prefix, and destroys no version. It skips a run or a key for which
+// that is impossible, and reports it likewise, with ErrPreconditionFailed. It needs a read grant on the whole prefix,
+// and on each current manifest above it.
 // The call is not atomic: after an error, it returns what it has restored, and may be repeated.
 func (c *Client) UndeletePrefix(
 	ctx context.Context, bucket, prefix string, options UndeletePrefixOptions,
@@ -75,9 +77,20 @@ func (c *Client) UndeletePrefix(
 		err = r.restoreAll(ctx)
 	}
 	if err == nil {
-		err = newRunError(ErrNotFound, "these files could not be restored, and so neither their manifests", r.problems)
+		err = r.summarizeProblems()
 	}
 	return r.result, wrapError("undelete", bucket, prefix, err)
+}
+
+// summarizeProblems returns an ErrNotFound if any problem is a missing version.
+func (r *prefixRestoration) summarizeProblems() error {
+	sentinel := ErrPreconditionFailed
+	for _, problem := range r.problems {
+		if !errors.Is(problem.Err, ErrPreconditionFailed) {
+			sentinel = ErrNotFound
+		}
+	}
+	return newRunError(sentinel, "these keys could not be restored, and so neither their manifests", r.problems)
 }
 
 // deleteOtherManifest keeps a later run from appearing published while its files are replaced.
@@ -150,7 +163,11 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 		plan.markRunsIncomplete()
 		return nil
 	}
-	selected, err := plan.selectVersion(ctx, r.client)
+	hasDisagreement, err := plan.checkInnerRuns()
+	var selected *VersionEntry
+	if err == nil {
+		selected, err = plan.selectVersion(ctx, r.client)
+	}
 	if selected != nil {
 		err = r.restoreVersion(ctx, plan, selected)
 	}
@@ -164,7 +181,9 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 	case err != nil:
 		return err
 	case selected != nil:
-		r.addProblem(plan.key, plan.checkInnerRuns(*selected))
+		if hasDisagreement {
+			r.addProblem(plan.key, fmt.Errorf("%w; it has that of the enclosing run", errManifestsDisagree))
+		}
 		r.recordResult(*selected)
 	}
 	return nil
@@ -173,14 +192,14 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 // restoreVersion makes selected current, unless the key has been written since it was listed. It renews a selected
 // version that is current, since the delete of an earlier removal may be in transit, and updates its IsLatest.
 func (r *prefixRestoration) restoreVersion(ctx context.Context, plan *keyRestoration, selected *VersionEntry) error {
-	if r.options.IsDryRun {
-		return nil
+	err := r.checkReplacement(ctx, plan, selected)
+	if (err != nil) || r.options.IsDryRun {
+		return err
 	}
-	if selected.PartCount > 0 {
-		r.multipartChecksums.Store(selected.Key, selected.Checksum)
+	if (selected.PartCount > 0) && (len(plan.requirements) > 0) {
+		r.multipartChecksums.Store(multipartContent{selected.Key, selected.Checksum}, plan.requirements[0].file.Checksum)
 	}
 	condition := Condition{IfAbsent: true}
-	var err error
 	switch {
 	case selected.IsLatest:
 		selected.IsLatest, err = r.client.renewVersion(ctx, selected.ObjectInfo, false)
@@ -210,13 +229,38 @@ func (r *prefixRestoration) retireCurrent(ctx context.Context, current ListEntry
 	return err
 }
 
-// checkRetainable fails if a delete would lose a current version.
-func (c *Client) checkRetainable(current ObjectInfo) error {
+// checkReplacement fails if selected would replace the manifest of a current run, or if that would destroy a version.
+func (r *prefixRestoration) checkReplacement(ctx context.Context, plan *keyRestoration, selected *VersionEntry) error {
+	if selected.IsLatest || (plan.current == nil) {
+		return nil
+	}
+	// Outside a dry run, deleteOtherManifest has deleted the only manifest that the caller asked to replace.
+	isOtherManifest := r.options.IsDryRun && r.isSelectedManifest(plan.key)
+	if runfence.IsManifestKey(plan.key) && !isOtherManifest {
+		current, err := r.client.readCurrentRun(ctx, r.bucket, plan.key)
+		if err != nil {
+			return err
+		}
+		if (len(plan.requirements) == 0) || hasManifestContentType(current.ManifestInfo) {
+			return newManifestConflictError(plan.key)
+		}
+	}
+	needsDelete := plan.current.IsImmutable || isOtherManifest
+	return r.client.checkRetainable(plan.current.ObjectInfo, needsDelete && plan.hasRetainedNull)
+}
+
+// checkRetainable fails if a replacement would lose the current version, or a null version that a delete would replace.
+// It names the cause before any write. The shard enforces the same with its own policy; see Condition.keepsHistory.
+func (c *Client) checkRetainable(current ObjectInfo, deletesOverNull bool) error {
 	policy := c.router.View().BucketByName(current.Bucket).GetRetentionPolicy()
 	isSuspended := Versioning(policy.GetEffectiveVersioning()) == VersioningSuspended
-	if !policy.RetainsVersions() || (isSuspended && (current.VersionID == NullVersionID)) {
+	switch {
+	case !policy.RetainsVersions() || (isSuspended && (current.VersionID == NullVersionID)):
 		return fmt.Errorf("%w: the bucket would not retain the current version of %q",
 			ErrPreconditionFailed, current.Key)
+	case isSuspended && deletesOverNull:
+		return fmt.Errorf("%w: versioning is suspended, so deleting the current version of %q would destroy "+
+			"its null version; enable versioning first", ErrPreconditionFailed, current.Key)
 	}
 	return nil
 }

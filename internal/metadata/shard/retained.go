@@ -143,6 +143,20 @@ func (t *transaction) replaceRetainedNull(next *protocol.Object) {
 	}
 }
 
+// destroysVersion reports whether the command, a Delete or an Undelete, would lose current or a retained version.
+// current may be nil.
+func (t *transaction) destroysVersion(current *protocol.Object) bool {
+	policy := t.getRetentionPolicy(t.command.BucketId)
+	if !policy.RetainsVersions() {
+		return current != nil
+	}
+	if (policy.GetEffectiveVersioning() == protocol.Versioning_VERSIONING_ENABLED) || (t.command.GetDelete() == nil) {
+		return false
+	}
+	null := t.findVersion(t.command.BucketId, t.command.Key, protocol.NullVersionID)
+	return (null != nil) && !null.Object.IsDeleteMarker
+}
+
 // retainVersion retains previous, the current version or nil, unless the policy forbids it or next has the same ID.
 func (t *transaction) retainVersion(previous *row.Version, next *protocol.Object) {
 	isReplaced := (previous == nil) || hasVersionID(previous, next.ResolveVersionID())

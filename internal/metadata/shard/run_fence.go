@@ -106,6 +106,9 @@ func (t *transaction) meetsCondition(condition *protocol.Condition, current *pro
 		if (condition.IfIntentIndex != 0) && (condition.IfIntentIndex != t.getIntent().GetIndex()) {
 			return false
 		}
+		if condition.IfHistoryKept && t.destroysVersion(current) {
+			return false
+		}
 	}
 	return condition.IsMet(current)
 }

@@ -1,0 +1,260 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+)
+
+// These functions decide which manifests describe the runs of an UndeletePrefix, before any of their keys is written.
+
+// manifestIndex describes the manifests of the first listing.
+type manifestIndex struct {
+	// unread holds the selected or else the newest version of each manifest, by the prefix of its run.
+	unread map[string]VersionEntry
+	// currentKeys is sorted.
+	currentKeys []string
+}
+
+func (r *prefixRestoration) findManifests(
+	ctx context.Context, entries iter.Seq2[VersionEntry, error],
+) (manifestIndex, error) {
+	manifests := manifestIndex{unread: map[string]VersionEntry{}}
+	if r.options.ManifestVersionID != 0 {
+		run, err := r.client.readManifestVersion(ctx, r.bucket, r.prefix+ManifestName, r.options.ManifestVersionID)
+		if err != nil {
+			return manifestIndex{}, err
+		}
+		manifests.unread[r.prefix] = VersionEntry{ListEntry: ListEntry{ObjectInfo: run.ManifestInfo}}
+	}
+	for entry, err := range entries {
+		if err != nil {
+			return manifestIndex{}, err
+		}
+		if !runfence.IsManifestKey(entry.Key) || entry.IsDeleteMarker {
+			continue
+		}
+		if entry.IsLatest {
+			manifests.currentKeys = append(manifests.currentKeys, entry.Key)
+		}
+		_, isKnown := manifests.unread[getManifestDirectory(entry.Key)]
+		if !isKnown {
+			manifests.unread[getManifestDirectory(entry.Key)] = entry
+		}
+	}
+	return manifests, nil
+}
+
+// newPlannedRun requires sorted files.
+func newPlannedRun(manifest VersionEntry, files []ManifestFile) plannedRun {
+	return plannedRun{
+		runStatus: &runStatus{
+			manifestVersionID: manifest.VersionID, publishedAt: manifest.ModifiedAt, isPublished: manifest.IsLatest,
+		},
+		prefix: getManifestDirectory(manifest.Key), files: files, hasHistory: make([]bool, len(files)),
+	}
+}
+
+func newCurrentEntry(info ObjectInfo) VersionEntry {
+	return VersionEntry{ListEntry: ListEntry{ObjectInfo: info}, IsLatest: true}
+}
+
+// findKey returns the file that the run lists for key.
+func (r plannedRun) findKey(key string) (_ ManifestFile, isListed bool) {
+	path, isBelow := strings.CutPrefix(key, r.prefix)
+	if !isBelow || r.isExcluded {
+		return ManifestFile{}, false
+	}
+	return findFile(r.files, path)
+}
+
+// openEnclosingRuns returns the current runs above the prefix that have files below it, with only those files.
+func (r *prefixRestoration) openEnclosingRuns(ctx context.Context) (runs []plannedRun, _ error) {
+	for directory := range runfence.ListDirectories(r.prefix) {
+		if directory == r.prefix {
+			break
+		}
+		key := directory + ManifestName
+		run, err := r.client.readRunIfPresent(ctx, r.bucket, key)
+		if errors.Is(err, errRunUnknown) && r.options.IsDryRun {
+			// A dry run needs only a read grant on the prefix.
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("the prefix may hold files of the run of %q: %w", key, err)
+		}
+		files := slices.DeleteFunc(run.Manifest.Files, func(file ManifestFile) bool {
+			return !strings.HasPrefix(file.Path, r.prefix[len(directory):])
+		})
+		if (len(files) > 0) && !isCopiedManifest(run, runs) {
+			runs = append(runs, newPlannedRun(newCurrentEntry(run.ManifestInfo), files))
+		}
+	}
+	return runs, nil
+}
+
+// openRuns appends to runs the further ones that contain key, outermost first.
+// It removes the manifests that it has read from manifests.unread.
+func (r *prefixRestoration) openRuns(
+	ctx context.Context, runs []plannedRun, manifests manifestIndex, key string,
+) ([]plannedRun, error) {
+	for prefix := range runfence.ListDirectories(key) {
+		manifest, isUnread := manifests.unread[prefix]
+		if !isUnread {
+			continue
+		}
+		delete(manifests.unread, prefix)
+		manifest, err := r.refreshManifest(ctx, manifest)
+		if err != nil {
+			return nil, err
+		}
+		isSelected := r.isSelectedManifest(manifest.Key)
+		if !isSelected && !newKeyRestoration(manifest.Key, runs).acceptsVersion(manifest) {
+			continue
+		}
+		run, err := r.client.readManifestVersion(ctx, r.bucket, manifest.Key, manifest.VersionID)
+		// Other programs write files of that name too.
+		if errors.Is(err, ErrInvalidManifest) {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		run.Manifest.sortEntries()
+		if !isSelected && isCopiedManifest(run, runs) {
+			continue
+		}
+		planned := newPlannedRun(manifest, run.Manifest.Files)
+		err = r.checkCurrentRuns(ctx, planned, manifest, runs, manifests.currentKeys)
+		if errors.Is(err, ErrPreconditionFailed) {
+			planned.isExcluded = true
+			r.addProblem(manifest.Key, err)
+		} else if err != nil {
+			return nil, err
+		}
+		runs = append(runs, planned)
+	}
+	return runs, nil
+}
+
+func (r *prefixRestoration) isSelectedManifest(key string) bool {
+	return (r.options.ManifestVersionID != 0) && (key == r.prefix+ManifestName)
+}
+
+// refreshManifest returns the current version in place of a deleted one, since the first listing may be long past.
+func (r *prefixRestoration) refreshManifest(ctx context.Context, listed VersionEntry) (VersionEntry, error) {
+	if listed.IsLatest {
+		return listed, nil
+	}
+	info, err := r.client.Stat(ctx, r.bucket, listed.Key)
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return listed, nil
+	case err != nil:
+		return VersionEntry{}, err
+	case !r.isSelectedManifest(listed.Key) || (info.VersionID == listed.VersionID):
+		return newCurrentEntry(info), nil
+	case r.options.IsDryRun:
+		return listed, nil
+	}
+	return VersionEntry{}, newManifestConflictError(listed.Key)
+}
+
+func newManifestConflictError(key string) error {
+	return fmt.Errorf("%w: another version of the manifest %q is current", ErrPreconditionFailed, key)
+}
+
+func hasManifestContentType(info ObjectInfo) bool {
+	return info.SystemMetadata["Content-Type"] == manifestContentType
+}
+
+// isCopiedManifest reports whether an enclosing run has uploaded a manifest as a file, without all that it lists.
+func isCopiedManifest(run RunInfo, enclosingRuns []plannedRun) bool {
+	key := run.ManifestInfo.Key
+	return !hasManifestContentType(run.ManifestInfo) && slices.ContainsFunc(enclosingRuns, func(outer plannedRun) bool {
+		lacksFile := func(file ManifestFile) bool {
+			outerFile, isListed := outer.findKey(getManifestDirectory(key) + file.Path)
+			return !isListed || !haveSameBytes(file, outerFile)
+		}
+		listed, isListed := outer.findKey(key)
+		isOuterFile := isListed && newCurrentEntry(run.ManifestInfo).mayHoldFile(listed)
+		return isOuterFile && slices.ContainsFunc(run.Manifest.Files, lacksFile)
+	})
+}
+
+// checkCurrentRuns fails with ErrPreconditionFailed if run is deleted, and needs
+// other content for a key than a current run above or below it.
+func (r *prefixRestoration) checkCurrentRuns(
+	ctx context.Context, run plannedRun, manifest VersionEntry, enclosingRuns []plannedRun, currentKeys []string,
+) error {
+	if run.isPublished {
+		return nil
+	}
+	for _, outer := range enclosingRuns {
+		if !outer.isPublished {
+			continue
+		}
+		listed, isListed := outer.findKey(manifest.Key)
+		if isListed && !manifest.mayHoldFile(listed) {
+			return newRunConflictError(manifest.Key, outer.prefix)
+		}
+		key := findDisagreement(outer, run)
+		if key != "" {
+			return newRunConflictError(key, outer.prefix)
+		}
+	}
+	start, _ := slices.BinarySearch(currentKeys, run.prefix)
+	for _, key := range currentKeys[start:] {
+		if !strings.HasPrefix(key, run.prefix) {
+			break
+		}
+		if key == manifest.Key {
+			continue
+		}
+		err := r.checkNestedRun(ctx, run, key)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkNestedRun is checkCurrentRuns for one manifest below the prefix of outer.
+func (r *prefixRestoration) checkNestedRun(ctx context.Context, outer plannedRun, manifestKey string) error {
+	nested, err := r.client.readRunIfPresent(ctx, r.bucket, manifestKey)
+	if (err != nil) || (nested.ManifestInfo.Version == 0) || isCopiedManifest(nested, []plannedRun{outer}) {
+		return err
+	}
+	manifest := newCurrentEntry(nested.ManifestInfo)
+	inner := newPlannedRun(manifest, nested.Manifest.Files)
+	listed, isListed := outer.findKey(manifestKey)
+	if isListed && hasManifestContentType(nested.ManifestInfo) && !manifest.mayHoldFile(listed) {
+		return newRunConflictError(manifestKey, inner.prefix)
+	}
+	key := findDisagreement(outer, inner)
+	if key != "" {
+		return newRunConflictError(key, inner.prefix)
+	}
+	return nil
+}
+
+// findDisagreement returns a key that both runs list with different content, or "".
+func findDisagreement(outer, inner plannedRun) string {
+	for _, file := range inner.files {
+		outerFile, isListed := outer.findKey(inner.prefix + file.Path)
+		if isListed && !haveSameBytes(file, outerFile) {
+			return inner.prefix + file.Path
+		}
+	}
+	return ""
+}
+
+func newRunConflictError(key, currentPrefix string) error {
+	return fmt.Errorf("%w: the run stays deleted, since it has other content for %q than the current run of %q",
+		ErrPreconditionFailed, key, currentPrefix+ManifestName)
+}
