@@ -163,8 +163,11 @@ type ReadSession struct {
 	IsHighPriority   bool                   `protobuf:"varint,6,opt,name=is_high_priority,json=isHighPriority,proto3" json:"is_high_priority,omitempty"`
 	Crc64            uint64                 `protobuf:"fixed64,7,opt,name=crc64,proto3" json:"crc64,omitempty"`
 	FollowsListings  bool                   `protobuf:"varint,8,opt,name=follows_listings,json=followsListings,proto3" json:"follows_listings,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Size             uint64                 `protobuf:"varint,210,opt,name=size,proto3" json:"size,omitempty"`
+	// Only in CopyReadSessionsResponse: when the replica last evicted a session that may have had this ID, or 0.
+	EvictedUnixMs int64 `protobuf:"varint,211,opt,name=evicted_unix_ms,json=evictedUnixMs,proto3" json:"evicted_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadSession) Reset() {
@@ -253,11 +256,29 @@ func (x *ReadSession) GetFollowsListings() bool {
 	return false
 }
 
+func (x *ReadSession) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *ReadSession) GetEvictedUnixMs() int64 {
+	if x != nil {
+		return x.EvictedUnixMs
+	}
+	return 0
+}
+
 type CopyReadSessionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sessions      []*ReadSession         `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []*ReadSession         `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// From Revision3, the IDs of the sessions to return.
+	QueriedIds []uint64 `protobuf:"fixed64,210,rep,packed,name=queried_ids,json=queriedIds,proto3" json:"queried_ids,omitempty"`
+	// The earliest start of the sender, or of a server with which it has exchanged sessions. 0 before v0.4.0.
+	HistoryStartUnixMs int64 `protobuf:"varint,211,opt,name=history_start_unix_ms,json=historyStartUnixMs,proto3" json:"history_start_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CopyReadSessionsRequest) Reset() {
@@ -297,6 +318,74 @@ func (x *CopyReadSessionsRequest) GetSessions() []*ReadSession {
 	return nil
 }
 
+func (x *CopyReadSessionsRequest) GetQueriedIds() []uint64 {
+	if x != nil {
+		return x.QueriedIds
+	}
+	return nil
+}
+
+func (x *CopyReadSessionsRequest) GetHistoryStartUnixMs() int64 {
+	if x != nil {
+		return x.HistoryStartUnixMs
+	}
+	return 0
+}
+
+// CopyReadSessionsResponse is empty before v0.4.0.
+type CopyReadSessionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each of queried_ids. A session that the replica lacks has remaining_seconds 0.
+	Sessions           []*ReadSession `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	HistoryStartUnixMs int64          `protobuf:"varint,2,opt,name=history_start_unix_ms,json=historyStartUnixMs,proto3" json:"history_start_unix_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CopyReadSessionsResponse) Reset() {
+	*x = CopyReadSessionsResponse{}
+	mi := &file_metadata_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyReadSessionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyReadSessionsResponse) ProtoMessage() {}
+
+func (x *CopyReadSessionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyReadSessionsResponse.ProtoReflect.Descriptor instead.
+func (*CopyReadSessionsResponse) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CopyReadSessionsResponse) GetSessions() []*ReadSession {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *CopyReadSessionsResponse) GetHistoryStartUnixMs() int64 {
+	if x != nil {
+		return x.HistoryStartUnixMs
+	}
+	return 0
+}
+
 // Redirect names a requested shard that the server did not answer for.
 type Redirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -308,7 +397,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_metadata_proto_msgTypes[3]
+	mi := &file_metadata_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +409,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[3]
+	mi := &file_metadata_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +422,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{3}
+	return file_metadata_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Redirect) GetShardId() ShardID {
@@ -374,13 +463,15 @@ type ListObjectsRequest struct {
 	// If set, the listing fails with PERMISSION_DENIED instead of omitting keys. v0.3.0 ignores it.
 	RequiresAllKeys bool    `protobuf:"varint,150,opt,name=requires_all_keys,json=requiresAllKeys,proto3" json:"requires_all_keys,omitempty"`
 	Caller          *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the listing also starts the sessions of small objects. v0.3.0 ignores it.
+	OpensSmallObjects bool `protobuf:"varint,210,opt,name=opens_small_objects,json=opensSmallObjects,proto3" json:"opens_small_objects,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
 	*x = ListObjectsRequest{}
-	mi := &file_metadata_proto_msgTypes[4]
+	mi := &file_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +483,7 @@ func (x *ListObjectsRequest) String() string {
 func (*ListObjectsRequest) ProtoMessage() {}
 
 func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[4]
+	mi := &file_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +496,7 @@ func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{4}
+	return file_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListObjectsRequest) GetShardIds() []ShardID {
@@ -499,6 +590,13 @@ func (x *ListObjectsRequest) GetCaller() *Caller {
 	return nil
 }
 
+func (x *ListObjectsRequest) GetOpensSmallObjects() bool {
+	if x != nil {
+		return x.OpensSmallObjects
+	}
+	return false
+}
+
 type ListEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -520,7 +618,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_metadata_proto_msgTypes[5]
+	mi := &file_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +630,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[5]
+	mi := &file_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +643,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{5}
+	return file_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListEntry) GetKey() string {
@@ -615,7 +713,7 @@ type ListObjectsResponse struct {
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_metadata_proto_msgTypes[6]
+	mi := &file_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +725,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[6]
+	mi := &file_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +738,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{6}
+	return file_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListObjectsResponse) GetEntries() []*ListEntry {
@@ -675,7 +773,7 @@ type GetBucketUsageRequest struct {
 
 func (x *GetBucketUsageRequest) Reset() {
 	*x = GetBucketUsageRequest{}
-	mi := &file_metadata_proto_msgTypes[7]
+	mi := &file_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +785,7 @@ func (x *GetBucketUsageRequest) String() string {
 func (*GetBucketUsageRequest) ProtoMessage() {}
 
 func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[7]
+	mi := &file_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +798,7 @@ func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{7}
+	return file_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBucketUsageRequest) GetShardIds() []ShardID {
@@ -728,7 +826,7 @@ type GetBucketUsageResponse struct {
 
 func (x *GetBucketUsageResponse) Reset() {
 	*x = GetBucketUsageResponse{}
-	mi := &file_metadata_proto_msgTypes[8]
+	mi := &file_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +838,7 @@ func (x *GetBucketUsageResponse) String() string {
 func (*GetBucketUsageResponse) ProtoMessage() {}
 
 func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[8]
+	mi := &file_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +851,7 @@ func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{8}
+	return file_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBucketUsageResponse) GetUsages() []*BucketUsage {
@@ -784,7 +882,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +894,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +907,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{9}
+	return file_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BucketUsage) GetObjectCount() uint64 {
@@ -866,7 +964,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +976,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +989,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{10}
+	return file_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListUploadsRequest) GetShardIds() []ShardID {
@@ -961,7 +1059,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1071,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1084,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{11}
+	return file_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -1028,7 +1126,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1138,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1151,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{12}
+	return file_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListPartsRequest) GetBucketId() BucketID {
@@ -1117,7 +1215,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1227,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1142,7 +1240,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{13}
+	return file_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -1186,7 +1284,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1296,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1309,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{14}
+	return file_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOutcomeRequest) GetBucketId() BucketID {
@@ -1249,7 +1347,7 @@ type GetVerdictsRequest struct {
 
 func (x *GetVerdictsRequest) Reset() {
 	*x = GetVerdictsRequest{}
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1359,7 @@ func (x *GetVerdictsRequest) String() string {
 func (*GetVerdictsRequest) ProtoMessage() {}
 
 func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1372,7 @@ func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{15}
+	return file_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetVerdictsRequest) GetDiskId() DiskID {
@@ -1311,7 +1409,7 @@ type GetVerdictsResponse struct {
 
 func (x *GetVerdictsResponse) Reset() {
 	*x = GetVerdictsResponse{}
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1421,7 @@ func (x *GetVerdictsResponse) String() string {
 func (*GetVerdictsResponse) ProtoMessage() {}
 
 func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1434,7 @@ func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{16}
+	return file_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetVerdictsResponse) GetVerdicts() []byte {
@@ -1372,7 +1470,7 @@ type ReportFragmentsRequest struct {
 
 func (x *ReportFragmentsRequest) Reset() {
 	*x = ReportFragmentsRequest{}
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1384,7 +1482,7 @@ func (x *ReportFragmentsRequest) String() string {
 func (*ReportFragmentsRequest) ProtoMessage() {}
 
 func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1397,7 +1495,7 @@ func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*ReportFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{17}
+	return file_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReportFragmentsRequest) GetDiskId() DiskID {
@@ -1426,7 +1524,7 @@ type ProvisionalStripes struct {
 
 func (x *ProvisionalStripes) Reset() {
 	*x = ProvisionalStripes{}
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1536,7 @@ func (x *ProvisionalStripes) String() string {
 func (*ProvisionalStripes) ProtoMessage() {}
 
 func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1549,7 @@ func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalStripes.ProtoReflect.Descriptor instead.
 func (*ProvisionalStripes) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{18}
+	return file_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProvisionalStripes) GetStripes() []*Stripe {
@@ -1472,7 +1570,7 @@ type ForwardLookupsRequest struct {
 
 func (x *ForwardLookupsRequest) Reset() {
 	*x = ForwardLookupsRequest{}
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1582,7 @@ func (x *ForwardLookupsRequest) String() string {
 func (*ForwardLookupsRequest) ProtoMessage() {}
 
 func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1595,7 @@ func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{19}
+	return file_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ForwardLookupsRequest) GetShardId() ShardID {
@@ -1527,7 +1625,7 @@ type ForwardedLookup struct {
 
 func (x *ForwardedLookup) Reset() {
 	*x = ForwardedLookup{}
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1637,7 @@ func (x *ForwardedLookup) String() string {
 func (*ForwardedLookup) ProtoMessage() {}
 
 func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1650,7 @@ func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedLookup.ProtoReflect.Descriptor instead.
 func (*ForwardedLookup) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{20}
+	return file_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ForwardedLookup) GetRequest() *LookupRequest {
@@ -1586,7 +1684,7 @@ type ForwardLookupsResponse struct {
 
 func (x *ForwardLookupsResponse) Reset() {
 	*x = ForwardLookupsResponse{}
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1598,7 +1696,7 @@ func (x *ForwardLookupsResponse) String() string {
 func (*ForwardLookupsResponse) ProtoMessage() {}
 
 func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1611,7 +1709,7 @@ func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{21}
+	return file_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ForwardLookupsResponse) GetResults() []*LookupResult {
@@ -1632,7 +1730,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1742,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1755,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{22}
+	return file_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LookupResult) GetResponse() *LookupResponse {
@@ -1683,7 +1781,7 @@ type GetRequestRateRequest struct {
 
 func (x *GetRequestRateRequest) Reset() {
 	*x = GetRequestRateRequest{}
-	mi := &file_metadata_proto_msgTypes[23]
+	mi := &file_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1793,7 @@ func (x *GetRequestRateRequest) String() string {
 func (*GetRequestRateRequest) ProtoMessage() {}
 
 func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[23]
+	mi := &file_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1806,7 @@ func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestRateRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{23}
+	return file_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetRequestRateRequest) GetLeaderNodeId() NodeID {
@@ -1728,7 +1826,7 @@ type GetRequestRateResponse struct {
 
 func (x *GetRequestRateResponse) Reset() {
 	*x = GetRequestRateResponse{}
-	mi := &file_metadata_proto_msgTypes[24]
+	mi := &file_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1740,7 +1838,7 @@ func (x *GetRequestRateResponse) String() string {
 func (*GetRequestRateResponse) ProtoMessage() {}
 
 func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[24]
+	mi := &file_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1753,7 +1851,7 @@ func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateResponse.ProtoReflect.Descriptor instead.
 func (*GetRequestRateResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{24}
+	return file_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
@@ -1776,7 +1874,7 @@ type RoundTripProbe struct {
 
 func (x *RoundTripProbe) Reset() {
 	*x = RoundTripProbe{}
-	mi := &file_metadata_proto_msgTypes[25]
+	mi := &file_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1886,7 @@ func (x *RoundTripProbe) String() string {
 func (*RoundTripProbe) ProtoMessage() {}
 
 func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[25]
+	mi := &file_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1899,7 @@ func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTripProbe.ProtoReflect.Descriptor instead.
 func (*RoundTripProbe) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{25}
+	return file_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RoundTripProbe) GetClockNs() int64 {
@@ -1828,7 +1926,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
 	"\treader_id\x18\x03 \x01(\x06R\breaderId\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x8d\x02\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xcb\x02\n" +
 	"\vReadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -1837,12 +1935,20 @@ const file_metadata_proto_rawDesc = "" +
 	"\bshard_id\x18\x05 \x01(\rR\ashardId\x12(\n" +
 	"\x10is_high_priority\x18\x06 \x01(\bR\x0eisHighPriority\x12\x14\n" +
 	"\x05crc64\x18\a \x01(\x06R\x05crc64\x12)\n" +
-	"\x10follows_listings\x18\b \x01(\bR\x0ffollowsListings\"K\n" +
+	"\x10follows_listings\x18\b \x01(\bR\x0ffollowsListings\x12\x13\n" +
+	"\x04size\x18\xd2\x01 \x01(\x04R\x04size\x12'\n" +
+	"\x0fevicted_unix_ms\x18\xd3\x01 \x01(\x03R\revictedUnixMs\"\xa1\x01\n" +
 	"\x17CopyReadSessionsRequest\x120\n" +
-	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\"K\n" +
+	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x12 \n" +
+	"\vqueried_ids\x18\xd2\x01 \x03(\x06R\n" +
+	"queriedIds\x122\n" +
+	"\x15history_start_unix_ms\x18\xd3\x01 \x01(\x03R\x12historyStartUnixMs\"\x7f\n" +
+	"\x18CopyReadSessionsResponse\x120\n" +
+	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x121\n" +
+	"\x15history_start_unix_ms\x18\x02 \x01(\x03R\x12historyStartUnixMs\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xc4\x03\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xf5\x03\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1857,7 +1963,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\fis_exact_key\x18\x1a \x01(\bR\n" +
 	"isExactKey\x12+\n" +
 	"\x11requires_all_keys\x18\x96\x01 \x01(\bR\x0frequiresAllKeys\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x98\x02\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12/\n" +
+	"\x13opens_small_objects\x18\xd2\x01 \x01(\bR\x11opensSmallObjects\"\x98\x02\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +
@@ -1967,77 +2074,79 @@ func file_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_metadata_proto_goTypes = []any{
-	(Verdict)(0),                    // 0: cpstore.Verdict
-	(*ProposeRequest)(nil),          // 1: cpstore.ProposeRequest
-	(*ReadSession)(nil),             // 2: cpstore.ReadSession
-	(*CopyReadSessionsRequest)(nil), // 3: cpstore.CopyReadSessionsRequest
-	(*Redirect)(nil),                // 4: cpstore.Redirect
-	(*ListObjectsRequest)(nil),      // 5: cpstore.ListObjectsRequest
-	(*ListEntry)(nil),               // 6: cpstore.ListEntry
-	(*ListObjectsResponse)(nil),     // 7: cpstore.ListObjectsResponse
-	(*GetBucketUsageRequest)(nil),   // 8: cpstore.GetBucketUsageRequest
-	(*GetBucketUsageResponse)(nil),  // 9: cpstore.GetBucketUsageResponse
-	(*BucketUsage)(nil),             // 10: cpstore.BucketUsage
-	(*ListUploadsRequest)(nil),      // 11: cpstore.ListUploadsRequest
-	(*ListUploadsResponse)(nil),     // 12: cpstore.ListUploadsResponse
-	(*ListPartsRequest)(nil),        // 13: cpstore.ListPartsRequest
-	(*ListPartsResponse)(nil),       // 14: cpstore.ListPartsResponse
-	(*GetOutcomeRequest)(nil),       // 15: cpstore.GetOutcomeRequest
-	(*GetVerdictsRequest)(nil),      // 16: cpstore.GetVerdictsRequest
-	(*GetVerdictsResponse)(nil),     // 17: cpstore.GetVerdictsResponse
-	(*ReportFragmentsRequest)(nil),  // 18: cpstore.ReportFragmentsRequest
-	(*ProvisionalStripes)(nil),      // 19: cpstore.ProvisionalStripes
-	(*ForwardLookupsRequest)(nil),   // 20: cpstore.ForwardLookupsRequest
-	(*ForwardedLookup)(nil),         // 21: cpstore.ForwardedLookup
-	(*ForwardLookupsResponse)(nil),  // 22: cpstore.ForwardLookupsResponse
-	(*LookupResult)(nil),            // 23: cpstore.LookupResult
-	(*GetRequestRateRequest)(nil),   // 24: cpstore.GetRequestRateRequest
-	(*GetRequestRateResponse)(nil),  // 25: cpstore.GetRequestRateResponse
-	(*RoundTripProbe)(nil),          // 26: cpstore.RoundTripProbe
-	(*Command)(nil),                 // 27: cpstore.Command
-	(*Caller)(nil),                  // 28: cpstore.Caller
-	(ReadStep)(0),                   // 29: cpstore.ReadStep
-	(*Object)(nil),                  // 30: cpstore.Object
-	(*Upload)(nil),                  // 31: cpstore.Upload
-	(*Part)(nil),                    // 32: cpstore.Part
-	(*Stripe)(nil),                  // 33: cpstore.Stripe
-	(*Write)(nil),                   // 34: cpstore.Write
-	(*LookupRequest)(nil),           // 35: cpstore.LookupRequest
-	(*LookupResponse)(nil),          // 36: cpstore.LookupResponse
-	(*Error)(nil),                   // 37: cpstore.Error
+	(Verdict)(0),                     // 0: cpstore.Verdict
+	(*ProposeRequest)(nil),           // 1: cpstore.ProposeRequest
+	(*ReadSession)(nil),              // 2: cpstore.ReadSession
+	(*CopyReadSessionsRequest)(nil),  // 3: cpstore.CopyReadSessionsRequest
+	(*CopyReadSessionsResponse)(nil), // 4: cpstore.CopyReadSessionsResponse
+	(*Redirect)(nil),                 // 5: cpstore.Redirect
+	(*ListObjectsRequest)(nil),       // 6: cpstore.ListObjectsRequest
+	(*ListEntry)(nil),                // 7: cpstore.ListEntry
+	(*ListObjectsResponse)(nil),      // 8: cpstore.ListObjectsResponse
+	(*GetBucketUsageRequest)(nil),    // 9: cpstore.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil),   // 10: cpstore.GetBucketUsageResponse
+	(*BucketUsage)(nil),              // 11: cpstore.BucketUsage
+	(*ListUploadsRequest)(nil),       // 12: cpstore.ListUploadsRequest
+	(*ListUploadsResponse)(nil),      // 13: cpstore.ListUploadsResponse
+	(*ListPartsRequest)(nil),         // 14: cpstore.ListPartsRequest
+	(*ListPartsResponse)(nil),        // 15: cpstore.ListPartsResponse
+	(*GetOutcomeRequest)(nil),        // 16: cpstore.GetOutcomeRequest
+	(*GetVerdictsRequest)(nil),       // 17: cpstore.GetVerdictsRequest
+	(*GetVerdictsResponse)(nil),      // 18: cpstore.GetVerdictsResponse
+	(*ReportFragmentsRequest)(nil),   // 19: cpstore.ReportFragmentsRequest
+	(*ProvisionalStripes)(nil),       // 20: cpstore.ProvisionalStripes
+	(*ForwardLookupsRequest)(nil),    // 21: cpstore.ForwardLookupsRequest
+	(*ForwardedLookup)(nil),          // 22: cpstore.ForwardedLookup
+	(*ForwardLookupsResponse)(nil),   // 23: cpstore.ForwardLookupsResponse
+	(*LookupResult)(nil),             // 24: cpstore.LookupResult
+	(*GetRequestRateRequest)(nil),    // 25: cpstore.GetRequestRateRequest
+	(*GetRequestRateResponse)(nil),   // 26: cpstore.GetRequestRateResponse
+	(*RoundTripProbe)(nil),           // 27: cpstore.RoundTripProbe
+	(*Command)(nil),                  // 28: cpstore.Command
+	(*Caller)(nil),                   // 29: cpstore.Caller
+	(ReadStep)(0),                    // 30: cpstore.ReadStep
+	(*Object)(nil),                   // 31: cpstore.Object
+	(*Upload)(nil),                   // 32: cpstore.Upload
+	(*Part)(nil),                     // 33: cpstore.Part
+	(*Stripe)(nil),                   // 34: cpstore.Stripe
+	(*Write)(nil),                    // 35: cpstore.Write
+	(*LookupRequest)(nil),            // 36: cpstore.LookupRequest
+	(*LookupResponse)(nil),           // 37: cpstore.LookupResponse
+	(*Error)(nil),                    // 38: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
-	27, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
-	28, // 1: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
+	28, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
+	29, // 1: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
 	2,  // 2: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	29, // 3: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
-	28, // 4: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
-	30, // 5: cpstore.ListEntry.object:type_name -> cpstore.Object
-	6,  // 6: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
-	4,  // 7: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	10, // 8: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
-	4,  // 9: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
-	28, // 10: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
-	31, // 11: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
-	4,  // 12: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	31, // 13: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	32, // 14: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	33, // 15: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
-	34, // 16: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	4,  // 17: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	33, // 18: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	21, // 19: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	35, // 20: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	23, // 21: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	36, // 22: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	37, // 23: cpstore.LookupResult.error:type_name -> cpstore.Error
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	2,  // 3: cpstore.CopyReadSessionsResponse.sessions:type_name -> cpstore.ReadSession
+	30, // 4: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
+	29, // 5: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
+	31, // 6: cpstore.ListEntry.object:type_name -> cpstore.Object
+	7,  // 7: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
+	5,  // 8: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
+	11, // 9: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
+	5,  // 10: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
+	29, // 11: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
+	32, // 12: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	5,  // 13: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
+	32, // 14: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	33, // 15: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	34, // 16: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
+	35, // 17: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	5,  // 18: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	34, // 19: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	22, // 20: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	36, // 21: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	24, // 22: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	37, // 23: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	38, // 24: cpstore.LookupResult.error:type_name -> cpstore.Error
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }
@@ -2054,7 +2163,7 @@ func file_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadata_proto_rawDesc), len(file_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

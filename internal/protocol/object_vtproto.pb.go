@@ -98,6 +98,8 @@ func (m *Object) CloneVT() *Object {
 	r.VersionId = m.VersionId
 	r.IsDeleteMarker = m.IsDeleteMarker
 	r.RenewalIndex = m.RenewalIndex
+	r.FirstVersionUnixMs = m.FirstVersionUnixMs
+	r.OtherContentUnixMs = m.OtherContentUnixMs
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -479,6 +481,12 @@ func (this *Object) EqualVT(that *Object) bool {
 		}
 	}
 	if this.RenewalIndex != that.RenewalIndex {
+		return false
+	}
+	if this.FirstVersionUnixMs != that.FirstVersionUnixMs {
+		return false
+	}
+	if this.OtherContentUnixMs != that.OtherContentUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -920,6 +928,20 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OtherContentUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherContentUnixMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.FirstVersionUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstVersionUnixMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.RenewalIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RenewalIndex))
@@ -1716,6 +1738,12 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.RenewalIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RenewalIndex))
+	}
+	if m.FirstVersionUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstVersionUnixMs))
+	}
+	if m.OtherContentUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherContentUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2781,6 +2809,44 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RenewalIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstVersionUnixMs", wireType)
+			}
+			m.FirstVersionUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstVersionUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OtherContentUnixMs", wireType)
+			}
+			m.OtherContentUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OtherContentUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ReopenLimit makes READ_STEP_OPEN fail with PRECONDITION_FAILED for some changes of content.
+type ReopenLimit int32
+
+const (
+	ReopenLimit_REOPEN_LIMIT_NONE ReopenLimit = 0
+	// The new content must not be longer than the opened one.
+	ReopenLimit_REOPEN_LIMIT_NOT_LONGER ReopenLimit = 1
+	// The opened content must be small.
+	ReopenLimit_REOPEN_LIMIT_SMALL ReopenLimit = 2
+)
+
+// Enum value maps for ReopenLimit.
+var (
+	ReopenLimit_name = map[int32]string{
+		0: "REOPEN_LIMIT_NONE",
+		1: "REOPEN_LIMIT_NOT_LONGER",
+		2: "REOPEN_LIMIT_SMALL",
+	}
+	ReopenLimit_value = map[string]int32{
+		"REOPEN_LIMIT_NONE":       0,
+		"REOPEN_LIMIT_NOT_LONGER": 1,
+		"REOPEN_LIMIT_SMALL":      2,
+	}
+)
+
+func (x ReopenLimit) Enum() *ReopenLimit {
+	p := new(ReopenLimit)
+	*p = x
+	return p
+}
+
+func (x ReopenLimit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReopenLimit) Descriptor() protoreflect.EnumDescriptor {
+	return file_shard_proto_enumTypes[0].Descriptor()
+}
+
+func (ReopenLimit) Type() protoreflect.EnumType {
+	return &file_shard_proto_enumTypes[0]
+}
+
+func (x ReopenLimit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReopenLimit.Descriptor instead.
+func (ReopenLimit) EnumDescriptor() ([]byte, []int) {
+	return file_shard_proto_rawDescGZIP(), []int{0}
+}
+
 // ReadStep is what a lookup does to a read session.
 type ReadStep int32
 
@@ -65,11 +117,11 @@ func (x ReadStep) String() string {
 }
 
 func (ReadStep) Descriptor() protoreflect.EnumDescriptor {
-	return file_shard_proto_enumTypes[0].Descriptor()
+	return file_shard_proto_enumTypes[1].Descriptor()
 }
 
 func (ReadStep) Type() protoreflect.EnumType {
-	return &file_shard_proto_enumTypes[0]
+	return &file_shard_proto_enumTypes[1]
 }
 
 func (x ReadStep) Number() protoreflect.EnumNumber {
@@ -78,7 +130,7 @@ func (x ReadStep) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReadStep.Descriptor instead.
 func (ReadStep) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{0}
+	return file_shard_proto_rawDescGZIP(), []int{1}
 }
 
 // Command is one entry of a shard's log.
@@ -2559,6 +2611,16 @@ type LookupRequest struct {
 	// If set, a deleted key of a write-once bucket fails with PRECONDITION_FAILED instead of NOT_FOUND.
 	// v0.2.0 ignores it.
 	DetectsTombstone bool `protobuf:"varint,130,opt,name=detects_tombstone,json=detectsTombstone,proto3" json:"detects_tombstone,omitempty"`
+	// v0.3.0 ignores the remaining fields.
+	// If set, defers_reopen sets LookupResponse.needs_reopen instead of failing.
+	AcceptsNeedsReopen bool `protobuf:"varint,210,opt,name=accepts_needs_reopen,json=acceptsNeedsReopen,proto3" json:"accepts_needs_reopen,omitempty"`
+	// If set, the step opens this version, which an earlier reply has returned, instead of the current one.
+	OpenedObject *Object `protobuf:"bytes,211,opt,name=opened_object,json=openedObject,proto3" json:"opened_object,omitempty"`
+	// If set, a continuation needs the same part boundaries too.
+	ComparesParts bool        `protobuf:"varint,212,opt,name=compares_parts,json=comparesParts,proto3" json:"compares_parts,omitempty"`
+	ReopenLimit   ReopenLimit `protobuf:"varint,213,opt,name=reopen_limit,json=reopenLimit,proto3,enum=cpstore.ReopenLimit" json:"reopen_limit,omitempty"`
+	// If reader_id has no session, a continuation adopts that of this reader.
+	FallbackReaderId uint64 `protobuf:"fixed64,214,opt,name=fallback_reader_id,json=fallbackReaderId,proto3" json:"fallback_reader_id,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -2698,6 +2760,41 @@ func (x *LookupRequest) GetDetectsTombstone() bool {
 	return false
 }
 
+func (x *LookupRequest) GetAcceptsNeedsReopen() bool {
+	if x != nil {
+		return x.AcceptsNeedsReopen
+	}
+	return false
+}
+
+func (x *LookupRequest) GetOpenedObject() *Object {
+	if x != nil {
+		return x.OpenedObject
+	}
+	return nil
+}
+
+func (x *LookupRequest) GetComparesParts() bool {
+	if x != nil {
+		return x.ComparesParts
+	}
+	return false
+}
+
+func (x *LookupRequest) GetReopenLimit() ReopenLimit {
+	if x != nil {
+		return x.ReopenLimit
+	}
+	return ReopenLimit_REOPEN_LIMIT_NONE
+}
+
+func (x *LookupRequest) GetFallbackReaderId() uint64 {
+	if x != nil {
+		return x.FallbackReaderId
+	}
+	return 0
+}
+
 // LookupResponse grants a read lease, counted from when the request was sent.
 // An absent key is a NOT_FOUND error.
 type LookupResponse struct {
@@ -2709,7 +2806,9 @@ type LookupResponse struct {
 	Parts        []*Part `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
 	TagsRevision uint64  `protobuf:"varint,5,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
 	// Absent if later lookups of the shard should go to its leader.
-	Route         *LookupRoute `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
+	Route *LookupRoute `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
+	// The reader's session has another content, and keeps it until a lookup with opened_object.
+	NeedsReopen   bool `protobuf:"varint,210,opt,name=needs_reopen,json=needsReopen,proto3" json:"needs_reopen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2784,6 +2883,13 @@ func (x *LookupResponse) GetRoute() *LookupRoute {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetNeedsReopen() bool {
+	if x != nil {
+		return x.NeedsReopen
+	}
+	return false
 }
 
 var File_shard_proto protoreflect.FileDescriptor
@@ -2977,7 +3083,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\x9c\x04\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\x97\x06\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -2995,7 +3101,12 @@ const file_shard_proto_rawDesc = "" +
 	"\rdefers_reopen\x18\x14 \x01(\bR\fdefersReopen\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x19 \x01(\x04R\tversionId\x12,\n" +
-	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstoneJ\x04\b\b\x10\t\"\xfb\x01\n" +
+	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstone\x121\n" +
+	"\x14accepts_needs_reopen\x18\xd2\x01 \x01(\bR\x12acceptsNeedsReopen\x125\n" +
+	"\ropened_object\x18\xd3\x01 \x01(\v2\x0f.cpstore.ObjectR\fopenedObject\x12&\n" +
+	"\x0ecompares_parts\x18\xd4\x01 \x01(\bR\rcomparesParts\x128\n" +
+	"\freopen_limit\x18\xd5\x01 \x01(\x0e2\x14.cpstore.ReopenLimitR\vreopenLimit\x12-\n" +
+	"\x12fallback_reader_id\x18\xd6\x01 \x01(\x06R\x10fallbackReaderIdJ\x04\b\b\x10\t\"\x9f\x02\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +
@@ -3003,7 +3114,12 @@ const file_shard_proto_rawDesc = "" +
 	"inlineData\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
 	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12*\n" +
-	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route*~\n" +
+	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12\"\n" +
+	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopen*Y\n" +
+	"\vReopenLimit\x12\x15\n" +
+	"\x11REOPEN_LIMIT_NONE\x10\x00\x12\x1b\n" +
+	"\x17REOPEN_LIMIT_NOT_LONGER\x10\x01\x12\x16\n" +
+	"\x12REOPEN_LIMIT_SMALL\x10\x02*~\n" +
 	"\bReadStep\x12\x12\n" +
 	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +
 	"\x0eREAD_STEP_OPEN\x10\x01\x12\x16\n" +
@@ -3023,117 +3139,120 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_shard_proto_goTypes = []any{
-	(ReadStep)(0),              // 0: cpstore.ReadStep
-	(*Command)(nil),            // 1: cpstore.Command
-	(*OpenIntent)(nil),         // 2: cpstore.OpenIntent
-	(*RenewVersion)(nil),       // 3: cpstore.RenewVersion
-	(*FenceManifest)(nil),      // 4: cpstore.FenceManifest
-	(*FenceResult)(nil),        // 5: cpstore.FenceResult
-	(*RecordBackup)(nil),       // 6: cpstore.RecordBackup
-	(*BucketStamp)(nil),        // 7: cpstore.BucketStamp
-	(*CommandResult)(nil),      // 8: cpstore.CommandResult
-	(*Commit)(nil),             // 9: cpstore.Commit
-	(*Comparison)(nil),         // 10: cpstore.Comparison
-	(*Delete)(nil),             // 11: cpstore.Delete
-	(*ResolveWrite)(nil),       // 12: cpstore.ResolveWrite
-	(*CreateUpload)(nil),       // 13: cpstore.CreateUpload
-	(*AttachAttempt)(nil),      // 14: cpstore.AttachAttempt
-	(*FinishPart)(nil),         // 15: cpstore.FinishPart
-	(*RenewUpload)(nil),        // 16: cpstore.RenewUpload
-	(*AbortUpload)(nil),        // 17: cpstore.AbortUpload
-	(*SetTags)(nil),            // 18: cpstore.SetTags
-	(*ExtendRead)(nil),         // 19: cpstore.ExtendRead
-	(*AbortAttempts)(nil),      // 20: cpstore.AbortAttempts
-	(*ReplaceFragments)(nil),   // 21: cpstore.ReplaceFragments
-	(*SealBucket)(nil),         // 22: cpstore.SealBucket
-	(*SyncBucket)(nil),         // 23: cpstore.SyncBucket
-	(*UnsealBucket)(nil),       // 24: cpstore.UnsealBucket
-	(*Tick)(nil),               // 25: cpstore.Tick
-	(*FenceDisks)(nil),         // 26: cpstore.FenceDisks
-	(*AcknowledgeDeletes)(nil), // 27: cpstore.AcknowledgeDeletes
-	(*IndexAttempts)(nil),      // 28: cpstore.IndexAttempts
-	(*CompactIndex)(nil),       // 29: cpstore.CompactIndex
-	(*RecordAudits)(nil),       // 30: cpstore.RecordAudits
-	(*AuditedDisk)(nil),        // 31: cpstore.AuditedDisk
-	(*LookupRequest)(nil),      // 32: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 33: cpstore.LookupResponse
-	(*RetentionPolicy)(nil),    // 34: cpstore.RetentionPolicy
-	(*Caller)(nil),             // 35: cpstore.Caller
-	(*Undelete)(nil),           // 36: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 37: cpstore.DeleteVersion
-	(*Error)(nil),              // 38: cpstore.Error
-	(*Outcome)(nil),            // 39: cpstore.Outcome
-	(*Write)(nil),              // 40: cpstore.Write
-	(*Condition)(nil),          // 41: cpstore.Condition
-	(*Object)(nil),             // 42: cpstore.Object
-	(*Stripe)(nil),             // 43: cpstore.Stripe
-	(*Part)(nil),               // 44: cpstore.Part
-	(*Upload)(nil),             // 45: cpstore.Upload
-	(*LookupRoute)(nil),        // 46: cpstore.LookupRoute
+	(ReopenLimit)(0),           // 0: cpstore.ReopenLimit
+	(ReadStep)(0),              // 1: cpstore.ReadStep
+	(*Command)(nil),            // 2: cpstore.Command
+	(*OpenIntent)(nil),         // 3: cpstore.OpenIntent
+	(*RenewVersion)(nil),       // 4: cpstore.RenewVersion
+	(*FenceManifest)(nil),      // 5: cpstore.FenceManifest
+	(*FenceResult)(nil),        // 6: cpstore.FenceResult
+	(*RecordBackup)(nil),       // 7: cpstore.RecordBackup
+	(*BucketStamp)(nil),        // 8: cpstore.BucketStamp
+	(*CommandResult)(nil),      // 9: cpstore.CommandResult
+	(*Commit)(nil),             // 10: cpstore.Commit
+	(*Comparison)(nil),         // 11: cpstore.Comparison
+	(*Delete)(nil),             // 12: cpstore.Delete
+	(*ResolveWrite)(nil),       // 13: cpstore.ResolveWrite
+	(*CreateUpload)(nil),       // 14: cpstore.CreateUpload
+	(*AttachAttempt)(nil),      // 15: cpstore.AttachAttempt
+	(*FinishPart)(nil),         // 16: cpstore.FinishPart
+	(*RenewUpload)(nil),        // 17: cpstore.RenewUpload
+	(*AbortUpload)(nil),        // 18: cpstore.AbortUpload
+	(*SetTags)(nil),            // 19: cpstore.SetTags
+	(*ExtendRead)(nil),         // 20: cpstore.ExtendRead
+	(*AbortAttempts)(nil),      // 21: cpstore.AbortAttempts
+	(*ReplaceFragments)(nil),   // 22: cpstore.ReplaceFragments
+	(*SealBucket)(nil),         // 23: cpstore.SealBucket
+	(*SyncBucket)(nil),         // 24: cpstore.SyncBucket
+	(*UnsealBucket)(nil),       // 25: cpstore.UnsealBucket
+	(*Tick)(nil),               // 26: cpstore.Tick
+	(*FenceDisks)(nil),         // 27: cpstore.FenceDisks
+	(*AcknowledgeDeletes)(nil), // 28: cpstore.AcknowledgeDeletes
+	(*IndexAttempts)(nil),      // 29: cpstore.IndexAttempts
+	(*CompactIndex)(nil),       // 30: cpstore.CompactIndex
+	(*RecordAudits)(nil),       // 31: cpstore.RecordAudits
+	(*AuditedDisk)(nil),        // 32: cpstore.AuditedDisk
+	(*LookupRequest)(nil),      // 33: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 34: cpstore.LookupResponse
+	(*RetentionPolicy)(nil),    // 35: cpstore.RetentionPolicy
+	(*Caller)(nil),             // 36: cpstore.Caller
+	(*Undelete)(nil),           // 37: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 38: cpstore.DeleteVersion
+	(*Error)(nil),              // 39: cpstore.Error
+	(*Outcome)(nil),            // 40: cpstore.Outcome
+	(*Write)(nil),              // 41: cpstore.Write
+	(*Condition)(nil),          // 42: cpstore.Condition
+	(*Object)(nil),             // 43: cpstore.Object
+	(*Stripe)(nil),             // 44: cpstore.Stripe
+	(*Part)(nil),               // 45: cpstore.Part
+	(*Upload)(nil),             // 46: cpstore.Upload
+	(*LookupRoute)(nil),        // 47: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
-	7,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	34, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
-	35, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
-	9,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
-	11, // 4: cpstore.Command.delete:type_name -> cpstore.Delete
-	12, // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	13, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	14, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	15, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	16, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	17, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	18, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	36, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	37, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
-	2,  // 14: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
-	3,  // 15: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
-	4,  // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
-	19, // 17: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	20, // 18: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	21, // 19: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	22, // 20: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	24, // 21: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	25, // 22: cpstore.Command.tick:type_name -> cpstore.Tick
-	26, // 23: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	27, // 24: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	23, // 25: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	28, // 26: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	29, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	30, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	6,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	38, // 30: cpstore.CommandResult.error:type_name -> cpstore.Error
-	39, // 31: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	33, // 32: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	5,  // 33: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	40, // 34: cpstore.Commit.write:type_name -> cpstore.Write
-	41, // 35: cpstore.Commit.condition:type_name -> cpstore.Condition
-	42, // 36: cpstore.Commit.object:type_name -> cpstore.Object
-	43, // 37: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	44, // 38: cpstore.Commit.parts:type_name -> cpstore.Part
-	10, // 39: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	40, // 40: cpstore.Delete.write:type_name -> cpstore.Write
-	41, // 41: cpstore.Delete.condition:type_name -> cpstore.Condition
-	40, // 42: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	45, // 43: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	43, // 44: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	44, // 45: cpstore.FinishPart.part:type_name -> cpstore.Part
-	40, // 46: cpstore.SetTags.write:type_name -> cpstore.Write
-	43, // 47: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	31, // 48: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	0,  // 49: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	42, // 50: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	43, // 51: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	44, // 52: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	46, // 53: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	54, // [54:54] is the sub-list for method output_type
-	54, // [54:54] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	8,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
+	35, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
+	36, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
+	10, // 3: cpstore.Command.commit:type_name -> cpstore.Commit
+	12, // 4: cpstore.Command.delete:type_name -> cpstore.Delete
+	13, // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	14, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	15, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	16, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	17, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	18, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	19, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	37, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	38, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	3,  // 14: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
+	4,  // 15: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
+	5,  // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
+	20, // 17: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	21, // 18: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	22, // 19: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	23, // 20: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	25, // 21: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	26, // 22: cpstore.Command.tick:type_name -> cpstore.Tick
+	27, // 23: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	28, // 24: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	24, // 25: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	29, // 26: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	30, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	31, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	7,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
+	39, // 30: cpstore.CommandResult.error:type_name -> cpstore.Error
+	40, // 31: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	34, // 32: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	6,  // 33: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	41, // 34: cpstore.Commit.write:type_name -> cpstore.Write
+	42, // 35: cpstore.Commit.condition:type_name -> cpstore.Condition
+	43, // 36: cpstore.Commit.object:type_name -> cpstore.Object
+	44, // 37: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	45, // 38: cpstore.Commit.parts:type_name -> cpstore.Part
+	11, // 39: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	41, // 40: cpstore.Delete.write:type_name -> cpstore.Write
+	42, // 41: cpstore.Delete.condition:type_name -> cpstore.Condition
+	41, // 42: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	46, // 43: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	44, // 44: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	45, // 45: cpstore.FinishPart.part:type_name -> cpstore.Part
+	41, // 46: cpstore.SetTags.write:type_name -> cpstore.Write
+	44, // 47: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	32, // 48: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	1,  // 49: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	43, // 50: cpstore.LookupRequest.opened_object:type_name -> cpstore.Object
+	0,  // 51: cpstore.LookupRequest.reopen_limit:type_name -> cpstore.ReopenLimit
+	43, // 52: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	44, // 53: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	45, // 54: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	47, // 55: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	56, // [56:56] is the sub-list for method output_type
+	56, // [56:56] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3178,7 +3297,7 @@ func file_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -990,6 +990,11 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.DefersReopen = m.DefersReopen
 	r.VersionId = m.VersionId
 	r.DetectsTombstone = m.DetectsTombstone
+	r.AcceptsNeedsReopen = m.AcceptsNeedsReopen
+	r.OpenedObject = m.OpenedObject.CloneVT()
+	r.ComparesParts = m.ComparesParts
+	r.ReopenLimit = m.ReopenLimit
+	r.FallbackReaderId = m.FallbackReaderId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1009,6 +1014,7 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r.Object = m.Object.CloneVT()
 	r.TagsRevision = m.TagsRevision
 	r.Route = m.Route.CloneVT()
+	r.NeedsReopen = m.NeedsReopen
 	if rhs := m.Stripes; rhs != nil {
 		tmpContainer := make([]*Stripe, len(rhs))
 		for k, v := range rhs {
@@ -2661,6 +2667,21 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.DetectsTombstone != that.DetectsTombstone {
 		return false
 	}
+	if this.AcceptsNeedsReopen != that.AcceptsNeedsReopen {
+		return false
+	}
+	if !this.OpenedObject.EqualVT(that.OpenedObject) {
+		return false
+	}
+	if this.ComparesParts != that.ComparesParts {
+		return false
+	}
+	if this.ReopenLimit != that.ReopenLimit {
+		return false
+	}
+	if this.FallbackReaderId != that.FallbackReaderId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2721,6 +2742,9 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 		return false
 	}
 	if !this.Route.EqualVT(that.Route) {
+		return false
+	}
+	if this.NeedsReopen != that.NeedsReopen {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5226,6 +5250,57 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FallbackReaderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FallbackReaderId))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb1
+	}
+	if m.ReopenLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReopenLimit))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.ComparesParts {
+		i--
+		if m.ComparesParts {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.OpenedObject != nil {
+		size, err := m.OpenedObject.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.AcceptsNeedsReopen {
+		i--
+		if m.AcceptsNeedsReopen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.DetectsTombstone {
 		i--
 		if m.DetectsTombstone {
@@ -5367,6 +5442,18 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsReopen {
+		i--
+		if m.NeedsReopen {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Route != nil {
 		size, err := m.Route.MarshalToSizedBufferVT(dAtA[:i])
@@ -6496,6 +6583,22 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.DetectsTombstone {
 		n += 3
 	}
+	if m.AcceptsNeedsReopen {
+		n += 3
+	}
+	if m.OpenedObject != nil {
+		l = m.OpenedObject.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ComparesParts {
+		n += 3
+	}
+	if m.ReopenLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReopenLimit))
+	}
+	if m.FallbackReaderId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6532,6 +6635,9 @@ func (m *LookupResponse) SizeVT() (n int) {
 	if m.Route != nil {
 		l = m.Route.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsReopen {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12578,6 +12684,111 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DetectsTombstone = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsNeedsReopen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsNeedsReopen = bool(v != 0)
+		case 211:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedObject", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.OpenedObject == nil {
+				m.OpenedObject = &Object{}
+			}
+			if err := m.OpenedObject.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparesParts", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ComparesParts = bool(v != 0)
+		case 213:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReopenLimit", wireType)
+			}
+			m.ReopenLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReopenLimit |= ReopenLimit(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 214:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FallbackReaderId", wireType)
+			}
+			m.FallbackReaderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FallbackReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12822,6 +13033,26 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsReopen", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsReopen = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

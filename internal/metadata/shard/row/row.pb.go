@@ -65,8 +65,10 @@ type State struct {
 	RecoveryUnixMs int64 `protobuf:"varint,60,opt,name=recovery_unix_ms,json=recoveryUnixMs,proto3" json:"recovery_unix_ms,omitempty"`
 	// No entry that a recovery has lost accepted an attempt that was issued before this.
 	RecoveryHorizonUnixMs int64 `protobuf:"varint,61,opt,name=recovery_horizon_unix_ms,json=recoveryHorizonUnixMs,proto3" json:"recovery_horizon_unix_ms,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From Revision3, the highest modified_unix_ms or other_content_unix_ms of a current version that was removed.
+	MaxRemovedUnixMs int64 `protobuf:"varint,210,opt,name=max_removed_unix_ms,json=maxRemovedUnixMs,proto3" json:"max_removed_unix_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -256,6 +258,13 @@ func (x *State) GetRecoveryUnixMs() int64 {
 func (x *State) GetRecoveryHorizonUnixMs() int64 {
 	if x != nil {
 		return x.RecoveryHorizonUnixMs
+	}
+	return 0
+}
+
+func (x *State) GetMaxRemovedUnixMs() int64 {
+	if x != nil {
+		return x.MaxRemovedUnixMs
 	}
 	return 0
 }
@@ -1516,7 +1525,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xe7\a\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\x97\b\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1542,7 +1551,8 @@ const file_row_proto_rawDesc = "" +
 	"\x12backup_deadline_ms\x18\x8d\x01 \x01(\x04R\x10backupDeadlineMs\x12=\n" +
 	"\x0eaborted_ranges\x182 \x03(\v2\x16.cpstore.row.TimeRangeR\rabortedRanges\x12(\n" +
 	"\x10recovery_unix_ms\x18< \x01(\x03R\x0erecoveryUnixMs\x127\n" +
-	"\x18recovery_horizon_unix_ms\x18= \x01(\x03R\x15recoveryHorizonUnixMs\"Q\n" +
+	"\x18recovery_horizon_unix_ms\x18= \x01(\x03R\x15recoveryHorizonUnixMs\x12.\n" +
+	"\x13max_removed_unix_ms\x18\xd2\x01 \x01(\x03R\x10maxRemovedUnixMs\"Q\n" +
 	"\tTimeRange\x12\"\n" +
 	"\rfirst_unix_ms\x18\x01 \x01(\x03R\vfirstUnixMs\x12 \n" +
 	"\flast_unix_ms\x18\x02 \x01(\x03R\n" +

@@ -44,6 +44,7 @@ func (m *State) CloneVT() *State {
 	r.BackupDeadlineMs = m.BackupDeadlineMs
 	r.RecoveryUnixMs = m.RecoveryUnixMs
 	r.RecoveryHorizonUnixMs = m.RecoveryHorizonUnixMs
+	r.MaxRemovedUnixMs = m.MaxRemovedUnixMs
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -629,6 +630,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.BackupDeadlineMs != that.BackupDeadlineMs {
+		return false
+	}
+	if this.MaxRemovedUnixMs != that.MaxRemovedUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1222,6 +1226,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxRemovedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRemovedUnixMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.BackupDeadlineMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupDeadlineMs))
@@ -2610,6 +2621,9 @@ func (m *State) SizeVT() (n int) {
 	if m.BackupDeadlineMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupDeadlineMs))
 	}
+	if m.MaxRemovedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRemovedUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3620,6 +3634,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BackupDeadlineMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRemovedUnixMs", wireType)
+			}
+			m.MaxRemovedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRemovedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
