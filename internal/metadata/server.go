@@ -176,6 +176,7 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 		},
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID != protocol.ControlGroupID },
 		OnLeaderChange:    s.handleLeaderChange,
+		IsStoreListed:     s.isStoreListed,
 		GetRevision:       func() uint32 { return s.options.Router.View().Settings().Revision },
 		Logger:            s.options.Logger, Registerer: s.options.Registerer,
 	})

@@ -38,6 +38,15 @@ func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID protocol.No
 	return err
 }
 
+// isStoreListed prompts a refresh for an unknown store, which may have registered after the cached map.
+func (s *Server) isStoreListed(nodeID protocol.NodeID, storeID uint64) bool {
+	isListed := s.options.Router.View().IsStoreListed(nodeID, storeID)
+	if !isListed {
+		s.options.Router.PromptRefresh()
+	}
+	return isListed
+}
+
 func (s *Server) handleRaftMessages(call *rpc.Call, probe *protocol.RoundTripProbe) {
 	batch := call.Payload().Bytes
 	err := s.host.Receive(batch)

@@ -57,6 +57,9 @@ type Node struct {
 	// clock replaces environment.WallClock for every role.
 	clock *agent.Clock
 
+	// started is closed once Start has succeeded.
+	started chan struct{}
+
 	// The role sets these two.
 	isRoleReady func() bool
 	handOver    func(context.Context)
@@ -110,7 +113,7 @@ func Start(nodeConfig config.Node, environment Environment) (*Node, error) {
 	environment.Logger = environment.Logger.With("node", nodeConfig.Name)
 	n := &Node{
 		config: nodeConfig, environment: environment, registry: prometheus.NewRegistry(),
-		handOver: func(context.Context) {},
+		handOver: func(context.Context) {}, started: make(chan struct{}),
 	}
 	n.clock = agent.NewClock(environment.WallClock)
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
@@ -123,6 +126,7 @@ func Start(nodeConfig config.Node, environment Environment) (*Node, error) {
 			return nil, errors.Join(fmt.Errorf("start node %s: %w", nodeConfig.Name, err), n.Close())
 		}
 	}
+	close(n.started)
 	environment.Logger.Info(
 		"started", "role", nodeConfig.Role, "address", nodeConfig.Address, "tls", n.tlsConfig != nil,
 	)
@@ -130,7 +134,9 @@ func Start(nodeConfig config.Node, environment Environment) (*Node, error) {
 }
 
 // IsReady reports whether the node has joined the cluster and is serving.
-func (n *Node) IsReady() bool { return !n.isStopping.Load() && n.ctx.Err() == nil && n.isRoleReady() }
+func (n *Node) IsReady() bool {
+	return !n.isStopping.Load() && (n.ctx.Err() == nil) && n.isRoleReady() && !n.router.HasGenesisMismatch()
+}
 
 // Done is closed once the node has failed or been closed.
 func (n *Node) Done() <-chan struct{} { return n.ctx.Done() }
@@ -223,7 +229,7 @@ func (n *Node) connect() (err error) {
 	n.onClose(n.router.Close)
 	n.server = rpc.NewServer(rpc.ServerOptions{
 		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.router.IsAdmin,
-		Logger: logger, TicketSecrets: n.config.NodeSecrets,
+		Logger: logger, TicketSecrets: n.config.NodeSecrets, GetGenesisID: n.router.GetGenesisID,
 	})
 	registerRPCMetrics(n.registry, n.server)
 	n.onClose(n.server.Close)
@@ -232,6 +238,7 @@ func (n *Node) connect() (err error) {
 		FS: n.environment.FS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
 		Clock: n.clock, SysctlAdvisor: sysctlAdvisor, RestartNode: func() { n.cancel(ErrRestartRequired) },
+		Started: n.started,
 	})
 	return err
 }

@@ -36,6 +36,12 @@ func GetCode(err error) Code {
 	return Code_INTERNAL
 }
 
+// IsGenesisMismatch reports whether the first Error in err's chain has is_genesis_mismatch set.
+func IsGenesisMismatch(err error) bool {
+	protocolError, _ := errors.AsType[*Error](err)
+	return protocolError.GetIsGenesisMismatch()
+}
+
 // FindUnformedClusterError returns the first Error in err's chain if it has is_cluster_unformed set, and otherwise nil.
 func FindUnformedClusterError(err error) error {
 	protocolError, _ := errors.AsType[*Error](err)

@@ -176,6 +176,7 @@ func ConvertError(err error) *protocol.Error {
 		result.LeaderNodeId = cause.LeaderNodeId
 		result.Route = cause.Route
 		result.IsClusterUnformed = cause.IsClusterUnformed
+		result.IsGenesisMismatch = cause.IsGenesisMismatch
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		result.Code = protocol.Code_OUTCOME_UNKNOWN
 	}

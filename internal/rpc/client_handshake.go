@@ -20,6 +20,10 @@ type clientHandshake struct {
 	// stream carries the frames. stageProof sets it and transcript.
 	stream     io.ReadWriter
 	transcript []byte
+	// lacksGenesisID is set by stageProof if the process has yet to learn its genesis ID.
+	lacksGenesisID bool
+	// serverGenesisID is set by verifyServer, unless the server's release sends none.
+	serverGenesisID *uint64
 }
 
 func newClientHandshake(socket *socket, pool *Pool) *clientHandshake {
@@ -44,6 +48,10 @@ func (h *clientHandshake) stageProof(address string) (err error) {
 	}
 	hello := &protocol.Handshake{ClusterId: h.options.ClusterID, KeyId: credential.KeyID, Nonce: newNonce()}
 	hello.AcceptsTiming = h.acceptsTiming
+	if h.options.GetGenesisID != nil {
+		hello.GenesisId = new(h.options.GetGenesisID())
+		h.lacksGenesisID = hello.GetGenesisId() == 0
+	}
 	response := hello
 	var challenge *protocol.Handshake
 	if !usesShortHandshake(h.stream) {
@@ -81,6 +89,7 @@ func (h *clientHandshake) verifyServer() error {
 	if !isValid {
 		return newRefusal("the server did not prove that it knows the secret of access key %q", credential.KeyID)
 	}
+	h.serverGenesisID = acceptance.GenesisId
 	h.tickets.shareSession()
 	return nil
 }

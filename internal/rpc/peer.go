@@ -73,7 +73,9 @@ func newDialError(address string, cause error) error {
 	if protocol.GetCode(cause) == protocol.Code_UNAUTHENTICATED {
 		code = protocol.Code_UNAUTHENTICATED
 	}
-	return protocol.Errorf(code, "connect to %s: %v", address, cause)
+	dialError := protocol.Errorf(code, "connect to %s: %v", address, cause)
+	dialError.IsGenesisMismatch = protocol.IsGenesisMismatch(cause)
+	return dialError
 }
 
 // newTransportError describes a request that got no reply.

@@ -42,6 +42,8 @@ type ServerOptions struct {
 	// IsAdmin decides AccessAdmin for each call of a key other than protocol.NodeKeyID. It must not block. Nil admits
 	// none.
 	IsAdmin func(keyID string) bool
+	// GetGenesisID is as PoolOptions.GetGenesisID.
+	GetGenesisID func() uint64
 	// MaxConnections limits the connections of nodes and, separately, those of other keys. The default is 32768.
 	MaxConnections int
 	// MaxMemoryBytes limits each of: unanswered AccessNode requests, other unanswered requests,

@@ -45,8 +45,9 @@ type serverConnection struct {
 	caller *protocol.Caller
 	// usage is nil until the connection is admitted.
 	usage *keyUsage
-	// acceptsTiming is constant once the first frame is read.
-	acceptsTiming bool
+	// acceptsTiming and clientGenesisID are constant once the first frame is read.
+	acceptsTiming   bool
+	clientGenesisID uint64
 
 	requestBytes atomic.Int64
 	callCount    atomic.Int64
@@ -107,6 +108,7 @@ func (c *serverConnection) runHandshake() error {
 		}
 		return err
 	}
+	acceptance.GenesisId = new(readGenesisID(options.GetGenesisID))
 	err = writeHandshake(stream, acceptance)
 	if err != nil {
 		return err
@@ -124,6 +126,12 @@ func (c *serverConnection) runHandshake() error {
 // authenticateClient returns the last message of the handshake.
 func (c *serverConnection) authenticateClient(ctx context.Context, stream io.ReadWriter) (*protocol.Handshake, error) {
 	hello, err := readHello(stream, c.server.options.ClusterID)
+	if err != nil {
+		return nil, err
+	}
+	c.clientGenesisID = hello.GetGenesisId()
+	// This precedes the check of the key, which another genesis would call unknown.
+	err = c.checkGenesis()
 	if err != nil {
 		return nil, err
 	}
@@ -234,6 +242,9 @@ func (c *serverConnection) beginRequest(p prefix) {
 	}
 	c.callCount.Add(1)
 	handler, err := c.server.findHandler(p.method, c.keyID)
+	if err == nil {
+		err = c.checkGenesis()
+	}
 	if err == nil {
 		err = c.admitRequest(call, p, handler.access)
 	}

@@ -40,8 +40,10 @@ func TestStorageServersRefuseAClusterThatFormedAgain(t *testing.T) {
 	// Two storage servers keep running, one restarts, and one also loses its cached map.
 	d.processes["storage-1"].Stop()
 	d.destroyNodes("storage-2")
-	d.launchNodes("storage-1", "storage-2")
 	for _, name := range []string{"storage-1", "storage-2"} {
+		// The previous process may have logged the same refusal.
+		require.NoError(t, os.Remove(d.joinPath("logs", name+".log")))
+		d.launchNodes(name)
 		d.waitForLog(name, "the metadata servers have lost their state")
 		statusCode, _ := d.fetchURL(d.getServer(name).HTTPAddress, "/readyz")
 		require.Equal(t, http.StatusServiceUnavailable, statusCode)

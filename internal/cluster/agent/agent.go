@@ -51,6 +51,8 @@ type Options struct {
 	SysctlAdvisor rpc.SysctlAdvisor
 	// RestartNode asks for the node to be closed and started again. It must not block.
 	RestartNode func()
+	// Started, unless nil, delays Register until it is closed, so that a node which fails to start replaces no store.
+	Started <-chan struct{}
 }
 
 // Agent runs in every node.

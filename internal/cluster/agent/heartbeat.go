@@ -28,6 +28,13 @@ type heartbeatSource struct {
 func (a *Agent) Register(
 	ctx context.Context, node *protocol.Node, disks []*protocol.Disk,
 ) (*protocol.RegisterNodeResponse, error) {
+	if a.options.Started != nil {
+		select {
+		case <-a.options.Started:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("register node %q: %w", node.Name, ctx.Err())
+		}
+	}
 	router := a.options.Router
 	request := &protocol.RegisterNodeRequest{Node: node.CloneVT(), Disks: disks, StartId: max(rand.Uint64(), 1)}
 	request.Node.Revision = protocol.LatestRevision

@@ -58,6 +58,23 @@ func (v *View) IsForeign(delta *protocol.ClusterMap) bool {
 	return v != nil && delta.GetGenesisId() != 0 && delta.GenesisId != v.genesisID
 }
 
+// IsStoreListed reports whether a metadata store is the node's present one, or a replaced one that still has a replica.
+// v may be nil.
+func (v *View) IsStoreListed(nodeID protocol.NodeID, storeID uint64) bool {
+	if (v == nil) || (storeID == 0) {
+		return false
+	}
+	if v.Node(nodeID).GetStoreId() == storeID {
+		return true
+	}
+	isOnStore := func(replica *protocol.Replica) bool {
+		return (replica.NodeID() == nodeID) && (replica.StoreId == storeID)
+	}
+	return slices.ContainsFunc(v.Groups(), func(group *protocol.Group) bool {
+		return slices.ContainsFunc(group.Replicas, isOnStore)
+	})
+}
+
 func (v *View) merge(delta *protocol.ClusterMap) *View {
 	next := &View{
 		epoch:     delta.Epoch,

@@ -116,6 +116,11 @@ func (r *Router) fetchMap() error {
 	if err != nil {
 		return err
 	}
+	// The request may have started before the first map arrived, or reached a server that compares no genesis IDs.
+	if r.view.Load().IsForeign(delta) {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"GET_MAP returned genesis ID %d, expected %d", delta.GenesisId, r.GetGenesisID())
+	}
 	r.recordClusterTime(delta, sentAt)
 	r.Install(delta)
 	if r.view.Load() == nil {

@@ -42,6 +42,8 @@ type Router struct {
 	options Options
 	pool    *rpc.Pool
 	view    atomic.Pointer[clustermap.View]
+	// poolWithoutGenesis also reaches the servers of another genesis.
+	poolWithoutGenesis *rpc.Pool
 	// leaders is indexed by shard ID; the last element is the control group's.
 	leaders [protocol.MaxShardCount + 1]atomic.Pointer[leaderCache]
 	// clockSample is nil unless Options.WallClock is known to be wrong.
@@ -89,8 +91,9 @@ func New(options Options) *Router {
 	}
 	r.pool = rpc.NewPool(rpc.PoolOptions{
 		ClusterID: options.ClusterID, Credential: options.Credential, TLS: options.TLS, Network: options.Network,
-		OnAnnouncement: r.handleAnnouncement,
+		OnAnnouncement: r.handleAnnouncement, GetGenesisID: r.GetGenesisID,
 	})
+	r.poolWithoutGenesis = r.pool.ForkWithoutGenesis()
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	return r
 }
@@ -105,6 +108,21 @@ func (r *Router) start() {
 // Pool returns the router's connections.
 func (r *Router) Pool() *rpc.Pool { return r.pool }
 
+// GetPoolWithoutGenesis returns connections for finding and dissolving a cluster of another genesis.
+func (r *Router) GetPoolWithoutGenesis() *rpc.Pool { return r.poolWithoutGenesis }
+
+// GetGenesisID returns that of the cached map, or 0 until there is one. It then never changes.
+func (r *Router) GetGenesisID() uint64 {
+	view := r.view.Load()
+	if view == nil {
+		return 0
+	}
+	return view.GenesisID()
+}
+
+// ListSeeds returns Options.MetadataAddresses, which the caller must not change.
+func (r *Router) ListSeeds() []string { return r.options.MetadataAddresses }
+
 // GetClusterID returns Options.ClusterID.
 func (r *Router) GetClusterID() string { return r.options.ClusterID }
 
@@ -116,6 +134,7 @@ func (r *Router) Close() {
 	r.cancel()
 	r.startOnce.Do(func() {})
 	r.pool.Close()
+	r.poolWithoutGenesis.Close()
 	r.goroutines.Wait()
 }
 

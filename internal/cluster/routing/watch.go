@@ -58,6 +58,9 @@ func (r *Router) GetUnformedClusterError() error {
 	return protocol.FindUnformedClusterError(r.getWatchError())
 }
 
+// HasGenesisMismatch reports whether the last poll of the map found a server of another genesis, and none of its own.
+func (r *Router) HasGenesisMismatch() bool { return protocol.IsGenesisMismatch(r.getWatchError()) }
+
 func (r *Router) setWatchError(err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -66,6 +69,9 @@ func (r *Router) setWatchError(err error) {
 	}
 	if (protocol.FindUnformedClusterError(err) != nil) && (protocol.FindUnformedClusterError(r.watchError) == nil) {
 		r.options.Logger.Warn("waiting for the cluster map", "error", err)
+	}
+	if protocol.IsGenesisMismatch(err) && !protocol.IsGenesisMismatch(r.watchError) {
+		r.options.Logger.Error("only metadata servers of another genesis answer", "error", err)
 	}
 	r.watchError = err
 	r.broadcastLocked()
@@ -137,7 +143,9 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 				// The missing server may delay the end of this poll beyond a caller's deadline.
 				r.setWatchError(err)
 			}
-			lastError = cmp.Or(protocol.FindUnformedClusterError(lastError), err)
+			if !protocol.IsGenesisMismatch(lastError) {
+				lastError = cmp.Or(protocol.FindUnformedClusterError(lastError), err)
+			}
 			if protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED {
 				refusals = append(refusals, err)
 			}

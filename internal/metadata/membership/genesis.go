@@ -20,8 +20,8 @@ import (
 // interleaving of crashes and wipes from bootstrapping a group twice (journal/genesis.md):
 //
 //  1. Only the coordinator, the first initial server, forms a genesis, and only after two consecutive
-//     polls in which the same stores on all initial servers knew of no cluster. A store never forgets
-//     a cluster, so at an instant between the polls no store held a genesis.
+//     polls in which the same stores on all initial and all configured servers knew of no cluster. A store
+//     never forgets a cluster, so at an instant between the polls no store held a genesis.
 //  2. A store that reports no cluster to the coordinator discards the answers that it is waiting for,
 //     so a genesis that was in transit at that instant is never adopted.
 //  3. Only the stores that a genesis lists bootstrap groups from it.
@@ -62,11 +62,11 @@ func (m *Member) discoverCluster(ctx context.Context) error {
 	startTime := time.Now()
 	defer m.unformedError.Store(nil)
 	var previousPoll genesisPoll
-	return m.pollUntil(ctx, "waiting for the initial metadata servers", func() (bool, error) {
+	return m.pollUntil(ctx, "waiting for the other metadata servers", func() (bool, error) {
 		reportCount := m.getUnformedReportCount()
-		poll := m.pollInitialServers(ctx, isCoordinator)
-		isStable := !slices.Contains(poll.nodes, nil) && poll.isFormed == previousPoll.isFormed &&
-			slices.EqualFunc(poll.nodes, previousPoll.nodes, (*protocol.Node).EqualVT)
+		poll := m.pollServers(ctx, isCoordinator)
+		areInitialServersStable := poll.isStable(previousPoll, len(addresses))
+		areAllServersStable := poll.isStable(previousPoll, len(poll.addresses))
 		previousPoll = poll
 		if time.Since(startTime) >= formationGracePeriod {
 			m.reportMissingServers(poll)
@@ -74,10 +74,10 @@ func (m *Member) discoverCluster(ctx context.Context) error {
 		switch {
 		case poll.genesis != nil:
 			return m.adoptGenesis(poll.genesis, reportCount)
-		case m.isSuperseded() || (isStable && poll.isFormed):
+		case m.isSuperseded() || (areInitialServersStable && poll.isFormed):
 			return true, m.saveRecord(nil, nil)
-		case isStable && isCoordinator && m.options.Router.View() == nil:
-			return true, m.formGenesis(poll.nodes)
+		case areAllServersStable && isCoordinator && m.options.Router.View() == nil:
+			return true, m.formGenesis(poll.nodes[:len(addresses)])
 		}
 		return false, nil
 	})
@@ -93,9 +93,11 @@ func (m *Member) isSuperseded() bool {
 	return (m.findOwnNode(view.Delta(0)) == nil) || (view.Group(protocol.ControlGroupID).GetRecovery() != nil)
 }
 
-// genesisPoll is what the initial servers know together.
+// genesisPoll is what the metadata servers know together.
 type genesisPoll struct {
-	// nodes has one element per initial server, nil if the server did not answer.
+	// addresses has the initial servers, and then the other configured ones, which may have replaced them all.
+	addresses []string
+	// nodes has one element per address, nil if the server did not answer.
 	nodes []*protocol.Node
 	// failures has the error of each server that did not answer, at the same index.
 	failures []error
@@ -103,11 +105,24 @@ type genesisPoll struct {
 	isFormed bool
 }
 
-func (m *Member) pollInitialServers(ctx context.Context, isCoordinator bool) (poll genesisPoll) {
-	responses := make([]*protocol.GetGenesisResponse, len(m.options.InitialAddresses))
+// isStable reports whether the first serverCount servers have answered, from the same stores as in previous.
+func (p genesisPoll) isStable(previous genesisPoll, serverCount int) bool {
+	nodes := p.nodes[:serverCount]
+	return (previous.nodes != nil) && !slices.Contains(nodes, nil) && (p.isFormed == previous.isFormed) &&
+		slices.EqualFunc(nodes, previous.nodes[:serverCount], (*protocol.Node).EqualVT)
+}
+
+func (m *Member) pollServers(ctx context.Context, isCoordinator bool) (poll genesisPoll) {
+	poll.addresses = slices.Clone(m.options.InitialAddresses)
+	for _, seed := range m.options.Router.ListSeeds() {
+		if !slices.Contains(poll.addresses, seed) {
+			poll.addresses = append(poll.addresses, seed)
+		}
+	}
+	responses := make([]*protocol.GetGenesisResponse, len(poll.addresses))
 	poll.failures = make([]error, len(responses))
 	var calls sync.WaitGroup
-	for index, address := range m.options.InitialAddresses {
+	for index, address := range poll.addresses {
 		if address == m.options.Node.Address {
 			responses[index] = &protocol.GetGenesisResponse{Node: m.describeNode(m.host.StoreID())}
 			continue

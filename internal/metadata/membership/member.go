@@ -57,8 +57,10 @@ type Member struct {
 	isStoreNew bool
 	// hasQuarantine is set if a quarantined store exists, which proves that the cluster does.
 	hasQuarantine bool
-	// self is this server's node in the map. Join sets it.
-	self                         *protocol.Node
+	// self is this server's node in the map, with this store's ID. Join sets it.
+	self *protocol.Node
+	// successorStartID is the Node.start_id of the store that had replaced this one when Join admitted it, or 0.
+	successorStartID             uint64
 	refusalLog, missingServerLog rate.Sometimes
 	// unformedError is set while initial servers are missing and no other knows of a cluster.
 	unformedError atomic.Pointer[protocol.Error]
@@ -102,6 +104,9 @@ func (m *Member) Join(ctx context.Context) (*multiraft.Host, protocol.NodeID, er
 	stopDiscovery := m.startAddressDiscovery(ctx)
 	defer stopDiscovery()
 	err := m.admitStore(ctx)
+	if errors.Is(err, errReleasedStore) {
+		err = m.classifyReleasedStore(err)
+	}
 	if isUnusable(err) {
 		err = m.replaceStore(err)
 		if err == nil {
@@ -156,10 +161,14 @@ func (m *Member) admitStore(ctx context.Context) error {
 			clusterMap.Epoch, m.host.StoreID(), m.options.Node.Name)
 	}
 	m.options.Router.Install(clusterMap)
+	err := m.checkGenesis(clusterMap)
+	if err != nil {
+		return err
+	}
 
 	// The check precedes every write to the Raft log, because a write would raise the sync count.
 	if !m.isStoreNew {
-		err := m.checkForRollback(ctx)
+		err := m.verifyExistingStore(ctx)
 		if err != nil {
 			return err
 		}
@@ -180,7 +189,21 @@ func (m *Member) admitStore(ctx context.Context) error {
 	return m.applyMap(m.options.Router.View())
 }
 
-// findOwnNode returns the node that clusterMap lists for this store, or nil. clusterMap may be nil.
+// verifyExistingStore waits until a store from an earlier start may run its replicas.
+func (m *Member) verifyExistingStore(ctx context.Context) error {
+	err := m.waitWhileDuplicate(ctx)
+	if err != nil {
+		return err
+	}
+	err = m.checkForRollback(ctx)
+	if err != nil {
+		return err
+	}
+	return m.admitReturnedStore(ctx)
+}
+
+// findOwnNode returns the node for which clusterMap lists this store, with the store's ID, or nil. clusterMap may be
+// nil.
 //
 // This is the empty-disk rule. An emptied server keeps its name and address but has lost its votes and
 // its log, so only the store ID entitles it to the replicas of a node.
@@ -188,6 +211,15 @@ func (m *Member) findOwnNode(clusterMap *protocol.ClusterMap) *protocol.Node {
 	for _, node := range clusterMap.GetNodes() {
 		if node.StoreId == m.host.StoreID() {
 			return node
+		}
+	}
+	for _, group := range clusterMap.GetGroups() {
+		for _, replica := range group.Replicas {
+			if replica.StoreId == m.host.StoreID() {
+				replaced := clustermap.New(clusterMap).Node(replica.NodeID()).CloneVT()
+				replaced.StoreId = replica.StoreId
+				return replaced
+			}
 		}
 	}
 	return nil
@@ -213,7 +245,7 @@ func (m *Member) registerStore(ctx context.Context) (*protocol.ClusterMap, error
 		cancel()
 		recoveredMaps <- recoveredMap
 	}()
-	response, err := m.options.Agent.Register(registrationCtx, m.describeNode(m.host.StoreID()), nil)
+	response, err := m.claimName(registrationCtx, m.host.StoreID())
 	cancel()
 	recoveredMap := <-recoveredMaps
 	if recoveredMap != nil {
@@ -227,6 +259,19 @@ func (m *Member) registerStore(ctx context.Context) (*protocol.ClusterMap, error
 		return nil, err
 	}
 	return view.Delta(0), nil
+}
+
+// claimName registers the store once the latest map and waitForName allow that.
+func (m *Member) claimName(ctx context.Context, storeID uint64) (*protocol.RegisterNodeResponse, error) {
+	_, err := m.options.Router.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	_, err = m.waitForName(ctx, storeID)
+	if err != nil {
+		return nil, err
+	}
+	return m.options.Agent.Register(ctx, m.describeNode(storeID), nil)
 }
 
 func (m *Member) getWitnessedCount(storeID uint64) uint64 {

@@ -20,12 +20,12 @@ const (
 		"and restart every node with its new file and empty directories"
 )
 
-// reportMissingServers logs the initial servers that keep the cluster from forming, and sets unformedError.
+// reportMissingServers logs the servers that keep the cluster from forming, and sets unformedError.
 func (m *Member) reportMissingServers(poll genesisPoll) {
 	var addresses, causes []string
 	for index, failure := range poll.failures {
 		if failure != nil {
-			addresses = append(addresses, m.options.InitialAddresses[index])
+			addresses = append(addresses, poll.addresses[index])
 			causes = append(causes, failure.Error())
 		}
 	}
@@ -34,11 +34,11 @@ func (m *Member) reportMissingServers(poll genesisPoll) {
 		return
 	}
 	m.missingServerLog.Do(func() {
-		m.options.Logger.Warn("the cluster forms only once every initial metadata server answers: "+missingServerAdvice,
+		m.options.Logger.Warn("the cluster forms only once every metadata server answers: "+missingServerAdvice,
 			"missing_addresses", addresses, "errors", causes)
 	})
 	unformedError := protocol.Errorf(protocol.Code_UNAVAILABLE,
-		"the cluster has not formed: it needs all %d initial metadata servers, and gets no answer from %s; %s",
+		"the cluster has not formed: it needs all %d metadata servers, and gets no answer from %s; %s",
 		len(poll.failures), formatAddresses(addresses), missingServerAdvice)
 	unformedError.IsClusterUnformed = true
 	m.unformedError.Store(unformedError)

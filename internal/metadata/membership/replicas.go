@@ -64,9 +64,9 @@ func (m *Member) Run(ctx context.Context) error {
 	}
 }
 
-// updateRegistration announces the server's present address and failure domains. The replicas do not wait for it.
+// updateRegistration announces the server's store, address and failure domains. The replicas do not wait for it.
 func (m *Member) updateRegistration(ctx context.Context) {
-	_, err := m.options.Agent.Register(ctx, m.describeNode(m.self.StoreId), nil)
+	_, err := m.claimName(ctx, m.self.StoreId)
 	if err != nil && ctx.Err() == nil {
 		m.options.Logger.Error("the control group refused this server's configuration", "error", err)
 	}

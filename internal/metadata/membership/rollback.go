@@ -46,7 +46,7 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 					errUnusableStore, syncCount, nodeID, answer.witnessedCount)
 			}
 		}
-		err := m.checkStoreIsCurrent(view)
+		err := m.checkStoreIsListed(view)
 		if err != nil {
 			return false, err
 		}
@@ -61,17 +61,6 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 		}
 		return hasAllCoVoters(view, m.self, answers) || (time.Since(startTime) >= coVoterGracePeriod && hasQuorum), nil
 	})
-}
-
-// checkStoreIsCurrent fails if the server has since registered another store. view must be no older than m.self.
-func (m *Member) checkStoreIsCurrent(view *clustermap.View) error {
-	storeID := view.Node(m.self.Id).GetStoreId()
-	if storeID != m.self.StoreId {
-		return fmt.Errorf(
-			"%w: store %016x has replaced it in the map at epoch %d", errUnusableStore, storeID, view.Epoch(),
-		)
-	}
-	return nil
 }
 
 // collectAnswers asks each witness that has not yet answered.

@@ -33,7 +33,7 @@ func (i *RowImport) EncodeChunk(rows []byte, isLast bool) []byte {
 	if isLast {
 		flags = flagLastChunk
 	}
-	// The receiver of a snapshot ignores the sender's identity.
+	// Node ID 0 marks an import, whose sender has no store.
 	return new(Host).finishBatch(append(chunk, rows...), getNodeID(header.replicaID), kindSnapshotChunk, flags)
 }
 

@@ -107,6 +107,8 @@ type Options struct {
 	// AllowsFollowerLag, if set, selects the groups whose state only the leader reads. Their
 	// followers apply entries in runs, up to 500 ms after the leader instead of 100 ms.
 	AllowsFollowerLag func(groupID protocol.GroupID) bool
+	// IsStoreListed, if set, selects the senders whose batches and snapshots are accepted. It must not block.
+	IsStoreListed func(nodeID protocol.NodeID, storeID uint64) bool
 	// GetRevision, if set, returns the cluster's revision. It runs on the event loop after Start, and must not block.
 	GetRevision func() uint32
 	Logger      *slog.Logger
@@ -123,6 +125,9 @@ func (o *Options) setDefaults() {
 	o.Sizes.ComparedRangeBytes = cmp.Or(o.Sizes.ComparedRangeBytes, 1<<20)
 	if o.AllowsFollowerLag == nil {
 		o.AllowsFollowerLag = func(protocol.GroupID) bool { return false }
+	}
+	if o.IsStoreListed == nil {
+		o.IsStoreListed = func(protocol.NodeID, uint64) bool { return true }
 	}
 	if o.GetRevision == nil {
 		o.GetRevision = func() uint32 { return protocol.Revision0 }

@@ -90,6 +90,10 @@ func (h *Host) Receive(batch []byte) error {
 	if header.toNodeID != nodeID {
 		return newBatchError("it is addressed to node %d, but this is node %d", header.toNodeID, nodeID)
 	}
+	err = h.checkSender(header)
+	if err != nil {
+		return err
+	}
 	hasSpaceChanged := h.peers.recordBatch(header, h.tickCount.Load())
 	if hasSpaceChanged {
 		h.inbox.addCommand(h.loop.publishFullNodes)
@@ -110,6 +114,15 @@ func (h *Host) Receive(batch []byte) error {
 		return h.reads.receiveResponse(header.nodeID, body)
 	}
 	return newBatchError("unknown kind %d", header.kind)
+}
+
+// checkSender compares store IDs, because every genesis assigns the same node IDs and replica IDs.
+func (h *Host) checkSender(header batchHeader) error {
+	if h.options.IsStoreListed(header.nodeID, header.storeID) {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code_STALE_MAP,
+		"the cluster map does not list store %016x for node %d", header.storeID, header.nodeID)
 }
 
 // peer is the event loop's state of another node.

@@ -122,6 +122,13 @@ func (h *Host) ReceiveSnapshotChunk(chunk []byte) error {
 	if batch.kind != kindSnapshotChunk || decoder.Err != nil {
 		return newBatchError("kind %d with %d bytes is not a snapshot chunk", batch.kind, len(body))
 	}
+	isImport := batch.nodeID == 0
+	if !isImport {
+		err = h.checkSender(batch)
+		if err != nil {
+			return err
+		}
+	}
 	g := h.getGroup(header.groupID)
 	if g == nil || g.ReplicaID != header.replicaID || h.nodeID.Load() == 0 || !h.beginTask() {
 		return protocol.Errorf(

@@ -113,10 +113,12 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 	}
 	plan, err := c.buildVerifiedPlan(ctx, s)
 	switch {
-	case (err != nil) || (len(plan.Groups) == 0):
+	case err != nil:
 		return true, err
 	case len(plan.ResetNodes) > 0:
 		return false, c.replaceGenesis(ctx, s)
+	case len(plan.Groups) == 0:
+		return true, nil
 	case c.view.HasRecoveryAfter(c.installedEpoch):
 		return false, c.installMap(ctx, s)
 	}

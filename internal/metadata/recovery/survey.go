@@ -162,7 +162,7 @@ func (c *coordinator) callNode(
 ) error {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	payload, err := c.Router.Pool().Call(ctx, address, rpc.Request{
+	payload, err := c.Router.GetPoolWithoutGenesis().Call(ctx, address, rpc.Request{
 		Method: method, Message: request, Response: response,
 	})
 	payload.Release()
@@ -223,7 +223,7 @@ func (s *survey) hasJoined(answered *server) bool {
 	if answered.isForeign || (answered.GetAppliedEpoch() == 0) {
 		return false
 	}
-	return s.view.NodeByName(answered.name).GetStoreId() == answered.Node.StoreId
+	return s.view.IsStoreListed(s.view.NodeByName(answered.name).GetId(), answered.Node.StoreId)
 }
 
 // hasJoiningServer reports whether an empty server is about to register, and so become able to receive shards.

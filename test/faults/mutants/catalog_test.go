@@ -182,6 +182,10 @@ var mutants = []mutant{
 				"internal/metadata/membership/member.go",
 				"if node.StoreId == m.host.StoreID() {", "if node.Name == m.options.Node.Name {",
 			},
+			{
+				"internal/metadata/multiraft/peers.go",
+				"if h.options.IsStoreListed(header.nodeID, header.storeID) {", "if header.nodeID != 0 {",
+			},
 		},
 	},
 	{

@@ -1,0 +1,63 @@
+package rpc
+
+import (
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Clusters that formed separately under one cluster ID share their secrets, and reuse node, replica and bucket IDs.
+// Only the genesis ID distinguishes them. A process learns it once, possibly after a connection has opened:
+//
+//   - If the client's hello has the ID, the server compares it with its own at the handshake and for each request.
+//   - Otherwise the client compares its ID with that of the server's acceptance, before it sends each request.
+
+// readGenesisID returns 0 if getGenesisID is nil.
+func readGenesisID(getGenesisID func() uint64) uint64 {
+	if getGenesisID == nil {
+		return 0
+	}
+	return getGenesisID()
+}
+
+// compareGenesisIDs fails if both IDs are known and differ.
+func compareGenesisIDs(clientID, serverID uint64) error {
+	if (clientID == 0) || (serverID == 0) || (clientID == serverID) {
+		return nil
+	}
+	mismatch := protocol.Errorf(protocol.Code_UNAVAILABLE,
+		"the metadata servers have lost their state and formed twice: the client has genesis ID %d, the server has "+
+			"%d; restore their directories, or run 'cpstore recover' with a backup", clientID, serverID)
+	mismatch.IsGenesisMismatch = true
+	return mismatch
+}
+
+func (c *serverConnection) checkGenesis() error {
+	return compareGenesisIDs(c.clientGenesisID, readGenesisID(c.server.options.GetGenesisID))
+}
+
+// recordServerGenesis precedes the start of the sender, and checks the requests that are already queued.
+func (c *clientConnection) recordServerGenesis(genesisID *uint64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.unverifiedGenesisID = genesisID
+	return c.checkGenesisLocked()
+}
+
+// checkGenesisLocked fails if the connection must carry no further request.
+func (c *clientConnection) checkGenesisLocked() error {
+	if c.unverifiedGenesisID == nil {
+		return nil
+	}
+	genesisID := readGenesisID(c.peer.pool.options.GetGenesisID)
+	if (genesisID != 0) && (*c.unverifiedGenesisID == 0) {
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "neither end had a cluster map during the handshake")
+	}
+	return compareGenesisIDs(genesisID, *c.unverifiedGenesisID)
+}
+
+// ForkWithoutGenesis is Fork for a pool that also reaches the servers of another genesis.
+func (p *Pool) ForkWithoutGenesis() *Pool {
+	options := p.options
+	options.GetGenesisID = nil
+	options.OnAnnouncement = nil
+	return newPool(options)
+}

@@ -1,0 +1,140 @@
+package metadata_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+// formEmptyCluster restarts every metadata server with an empty disk, and returns the original disks.
+func (f *fixture) formEmptyCluster() (originals []*filesystem.Memory) {
+	nodes := f.listMetadataNodes()
+	originals = removeDisks(nodes)
+	f.startNodes(nodes...)
+	time.Sleep(10 * time.Second)
+	return originals
+}
+
+// removeDisks kills nodes, gives them empty disks, and returns their previous ones.
+func removeDisks(nodes []*simcluster.Node) (disks []*filesystem.Memory) {
+	for _, node := range nodes {
+		node.Kill()
+		disks = append(disks, node.GetFileSystem())
+		node.ReplaceDisk(filesystem.NewMemory())
+	}
+	return disks
+}
+
+// restartWithDisks gives each node the disk at its index.
+func (f *fixture) restartWithDisks(nodes []*simcluster.Node, disks []*filesystem.Memory) {
+	for index, node := range nodes {
+		node.ReplaceDisk(disks[index])
+	}
+	f.startNodes(nodes...)
+}
+
+// requireNewClientsFindObject uses enough clients that one takes its map from each server that offers one.
+func (f *fixture) requireNewClientsFindObject() {
+	f.t.Helper()
+	for range 40 {
+		_, err := f.NewClient("new-client").Stat(f.newContext(10*time.Second), bucketName, "key-0")
+		require.NoError(f.t, err)
+	}
+}
+
+func TestClientWithOriginalMapIsRefusedByEmptyCluster(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		originals := f.formEmptyCluster()
+		// This bucket gets the ID that bucketName has in the original map.
+		require.NoError(t, f.NewClient("new-client").CreateBucket(t.Context(), "scratch", client.BucketOptions{}))
+
+		_, err := f.store.Stat(f.newContext(time.Minute), bucketName, "key-0")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "formed twice")
+		content := strings.NewReader("overwritten")
+		_, err = f.store.Put(f.newContext(time.Minute), bucketName, "key-0", content, client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+
+		f.restartWithDisks(f.listMetadataNodes(), originals)
+		f.requireContents()
+	})
+}
+
+func TestServerOfEmptyClusterDoesNotVote(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		nodes := f.listMetadataNodes()
+		originals := f.formEmptyCluster()
+		nodes[2].Kill()
+		f.restartWithDisks(nodes[:2], originals)
+		f.startNodes(nodes[2])
+		time.Sleep(time.Minute)
+		f.requireContents()
+
+		nodes[1].Kill()
+		_, err := f.store.Stat(f.newContext(time.Minute), bucketName, "key-0")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+
+		f.restartWithDisks(nodes[2:], originals[2:])
+		f.requireContents()
+	})
+}
+
+func TestRemainderOfEmptyClusterServesNoMap(t *testing.T) {
+	for name, stoppedCount := range map[string]int{"minority": 1, "majority": 2} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.putObjects()
+				source := f.copyMetadata()
+				f.formEmptyCluster()
+				stopped := f.listMetadataNodes()[:stoppedCount]
+				powerOffNodes(stopped)
+				require.NoError(t, f.recoverGroups(source))
+
+				f.startNodes(stopped...)
+				time.Sleep(time.Minute)
+				f.requireNewClientsFindObject()
+
+				require.NoError(t, f.recoverGroups(source))
+				f.WaitUntilReady()
+				f.requireContents()
+			})
+		})
+	}
+}
+
+func TestServersAtInitialAddressesFormNoSecondCluster(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		initial := f.listMetadataNodes()
+		var present []*simcluster.Node
+		for range 3 {
+			present = append(present, f.AddNode(config.RoleMetadata))
+		}
+		f.WaitUntilReady()
+		// Each round moves the replicas of one initial server to the others.
+		for _, node := range initial {
+			storeID := f.getStoreID(node)
+			node.ReplaceDisk(filesystem.NewMemory())
+			time.Sleep(f.refreshView().Settings().RepairDelay())
+			f.waitForNewStore(node, storeID)
+		}
+		genesisID := f.refreshView().GenesisID()
+
+		f.separateHosts(listHostNames(initial...), listHostNames(present...))
+		f.startNodes(initial...)
+		time.Sleep(time.Minute)
+		f.Network.Heal()
+		f.WaitUntilReady()
+		f.requireNewClientsFindObject()
+		require.Equal(t, genesisID, f.refreshView().GenesisID())
+	})
+}
