@@ -32,6 +32,13 @@ type VersionEntry struct {
 	Sequence uint64
 	// RetiredAt is when the version ceased to be current, or the marker was added. It is zero for a current version.
 	RetiredAt time.Time
+
+	minRemovedID, maxRemovedID VersionID
+}
+
+// MayFollow reports whether an undeleted version with that ID may have been deleted from directly above the entry.
+func (e VersionEntry) MayFollow(removedID VersionID) bool {
+	return (e.minRemovedID <= removedID) && (removedID <= e.maxRemovedID)
 }
 
 // VersionPage is one page of a listing of versions.
@@ -158,6 +165,7 @@ func newVersionPage(bucket string, entries []*protocol.ListEntry, isTruncated bo
 		page.Entries[index] = VersionEntry{
 			ListEntry: listed, IsDeleteMarker: entry.Object.GetIsDeleteMarker(), IsLatest: isLatest,
 			Sequence: entry.Sequence, RetiredAt: convertTime(entry.RetiredUnixMs),
+			minRemovedID: VersionID(entry.MinRemovedId), maxRemovedID: VersionID(entry.MaxRemovedId),
 		}
 	}
 	return page, nil

@@ -48,6 +48,7 @@ func (u BucketUpdate) encodeRetentionPolicy(request *protocol.UpdateBucketReques
 }
 
 // syncBucket returns once every shard has logged the bucket's present retention policy and epoch, or later ones.
+// From Revision3, the shards have then also removed the versions that the policy no longer retains.
 func (c *Client) syncBucket(ctx context.Context, name string) error {
 	view, err := c.refreshView(ctx)
 	if err != nil {
@@ -57,6 +58,7 @@ func (c *Client) syncBucket(ctx context.Context, name string) error {
 	sync := &protocol.SyncBucket{MinPolicyEpoch: bucket.GetRetentionPolicy().GetEpoch()}
 	if view.Settings().Revision >= protocol.Revision3 {
 		sync.MinBucketEpoch = bucket.GetEpoch()
+		sync.ExpiresVersions = true
 	}
 	if (sync.MinPolicyEpoch == 0) && (sync.MinBucketEpoch == 0) {
 		return nil
@@ -67,8 +69,14 @@ func (c *Client) syncBucket(ctx context.Context, name string) error {
 	for _, shardID := range listShardIDs(view.Settings().ShardCount) {
 		group.Go(func() error {
 			message := &protocol.ProposeRequest{ShardId: shardID, Command: command}
-			request := rpc.Request{Method: protocol.Method_PROPOSE, Message: message}
-			return c.callGroup(ctx, shardID, request, ErrUnavailable)
+			for {
+				result := &protocol.CommandResult{}
+				request := rpc.Request{Method: protocol.Method_PROPOSE, Message: message, Response: result}
+				err := c.callGroup(ctx, shardID, request, ErrUnavailable)
+				if (err != nil) || !result.HasDueVersions {
+					return err
+				}
+			}
 		})
 	}
 	return group.Wait()

@@ -148,6 +148,12 @@ func (c *call) storeCopy(
 		// A change of metadata must not restore old content over a concurrent write.
 		options.IfVersion = cmp.Or(options.IfVersion, source.Version)
 	}
+	if isSelfCopy && c.namesVersion(selected) && !hasFixedContent(selected.versionID) {
+		options.Condition, err = c.pinNullSource(options.Condition, source.Version)
+		if err != nil {
+			return client.ObjectInfo{}, err
+		}
+	}
 	if !replacesMetadata {
 		options.UserMetadata = source.UserMetadata
 		options.SystemMetadata = map[string]string{}

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,6 +48,26 @@ func hashObjectName(bucket, key string) uint64 { return xxh3.HashString(bucket +
 // namesVersion reports whether a copy selects a version that need not be current, so that it may restore old content.
 func (c *call) namesVersion(selected copySource) bool {
 	return hasFixedContent(selected.versionID) || ((selected.versionID != 0) && c.isVersioned(selected.bucket))
+}
+
+// pinNullSource extends the condition of a copy from the null version of the request's own key, which was read at
+// sourceVersion. A put or a delete can destroy that version, so the copy must not commit after one.
+func (c *call) pinNullSource(condition client.Condition, sourceVersion uint64) (client.Condition, error) {
+	// The source is checked second, so it still existed while the key had the state that the condition requires.
+	current, err := c.Client.Stat(c.ctx, c.bucket, c.key)
+	if (err != nil) && !errors.Is(err, client.ErrNotFound) {
+		return condition, err
+	}
+	null, err := c.Client.StatWithOptions(c.ctx, c.bucket, c.key, client.StatOptions{VersionID: client.NullVersionID})
+	if (err != nil) && !errors.Is(err, client.ErrNotFound) {
+		return condition, err
+	}
+	if null.Version != sourceVersion {
+		return condition, apierror.PreconditionFailed.Errorf("the null version was replaced or deleted during the copy")
+	}
+	condition.IfVersion = cmp.Or(condition.IfVersion, current.Version)
+	condition.IfAbsent = condition.IfAbsent || (current.Version == 0)
+	return condition, nil
 }
 
 // copiesWholeObject reports whether the client's ranges are meant to cover the source. These clients may plan them
@@ -106,24 +128,34 @@ func decodeCopiedParts(parts []client.PartInfo) ([]copiedPart, error) {
 	return copiedParts, nil
 }
 
-// checkCopiedParts refuses parts that mix or truncate their source. It returns the latest version
-// of the request's own key that a part was copied from while it was current, or 0.
-func (c *call) checkCopiedParts(parts []client.PartInfo) (ownVersion uint64, err error) {
+// checkCopiedParts refuses parts that mix or truncate their source. It returns condition, extended
+// so that a copy of a key onto itself restores no old content over a concurrent write or delete.
+func (c *call) checkCopiedParts(parts []client.PartInfo, condition client.Condition) (client.Condition, error) {
 	copiedParts, err := decodeCopiedParts(parts)
 	if err != nil {
-		return 0, err
+		return condition, err
 	}
+	// The name hash of a numbered version is not that of its key.
 	ownNameHash := hashObjectName(c.bucket, c.key)
+	var ownVersion, nullVersion uint64
 	for _, part := range copiedParts {
-		if (part.nameHash == ownNameHash) && ((part.flags & namesVersionFlag) == 0) {
+		switch {
+		case part.nameHash != ownNameHash:
+		case (part.flags & namesVersionFlag) == 0:
 			ownVersion = max(ownVersion, part.version)
+		default:
+			nullVersion = max(nullVersion, part.version)
 		}
 	}
+	condition.IfVersion = cmp.Or(condition.IfVersion, ownVersion)
 	err = checkPartSources(copiedParts)
 	if (err == nil) && (len(copiedParts) == len(parts)) {
 		err = checkSourceCoverage(copiedParts)
 	}
-	return ownVersion, err
+	if (err == nil) && (nullVersion != 0) {
+		return c.pinNullSource(condition, nullVersion)
+	}
+	return condition, err
 }
 
 // checkSourceCoverage refuses a copy of one object that lacks the object's end. parts is not empty.

@@ -2,9 +2,12 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"encoding/xml"
+	"errors"
 	"net/http"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -144,35 +147,98 @@ func (c *call) deleteObjects() error {
 // deleteTargets returns the result of each target, with a Code if it was refused. A failure that does not concern
 // one target fails the whole call: SDKs retry only that, and many programs ignore per-key errors.
 func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) ([]deleteEntry, error) {
-	// A failure starts no further delete, but cancels none: an unresolved delete could commit after the call's retry.
-	group, groupCtx := errgroup.WithContext(c.ctx)
-	group.SetLimit(deleteConcurrency)
 	entries := make([]deleteEntry, len(targets))
-	for index, target := range targets {
+	isDeferred := make([]bool, len(targets))
+	findNewestIDs := c.prepareNewestIDs(targets)
+	err := runDeletes(c.ctx, len(targets), func(index int) error {
+		target := targets[index]
+		findNewestID := findNewestIDs[target.Key]
+		if findNewestID != nil {
+			newestID, err := findNewestID()
+			versionID, _ := parseVersionID(string(target.VersionID))
+			isDeferred[index] = (newestID != 0) && (versionID == newestID)
+			if isDeferred[index] || (err != nil) {
+				return err
+			}
+		}
+		return c.recordDelete(&entries[index], target, identity)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The delete of a key's newest entry makes the next version current, so the other targets must be gone by then.
+	return entries, runDeletes(c.ctx, len(targets), func(index int) error {
+		if !isDeferred[index] {
+			return nil
+		}
+		return c.recordDelete(&entries[index], targets[index], identity)
+	})
+}
+
+// prepareNewestIDs returns a memoized findNewestID for each key of which targets name several versions.
+func (c *call) prepareNewestIDs(targets []deleteTarget) map[string]func() (client.VersionID, error) {
+	versionCounts := map[string]int{}
+	lookups := map[string]func() (client.VersionID, error){}
+	for _, target := range targets {
+		if target.VersionID == "" {
+			continue
+		}
+		versionCounts[target.Key]++
+		if versionCounts[target.Key] == 2 {
+			lookups[target.Key] = sync.OnceValues(func() (client.VersionID, error) { return c.findNewestID(target.Key) })
+		}
+	}
+	return lookups
+}
+
+// findNewestID returns 0 for a key without entries, and for one whose deletes will be refused.
+func (c *call) findNewestID(key string) (client.VersionID, error) {
+	if c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(key)) != nil {
+		return 0, nil
+	}
+	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, 1) {
+		if errors.Is(err, client.ErrInvalidArgument) {
+			break
+		}
+		return entry.VersionID, err
+	}
+	return 0, nil
+}
+
+// runDeletes calls deleteAt for each index below count, concurrently.
+// A failure starts no further call, but cancels none: an unresolved delete could commit after the request's retry.
+func runDeletes(ctx context.Context, count int, deleteAt func(index int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(deleteConcurrency)
+	for index := range count {
 		group.Go(func() error {
 			if groupCtx.Err() != nil {
 				return groupCtx.Err()
 			}
-			entry := &entries[index]
-			*entry = deleteEntry{Key: exactText(target.Key), VersionID: string(target.VersionID)}
-			outcome, err := c.deleteTarget(target, identity)
-			if outcome.IsDeleteMarker {
-				entry.DeleteMarker = true
-				entry.DeleteMarkerVersionID = outcome.VersionID
-			}
-			if err == nil {
-				return nil
-			}
-			failure := convertError(err)
-			entry.Code = failure.Code.Name
-			entry.Message = failure.Message
-			if slices.Contains(perKeyErrorCodes, failure.Code) {
-				return nil
-			}
-			return err
+			return deleteAt(index)
 		})
 	}
-	return entries, group.Wait()
+	return group.Wait()
+}
+
+// recordDelete deletes target, and stores the result in entry. It returns a failure that does not concern only target.
+func (c *call) recordDelete(entry *deleteEntry, target deleteTarget, identity client.Identity) error {
+	*entry = deleteEntry{Key: exactText(target.Key), VersionID: string(target.VersionID)}
+	outcome, err := c.deleteTarget(target, identity)
+	if outcome.IsDeleteMarker {
+		entry.DeleteMarker = true
+		entry.DeleteMarkerVersionID = outcome.VersionID
+	}
+	if err == nil {
+		return nil
+	}
+	failure := convertError(err)
+	entry.Code = failure.Code.Name
+	entry.Message = failure.Message
+	if slices.Contains(perKeyErrorCodes, failure.Code) {
+		return nil
+	}
+	return err
 }
 
 func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (client.Outcome, error) {

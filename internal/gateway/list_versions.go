@@ -92,15 +92,18 @@ func (c *call) listObjectVersions() error {
 // selectVersionMarker returns the page's cursor or, for gateways of v0.3.0, the sequence at which that begins.
 // Unlike a version ID, both still mark a position after their entry has been deleted.
 func (c *call) selectVersionMarker(page client.VersionPage) string {
-	refusesCursor := func(node *protocol.Node) bool {
-		isServing := !node.IsDown && (node.State != protocol.State_STATE_REMOVED)
-		return isServing && (node.Role == protocol.Role_ROLE_GATEWAY) && (node.Revision < protocol.Revision3)
-	}
-	if slices.ContainsFunc(c.Router.View().Nodes(), refusesCursor) {
+	if c.hasGatewayWithoutCursors() {
 		sequence, _, _ := strings.Cut(page.Cursor, cursorSeparator)
 		return cmp.Or(sequence, client.NullVersionID.String())
 	}
 	return cmp.Or(page.Cursor, client.NullVersionID.String())
+}
+
+func (c *call) hasGatewayWithoutCursors() bool {
+	return slices.ContainsFunc(c.Router.View().Nodes(), func(node *protocol.Node) bool {
+		isServing := !node.IsDown && (node.State != protocol.State_STATE_REMOVED)
+		return isServing && (node.Role == protocol.Role_ROLE_GATEWAY) && (node.Revision < protocol.Revision3)
+	})
 }
 
 func (c *call) fetchVersionPage(options client.ListOptions, markerText string) (client.VersionPage, error) {
@@ -137,10 +140,12 @@ func (c *call) findMarkerSequence(key string, marker client.VersionID) (uint64, 
 	}
 	if marker != client.NullVersionID {
 		info, err := c.Client.StatWithOptions(c.ctx, c.bucket, key, client.StatOptions{VersionID: marker})
-		if errors.Is(err, client.ErrNotFound) || (info.Version == uint64(marker)) {
+		switch {
+		case errors.Is(err, client.ErrDeleteMarker), info.Version == uint64(marker):
 			return uint64(marker), nil
-		}
-		if err != nil {
+		case errors.Is(err, client.ErrNotFound):
+			return c.findRemovedSequence(key, marker)
+		case err != nil:
 			return 0, err
 		}
 	}
@@ -151,4 +156,22 @@ func (c *call) findMarkerSequence(key string, marker client.VersionID) (uint64, 
 	}
 	// The position of a deleted entry is unknown. Starting at the key's newest entry omits nothing.
 	return math.MaxInt64, nil
+}
+
+// findRemovedSequence is findMarkerSequence for a number that is no ID of key. It is a sequence, unless
+// it was the ID of an undeleted version.
+func (c *call) findRemovedSequence(key string, marker client.VersionID) (uint64, error) {
+	if c.hasGatewayWithoutCursors() {
+		// The marker may be a sequence from selectVersionMarker, and a false match would repeat its page.
+		return uint64(marker), nil
+	}
+	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, client.MaxPageSize) {
+		if (err != nil) || (entry.Sequence < uint64(marker)) {
+			return uint64(marker), err
+		}
+		if entry.MayFollow(marker) {
+			return entry.Sequence + 1, nil
+		}
+	}
+	return uint64(marker), nil
 }

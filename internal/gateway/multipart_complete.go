@@ -176,13 +176,10 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
-	ownVersion, err := c.checkCopiedParts(parts)
+	condition, err := c.checkCopiedParts(parts, request.condition)
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
-	// A copy of a key onto itself must not restore old content over a concurrent write or delete.
-	condition := request.condition
-	condition.IfVersion = cmp.Or(condition.IfVersion, ownVersion)
 	systemMetadata := map[string]string{}
 	maps.Copy(systemMetadata, upload.SystemMetadata)
 	err = request.addChecksum(systemMetadata, parts)

@@ -6,7 +6,7 @@ import (
 )
 
 // admitBucketSync is admitCommand for the SyncBucket with which a client waits for a new retention policy
-// or new lifecycle rules. It reduces the command to its bucket ID and min_bucket_epoch.
+// or new lifecycle rules. It reduces the command to its bucket ID, min_bucket_epoch and expires_versions.
 func (s *Server) admitBucketSync(view *clustermap.View, keyID string, request *protocol.ProposeRequest) error {
 	bucketID := request.Command.BucketId
 	_, err := s.authorizeBucket(view, keyID, bucketID, clustermap.Write, clustermap.RequireAllKeys(""))
@@ -26,7 +26,9 @@ func (s *Server) admitBucketSync(view *clustermap.View, keyID string, request *p
 		return protocol.Errorf(protocol.Code_STALE_MAP,
 			"bucket %d has epoch %d, expected at least %d", bucketID, view.Bucket(bucketID).GetEpoch(), minBucketEpoch)
 	}
+	expiresVersions := request.Command.GetSyncBucket().ExpiresVersions
 	request.Command = newBucketSync(bucketID)
+	request.Command.GetSyncBucket().ExpiresVersions = expiresVersions
 	request.Command.GetSyncBucket().MinBucketEpoch = minBucketEpoch
 	return s.checkShardIDs(request.ShardId)
 }

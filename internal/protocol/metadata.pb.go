@@ -609,7 +609,7 @@ type ListEntry struct {
 	IsLatest bool   `protobuf:"varint,12,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
 	// When the version ceased to be current, or the delete marker was added. 0 for a current version.
 	RetiredUnixMs int64 `protobuf:"varint,13,opt,name=retired_unix_ms,json=retiredUnixMs,proto3" json:"retired_unix_ms,omitempty"`
-	// See the fields of the same names in the shard's Retained row.
+	// See the fields of the same names in the shard's Version row.
 	MinRemovedId  uint64 `protobuf:"varint,170,opt,name=min_removed_id,json=minRemovedId,proto3" json:"min_removed_id,omitempty"`
 	MaxRemovedId  uint64 `protobuf:"varint,171,opt,name=max_removed_id,json=maxRemovedId,proto3" json:"max_removed_id,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -14,6 +14,9 @@ import (
 // maxFutureMs is the most by which an ID may be ahead of the shard's wall clocks.
 const maxFutureMs = 3_600_000
 
+// maxEventLeadMs bounds orderEventTime, so that one far wrong clock does not date all later versions of a key.
+const maxEventLeadMs = 60_000
+
 // timeKeyedTables begin with an issue time; the horizon drops their rows by range.
 var timeKeyedTables = []table{tableOutcomesV7, tableDeadAttempts, tableClosedUploads}
 
@@ -21,9 +24,28 @@ var timeKeyedTables = []table{tableOutcomesV7, tableDeadAttempts, tableClosedUpl
 // A leader whose clock is behind and not yet corrected must not make new data due for expiry.
 func (t *transaction) getEventUnixMs() int64 {
 	if t.command.IsClockUnconfirmed && (t.getRevision() >= protocol.Revision2) {
-		return max(t.command.LeaderUnixMs, t.state.ClockUnixMs)
+		return max(t.command.LeaderUnixMs, t.state.ClockUnixMs, t.minEventUnixMs)
 	}
-	return t.command.LeaderUnixMs
+	return max(t.command.LeaderUnixMs, t.minEventUnixMs)
+}
+
+// orderEventTime precedes a new entry in the history of the command's key, whose current version may be nil.
+// If the newest entry has a later time than this leader's clock, the new one gets a still later time,
+// since S3 tools order versions and delete markers by time.
+func (t *transaction) orderEventTime(current *row.Version) {
+	bucketID := t.command.BucketId
+	if (t.getRevision() < protocol.Revision3) || !t.getRetentionPolicy(bucketID).RetainsVersions() {
+		return
+	}
+	newest := current
+	if newest == nil {
+		newest = t.findRetainedBelow(t.index).GetVersion()
+	}
+	nowUnixMs := t.getEventUnixMs()
+	leadMs := newest.GetObject().GetModifiedUnixMs() - nowUnixMs
+	if (leadMs > 0) && (leadMs <= maxEventLeadMs) {
+		t.minEventUnixMs = nowUnixMs + min(leadMs+1, maxEventLeadMs)
+	}
 }
 
 // advanceClock updates the estimate and its window. Shard time already includes elapsedMs.

@@ -116,6 +116,7 @@ func (i *VersionIterator) Entry() *protocol.ListEntry {
 	return &protocol.ListEntry{
 		Key: string(i.Key()), Object: object, Sequence: getSequence(retained.Version),
 		IsLatest: i.isAtCurrent() || (i.isLatest && object.IsDeleteMarker), RetiredUnixMs: retained.RetiredUnixMs,
+		MinRemovedId: retained.Version.MinRemovedId, MaxRemovedId: retained.Version.MaxRemovedId,
 	}
 }
 

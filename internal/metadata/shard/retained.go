@@ -80,6 +80,19 @@ func (r *reader) findNewestRetained(bucketID protocol.BucketID, key string, maxM
 	return nil
 }
 
+// findRetainedBelow returns the newest retained entry of the command's key with a lower sequence, or nil.
+func (t *transaction) findRetainedBelow(sequence uint64) *row.Retained {
+	start := t.makeRetainedKey(t.command.BucketId, t.command.Key, sequence-1)
+	end := t.makeHistoryPrefix(tableRetained, t.command.BucketId, t.command.Key).computeEnd()
+	for position, value := range t.scanRange(start, end) {
+		retained := &row.Retained{}
+		if t.decodeRow(position, value, retained) {
+			return retained
+		}
+	}
+	return nil
+}
+
 // findVersion returns the version or delete marker with versionID, or for 0 the current version, or else nil.
 // Unless versionID is 0, it reads several rows.
 func (r *reader) findVersion(bucketID protocol.BucketID, key string, versionID uint64) *row.Version {
@@ -116,6 +129,7 @@ func (t *transaction) extendHistory(previous *row.Version, next *protocol.Object
 	if policy == nil {
 		return
 	}
+	t.orderEventTime(previous)
 	if policy.GetEffectiveVersioning() == protocol.Versioning_VERSIONING_ENABLED {
 		next.VersionId = t.index
 	} else {
@@ -134,10 +148,12 @@ func (t *transaction) replaceRetainedNull(next *protocol.Object) {
 	switch {
 	case null == nil:
 	case null.Version.Object.IsDeleteMarker:
+		t.passRemovedIDs(null.Version)
 		t.removeRetained(bucketID, t.command.Key, null)
 	case t.command.IsCreateOnly:
 		next.VersionId = t.index
 	default:
+		t.passRemovedIDs(null.Version)
 		t.result.ReplacedNullVersion = null.Version.Object.Version
 		t.removeRetained(bucketID, t.command.Key, null)
 	}
@@ -161,6 +177,7 @@ func (t *transaction) destroysVersion(current *protocol.Object) bool {
 func (t *transaction) retainVersion(previous *row.Version, next *protocol.Object) {
 	isReplaced := (previous == nil) || hasVersionID(previous, next.ResolveVersionID())
 	if isReplaced || !t.getRetentionPolicy(t.command.BucketId).RetainsVersions() {
+		t.passRemovedIDs(previous)
 		return
 	}
 	retained := t.shareVersion(previous)
@@ -175,8 +192,9 @@ func (t *transaction) addDeleteMarker(previous *row.Version) *protocol.Object {
 	if !t.getRetentionPolicy(t.command.BucketId).RetainsVersions() {
 		return nil
 	}
-	marker := &protocol.Object{Version: t.index, ModifiedUnixMs: t.getEventUnixMs(), IsDeleteMarker: true}
+	marker := &protocol.Object{Version: t.index, IsDeleteMarker: true}
 	t.extendHistory(previous, marker)
+	marker.ModifiedUnixMs = t.getEventUnixMs()
 	t.addRetained(&row.Version{Object: marker})
 	return marker
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"encoding/binary"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
@@ -76,6 +77,21 @@ func (t *transaction) expireVersions() {
 	}
 }
 
+// expireSyncedVersions is expireVersions for the bucket of a SyncBucket. Its sender repeats it while versions
+// are due, so that none of them can be read, restored or retained again once a shorter lifetime is acknowledged.
+func (t *transaction) expireSyncedVersions(request *protocol.SyncBucket) {
+	bucketID := t.command.BucketId
+	isRequested := request.GetExpiresVersions() && (t.getRevision() >= protocol.Revision3)
+	if !isRequested || (countRetainedRows(t.buckets[bucketID]) == 0) {
+		return
+	}
+	endMs := t.computeExpiryEndMs(bucketID)
+	if !t.getRetentionPolicy(bucketID).RetainsVersions() {
+		endMs = math.MaxUint64
+	}
+	t.result.HasDueVersions = t.expireBucketVersions(bucketID, endMs, maxExpiriesPerTick) == maxExpiriesPerTick
+}
+
 // expireBucketVersions removes up to limit of the bucket's rows that were retired before endMs.
 func (t *transaction) expireBucketVersions(bucketID protocol.BucketID, endMs uint64, limit int) (removedCount int) {
 	prefix := t.makeKey(tableRetirements).addBucketID(bucketID)
@@ -93,7 +109,9 @@ func (t *transaction) expireBucketVersions(bucketID protocol.BucketID, endMs uin
 		}
 		if removedCount == limit {
 			minRetiredMs = retiredMs
-			minSequence = sequence
+			if retiredMs < t.state.ShardTimeMs {
+				minSequence = sequence
+			}
 			break
 		}
 		retained := t.getRetained(bucketID, string(key), sequence)

@@ -194,6 +194,8 @@ type transaction struct {
 	// indexRowCount makes the keys of the entry's index rows distinct. indexRowBuffer is reused for their values.
 	indexRowCount  uint32
 	indexRowBuffer []byte
+	// minEventUnixMs is the result of orderEventTime.
+	minEventUnixMs int64
 }
 
 // Apply executes a marshalled protocol.Command and returns a *protocol.CommandResult.
@@ -286,6 +288,7 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyFenceManifest(operation.FenceManifest)
 	case *protocol.Command_SyncBucket:
 		t.applySyncBucket(operation.SyncBucket)
+		t.expireSyncedVersions(operation.SyncBucket)
 	case *protocol.Command_ExtendRead:
 		return t.applyExtendRead(operation.ExtendRead)
 	case *protocol.Command_ReplaceFragments:

@@ -61,8 +61,12 @@ func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.V
 		failure.ViolatesImmutability = true
 		return failure
 	}
+	t.orderEventTime(current)
+	t.passRemovedIDs(retained.Version)
 	restored := t.takeRetained(retained)
 	restored.Sequence = 0
+	restored.MinRemovedId = 0
+	restored.MaxRemovedId = 0
 	// A cache or an expiry rule that compares times must see a new write.
 	restored.Object.ModifiedUnixMs = t.getEventUnixMs()
 	restored.Object.WriteId = request.Write.Id
@@ -110,9 +114,11 @@ func (t *transaction) deleteVersion(request *protocol.DeleteVersion, current *ro
 		failure.IsVersionMissing = selected == nil
 		return failure
 	case isCurrent:
+		t.recordRemovedID(current)
 		t.removeCurrent(current)
 		t.promoteRetained(getSequence(current))
 	case retained != nil:
+		t.recordRemovedID(retained.Version)
 		t.removeRetained(bucketID, key, retained)
 		if current == nil {
 			t.promoteRetained(getSequence(retained.Version))

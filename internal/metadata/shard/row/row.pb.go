@@ -616,7 +616,10 @@ type Version struct {
 	// Orders the versions of a key. 0 stands for object.version.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The version has been retained, so other rows may reference its stripe or content.
-	IsShared      bool `protobuf:"varint,7,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	IsShared bool `protobuf:"varint,7,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// From Revision3: the range of the IDs of the undeleted versions that were deleted from directly above this entry.
+	MinRemovedId  uint64 `protobuf:"varint,170,opt,name=min_removed_id,json=minRemovedId,proto3" json:"min_removed_id,omitempty"`
+	MaxRemovedId  uint64 `protobuf:"varint,171,opt,name=max_removed_id,json=maxRemovedId,proto3" json:"max_removed_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -700,6 +703,20 @@ func (x *Version) GetIsShared() bool {
 	return false
 }
 
+func (x *Version) GetMinRemovedId() uint64 {
+	if x != nil {
+		return x.MinRemovedId
+	}
+	return 0
+}
+
+func (x *Version) GetMaxRemovedId() uint64 {
+	if x != nil {
+		return x.MaxRemovedId
+	}
+	return 0
+}
+
 // Retained is a version that is no longer current, or a delete marker.
 type Retained struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -708,9 +725,6 @@ type Retained struct {
 	// The shard time and the wall-clock time at which the row was added.
 	RetiredMs     uint64 `protobuf:"varint,2,opt,name=retired_ms,json=retiredMs,proto3" json:"retired_ms,omitempty"`
 	RetiredUnixMs int64  `protobuf:"varint,3,opt,name=retired_unix_ms,json=retiredUnixMs,proto3" json:"retired_unix_ms,omitempty"`
-	// From Revision3: the range of the IDs of the undeleted versions that were removed from directly above this entry.
-	MinRemovedId  uint64 `protobuf:"varint,170,opt,name=min_removed_id,json=minRemovedId,proto3" json:"min_removed_id,omitempty"`
-	MaxRemovedId  uint64 `protobuf:"varint,171,opt,name=max_removed_id,json=maxRemovedId,proto3" json:"max_removed_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -762,20 +776,6 @@ func (x *Retained) GetRetiredMs() uint64 {
 func (x *Retained) GetRetiredUnixMs() int64 {
 	if x != nil {
 		return x.RetiredUnixMs
-	}
-	return 0
-}
-
-func (x *Retained) GetMinRemovedId() uint64 {
-	if x != nil {
-		return x.MinRemovedId
-	}
-	return 0
-}
-
-func (x *Retained) GetMaxRemovedId() uint64 {
-	if x != nil {
-		return x.MaxRemovedId
 	}
 	return 0
 }
@@ -1580,7 +1580,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13delete_marker_count\x18\r \x01(\x04R\x11deleteMarkerCount\x12$\n" +
 	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
 	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\x12)\n" +
-	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xf9\x01\n" +
+	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xc7\x02\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
@@ -1590,14 +1590,14 @@ const file_row_proto_rawDesc = "" +
 	"content_id\x18\x04 \x01(\x04R\tcontentId\x12#\n" +
 	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12\x1a\n" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x1b\n" +
-	"\tis_shared\x18\a \x01(\bR\bisShared\"\xcf\x01\n" +
+	"\tis_shared\x18\a \x01(\bR\bisShared\x12%\n" +
+	"\x0emin_removed_id\x18\xaa\x01 \x01(\x04R\fminRemovedId\x12%\n" +
+	"\x0emax_removed_id\x18\xab\x01 \x01(\x04R\fmaxRemovedId\"\x81\x01\n" +
 	"\bRetained\x12.\n" +
 	"\aversion\x18\x01 \x01(\v2\x14.cpstore.row.VersionR\aversion\x12\x1d\n" +
 	"\n" +
 	"retired_ms\x18\x02 \x01(\x04R\tretiredMs\x12&\n" +
-	"\x0fretired_unix_ms\x18\x03 \x01(\x03R\rretiredUnixMs\x12%\n" +
-	"\x0emin_removed_id\x18\xaa\x01 \x01(\x04R\fminRemovedId\x12%\n" +
-	"\x0emax_removed_id\x18\xab\x01 \x01(\x04R\fmaxRemovedId\"\x1e\n" +
+	"\x0fretired_unix_ms\x18\x03 \x01(\x03R\rretiredUnixMs\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x04R\x05value\"\xf9\x01\n" +
 	"\aAttempt\x12'\n" +

@@ -196,6 +196,8 @@ func (m *Version) CloneVT() *Version {
 	r.TagsRevision = m.TagsRevision
 	r.Sequence = m.Sequence
 	r.IsShared = m.IsShared
+	r.MinRemovedId = m.MinRemovedId
+	r.MaxRemovedId = m.MaxRemovedId
 	if rhs := m.Object; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Object }); ok {
 			r.Object = vtpb.CloneVT()
@@ -234,8 +236,6 @@ func (m *Retained) CloneVT() *Retained {
 	r.Version = m.Version.CloneVT()
 	r.RetiredMs = m.RetiredMs
 	r.RetiredUnixMs = m.RetiredUnixMs
-	r.MinRemovedId = m.MinRemovedId
-	r.MaxRemovedId = m.MaxRemovedId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -816,6 +816,12 @@ func (this *Version) EqualVT(that *Version) bool {
 	if this.IsShared != that.IsShared {
 		return false
 	}
+	if this.MinRemovedId != that.MinRemovedId {
+		return false
+	}
+	if this.MaxRemovedId != that.MaxRemovedId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -839,12 +845,6 @@ func (this *Retained) EqualVT(that *Retained) bool {
 		return false
 	}
 	if this.RetiredUnixMs != that.RetiredUnixMs {
-		return false
-	}
-	if this.MinRemovedId != that.MinRemovedId {
-		return false
-	}
-	if this.MaxRemovedId != that.MaxRemovedId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1712,6 +1712,20 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxRemovedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRemovedId))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.MinRemovedId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRemovedId))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.IsShared {
 		i--
 		if m.IsShared {
@@ -1820,20 +1834,6 @@ func (m *Retained) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.MaxRemovedId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRemovedId))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd8
-	}
-	if m.MinRemovedId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRemovedId))
-		i--
-		dAtA[i] = 0xa
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.RetiredUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredUnixMs))
@@ -2785,6 +2785,12 @@ func (m *Version) SizeVT() (n int) {
 	if m.IsShared {
 		n += 2
 	}
+	if m.MinRemovedId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRemovedId))
+	}
+	if m.MaxRemovedId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRemovedId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2804,12 +2810,6 @@ func (m *Retained) SizeVT() (n int) {
 	}
 	if m.RetiredUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetiredUnixMs))
-	}
-	if m.MinRemovedId != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinRemovedId))
-	}
-	if m.MaxRemovedId != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRemovedId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4587,6 +4587,44 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsShared = bool(v != 0)
+		case 170:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRemovedId", wireType)
+			}
+			m.MinRemovedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinRemovedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 171:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxRemovedId", wireType)
+			}
+			m.MaxRemovedId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxRemovedId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4708,44 +4746,6 @@ func (m *Retained) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetiredUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 170:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinRemovedId", wireType)
-			}
-			m.MinRemovedId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinRemovedId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 171:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxRemovedId", wireType)
-			}
-			m.MaxRemovedId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MaxRemovedId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
