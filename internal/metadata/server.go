@@ -141,7 +141,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	s.member, err = membership.Open(membership.Options{
 		Node: options.Node, Directory: options.Directory, FS: s.options.FS,
 		InitialAddresses: options.InitialAddresses, Settings: options.Settings, AdminKey: options.AdminKey,
-		WallClock: options.Clock.ReadTime, OnAuditedChanges: s.logMapChanges,
+		OnAuditedChanges: s.logMapChanges,
 		OpenHost: s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent,
 		Logger: options.Logger,
 	})

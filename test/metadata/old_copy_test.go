@@ -126,9 +126,14 @@ func TestSecondRecoveryWithClockBehindRepeatsNoVersion(t *testing.T) {
 		lost := f.putObject("latest", 16)
 
 		f.emptyNodes(f.listMetadataNodes()...)
-		options := f.newRecoveryOptions(backup)
-		options.WallClock = func() time.Time { return time.Now().Add(-24 * time.Hour) }
-		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+		for _, node := range f.ListNodes("") {
+			node.SetClockOffset(-24 * time.Hour)
+		}
+		require.NoError(t, f.recoverGroups(backup))
+		for _, node := range f.ListNodes("") {
+			node.SetClockOffset(0)
+		}
+		time.Sleep(10 * time.Second)
 		require.Greater(t, f.putObject("latest", 16).Version, lost.Version+(1<<39))
 	})
 }

@@ -7,10 +7,51 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
+
+// The metadata servers are a minority of the machines, but a majority of those that a starting server polls.
+func TestRecoveryIgnoresTheWrongClocksOfAllMetadataServers(t *testing.T) {
+	for _, offset := range []time.Duration{-9 * time.Hour, 9 * time.Hour} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				nodes := f.listMetadataNodes()
+				for _, node := range nodes {
+					node.SetClockOffset(offset)
+				}
+				time.Sleep(10 * time.Second)
+				nodes[0].Kill()
+				lost := f.putObject("lost", stripedSize)
+				f.emptyNodes(nodes[1:]...)
+				f.startNodes(nodes[0])
+				time.Sleep(20 * time.Second)
+				require.NoError(t, f.recoverGroups(nil))
+				f.waitForHealthyStatus()
+
+				_, err := f.store.Resolve(t.Context(), bucketName, "lost", lost.WriteID)
+				require.ErrorIs(t, err, client.ErrWriteIDExpired)
+				f.putObject("lost", stripedSize)
+			})
+		})
+	}
+}
+
+func TestRecoveryIgnoresADrainedServerThatStillRuns(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.MetadataCount = 4 }, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		nodes := f.listMetadataNodes()
+		require.NoError(t, admin.DrainNode(t.Context(), f.router, nodes[0].Config.Name))
+		f.waitForHealthyStatus()
+		source := f.copyMetadata()
+		f.emptyNodes(nodes[1:]...)
+		time.Sleep(3 * time.Second)
+		require.NoError(t, f.recoverGroupsWithin(25*time.Second, source))
+		f.requireContents()
+	})
+}
 
 // The old backup references no fragment on the draining servers.
 func TestDrainFinishesOnlyAfterTheConfirmation(t *testing.T) {

@@ -70,6 +70,10 @@ type Agent struct {
 	// registeredAddress is nil until Register has succeeded.
 	registeredAddress atomic.Pointer[string]
 
+	// ballotMutex serializes the changes of ballotState, which is nil until the first ballot.
+	ballotMutex sync.Mutex
+	ballotState atomic.Pointer[protocol.BallotState]
+
 	// saveMutex serializes the file writes and guards the fields below.
 	saveMutex            sync.Mutex
 	savedEpoch           uint64
@@ -82,6 +86,9 @@ func Open(options Options) (*Agent, error) {
 	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
 	a := &Agent{options: options}
 	err := a.loadState()
+	if err == nil {
+		err = a.loadBallotState()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,6 +98,7 @@ func Open(options Options) (*Agent, error) {
 		rpc.Handle(options.Server, protocol.Method_GET_CACHED_MAP, rpc.AccessNode, a.handleGetCachedMap)
 		rpc.Handle(options.Server, protocol.Method_INSTALL_MAP, rpc.AccessNode, a.handleInstallMap)
 		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessAdmin, a.getHeartbeat)
+		a.registerBallotHandlers()
 		a.workers.Go(a.enforceRevocations)
 	}
 	a.workers.Go(func() {
@@ -111,6 +119,8 @@ func (a *Agent) handleGetWitness(
 	_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest,
 ) (rpc.Message, error) {
 	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId), NodeName: a.options.NodeName}
+	// The view is read afterwards, so it includes the map of a ballot that is reported as closed.
+	response.HasOpenBallot = a.HasOpenBallot()
 	response.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
 	view := a.options.Router.View()
 	if request.KnownEpoch > 0 && view.Epoch() > request.KnownEpoch {

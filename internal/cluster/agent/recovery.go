@@ -12,7 +12,7 @@ import (
 // A recovery of lost metadata reads and writes the nodes' cached maps. See docs/recovery.md.
 
 func (a *Agent) handleGetCachedMap(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) {
-	response := &protocol.GetCachedMapResponse{NodeName: a.options.NodeName}
+	response := &protocol.GetCachedMapResponse{NodeName: a.options.NodeName, Revision: protocol.LatestRevision}
 	view := a.options.Router.View()
 	if view != nil {
 		response.Map = view.Delta(0)
@@ -20,27 +20,37 @@ func (a *Agent) handleGetCachedMap(context.Context, *rpc.Call, *protocol.Empty) 
 	return response, nil
 }
 
+func checkMapIsComplete(clusterMap *protocol.ClusterMap) error {
+	if (clusterMap.GetEpoch() == 0) || (clusterMap.Settings == nil) || (clusterMap.BaseEpoch != 0) {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the cluster map is incomplete")
+	}
+	return nil
+}
+
+func (a *Agent) newForeignGenesisError() error {
+	return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"node %q belongs to a cluster that formed separately", a.options.NodeName)
+}
+
 func (a *Agent) handleInstallMap(
 	_ context.Context, _ *rpc.Call, request *protocol.InstallMapRequest,
 ) (rpc.Message, error) {
-	if (request.Map.GetEpoch() == 0) || (request.Map.Settings == nil) || (request.Map.BaseEpoch != 0) {
-		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the cluster map is incomplete")
+	err := checkMapIsComplete(request.Map)
+	if err != nil {
+		return nil, err
+	}
+	if !request.ReplacesGenesis {
+		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"node %q installs a recovered map only by a ballot; run recover of v0.4.0 or later", a.options.NodeName)
 	}
 	view := a.options.Router.View()
 	if !view.IsForeign(request.Map) {
-		// Two coordinators can derive different maps with one epoch. At most one of them may reach a majority.
-		isSameEpoch := view.Epoch() == request.Map.Epoch
-		if isSameEpoch && !slices.EqualFunc(view.Groups(), request.Map.Groups, (*protocol.Group).EqualVT) {
-			return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-				"node %q has the map of a concurrent recovery", a.options.NodeName)
-		}
 		a.options.Router.Install(request.Map)
 		return nil, a.saveMap()
 	}
 	isLive := func(bucket *protocol.Bucket) bool { return !bucket.IsDeleted }
-	if !request.ReplacesGenesis || slices.ContainsFunc(view.Buckets(), isLive) {
-		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"node %q belongs to a cluster that formed separately", a.options.NodeName)
+	if slices.ContainsFunc(view.Buckets(), isLive) {
+		return nil, a.newForeignGenesisError()
 	}
 	return nil, a.replaceGenesis(request.Map)
 }

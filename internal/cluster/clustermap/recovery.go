@@ -45,6 +45,11 @@ func (v *View) ListWitnesses() []*protocol.Node {
 	})
 }
 
+// IsNodeRemoved reports whether the name belongs to a node whose drain has finished.
+func (v *View) IsNodeRemoved(name string) bool {
+	return v.Node(v.nodeIDs[name]).GetState() == protocol.State_STATE_REMOVED
+}
+
 func findShardRecoveryEpoch(groups []*protocol.Group) (epoch uint64) {
 	for _, group := range groups {
 		if group.Id != protocol.ControlGroupID {

@@ -34,7 +34,7 @@ func DecodeEntries(entries [][]byte) (deltas []*protocol.ClusterMap, err error) 
 }
 
 // NewRecoveredMap returns the successor of the last surviving map that starts a new generation of the control group,
-// on the server target. The epoch follows now, so that it differs from that of an interrupted attempt.
+// on the server target. The epoch follows now, which matters only if every server has lost a later map.
 func NewRecoveredMap(
 	surviving *protocol.ClusterMap, target *protocol.Node, assignment *protocol.GroupAssignment, now time.Time,
 ) (*protocol.ClusterMap, error) {
@@ -115,6 +115,15 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 	d.Settings.Revision = max(d.Settings.Revision, protocol.Revision2)
 }
 
+// hasGroupChangedAfter reports whether a survey that began at epoch may be outdated for the group: it has been
+// recovered or moved since, or one of its servers has started or become reachable.
+func (d *draft) hasGroupChangedAfter(groupID protocol.GroupID, epoch uint64) bool {
+	group := d.findGroup(groupID)
+	return (group.Epoch > epoch) || slices.ContainsFunc(group.Replicas, func(replica *protocol.Replica) bool {
+		return getRecord(d.Nodes, replica.NodeID()).GetEpoch() > epoch
+	})
+}
+
 func (d *draft) recoverGroups(request *protocol.RecoverGroupsRequest, now time.Time) error {
 	for _, assignment := range request.Assignments {
 		if (uint32(assignment.GroupId) >= d.Settings.ShardCount) || (d.findMetadataStore(assignment.StoreId) == nil) {
@@ -123,7 +132,7 @@ func (d *draft) recoverGroups(request *protocol.RecoverGroupsRequest, now time.T
 		}
 	}
 	for _, assignment := range request.Assignments {
-		if d.findGroup(assignment.GroupId).Recovery.GetEpoch() > request.KnownEpoch {
+		if d.hasGroupChangedAfter(assignment.GroupId, request.KnownEpoch) {
 			continue
 		}
 		d.startGeneration(assignment, d.getReplicaSequence(), now)

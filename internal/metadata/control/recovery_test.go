@@ -39,6 +39,20 @@ func TestDelayedAssignmentRecoversNoShardAgain(t *testing.T) {
 	require.ErrorContains(t, d.recoverGroups(request, time.Now()), "lacks shard")
 }
 
+func TestAssignmentSkipsAShardWhoseServerHasReturned(t *testing.T) {
+	d := newDraft(newTestGenesis(newTestSettings(4), "", "", ""))
+	d.Nodes[1].StartId++
+	require.Len(t, d.computeDelta().Nodes, 1)
+	d = newDraft(d.ClusterMap)
+	assignment := &protocol.GroupAssignment{GroupId: 2, StoreId: d.Nodes[0].StoreId}
+	request := &protocol.RecoverGroupsRequest{KnownEpoch: 1, Assignments: []*protocol.GroupAssignment{assignment}}
+	require.NoError(t, d.recoverGroups(request, time.Now()))
+	require.Nil(t, d.findGroup(2).Recovery)
+	request.KnownEpoch = 2
+	require.NoError(t, d.recoverGroups(request, time.Now()))
+	require.NotNil(t, d.findGroup(2).Recovery)
+}
+
 func TestDelayedConfirmationConfirmsNoLaterRecovery(t *testing.T) {
 	d := newDraft(&protocol.ClusterMap{Groups: []*protocol.Group{{Recovery: &protocol.Recovery{Epoch: 7}}}})
 	require.NoError(t, d.confirmRecovery(&protocol.ConfirmRecoveryRequest{KnownEpoch: 6}))

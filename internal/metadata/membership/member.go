@@ -10,7 +10,6 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
@@ -44,8 +43,6 @@ type Options struct {
 	Server   *rpc.Server
 	Agent    *agent.Agent
 	Logger   *slog.Logger
-	// WallClock returns the cluster's time.
-	WallClock func() time.Time
 	// OnAuditedChanges receives a recovery of the control group on this server, which no log entry describes.
 	OnAuditedChanges func(index uint64, changes []*protocol.AuditedChange, view *clustermap.View)
 }

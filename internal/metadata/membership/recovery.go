@@ -76,6 +76,10 @@ func (m *Member) handleActivateReplica(
 	if err != nil {
 		return nil, err
 	}
+	if request.ClusterUnixMs == 0 {
+		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"cluster_unix_ms is 0; run recover of v0.4.0 or later")
+	}
 	groupID := request.GroupId
 	view := m.options.Router.View()
 	var recovery *protocol.Recovery
@@ -94,12 +98,19 @@ func (m *Member) handleActivateReplica(
 			return control.WriteRecoveredRows(db, view)
 		}
 		machine := shard.New(groupID, shard.Options{KeyPrefix: multiraft.KeyPrefix(groupID)})
-		return machine.RecordRecovery(db, view.Buckets(), m.options.WallClock().UnixMilli())
+		return machine.RecordRecovery(db, view.Buckets(), request.ClusterUnixMs)
 	}
-	err = host.ActivateGroup(groupID, request.ReplicaId, recovery.FirstIndex, recovery.GetFirstTerm(), rewriteRows)
-	if (err == nil) && (groupID == protocol.ControlGroupID) {
+	activate := func() error {
+		return host.ActivateGroup(groupID, request.ReplicaId, recovery.FirstIndex, recovery.GetFirstTerm(), rewriteRows)
+	}
+	if groupID != protocol.ControlGroupID {
+		return nil, activate()
+	}
+	// The proposer of an open ballot may have surveyed this replica as passive.
+	err = m.options.Agent.RunWithoutOpenBallot(activate)
+	if err == nil {
 		change := &protocol.AuditedChange{
-			Action: "recover_control_group", UnixMs: m.options.WallClock().UnixMilli(), Caller: call.GetCaller(nil),
+			Action: "recover_control_group", UnixMs: request.ClusterUnixMs, Caller: call.GetCaller(nil),
 		}
 		m.options.OnAuditedChanges(recovery.FirstIndex, []*protocol.AuditedChange{change}, view)
 	}
@@ -127,6 +138,7 @@ func (m *Member) findPassiveID(group *protocol.Group, status multiraft.GroupStat
 
 // pollForRecoveries asks random witnesses whether a group has been recovered. Servers that were thought lost, but were
 // only paused or partitioned, would otherwise keep following the map of their own control replicas.
+// A control group that has a leader also closes the ballot of an unfinished run, whose survey it has outdated.
 func (m *Member) pollForRecoveries(ctx context.Context) {
 	for async.Sleep(ctx, recoveryPollInterval) == nil {
 		view := m.options.Router.View()
@@ -141,6 +153,12 @@ func (m *Member) pollForRecoveries(ctx context.Context) {
 		isRecovered := func(group *protocol.Group) bool { return group.Recovery.GetEpoch() > view.Epoch() }
 		if (err == nil) && slices.ContainsFunc(response.Changes.GetGroups(), isRecovered) {
 			m.options.Router.Install(response.Changes)
+		}
+		status, _ := m.host.GetStatus(protocol.ControlGroupID)
+		if (status.LeaderNodeID != 0) && (response.HasOpenBallot || m.options.Agent.HasOpenBallot()) {
+			answers := map[protocol.NodeID]witnessAnswer{}
+			m.collectAnswers(ctx, answers)
+			m.closeOpenBallots(ctx, answers)
 		}
 	}
 }

@@ -22,6 +22,7 @@ type witnessAnswer struct {
 	// storeID is the answering metadata server's own store; 0 for a storage server.
 	storeID        uint64
 	witnessedCount uint64
+	hasOpenBallot  bool
 	// isFromRevision0 means that a metadata server of v0.1.0 has answered.
 	isFromRevision0 bool
 }
@@ -59,7 +60,9 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 					"silent_nodes", silentNames)
 			})
 		}
-		return hasAllCoVoters(view, m.self, answers) || (time.Since(startTime) >= coVoterGracePeriod && hasQuorum), nil
+		isWitnessed := hasAllCoVoters(view, m.self, answers) ||
+			((time.Since(startTime) >= coVoterGracePeriod) && hasQuorum)
+		return isWitnessed && m.closeOpenBallots(ctx, answers), nil
 	})
 }
 
@@ -110,6 +113,7 @@ func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *
 		return witnessAnswer{isFromRevision0: true}, true
 	}
 	answer := witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}
+	answer.hasOpenBallot = response.HasOpenBallot
 	// Another node may have taken over the address, and must not be counted twice.
 	return answer, response.NodeName == node.Name
 }

@@ -47,6 +47,7 @@ type GroupPlan struct {
 	// IsBackupDamaged means that SourceReplica stands in for a later copy in the backup.
 	IsBackupDamaged bool `json:"backup_damaged,omitzero"`
 
+	survey      *survey
 	target      *server
 	hasSurvivor bool
 	// surveyedIndex is the highest log index of any copy.
@@ -138,12 +139,13 @@ func (c *coordinator) buildPlan(s *survey) (*Plan, error) {
 func (p *planner) listTargets() []*server {
 	canRegister := p.hasMajority(protocol.ControlGroupID)
 	return slices.DeleteFunc(slices.Clone(p.servers), func(answered *server) bool {
-		return (answered.GetReplicasResponse == nil) || (canRegister && !p.hasJoined(answered))
+		isUnusable := (answered.GetReplicasResponse == nil) || p.view.IsNodeRemoved(answered.name)
+		return isUnusable || (canRegister && !p.hasJoined(answered))
 	})
 }
 
 func (p *planner) planGroup(group *protocol.Group) GroupPlan {
-	plan := GroupPlan{GroupID: group.Id, Source: SourceEmpty}
+	plan := GroupPlan{GroupID: group.Id, Source: SourceEmpty, survey: p.survey}
 	if group.Id == protocol.ControlGroupID {
 		plan.Source = SourceCachedMap
 	}

@@ -3,7 +3,7 @@
 // A run repeats one step until no group lacks a majority. The step surveys the servers and plans from their answers:
 //
 //  1. A lost group is assigned to one server, by a change of the cluster map. That map fences its old replicas.
-//  2. The map is made durable on a majority of the nodes, where every returning server finds it.
+//  2. A ballot makes the map durable on a majority of the nodes, where every returning server finds it.
 //  3. If the assigned server has the best copy after the fence, or once it has the backup, its replica is activated.
 //
 // The control group comes first, since it records the shards' assignments. The coordinator keeps no state that
@@ -12,6 +12,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +21,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/ballot"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
@@ -33,6 +36,9 @@ const (
 	maxConcurrentGroups = 8
 	// groupCallTimeout bounds a request to a group that has a majority.
 	groupCallTimeout = time.Minute
+	// A run yields to other proposers up to maxPreemptionCount times, each for a random delay.
+	maxPreemptionCount = 20
+	maxPreemptionDelay = 10 * time.Second
 )
 
 // Options configures PlanRecovery and RecoverGroups.
@@ -45,8 +51,6 @@ type Options struct {
 	Backup *backup.Reader
 	// AllowsEmptyShards restarts a shard without any copy as an empty one.
 	AllowsEmptyShards bool
-	// WallClock defaults to time.Now.
-	WallClock func() time.Time
 	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.
 	OnGroupRecovered func(GroupPlan)
 }
@@ -58,17 +62,16 @@ type coordinator struct {
 	view *clustermap.View
 	// installedEpoch is that of the latest map that this run has made durable on a majority.
 	installedEpoch uint64
-	importID       uint64
-	reportMutex    sync.Mutex
+	// preparedRound is nil, or the round in which the next step may recover the control group.
+	preparedRound *ballot.Round
+	importID      uint64
+	reportMutex   sync.Mutex
 	// isCopyDamaged has an element for each group whose copy in the backup has been verified.
 	isCopyDamaged map[protocol.GroupID]bool
 }
 
 func newCoordinator(ctx context.Context, options Options) (*coordinator, error) {
 	c := &coordinator{Options: options, importID: max(rand.Uint64(), 1), isCopyDamaged: map[protocol.GroupID]bool{}}
-	if c.WallClock == nil {
-		c.WallClock = time.Now
-	}
 	if c.Backup == nil {
 		return c, nil
 	}
@@ -97,8 +100,14 @@ func PlanRecovery(ctx context.Context, options Options) (*Plan, error) {
 // those servers nor the backup have are lost. After an error or an interruption, another call continues the work.
 func RecoverGroups(ctx context.Context, options Options) error {
 	c, err := newCoordinator(ctx, options)
+	preemptionCount := 0
 	for isDone := false; (err == nil) && !isDone; {
 		isDone, err = c.runStep(ctx)
+		if errors.Is(err, ballot.ErrPreempted) && (preemptionCount < maxPreemptionCount) {
+			c.installedEpoch = 0
+			err = async.Sleep(ctx, async.ComputeBackoff(preemptionCount, surveyInterval, maxPreemptionDelay))
+			preemptionCount++
+		}
 	}
 	if err != nil {
 		return err
@@ -107,6 +116,8 @@ func RecoverGroups(ctx context.Context, options Options) error {
 }
 
 func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
+	round := c.preparedRound
+	c.preparedRound = nil
 	s, err := c.surveyUntilConclusive(ctx)
 	if err != nil {
 		return false, err
@@ -130,10 +141,13 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 	switch {
 	case len(unassigned) == 0:
 		return false, c.activateGroups(ctx, groups)
-	case unassigned[0].GroupID == protocol.ControlGroupID:
-		return false, c.assignControlGroup(ctx, s, unassigned[0])
+	case unassigned[0].GroupID != protocol.ControlGroupID:
+		return false, c.assignShards(ctx, s, unassigned)
+	case round == nil:
+		c.preparedRound, err = c.prepareRound(ctx, s)
+		return false, err
 	}
-	return false, c.assignShards(ctx, s, unassigned)
+	return false, c.assignControlGroup(ctx, round, s, unassigned[0])
 }
 
 func (c *coordinator) newAssignment(group GroupPlan) *protocol.GroupAssignment {
@@ -146,8 +160,17 @@ func (c *coordinator) newAssignment(group GroupPlan) *protocol.GroupAssignment {
 	return assignment
 }
 
-// assignControlGroup changes the map without the control group.
-func (c *coordinator) assignControlGroup(ctx context.Context, s *survey, group GroupPlan) error {
+// assignControlGroup changes the map without the control group. round must have been prepared before s began:
+// whatever lets that group serve after s first preempts the round.
+func (c *coordinator) assignControlGroup(ctx context.Context, round *ballot.Round, s *survey, group GroupPlan) error {
+	if round.PreviousMap.GetEpoch() > c.view.Epoch() {
+		return c.decideMap(ctx, round, nil)
+	}
+	for _, answered := range s.servers {
+		if (answered.GetReplicasResponse != nil) && !round.HasPromise(answered.name) {
+			return fmt.Errorf("metadata server %q cannot save a ballot, or %w", answered.name, ballot.ErrPreempted)
+		}
+	}
 	view := c.view
 	// The lost replicas may have committed the entries that the survivor has not applied.
 	for _, delta := range group.target.UnappliedDeltas {
@@ -156,17 +179,16 @@ func (c *coordinator) assignControlGroup(ctx context.Context, s *survey, group G
 		}
 	}
 	recoveredMap, err := control.NewRecoveredMap(
-		view.Delta(0), group.target.Node, c.newAssignment(group), c.WallClock(),
+		view.Delta(0), group.target.Node, c.newAssignment(group), s.readClusterTime(),
 	)
 	if err != nil {
 		return fmt.Errorf("recover the control group on %s: %w", group.Server, err)
 	}
-	c.view = clustermap.New(recoveredMap)
-	return c.installMap(ctx, s)
+	return c.decideMap(ctx, round, recoveredMap)
 }
 
 func (c *coordinator) assignShards(ctx context.Context, s *survey, groups []GroupPlan) error {
-	request := &protocol.RecoverGroupsRequest{KnownEpoch: c.view.Epoch()}
+	request := &protocol.RecoverGroupsRequest{KnownEpoch: s.startEpoch}
 	for _, group := range groups {
 		request.Assignments = append(request.Assignments, c.newAssignment(group))
 	}
@@ -221,6 +243,9 @@ func (c *coordinator) activateGroup(ctx context.Context, group GroupPlan) error 
 		}
 	}
 	err := c.callReplica(ctx, group, protocol.Method_ACTIVATE_REPLICA, nil)
+	if protocol.GetCode(err) == protocol.Code_STALE_MAP {
+		return fmt.Errorf("%w: %w", ballot.ErrPreempted, err)
+	}
 	if (err == nil) && (c.OnGroupRecovered != nil) {
 		c.reportMutex.Lock()
 		defer c.reportMutex.Unlock()

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/ballot"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -31,8 +33,16 @@ type server struct {
 	name, address string
 	// isForeign means that its map is from another genesis. It then counts as empty.
 	isForeign bool
+	clock     clockReading
 	// GetReplicasResponse is nil for a storage server.
 	*protocol.GetReplicasResponse
+}
+
+// clockReading is the wall clock of a server's machine.
+type clockReading struct {
+	unixMs int64
+	// receivedAt is used for its monotonic reading only.
+	receivedAt time.Time
 }
 
 // replica is a copy of a group on a server that has answered.
@@ -45,7 +55,9 @@ type replica struct {
 type survey struct {
 	// view is the latest of their maps.
 	view *clustermap.View
-	// servers is sorted by name.
+	// startEpoch is that of a map that is older than every answer.
+	startEpoch uint64
+	// servers is sorted by name, and omits the removed ones.
 	servers []*server
 	// replicas is by group ID, with the latest log first.
 	replicas map[protocol.GroupID][]replica
@@ -63,8 +75,7 @@ func (c *coordinator) surveyUntilConclusive(ctx context.Context) (*survey, error
 			return nil, err
 		}
 		isOverdue := time.Since(startTime) >= surveyTimeout
-		err = cmp.Or(s.releaseError, s.checkWitnesses(s.hasAnswered),
-			s.checkStores(c.installedEpoch), s.checkLostGroups())
+		err = cmp.Or(s.releaseError, s.checkWitnesses(), s.checkStores(c.installedEpoch), s.checkLostGroups())
 		if isOverdue || ((err == nil) && !s.hasJoiningServer()) {
 			return s, err
 		}
@@ -76,7 +87,7 @@ func (c *coordinator) surveyUntilConclusive(ctx context.Context) (*survey, error
 
 // surveyNodes asks the configured addresses, and then every node that the latest map lists.
 func (c *coordinator) surveyNodes(ctx context.Context) (*survey, error) {
-	s := &survey{view: c.view, replicas: map[protocol.GroupID][]replica{}}
+	s := &survey{view: c.view, startEpoch: c.view.Epoch(), replicas: map[protocol.GroupID][]replica{}}
 	isAsked := map[string]bool{}
 	for askedCount := -1; askedCount < len(isAsked); {
 		askedCount = len(isAsked)
@@ -121,6 +132,10 @@ func (c *coordinator) surveyNodes(ctx context.Context) (*survey, error) {
 		return nil, errors.Join(errors.New("no metadata server has a cluster map; "+advice), s.lastFailure)
 	}
 	c.view = s.view
+	// A drained server may still run, but can neither register nor host a replica.
+	s.servers = slices.DeleteFunc(s.servers, func(answered *server) bool {
+		return !answered.isForeign && s.view.IsNodeRemoved(answered.name)
+	})
 	s.indexReplicas()
 	return s, nil
 }
@@ -132,6 +147,7 @@ type nodeAnswer struct {
 	cached *protocol.GetCachedMapResponse
 	// replicas is nil for a storage server.
 	replicas *protocol.GetReplicasResponse
+	clock    clockReading
 	err      error
 }
 
@@ -140,16 +156,21 @@ var errOldRelease = errors.New("it answers, but cannot take part in a recovery; 
 
 func (c *coordinator) queryNode(ctx context.Context, address string) nodeAnswer {
 	// Every release answers GET_WITNESS.
-	err := c.callNode(ctx, address, protocol.Method_GET_WITNESS, &protocol.GetWitnessRequest{}, nil)
+	witness := new(protocol.GetWitnessResponse)
+	err := c.callNode(ctx, address, protocol.Method_GET_WITNESS, &protocol.GetWitnessRequest{}, witness)
 	if err != nil {
 		return nodeAnswer{err: fmt.Errorf("the node at %s: %w", address, err)}
 	}
+	clock := clockReading{unixMs: witness.ClockUnixMs, receivedAt: time.Now()}
 	cached := new(protocol.GetCachedMapResponse)
 	err = c.callNode(ctx, address, protocol.Method_GET_CACHED_MAP, &protocol.Empty{}, cached)
 	if err != nil {
 		return nodeAnswer{err: fmt.Errorf("the node at %s: %w: %w", address, errOldRelease, err)}
 	}
-	answer := nodeAnswer{address: address, cached: cached, replicas: new(protocol.GetReplicasResponse)}
+	if cached.Revision < protocol.Revision3 {
+		return nodeAnswer{err: fmt.Errorf("the node at %s predates v0.4.0: %w", address, errOldRelease)}
+	}
+	answer := nodeAnswer{address: address, cached: cached, clock: clock, replicas: new(protocol.GetReplicasResponse)}
 	err = c.callNode(ctx, address, protocol.Method_GET_REPLICAS, &protocol.Empty{}, answer.replicas)
 	if err != nil {
 		answer.replicas = nil
@@ -186,7 +207,8 @@ func (s *survey) addAnswer(answer nodeAnswer, hasBackup bool) error {
 	}
 	if !s.hasAnswered(name) {
 		s.servers = append(s.servers, &server{
-			name: name, address: answer.address, isForeign: isForeign, GetReplicasResponse: answer.replicas,
+			name: name, address: answer.address, isForeign: isForeign, clock: answer.clock,
+			GetReplicasResponse: answer.replicas,
 		})
 	}
 	return nil
@@ -216,6 +238,16 @@ func compareLogs(a, b replica) int {
 
 func (s *survey) hasAnswered(name string) bool {
 	return slices.ContainsFunc(s.servers, func(answered *server) bool { return answered.name == name })
+}
+
+// readClusterTime returns the median of the clocks of the machines that have answered. s must have a quorum.
+func (s *survey) readClusterTime() time.Time {
+	votes := map[string]int64{}
+	for _, answered := range s.servers {
+		machine := cmp.Or(s.view.NodeByName(answered.name).GetMachine(), answered.name)
+		votes[machine] = answered.clock.unixMs + time.Since(answered.clock.receivedAt).Milliseconds()
+	}
+	return time.UnixMilli(slices.Sorted(maps.Values(votes))[(len(votes)-1)/2])
 }
 
 // hasJoined reports whether the map lists the store of a metadata server, and its replicas follow that map.
@@ -250,30 +282,12 @@ func (s *survey) listWitnesses() []*protocol.Node {
 	return s.view.ListWitnesses()
 }
 
-// checkWitnesses requires a majority of the witnesses, which intersects the one that a returning server asks.
-// It also requires a majority of the storage servers, because emptied metadata servers have forgotten their maps.
-func (s *survey) checkWitnesses(hasAnswered func(name string) bool) error {
-	var silentNames []string
-	var storageCount, silentStorageCount int
-	witnesses := s.listWitnesses()
-	for _, node := range witnesses {
-		isSilent := !hasAnswered(node.Name)
-		if isSilent {
-			silentNames = append(silentNames, node.Name)
-		}
-		if node.Role == protocol.Role_ROLE_STORAGE {
-			storageCount++
-			if isSilent {
-				silentStorageCount++
-			}
-		}
+func (s *survey) checkWitnesses() error {
+	err := ballot.CheckQuorum(s.view, s.hasAnswered)
+	if err != nil {
+		return errors.Join(err, s.lastFailure)
 	}
-	if (2*len(silentNames) < len(witnesses)) && (2*silentStorageCount < max(storageCount, 1)) {
-		return nil
-	}
-	return errors.Join(fmt.Errorf("a recovery needs a majority of all servers and of the storage servers, but %q "+
-		"do not answer; start them, empty if necessary, or pass --node with the address of a newer server",
-		silentNames), s.lastFailure)
+	return nil
 }
 
 // checkStores fails while a metadata server that answers may hold replicas that it has not reported, or has not fenced

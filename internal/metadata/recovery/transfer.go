@@ -5,12 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/ballot"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -24,30 +25,37 @@ const (
 	replicaCallTimeout = 30 * time.Minute
 )
 
-// installMap makes the present map durable on the nodes that answered the survey, or at least on a majority of all.
-func (c *coordinator) installMap(ctx context.Context, s *survey) error {
-	request := &protocol.InstallMapRequest{Map: c.view.Delta(0)}
-	var mutex sync.Mutex
-	hasInstalled := map[string]bool{}
-	var calls errgroup.Group
-	calls.SetLimit(maxConcurrentNodes)
-	for _, target := range s.servers {
-		calls.Go(func() error {
-			err := c.callNode(ctx, target.address, protocol.Method_INSTALL_MAP, request, nil)
-			mutex.Lock()
-			defer mutex.Unlock()
-			hasInstalled[target.name] = err == nil
-			return err
-		})
+// prepareRound starts a ballot among the servers that have answered s.
+func (c *coordinator) prepareRound(ctx context.Context, s *survey) (*ballot.Round, error) {
+	var addresses []string
+	for _, answered := range s.servers {
+		addresses = append(addresses, answered.address)
 	}
-	s.lastFailure = calls.Wait()
-	s.view = c.view
-	err := s.checkWitnesses(func(name string) bool { return hasInstalled[name] })
+	round, err := ballot.PrepareRound(ctx, c.Router.Pool(), c.view, addresses)
+	if err != nil {
+		return nil, fmt.Errorf("prepare to distribute the cluster map: %w", err)
+	}
+	return round, nil
+}
+
+// decideMap makes proposal, or the later map of another run, durable on a quorum. That map becomes the present one.
+func (c *coordinator) decideMap(ctx context.Context, round *ballot.Round, proposal *protocol.ClusterMap) error {
+	decidedMap, err := round.DecideMap(ctx, proposal)
 	if err != nil {
 		return fmt.Errorf("distribute the cluster map: %w", err)
 	}
-	c.installedEpoch = c.view.Epoch()
+	c.view = clustermap.New(decidedMap)
+	c.installedEpoch = decidedMap.Epoch
 	return nil
+}
+
+// installMap is decideMap for the present map, in a new round.
+func (c *coordinator) installMap(ctx context.Context, s *survey) error {
+	round, err := c.prepareRound(ctx, s)
+	if err != nil {
+		return err
+	}
+	return c.decideMap(ctx, round, c.view.Delta(0))
 }
 
 // replaceGenesis makes the nodes of another genesis restart with the present map, and waits until they answer again.
@@ -82,7 +90,9 @@ func (c *coordinator) replaceGenesis(ctx context.Context, s *survey) error {
 func (c *coordinator) callReplica(ctx context.Context, group GroupPlan, method protocol.Method, payload []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, replicaCallTimeout)
 	defer cancel()
-	message := &protocol.ReplicaRequest{GroupId: group.GroupID, ReplicaId: group.replicaID}
+	message := &protocol.ReplicaRequest{
+		GroupId: group.GroupID, ReplicaId: group.replicaID, ClusterUnixMs: group.survey.readClusterTime().UnixMilli(),
+	}
 	request := rpc.Request{Method: method, Message: message, Payload: [][]byte{payload}, IsBulk: len(payload) > 0}
 	for {
 		reply, err := c.Router.Pool().Call(ctx, group.target.address, request)
