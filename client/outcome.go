@@ -100,9 +100,12 @@ func (c *Client) proposeWrite(
 	outcome := newOutcome(write, result.GetOutcome())
 	// A leader delays contended conditional writes on purpose.
 	condition := command.GetCommit().GetCondition()
-	if (outcome.Kind == OutcomeCommitted) && ((condition == nil) || condition.IfAbsent) {
+	switch {
+	case (outcome.Kind == OutcomeCommitted) && ((condition == nil) || condition.IfAbsent):
 		step.RecordAnswer(0)
-	} else {
+	case err == nil:
+		step.RecordAnswerIfFast()
+	default:
 		step.ReleaseSlots()
 	}
 	switch {

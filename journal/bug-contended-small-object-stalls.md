@@ -2,7 +2,7 @@
 
 Found by the tester of the recorded history, a model.
 
-**Symptom.** 500 callers of one client or gateway in a read-modify-write loop made 2 to 8 commits a second, where one caller made 510.
+**Symptom.** 500 callers of one client or gateway in a read-modify-write loop made 2 to 8 commits a second, where one caller made 510. A second tester of the recorded history showed the same for staged objects, whose puts must reserve a slot of that window.
 
 **Cause.** Each refused put kept a slot of the client's commit window while the leader held its answer. The writer that got the turn then queued behind them, and was stale when it was sent.
 

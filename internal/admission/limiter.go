@@ -283,6 +283,15 @@ func (s Step) RecordAnswer(byteCount int) {
 	s.releaseSlotsLocked()
 }
 
+// RecordAnswerIfFast ends a step whose answer a server may have delayed on purpose. It can only grow the window.
+func (s Step) RecordAnswerIfFast() {
+	if time.Since(s.startTime) <= targetDelay {
+		s.RecordAnswer(0)
+	} else {
+		s.ReleaseSlots()
+	}
+}
+
 // ReleaseSlots ends a step whose latency says nothing about congestion.
 func (s Step) ReleaseSlots() {
 	if s.limiter == nil {

@@ -55,7 +55,48 @@ func TestConditionalWritersTakeTurns(t *testing.T) {
 	})
 }
 
+func TestConditionalWritesRegrowTheWindow(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		countWrites := func() int64 {
+			f.Network.SetDefaultDelay(5 * time.Millisecond)
+			endTime := time.Now().Add(2 * time.Second)
+			var writeCount atomic.Int64
+			var writers sync.WaitGroup
+			for index := range 32 {
+				writers.Go(func() {
+					key := fmt.Sprint("key-", index)
+					info, err := f.store.Stat(t.Context(), bucketName, key)
+					for (err == nil) && time.Now().Before(endTime) {
+						options := client.PutOptions{Condition: client.Condition{IfVersion: info.Version}}
+						info, err = f.store.Put(t.Context(), bucketName, key, strings.NewReader("value"), options)
+						writeCount.Add(1)
+					}
+					assert.NoError(t, err)
+				})
+			}
+			writers.Wait()
+			return writeCount.Load()
+		}
+		putKeys := func() {
+			for index := range 32 {
+				f.putObject(fmt.Sprint("key-", index), 1)
+			}
+		}
+		putKeys()
+		initialCount := countWrites()
+		f.Network.SetDefaultDelay(100 * time.Millisecond)
+		putKeys()
+		require.Greater(t, countWrites(), initialCount*7/10)
+	})
+}
+
 func TestConditionalWritersOfOneClientTakeTurns(t *testing.T) {
+	for _, size := range []int{5, 20_000} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) { requireTurnsOfOneClient(t, strings.Repeat("v", size)) })
+	}
+}
+
+func requireTurnsOfOneClient(t *testing.T, content string) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.putObject("latest", 1)
 		f.Network.SetDefaultDelay(time.Millisecond)
@@ -69,7 +110,7 @@ func TestConditionalWritersOfOneClientTakeTurns(t *testing.T) {
 						info, err := f.store.Stat(t.Context(), bucketName, "latest")
 						assert.NoError(t, err)
 						options := client.PutOptions{Condition: client.Condition{IfVersion: info.Version}}
-						_, err = f.store.Put(t.Context(), bucketName, "latest", strings.NewReader("value"), options)
+						_, err = f.store.Put(t.Context(), bucketName, "latest", strings.NewReader(content), options)
 						if err == nil {
 							swapCount.Add(1)
 						} else {
