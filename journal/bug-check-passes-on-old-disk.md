@@ -14,6 +14,10 @@ and about 40 of 120 acknowledged objects were lost with m = 2.
 - The disk reports `is_unaudited` until every shard has compared every range of its digests. A shard defers a range until it has repaired
   what is missing or has logged the disk as suspect, so the finding is in the shard's report before the flag ends.
 
+The two must overlap. At first they did not: the tester of these fixes showed that a disk which started during a metadata outage fixed the end
+of its digests then, while the shards' audits began much later. Now a disk compares digests only once it is registered, the map has the time of
+that registration, and the audits begin one `stage_timeout` before the earliest end of the digests.
+
 `findWorstStripeState` uses the same evidence, so returned disks keep their fragments meanwhile. That only delays reclamation.
 The second audit, after 1.5 × `stage_timeout`, is not awaited: it concerns puts that were in flight during the restore.
 
@@ -23,4 +27,4 @@ A leader or disk of v0.3.0 reports no pending audit.
 
 A watermark on the disk would limit the pass to what an old copy can lack, but needs a format change and misses removed segment files.
 
-**Tests.** `TestHealthCheckWaitsForAuditOfOldDisk`, `TestHealthCheckWaitsForDigestsAfterPromptAudit`. `getDiskStatus` in `test/metadata` now prefers a disk to the replaced one at its path, which stays listed during the audit.
+**Tests.** `TestHealthCheckWaitsForAuditOfOldDisk`, `TestHealthCheckWaitsForDigestsAfterPromptAudit`, `TestAuditsOfOldDiskLeaveNoGapAfterOutage`. `getDiskStatus` in `test/metadata` now prefers a disk to the replaced one at its path, which stays listed during the audit.

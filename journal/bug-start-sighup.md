@@ -6,7 +6,7 @@ Found by the tester of the operator's tools, a model.
 
 **Cause.** `start` did not handle the signal.
 
-**Fix.** It forwards the signal to its nodes. `dev` still ends with its terminal.
+**Fix.** It forwards the signal to its nodes. They start with the signal ignored, since the tester of these fixes killed one in its first 20 ms. `dev` still ends with its terminal.
 
 **Cost.** None.
 

@@ -6,10 +6,10 @@ Found by the tester of the operator's tools, a model.
 
 **Cause.** A heartbeat uses a connection that the server opens, and was the only evidence.
 
-**Fix.** The control leader calls each storage server every 2 s. After 10 s of failures during uninterrupted heartbeats, those stop counting: the server
+**Fix.** The control leader opens a connection to each storage server every 2 s, and calls it. A call alone was not enough: the tester of these fixes showed a firewall that kept established connections. After 10 s of failures during uninterrupted heartbeats, those stop counting: the server
 is marked down, and lost after `repair_delay`. If most servers fail, the existing guard against a partitioned leader marks none lost.
 `maintenance start` polls the servers itself.
 
-**Cost.** One call per storage server every 2 s. After a control failover or a restart, such a server counts as up for 10 s again, though not for `status` or `maintenance start`.
+**Cost.** One connection and one call per storage server every 2 s. After a control failover or a restart, such a server counts as up for 10 s again, though not for `status` or `maintenance start`.
 
-**Tests.** `TestServerThatOnlySendsHeartbeatsIsDown`.
+**Tests.** `TestServerThatOnlySendsHeartbeatsIsDown`, `TestServerThatAcceptsNoNewConnectionIsDown`.

@@ -155,13 +155,15 @@ func (a *application) newStartCommand() *cobra.Command {
 		Short: "Run every node of one machine, from a directory that init wrote",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			reloadSignals := make(chan os.Signal, 1)
-			signal.Notify(reloadSignals, syscall.SIGHUP)
+			// The nodes inherit this, so SIGHUP ends none that has yet to install its handler.
+			signal.Ignore(syscall.SIGHUP)
 			processes, err := startMachine(arguments[0], machine, logDirectory)
 			defer supervisor.StopAll(processes)
 			if err != nil {
 				return err
 			}
+			reloadSignals := make(chan os.Signal, 1)
+			signal.Notify(reloadSignals, syscall.SIGHUP)
 			go forwardReloadSignals(reloadSignals, processes)
 			fmt.Fprintf(a.stderr, "started %d nodes; logs are in %s\n", len(processes), logDirectory)
 			return a.watchProcesses(command.Context(), processes)

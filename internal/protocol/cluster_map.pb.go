@@ -844,6 +844,8 @@ type Disk struct {
 	// Grows each time the disk is opened. The shards then audit it, since it may have been rolled back.
 	// A registration repeats the value for a disk that has stayed open, and has 0 for any other.
 	OpenCount uint64 `protobuf:"varint,11,opt,name=open_count,json=openCount,proto3" json:"open_count,omitempty"`
+	// From Revision3: the cluster's time at the registration that last raised open_count.
+	OpenedUnixMs int64 `protobuf:"varint,16,opt,name=opened_unix_ms,json=openedUnixMs,proto3" json:"opened_unix_ms,omitempty"`
 	// Its node has registered another store instead of it. That may be a mistake, such as a wrong mount, so
 	// the disk is active again if it returns. If it has been removed by then, its store gets a new disk ID.
 	IsReplaced bool `protobuf:"varint,12,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
@@ -965,6 +967,13 @@ func (x *Disk) GetStoredBytes() uint64 {
 func (x *Disk) GetOpenCount() uint64 {
 	if x != nil {
 		return x.OpenCount
+	}
+	return 0
+}
+
+func (x *Disk) GetOpenedUnixMs() int64 {
+	if x != nil {
+		return x.OpenedUnixMs
 	}
 	return 0
 }
@@ -2120,7 +2129,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
 	"drainEpoch\x12\x1d\n" +
 	"\n" +
-	"public_url\x18U \x01(\tR\tpublicUrl\"\x92\x04\n" +
+	"public_url\x18U \x01(\tR\tpublicUrl\"\xb8\x04\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -2136,7 +2145,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fstored_bytes\x18\n" +
 	" \x01(\x04R\vstoredBytes\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\v \x01(\x04R\topenCount\x12\x1f\n" +
+	"open_count\x18\v \x01(\x04R\topenCount\x12$\n" +
+	"\x0eopened_unix_ms\x18\x10 \x01(\x03R\fopenedUnixMs\x12\x1f\n" +
 	"\vis_replaced\x18\f \x01(\bR\n" +
 	"isReplaced\x12\x1f\n" +
 	"\vmount_point\x18\r \x01(\tR\n" +

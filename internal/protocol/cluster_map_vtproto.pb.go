@@ -198,6 +198,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.FreeBytes = m.FreeBytes
 	r.StoredBytes = m.StoredBytes
 	r.OpenCount = m.OpenCount
+	r.OpenedUnixMs = m.OpenedUnixMs
 	r.IsReplaced = m.IsReplaced
 	r.MountPoint = m.MountPoint
 	r.IsUnmounted = m.IsUnmounted
@@ -908,6 +909,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.IsReturned != that.IsReturned {
+		return false
+	}
+	if this.OpenedUnixMs != that.OpenedUnixMs {
 		return false
 	}
 	if this.Class != that.Class {
@@ -2008,6 +2012,13 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.OpenedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenedUnixMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsReturned {
 		i--
@@ -3363,6 +3374,9 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.IsReturned {
 		n += 2
+	}
+	if m.OpenedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedUnixMs))
 	}
 	if m.Class != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Class))
@@ -5608,6 +5622,25 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReturned = bool(v != 0)
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenedUnixMs", wireType)
+			}
+			m.OpenedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)

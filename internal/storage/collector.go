@@ -116,6 +116,10 @@ func (c *collector) runRound(ctx context.Context, r *round) {
 // compareDigests compares one page. Until the digests have covered the disk, which the health check waits for,
 // it continues with further pages for a part of the round.
 func (c *collector) compareDigests(ctx context.Context, r *round) error {
+	// The shards' audits begin shortly before the registration, so earlier digests could leave a gap.
+	if c.disk.registration.Load() == nil {
+		return nil
+	}
 	deadline := time.Now().Add(getRoundInterval(r.settings) / firstAuditTimeDivisor)
 	for {
 		err := c.digestPass.compareNextPage(ctx, r)

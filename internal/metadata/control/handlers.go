@@ -119,6 +119,9 @@ func (s *Service) authorizeChange(keyID string) error {
 func (s *Service) registerNode(
 	ctx context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest,
 ) (rpc.Message, error) {
+	for _, listed := range request.Disks {
+		listed.OpenedUnixMs = s.options.WallClock().UnixMilli()
+	}
 	var response *protocol.RegisterNodeResponse
 	epoch, err := s.commit(ctx, &change{isRegistration: true, apply: func(d *draft) (err error) {
 		response, err = d.registerNode(request)

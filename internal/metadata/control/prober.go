@@ -2,12 +2,14 @@ package control
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const (
@@ -38,8 +40,13 @@ func (s *Service) probeServer(node *protocol.Node) {
 	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
 	defer cancel()
 	startTime := time.Now()
-	result := admin.PollServer(ctx, s.options.Router.Pool(), node)
-	hasBecomeUnreachable := s.observer.recordProbe(node.Id, startTime, result.HasAnswered)
+	pool := s.options.Router.Pool()
+	err := pool.CheckDial(ctx, node.Address)
+	if errors.Is(err, rpc.ErrLocalResource) {
+		return
+	}
+	hasAnswered := (err == nil) && admin.PollServer(ctx, pool, node).HasAnswered
+	hasBecomeUnreachable := s.observer.recordProbe(node.Id, startTime, hasAnswered)
 	if hasBecomeUnreachable {
 		s.options.Logger.Warn("a storage server sends heartbeats but does not answer at its address; it counts as down",
 			"node", node.Name, "address", node.Address)

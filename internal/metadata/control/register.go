@@ -245,6 +245,9 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		if !isStillOpen {
 			disk.OpenCount++
 		}
+		if !isStillOpen && (d.Settings.Revision >= protocol.Revision3) {
+			disk.OpenedUnixMs = listed.OpenedUnixMs
+		}
 		disk.Class = listed.Class
 		if disk.State == stateLost && !disk.IsOffline {
 			disk.State = stateActive

@@ -71,6 +71,11 @@ func (l *leader) findReopenings(previous map[protocol.DiskID]*reopening) map[pro
 			found = &reopening{firstUnixMs: l.computeIssueTime(settings.ComputeRecentAge())}
 		}
 		if found.openCount != disk.OpenCount {
+			// The disk's digests end at the digest age before its registration, or later, however late this audit is.
+			if disk.OpenedUnixMs != 0 {
+				found.firstUnixMs = min(found.firstUnixMs, disk.OpenedUnixMs-settings.ComputeRecentAge().Milliseconds())
+				found.firstUnixMs = max(found.firstUnixMs, 0)
+			}
 			found.openCount = disk.OpenCount
 			found.isAudited = false
 			found.dueAt = time.Now()

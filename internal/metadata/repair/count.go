@@ -82,6 +82,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	})
 	l.updateReport(func(report *protocol.RepairReport) {
 		l.recountRenewedSuspectsLocked(summary.suspectDisks)
+		l.countedSuspects = nil
 		report.DegradedStripeCount = summary.degradedCount
 		report.UnreadableStripeCount = summary.unreadableCount
 		report.DrainedDiskIds = drainedDiskIDs

@@ -3,6 +3,9 @@ package repair_test
 import (
 	"context"
 	"fmt"
+	"net"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,7 +14,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -95,6 +100,25 @@ func TestHealthCheckWaitsForDigestsAfterPromptAudit(t *testing.T) {
 	})
 }
 
+// The fragments that the old disk lacks are too recent for its first digests, and too old for an audit from now on.
+func TestAuditsOfOldDiskLeaveNoGapAfterOutage(t *testing.T) {
+	runWithCluster(t, configureRacks, func(t *testing.T, f *fixture) {
+		oldDisk := f.getStorageNode(1).GetFileSystem().Clone()
+		f.putObjects("later", objectCount)
+		time.Sleep(time.Minute)
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			node.Kill()
+		}
+		f.getStorageNode(1).ReplaceDisk(oldDisk)
+		require.NoError(t, f.getStorageNode(1).Start())
+		time.Sleep(30 * time.Minute)
+		f.restartMetadataNodes()
+		f.WaitUntilReady()
+		require.NoError(t, f.waitUntilHealthy(5*time.Minute))
+		require.Zero(t, f.checkCluster(false).DegradedStripeCount)
+	})
+}
+
 func TestMaintenanceCountsOnlineDiskThatLacksFragments(t *testing.T) {
 	runWithCluster(t, configureRacks, func(t *testing.T, f *fixture) {
 		oldDisk := f.getStorageNode(1).GetFileSystem().Clone()
@@ -134,7 +158,7 @@ func TestMaintenanceCountsServerThatHasJustDied(t *testing.T) {
 
 func TestMaintenanceCountsRelabeledServerSeparately(t *testing.T) {
 	configure := func(options *simcluster.Options) {
-		options.StorageCount = 10
+		options.StorageCount = 6
 		options.Settings.MaxFragmentsPerRack = 2
 		options.ConfigureServer = func(server *config.Server) {
 			var number int
@@ -145,8 +169,7 @@ func TestMaintenanceCountsRelabeledServerSeparately(t *testing.T) {
 		}
 	}
 	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
-		f.putObjects("later", 8*objectCount)
-		f.setRepairRate(1024)
+		// No server can take the excess fragments until storage-7 is added.
 		relabeled := f.getStorageNode(3)
 		relabeled.Kill()
 		relabeled.Config.Rack = "rack-1"
@@ -157,7 +180,7 @@ func TestMaintenanceCountsRelabeledServerSeparately(t *testing.T) {
 		require.Contains(t, status.Verdict.Warnings,
 			`stripes do not yet obey the new machine or rack of node "storage-3"`)
 
-		f.setRepairRate(1 << 30)
+		f.AddNode(config.RoleStorage)
 		require.NoError(t, f.waitUntilHealthy(time.Hour))
 		require.NoError(t, f.startMaintenance("rack", "rack-1"))
 	})
@@ -180,6 +203,36 @@ func TestServerThatOnlySendsHeartbeatsIsDown(t *testing.T) {
 		node.Kill()
 		node.Config.Address = node.Config.ListenAddress
 		require.NoError(t, node.Start())
+		require.NoError(t, f.waitUntilHealthy(time.Minute))
+	})
+}
+
+// firewalledNetwork refuses new connections to storage-1 while isClosed is set, and keeps the established ones.
+type firewalledNetwork struct {
+	rpc.Network
+	isClosed *atomic.Bool
+}
+
+func (n firewalledNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if n.isClosed.Load() && (address == "storage-1:7400") {
+		return nil, syscall.ECONNREFUSED
+	}
+	return n.Network.Dial(ctx, address)
+}
+
+func TestServerThatAcceptsNoNewConnectionIsDown(t *testing.T) {
+	var isClosed atomic.Bool
+	configure := func(options *simcluster.Options) {
+		options.ConfigureEnvironment = func(_ string, environment *node.Environment) {
+			environment.Network = firewalledNetwork{Network: environment.Network, isClosed: &isClosed}
+		}
+	}
+	runWithCluster(t, configure, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.waitUntilHealthy(time.Minute))
+		isClosed.Store(true)
+		time.Sleep(20 * time.Second)
+		require.ErrorContains(t, f.waitUntilHealthy(5*time.Second), "does not answer at storage-1:7400")
+		isClosed.Store(false)
 		require.NoError(t, f.waitUntilHealthy(time.Minute))
 	})
 }

@@ -32,6 +32,8 @@ type leader struct {
 	report *protocol.RepairReport
 	// suspectDisks may lack fragments that the map says they have, so a count checks each of theirs.
 	suspectDisks diskSet
+	// countedSuspects are those that the count in progress has taken from suspectDisks. It may be nil.
+	countedSuspects diskSet
 	// hasLoadedSuspects means that the suspect disks of earlier terms are known.
 	hasLoadedSuspects bool
 	// auditedOpenCounts holds, by disk ID, the latest Disk.open_count that has had a first audit in this term.

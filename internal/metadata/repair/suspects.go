@@ -38,7 +38,7 @@ func (l *leader) loadSuspects() {
 }
 
 // reportSuspectsLocked adds the disks that may lack fragments without the map saying so: the suspect ones, and the
-// reopened ones without a first audit. A count takes its suspects out of suspectDisks, but logs them first.
+// reopened ones without a first audit.
 func (l *leader) reportSuspectsLocked(report *protocol.RepairReport) {
 	if !l.hasLoadedSuspects {
 		return
@@ -55,7 +55,7 @@ func (l *leader) reportSuspectsLocked(report *protocol.RepairReport) {
 		if isUnaudited {
 			report.IsCountIncomplete = true
 		}
-		if isUnaudited || l.suspectDisks[disk.Id] || audits[disk.Id].IsSuspect {
+		if isUnaudited || l.suspectDisks[disk.Id] || l.countedSuspects[disk.Id] || audits[disk.Id].IsSuspect {
 			report.SuspectDiskIds = append(report.SuspectDiskIds, disk.Id)
 		}
 	}
@@ -90,6 +90,7 @@ func (l *leader) takeReachableSuspects() diskSet {
 			delete(l.suspectDisks, diskID)
 		}
 	}
+	l.countedSuspects = maps.Clone(taken)
 	return taken
 }
 

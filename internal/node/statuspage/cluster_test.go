@@ -81,7 +81,7 @@ func (f *fixture) requirePage(target string, expectedCode int, expectedPatterns 
 	statuspage.NewHandler(f.router).ServeHTTP(response, request)
 	page := response.Body.String()
 	require.Equal(f.t, expectedCode, response.Code, page)
-	require.Contains(f.t, response.Header().Get("Refresh"), "15; url=/")
+	require.Equal(f.t, "15; url=?"+request.URL.Query().Encode(), response.Header().Get("Refresh"))
 	for _, pattern := range expectedPatterns {
 		require.Regexp(f.t, pattern, page)
 	}

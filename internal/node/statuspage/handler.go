@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/subtle"
 	"net/http"
-	"net/url"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
@@ -59,8 +58,7 @@ func NewHandler(router *routing.Router) http.Handler {
 
 // setRefreshHeader names the URL, without a fragment. A browser does not reload a URL that has one, but only scrolls.
 func setRefreshHeader(writer http.ResponseWriter, request *http.Request) {
-	target := url.URL{Path: request.URL.Path, RawQuery: request.URL.Query().Encode()}
-	writer.Header().Set("Refresh", refreshSeconds+"; url="+target.String())
+	writer.Header().Set("Refresh", refreshSeconds+"; url=?"+request.URL.Query().Encode())
 }
 
 // RequireAdmin passes on the requests whose HTTP Basic credentials are an administrator's access key ID and
