@@ -101,6 +101,11 @@ func TestRemainderOfEmptyClusterServesNoMap(t *testing.T) {
 
 				f.startNodes(stopped...)
 				time.Sleep(time.Minute)
+				// An outage of the restored servers must not let the others start.
+				powerOffNodes(f.listMetadataNodes()[stoppedCount:])
+				time.Sleep(10 * time.Second)
+				f.startNodes(f.listMetadataNodes()...)
+				time.Sleep(time.Minute)
 				f.requireNewClientsFindObject()
 
 				require.NoError(t, f.recoverGroups(source))

@@ -105,15 +105,17 @@ func (m *Member) checkGenesis(storeMap *protocol.ClusterMap) error {
 	return fmt.Errorf("%w: %s", errUnusableStore, mismatch)
 }
 
-// waitWhileDuplicate keeps a cluster without disks from restarting beside one that has them. New clients would take
-// the map of either.
+// waitWhileDuplicate keeps a cluster without disks from restarting beside one that has them, since new clients would
+// take the map of either. It then returns only when ctx ends, so that a recovery can still reach and restart the node.
 func (m *Member) waitWhileDuplicate(ctx context.Context) error {
-	const waitMessage = "this server belongs to an empty cluster that formed beside the original one; " +
-		"restore its original directory, empty it, or run 'cpstore recover' with a backup"
-	return m.pollUntil(ctx, waitMessage, func() (bool, error) {
-		view := m.options.Router.View()
-		return (len(view.Disks()) > 0) || !m.hasForeignPeerWithDisks(ctx, view), ctx.Err()
-	})
+	view := m.options.Router.View()
+	if (len(view.Disks()) > 0) || !m.hasForeignPeerWithDisks(ctx, view) {
+		return nil
+	}
+	m.options.Logger.Error("this server belongs to an empty cluster that formed beside the original one; " +
+		"restore its original directory, empty it, or run 'cpstore recover' with a backup")
+	<-ctx.Done()
+	return ctx.Err()
 }
 
 func (m *Member) hasForeignPeerWithDisks(ctx context.Context, view *clustermap.View) bool {
