@@ -247,8 +247,8 @@ func (d *draft) reconcileRecoveredBuckets() {
 		}
 		if !bucket.IsDeleted && (bucket.RetentionPolicy != nil) {
 			// A shard may have a later policy that the map has lost, and would expire versions by that one.
+			bucket.RetentionPolicy.MarkRecovered(bucket.RetentionPolicy, d.Epoch)
 			bucket.RetentionPolicy.Epoch = d.Epoch
-			bucket.RetentionPolicy.IsRecovered = true
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (d *draft) changeRetentionPolicy(bucket *protocol.Bucket, request *protocol
 	isUnchanged := (policy.RetentionMs == previous.GetRetentionMs()) && (policy.Versioning == previous.GetVersioning())
 	// The shards may have a policy that a recovery has lost. An administrator replaces it by repeating the map's.
 	recovery := d.findGroup(protocol.ControlGroupID).GetRecovery()
-	mayDifferInShards := (recovery != nil) && (previous.GetEpoch() <= recovery.Epoch)
+	mayDifferInShards := (recovery != nil) && (previous.GetIsRecovered() || (previous.GetEpoch() <= recovery.Epoch))
 	replacesLostPolicy := mayDifferInShards && (request.RetentionMs != nil) && request.MayShortenRetention
 	oldGateway := d.findLiveNode(func(node *protocol.Node) bool {
 		return (node.Role == protocol.Role_ROLE_GATEWAY) && (node.Revision < protocol.Revision2)
@@ -51,6 +51,11 @@ func (d *draft) changeRetentionPolicy(bucket *protocol.Bucket, request *protocol
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
 			"bucket %q retains versions for %s, and only an administrator key may shorten that",
 			bucket.Name, time.Duration(previous.RetentionMs)*time.Millisecond)
+	}
+	// Before Revision3, a shard ignores a recovered retention if it has versioning without one.
+	isMergeable := (d.Settings.Revision >= protocol.Revision3) || (policy.RetentionMs == previous.GetRetentionMs())
+	if mayDifferInShards && !replacesLostPolicy && isMergeable {
+		policy.MarkRecovered(previous, recovery.Epoch)
 	}
 	bucket.RetentionPolicy = policy
 	return policy.Validate()

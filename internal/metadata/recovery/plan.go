@@ -44,7 +44,7 @@ type GroupPlan struct {
 	LastIndex uint64 `json:"last_index"`
 	// BackupTime is set for SourceBackup. Later writes may be lost.
 	BackupTime time.Time `json:"backup_time,omitzero"`
-	// IsBackupDamaged means that SourceReplica stands in for a later copy in the backup.
+	// IsBackupDamaged means that Source stands in for a copy in the backup, which may be later.
 	IsBackupDamaged bool `json:"backup_damaged,omitzero"`
 
 	survey      *survey
@@ -163,7 +163,7 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 		}
 	}
 	plan.hasSurvivor = len(replicas) > 0
-	plan.IsBackupDamaged = plan.hasSurvivor && p.coordinator.isCopyDamaged[group.Id]
+	plan.IsBackupDamaged = (plan.Source != SourceEmpty) && p.coordinator.isCopyDamaged[group.Id]
 	var copied backup.Group
 	if (p.coordinator.Backup != nil) && !plan.IsBackupDamaged {
 		copied = p.coordinator.Backup.Groups[group.Id]

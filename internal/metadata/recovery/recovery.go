@@ -75,7 +75,17 @@ func newCoordinator(ctx context.Context, options Options) (*coordinator, error) 
 	if c.Backup == nil {
 		return c, nil
 	}
+	// Without a valid copy of the control group, the backup only selects the genesis among the nodes' maps.
+	c.view = clustermap.New(&protocol.ClusterMap{GenesisId: c.Backup.GenesisID})
+	_, hasCopy := c.Backup.Groups[protocol.ControlGroupID]
+	if !hasCopy {
+		return c, nil
+	}
 	clusterMap, err := c.Backup.ReadMap(ctx)
+	if errors.Is(err, backup.ErrCorrupt) {
+		c.isCopyDamaged[protocol.ControlGroupID] = true
+		return c, nil
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster map in the backup: %w", err)
 	}

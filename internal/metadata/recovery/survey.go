@@ -131,6 +131,10 @@ func (c *coordinator) surveyNodes(ctx context.Context) (*survey, error) {
 		const advice = "start them, pass --backup, or pass --node with the address of a storage server"
 		return nil, errors.Join(errors.New("no metadata server has a cluster map; "+advice), s.lastFailure)
 	}
+	if s.view.Epoch() == 0 {
+		const cause = "the backup has no valid copy of the control group, and no server that answers has its map"
+		return nil, errors.Join(errors.New(cause+"; pass --node with the address of a storage server"), s.lastFailure)
+	}
 	c.view = s.view
 	// A drained server may still run, but can neither register nor host a replica.
 	s.servers = slices.DeleteFunc(s.servers, func(answered *server) bool {

@@ -27,6 +27,10 @@ func (s *Shard) RecordRecovery(db *pebble.DB, buckets []*protocol.Bucket, nowUni
 		if err != nil {
 			return fmt.Errorf("repeat the deletion of bucket %q: %w", bucket.Name, err)
 		}
+		err = s.changeRows(db, bucket.Id, func(t *transaction) { t.mergeRecoveredPolicy(bucket) })
+		if err != nil {
+			return fmt.Errorf("update the retention of bucket %q: %w", bucket.Name, err)
+		}
 	}
 	err = s.discardUploadedParts(db)
 	if err != nil {
@@ -46,6 +50,16 @@ func (s *Shard) RecordRecovery(db *pebble.DB, buckets []*protocol.Bucket, nowUni
 		t.state.FormatVersion = max(t.state.FormatVersion, protocol.Revision2+1)
 		t.saveState()
 	})
+}
+
+// mergeRecoveredPolicy anticipates the first entry with the bucket's policy, which may still have Revision2.
+func (t *transaction) mergeRecoveredPolicy(bucket *protocol.Bucket) {
+	policy := bucket.RetentionPolicy
+	stored := t.getRetentionPolicy(bucket.Id)
+	isOutdated := (stored.GetEpoch() > bucket.GetLastDeletionEpoch()) && (stored.Epoch < policy.GetEpoch())
+	if isOutdated && policy.IsRecovered {
+		t.saveRetentionPolicy(policy.MergeLostPolicy(stored))
+	}
 }
 
 // discardUploadedParts releases the stripes of every open upload, since a lost entry may have deleted their fragments.

@@ -96,3 +96,19 @@ func TestSearchAfterARecoveryBeginsAtTheHorizonOfTheFirstCopy(t *testing.T) {
 	require.Greater(t, r.shard.GetStats().HorizonUnixMs, expectedUnixMs)
 	require.Equal(t, expectedUnixMs, r.shard.GetStats().RecoveryHorizonUnixMs)
 }
+
+// A backup of v0.3.0 is restored at Revision2, whose entries take versioning for the longer retention.
+func TestRecoveryAppliesNewerRetentionAtRevision2(t *testing.T) {
+	r := newReplicaAtRevision(t, protocol.Revision2)
+	r.setPolicy(versioningEnabled, 0)
+	_, version := r.putObject("key")
+	r.setPolicy(versioningEnabled, longRetentionMs)
+	policy := r.bucket.RetentionPolicy
+	policy.MarkRecovered(policy, policy.Epoch+10)
+	policy.Epoch = policy.RecoveryEpoch
+
+	require.NoError(t, r.shard.RecordRecovery(r.db, []*protocol.Bucket{r.bucket}, r.nowUnixMs))
+	r.reload()
+
+	require.True(t, r.requireOutcome(kindFailed, r.newDeleteVersion("key", version)).ViolatesRetention)
+}

@@ -30,10 +30,17 @@ func (t *transaction) applyRetentionPolicy() {
 	}
 	stored := t.getRetentionPolicy(bucketID)
 	isShorter := policy.GetLifetimeMs() < stored.GetLifetimeMs()
-	if policy.IsRecovered && isShorter {
+	if t.getRevision() >= protocol.Revision3 {
+		policy = policy.MergeLostPolicy(stored)
+	} else if policy.IsRecovered && isShorter {
 		policy.RetentionMs = stored.RetentionMs
 		policy.Versioning = stored.Versioning
 	}
+	t.saveRetentionPolicy(policy)
+}
+
+func (t *transaction) saveRetentionPolicy(policy *protocol.RetentionPolicy) {
+	bucketID := t.command.BucketId
 	t.updateBucket(bucketID, func(bucket *row.Bucket) { bucket.RetentionPolicy = policy })
 	t.stats.policyEpochs = maps.Clone(t.stats.policyEpochs)
 	t.stats.policyEpochs[bucketID] = policy.Epoch
