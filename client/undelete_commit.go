@@ -146,7 +146,7 @@ func (r *prefixRestoration) checkContent(ctx context.Context, info ObjectInfo, f
 }
 
 // fenceReplacement precedes the replacement of current by selected, or its deletion if selected is nil. It returns
-// the condition of that write, or fails if a current run needs the content of current.
+// the condition of that write, or fails if a current run needs the content of current. A dry run only checks that.
 func (r *prefixRestoration) fenceReplacement(
 	ctx context.Context, current ListEntry, selected *VersionEntry,
 ) (Condition, error) {
@@ -157,9 +157,7 @@ func (r *prefixRestoration) fenceReplacement(
 	var keptErr error
 	deleter := runfence.Deleter{
 		Concurrency: 1,
-		Fence: func(ctx context.Context, key string) (*protocol.FenceResult, error) {
-			return r.client.fenceManifest(ctx, r.bucket, key, false)
-		},
+		Fence:       r.fenceManifest,
 		SelectAction: func(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
 			if manifest.Key == current.Key {
 				return runfence.IgnoreManifest, nil
@@ -181,6 +179,19 @@ func (r *prefixRestoration) fenceReplacement(
 	condition := newUnchangedCondition(object)
 	condition.keepsHistory = true
 	return condition, errors.Join(err, keptErr)
+}
+
+// fenceManifest only looks the key up in a dry run, and takes the manifest for absent that deleteOtherManifest deletes.
+func (r *prefixRestoration) fenceManifest(ctx context.Context, key string) (*protocol.FenceResult, error) {
+	if !r.options.IsDryRun {
+		return r.client.fenceManifest(ctx, r.bucket, key, false)
+	}
+	info, err := r.client.Stat(ctx, r.bucket, key)
+	// openEnclosingRuns has checked the keys outside the grant.
+	if r.isSelectedManifest(key) || errors.Is(err, ErrNotFound) || errors.Is(err, ErrPermissionDenied) {
+		return &protocol.FenceResult{}, nil
+	}
+	return &protocol.FenceResult{Version: info.Version}, err
 }
 
 // readCurrentFiles is readListedFiles, once for each version of a manifest.

@@ -183,6 +183,13 @@ func (p *keyRestoration) selectVersion(ctx context.Context, c *Client) (*Version
 	return selected, nil
 }
 
+// needsFileCheck reports whether a manifest at the key must not be restored as an ordinary file. An enclosing run
+// vouches for the files of a manifest that it lists only while it is complete.
+func (p *keyRestoration) needsFileCheck() bool {
+	isIncomplete := func(requirement fileRequirement) bool { return requirement.isIncomplete.Load() }
+	return (p.describedRun != nil) || slices.ContainsFunc(p.requirements, isIncomplete)
+}
+
 func (p *keyRestoration) markRunsIncomplete() {
 	for _, requirement := range p.requirements {
 		requirement.isIncomplete.Store(true)

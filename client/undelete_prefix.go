@@ -192,12 +192,13 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 // restoreVersion makes selected current, unless the key has been written since it was listed. It renews a selected
 // version that is current, since the delete of an earlier removal may be in transit, and updates its IsLatest.
 func (r *prefixRestoration) restoreVersion(ctx context.Context, plan *keyRestoration, selected *VersionEntry) error {
+	if (selected.PartCount > 0) && (len(plan.requirements) > 0) {
+		content := multipartContent{selected.Key, selected.Checksum}
+		r.multipartChecksums.Store(content, plan.requirements[0].file.Checksum)
+	}
 	err := r.checkReplacement(ctx, plan, selected)
 	if (err != nil) || r.options.IsDryRun {
 		return err
-	}
-	if (selected.PartCount > 0) && (len(plan.requirements) > 0) {
-		r.multipartChecksums.Store(multipartContent{selected.Key, selected.Checksum}, plan.requirements[0].file.Checksum)
 	}
 	condition := Condition{IfAbsent: true}
 	switch {
@@ -213,7 +214,7 @@ func (r *prefixRestoration) restoreVersion(ctx context.Context, plan *keyRestora
 		return err
 	}
 	if runfence.IsManifestKey(selected.Key) {
-		return r.commitRun(ctx, selected.ObjectInfo, plan.describedRun != nil, condition)
+		return r.commitRun(ctx, selected.ObjectInfo, plan.needsFileCheck(), condition)
 	}
 	options := UndeleteOptions{Condition: condition, VersionID: selected.VersionID}
 	_, err = r.client.Undelete(ctx, r.bucket, selected.Key, options)
@@ -246,7 +247,11 @@ func (r *prefixRestoration) checkReplacement(ctx context.Context, plan *keyResto
 		}
 	}
 	needsDelete := plan.current.IsImmutable || isOtherManifest
-	return r.client.checkRetainable(plan.current.ObjectInfo, needsDelete && plan.hasRetainedNull)
+	err := r.client.checkRetainable(plan.current.ObjectInfo, needsDelete && plan.hasRetainedNull)
+	if (err == nil) && r.options.IsDryRun {
+		_, err = r.fenceReplacement(ctx, plan.current.ListEntry, selected)
+	}
+	return err
 }
 
 // checkRetainable fails if a replacement would lose the current version, or a null version that a delete would replace.

@@ -183,16 +183,71 @@ func TestUndeletePrefixReadsEveryMultipartFile(t *testing.T) {
 func TestUndeletePrefixRestoresCopiedManifestAsFile(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.setRetention(time.Hour)
-		input := f.publishFiles(bucket, "input", newRunFiles("reads", "reads"))
-		var copied bytes.Buffer
-		reader := f.openObject(input.ManifestInfo.Key, client.GetOptions{})
-		_, err := reader.WriteTo(&copied)
-		require.NoError(t, err)
-		require.NoError(t, reader.Close())
-		f.publishAndDelete("analysis", newRunFiles("input/manifest.json", copied.String(), "variants", ""))
+		copied := f.copyManifest("input", newRunFiles("reads", "reads"))
+		f.publishAndDelete("analysis", newRunFiles("input/manifest.json", copied, "variants", ""))
 
-		_, err = f.undeletePrefix(bucket, "analysis")
+		_, err := f.undeletePrefix(bucket, "analysis")
 		require.NoError(t, err)
 		require.NoError(t, f.verifyStoredRun(bucket, "analysis"))
+	})
+}
+
+// copyManifest publishes files, and returns the text of their manifest.
+func (f *fixture) copyManifest(prefix string, files fstest.MapFS) string {
+	reader := f.openObject(f.publishFiles(bucket, prefix, files).ManifestInfo.Key, client.GetOptions{})
+	defer reader.Close()
+	var text bytes.Buffer
+	_, err := reader.WriteTo(&text)
+	require.NoError(f.t, err)
+	return text.String()
+}
+
+func TestUndeletePrefixKeepsCurrentRunOverMultipartFileOfSameSize(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		earlier := bytes.Repeat([]byte{1}, smallSize)
+		later := bytes.Repeat([]byte{2}, smallSize)
+		f.putMultipart("run/lane/a", earlier)
+		f.publishAndDelete("run", newRunFiles("lane/a", string(earlier)))
+		f.publishFiles(bucket, "run/lane", newRunFiles("a", string(later)))
+		_, err := f.undeletePrefix(bucket, "run")
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		require.NoError(t, f.verifyStoredRun(bucket, "run/lane"))
+	})
+}
+
+func TestUndeletePrefixRefusesBeforeDeletingLaterManifest(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		earlierCopy := f.copyManifest("earlier", newRunFiles("reads", "earlier"))
+		laterCopy := f.copyManifest("later", newRunFiles("reads", "later"))
+		for index, copied := range []string{earlierCopy, laterCopy} {
+			prefix := fmt.Sprint(index)
+			earlier := f.publishAndDelete(prefix, newRunFiles("lane/reads", "earlier", "lane/manifest.json", copied))
+			f.publishFiles(bucket, prefix, newRunFiles("lane/reads", "later", "lane/manifest.json", laterCopy))
+			for _, isDryRun := range []bool{true, false} {
+				_, err := f.store.UndeletePrefix(f.ctx, bucket, prefix, client.UndeletePrefixOptions{
+					ManifestVersionID: earlier.ManifestInfo.VersionID, IsDryRun: isDryRun,
+				})
+				require.ErrorIs(t, err, client.ErrPreconditionFailed)
+				require.ErrorContains(t, err, prefix+"/lane/manifest.json")
+				require.NoError(t, f.verifyStoredRun(bucket, prefix))
+			}
+		}
+	})
+}
+
+func TestUndeletePrefixRestoresNoNestedManifestWithoutItsFiles(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setVersioning(client.VersioningEnabled)
+		copied := f.copyManifest("lane", newRunFiles("reads", "reads"))
+		run := f.publishAndDelete("run", newRunFiles("lane/manifest.json", copied, "lane/reads", "reads"))
+		f.deleteVersion("run/lane/reads", client.VersionID(run.Manifest.Files[1].Version))
+		f.putData("run/lane/manifest.json", []byte("a newer version"))
+		require.NoError(t, f.deleteKey("run/lane/manifest.json"))
+
+		_, err := f.undeletePrefix(bucket, "run")
+		require.ErrorIs(t, err, client.ErrNotFound)
+		f.requireAbsent("run/lane/manifest.json")
 	})
 }

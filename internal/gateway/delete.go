@@ -185,7 +185,8 @@ func (c *call) prepareNewestIDs(targets []deleteTarget) map[string]func() (clien
 		}
 		versionCounts[target.Key]++
 		if versionCounts[target.Key] == 2 {
-			lookups[target.Key] = sync.OnceValues(func() (client.VersionID, error) { return c.findNewestID(target.Key) })
+			lookUp := func() (client.VersionID, error) { return c.findNewestID(target.Key) }
+			lookups[target.Key] = sync.OnceValues(lookUp)
 		}
 	}
 	return lookups
