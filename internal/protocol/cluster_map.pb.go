@@ -1291,7 +1291,9 @@ type Bucket struct {
 	// Unset if the bucket has never retained versions. Needs Revision2.
 	RetentionPolicy *RetentionPolicy `protobuf:"bytes,25,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`
 	// Unset if there are no rules. Needs Revision2.
-	Lifecycle     *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Lifecycle *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	// The latest updates and deletions of the name that had a change ID, oldest first. Needs Revision3.
+	RecentChanges []*BucketChange `protobuf:"bytes,190,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1445,6 +1447,67 @@ func (x *Bucket) GetLifecycle() *LifecycleConfiguration {
 	return nil
 }
 
+func (x *Bucket) GetRecentChanges() []*BucketChange {
+	if x != nil {
+		return x.RecentChanges
+	}
+	return nil
+}
+
+// BucketChange identifies a request, so that its retry is not applied again.
+type BucketChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in the first DeleteBucketRequest with this ID. 0 for an update.
+	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketChange) Reset() {
+	*x = BucketChange{}
+	mi := &file_cluster_map_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketChange) ProtoMessage() {}
+
+func (x *BucketChange) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
+func (*BucketChange) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *BucketChange) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *BucketChange) GetKnownEpoch() uint64 {
+	if x != nil {
+		return x.KnownEpoch
+	}
+	return 0
+}
+
 type LifecycleConfiguration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rules         []*LifecycleRule       `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
@@ -1454,7 +1517,7 @@ type LifecycleConfiguration struct {
 
 func (x *LifecycleConfiguration) Reset() {
 	*x = LifecycleConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1529,7 @@ func (x *LifecycleConfiguration) String() string {
 func (*LifecycleConfiguration) ProtoMessage() {}
 
 func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1542,7 @@ func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleConfiguration.ProtoReflect.Descriptor instead.
 func (*LifecycleConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+	return file_cluster_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LifecycleConfiguration) GetRules() []*LifecycleRule {
@@ -1505,7 +1568,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1580,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1593,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{10}
+	return file_cluster_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -1591,7 +1654,7 @@ type CorsConfiguration struct {
 
 func (x *CorsConfiguration) Reset() {
 	*x = CorsConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1666,7 @@ func (x *CorsConfiguration) String() string {
 func (*CorsConfiguration) ProtoMessage() {}
 
 func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1679,7 @@ func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsConfiguration.ProtoReflect.Descriptor instead.
 func (*CorsConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{11}
+	return file_cluster_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CorsConfiguration) GetRules() []*CorsRule {
@@ -1641,7 +1704,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1716,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1729,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+	return file_cluster_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CorsRule) GetId() string {
@@ -1727,7 +1790,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1739,7 +1802,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1752,7 +1815,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{13}
+	return file_cluster_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccessKey) GetEpoch() uint64 {
@@ -1826,7 +1889,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1901,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1914,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{14}
+	return file_cluster_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetBucket() string {
@@ -1897,7 +1960,7 @@ type PrefixGrant struct {
 
 func (x *PrefixGrant) Reset() {
 	*x = PrefixGrant{}
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1909,7 +1972,7 @@ func (x *PrefixGrant) String() string {
 func (*PrefixGrant) ProtoMessage() {}
 
 func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1922,7 +1985,7 @@ func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixGrant.ProtoReflect.Descriptor instead.
 func (*PrefixGrant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{15}
+	return file_cluster_map_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PrefixGrant) GetPrefix() string {
@@ -1965,7 +2028,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[16]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2040,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[16]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2053,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{16}
+	return file_cluster_map_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -2016,7 +2079,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[17]
+	mi := &file_cluster_map_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2091,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[17]
+	mi := &file_cluster_map_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2104,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{17}
+	return file_cluster_map_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -2177,7 +2240,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\x92\x05\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xd1\x05\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2199,7 +2262,12 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x17is_range_guard_disabled\x18\x0e \x01(\bR\x14isRangeGuardDisabled\x12.\n" +
 	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04cors\x12C\n" +
 	"\x10retention_policy\x18\x19 \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12=\n" +
-	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\"F\n" +
+	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x12=\n" +
+	"\x0erecent_changes\x18\xbe\x01 \x03(\v2\x15.cpstore.BucketChangeR\rrecentChanges\"?\n" +
+	"\fBucketChange\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
+	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
+	"knownEpoch\"F\n" +
 	"\x16LifecycleConfiguration\x12,\n" +
 	"\x05rules\x18\x01 \x03(\v2\x16.cpstore.LifecycleRuleR\x05rules\"\x82\x02\n" +
 	"\rLifecycleRule\x12\x0e\n" +
@@ -2277,7 +2345,7 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),                      // 0: cpstore.Role
 	(State)(0),                     // 1: cpstore.State
@@ -2291,17 +2359,18 @@ var file_cluster_map_proto_goTypes = []any{
 	(*Recovery)(nil),               // 9: cpstore.Recovery
 	(*Replica)(nil),                // 10: cpstore.Replica
 	(*Bucket)(nil),                 // 11: cpstore.Bucket
-	(*LifecycleConfiguration)(nil), // 12: cpstore.LifecycleConfiguration
-	(*LifecycleRule)(nil),          // 13: cpstore.LifecycleRule
-	(*CorsConfiguration)(nil),      // 14: cpstore.CorsConfiguration
-	(*CorsRule)(nil),               // 15: cpstore.CorsRule
-	(*AccessKey)(nil),              // 16: cpstore.AccessKey
-	(*Grant)(nil),                  // 17: cpstore.Grant
-	(*PrefixGrant)(nil),            // 18: cpstore.PrefixGrant
-	(*WatchMapRequest)(nil),        // 19: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),          // 20: cpstore.GetMapRequest
-	(*Caller)(nil),                 // 21: cpstore.Caller
-	(*RetentionPolicy)(nil),        // 22: cpstore.RetentionPolicy
+	(*BucketChange)(nil),           // 12: cpstore.BucketChange
+	(*LifecycleConfiguration)(nil), // 13: cpstore.LifecycleConfiguration
+	(*LifecycleRule)(nil),          // 14: cpstore.LifecycleRule
+	(*CorsConfiguration)(nil),      // 15: cpstore.CorsConfiguration
+	(*CorsRule)(nil),               // 16: cpstore.CorsRule
+	(*AccessKey)(nil),              // 17: cpstore.AccessKey
+	(*Grant)(nil),                  // 18: cpstore.Grant
+	(*PrefixGrant)(nil),            // 19: cpstore.PrefixGrant
+	(*WatchMapRequest)(nil),        // 20: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),          // 21: cpstore.GetMapRequest
+	(*Caller)(nil),                 // 22: cpstore.Caller
+	(*RetentionPolicy)(nil),        // 23: cpstore.RetentionPolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -2309,27 +2378,28 @@ var file_cluster_map_proto_depIdxs = []int32{
 	7,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
 	8,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
 	11, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	16, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	17, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	4,  // 6: cpstore.ClusterMap.audited_changes:type_name -> cpstore.AuditedChange
-	21, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
+	22, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
 	0,  // 8: cpstore.Node.role:type_name -> cpstore.Role
 	1,  // 9: cpstore.Node.state:type_name -> cpstore.State
 	1,  // 10: cpstore.Disk.state:type_name -> cpstore.State
 	2,  // 11: cpstore.Disk.class:type_name -> cpstore.DiskClass
 	10, // 12: cpstore.Group.replicas:type_name -> cpstore.Replica
 	9,  // 13: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	14, // 14: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	22, // 15: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	12, // 16: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	13, // 17: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
-	15, // 18: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	17, // 19: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	18, // 20: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 14: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	23, // 15: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	13, // 16: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	12, // 17: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
+	14, // 18: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
+	16, // 19: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	18, // 20: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	19, // 21: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2345,7 +2415,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1156,6 +1156,8 @@ type UpdateBucketRequest struct {
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Required to lower retention_ms. The server ignores it unless the caller is an administrator or a node.
 	MayShortenRetention bool `protobuf:"varint,27,opt,name=may_shorten_retention,json=mayShortenRetention,proto3" json:"may_shorten_retention,omitempty"`
+	// If not 0, it is equal in every retry of the request.
+	ChangeId uint64 `protobuf:"fixed64,190,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// One without rules removes them.
 	Lifecycle     *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1248,6 +1250,13 @@ func (x *UpdateBucketRequest) GetMayShortenRetention() bool {
 	return false
 }
 
+func (x *UpdateBucketRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
+	}
+	return 0
+}
+
 func (x *UpdateBucketRequest) GetLifecycle() *LifecycleConfiguration {
 	if x != nil {
 		return x.Lifecycle
@@ -1260,6 +1269,8 @@ type DeleteBucketRequest struct {
 	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// Optional, as in CreateBucketRequest. A deletion that was refused later is not started again.
 	KnownEpoch uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// As in UpdateBucketRequest.
+	ChangeId uint64 `protobuf:"fixed64,190,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// For the audit log. The gateway has checked the grant.
 	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1306,6 +1317,13 @@ func (x *DeleteBucketRequest) GetBucketId() BucketID {
 func (x *DeleteBucketRequest) GetKnownEpoch() uint64 {
 	if x != nil {
 		return x.KnownEpoch
+	}
+	return 0
+}
+
+func (x *DeleteBucketRequest) GetChangeId() uint64 {
+	if x != nil {
+		return x.ChangeId
 	}
 	return 0
 }
@@ -2571,7 +2589,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
 	"versioning\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xf9\x03\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x97\x04\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2583,15 +2601,17 @@ const file_control_proto_rawDesc = "" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningH\x02R\n" +
 	"versioning\x88\x01\x01\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
-	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetention\x12=\n" +
+	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetention\x12\x1c\n" +
+	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12=\n" +
 	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycleB\x1a\n" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
-	"\v_versioning\"|\n" +
+	"\v_versioning\"\x9a\x01\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\x12'\n" +
+	"knownEpoch\x12\x1c\n" +
+	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"Y\n" +
 	"\x10CreateKeyRequest\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.cpstore.AccessKeyR\x03key\x12\x1f\n" +

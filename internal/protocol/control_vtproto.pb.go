@@ -388,6 +388,7 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	r.Cors = m.Cors.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	r.MayShortenRetention = m.MayShortenRetention
+	r.ChangeId = m.ChangeId
 	r.Lifecycle = m.Lifecycle.CloneVT()
 	if rhs := m.IsRangeGuardDisabled; rhs != nil {
 		tmpVal := *rhs
@@ -419,6 +420,7 @@ func (m *DeleteBucketRequest) CloneVT() *DeleteBucketRequest {
 	r := new(DeleteBucketRequest)
 	r.BucketId = m.BucketId
 	r.KnownEpoch = m.KnownEpoch
+	r.ChangeId = m.ChangeId
 	r.Caller = m.Caller.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1384,6 +1386,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
+	if this.ChangeId != that.ChangeId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1407,6 +1412,9 @@ func (this *DeleteBucketRequest) EqualVT(that *DeleteBucketRequest) bool {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
+	if this.ChangeId != that.ChangeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3030,6 +3038,14 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeId))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3144,6 +3160,14 @@ func (m *DeleteBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ChangeId))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -4643,6 +4667,9 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ChangeId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4662,6 +4689,9 @@ func (m *DeleteBucketRequest) SizeVT() (n int) {
 	if m.Caller != nil {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangeId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8114,6 +8144,16 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeId", wireType)
+			}
+			m.ChangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8239,6 +8279,16 @@ func (m *DeleteBucketRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 190:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeId", wireType)
+			}
+			m.ChangeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,6 +80,9 @@ type ProposeRequest struct {
 	Command *Command               `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	// If set, a commit moves this reader's session of the key to the new version.
 	ReaderId uint64 `protobuf:"fixed64,3,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
+	// If set, the command enters the log only before the receiver's clock has this reading.
+	// A reading of another clock, or an empty one, is refused with Error.clock_reading.
+	Deadline *ClockReading `protobuf:"bytes,190,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// The access key on whose behalf a gateway sends the request. It selects a queue, and grants nothing.
 	ClientKeyId   string  `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
 	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -136,6 +139,13 @@ func (x *ProposeRequest) GetReaderId() uint64 {
 		return x.ReaderId
 	}
 	return 0
+}
+
+func (x *ProposeRequest) GetDeadline() *ClockReading {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
 }
 
 func (x *ProposeRequest) GetClientKeyId() string {
@@ -1920,11 +1930,12 @@ var File_metadata_proto protoreflect.FileDescriptor
 
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"\xc1\x01\n" +
+	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"\xf5\x01\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
-	"\treader_id\x18\x03 \x01(\x06R\breaderId\x12\"\n" +
+	"\treader_id\x18\x03 \x01(\x06R\breaderId\x122\n" +
+	"\bdeadline\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xcb\x02\n" +
 	"\vReadSession\x12\x0e\n" +
@@ -2105,48 +2116,50 @@ var file_metadata_proto_goTypes = []any{
 	(*GetRequestRateResponse)(nil),   // 26: cpstore.GetRequestRateResponse
 	(*RoundTripProbe)(nil),           // 27: cpstore.RoundTripProbe
 	(*Command)(nil),                  // 28: cpstore.Command
-	(*Caller)(nil),                   // 29: cpstore.Caller
-	(ReadStep)(0),                    // 30: cpstore.ReadStep
-	(*Object)(nil),                   // 31: cpstore.Object
-	(*Upload)(nil),                   // 32: cpstore.Upload
-	(*Part)(nil),                     // 33: cpstore.Part
-	(*Stripe)(nil),                   // 34: cpstore.Stripe
-	(*Write)(nil),                    // 35: cpstore.Write
-	(*LookupRequest)(nil),            // 36: cpstore.LookupRequest
-	(*LookupResponse)(nil),           // 37: cpstore.LookupResponse
-	(*Error)(nil),                    // 38: cpstore.Error
+	(*ClockReading)(nil),             // 29: cpstore.ClockReading
+	(*Caller)(nil),                   // 30: cpstore.Caller
+	(ReadStep)(0),                    // 31: cpstore.ReadStep
+	(*Object)(nil),                   // 32: cpstore.Object
+	(*Upload)(nil),                   // 33: cpstore.Upload
+	(*Part)(nil),                     // 34: cpstore.Part
+	(*Stripe)(nil),                   // 35: cpstore.Stripe
+	(*Write)(nil),                    // 36: cpstore.Write
+	(*LookupRequest)(nil),            // 37: cpstore.LookupRequest
+	(*LookupResponse)(nil),           // 38: cpstore.LookupResponse
+	(*Error)(nil),                    // 39: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
 	28, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
-	29, // 1: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
-	2,  // 2: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	2,  // 3: cpstore.CopyReadSessionsResponse.sessions:type_name -> cpstore.ReadSession
-	30, // 4: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
-	29, // 5: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
-	31, // 6: cpstore.ListEntry.object:type_name -> cpstore.Object
-	7,  // 7: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
-	5,  // 8: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	11, // 9: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
-	5,  // 10: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
-	29, // 11: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
-	32, // 12: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
-	5,  // 13: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	32, // 14: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	33, // 15: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	34, // 16: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
-	35, // 17: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	5,  // 18: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	34, // 19: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	22, // 20: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	36, // 21: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	24, // 22: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	37, // 23: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	38, // 24: cpstore.LookupResult.error:type_name -> cpstore.Error
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	29, // 1: cpstore.ProposeRequest.deadline:type_name -> cpstore.ClockReading
+	30, // 2: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
+	2,  // 3: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
+	2,  // 4: cpstore.CopyReadSessionsResponse.sessions:type_name -> cpstore.ReadSession
+	31, // 5: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
+	30, // 6: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
+	32, // 7: cpstore.ListEntry.object:type_name -> cpstore.Object
+	7,  // 8: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
+	5,  // 9: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
+	11, // 10: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
+	5,  // 11: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
+	30, // 12: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
+	33, // 13: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	5,  // 14: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
+	33, // 15: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	34, // 16: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	35, // 17: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
+	36, // 18: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	5,  // 19: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	35, // 20: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	22, // 21: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	37, // 22: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	24, // 23: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	38, // 24: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	39, // 25: cpstore.LookupResult.error:type_name -> cpstore.Error
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }

@@ -28,6 +28,7 @@ func (m *ProposeRequest) CloneVT() *ProposeRequest {
 	r.ShardId = m.ShardId
 	r.Command = m.Command.CloneVT()
 	r.ReaderId = m.ReaderId
+	r.Deadline = m.Deadline.CloneVT()
 	r.ClientKeyId = m.ClientKeyId
 	r.Caller = m.Caller.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -705,6 +706,9 @@ func (this *ProposeRequest) EqualVT(that *ProposeRequest) bool {
 		return false
 	}
 	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
+	if !this.Deadline.EqualVT(that.Deadline) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1679,6 +1683,18 @@ func (m *ProposeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Deadline != nil {
+		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
@@ -3423,6 +3439,10 @@ func (m *ProposeRequest) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Deadline != nil {
+		l = m.Deadline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4218,6 +4238,42 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 				m.Caller = &Caller{}
 			}
 			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 190:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Deadline == nil {
+				m.Deadline = &ClockReading{}
+			}
+			if err := m.Deadline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -388,8 +388,10 @@ type Error struct {
 	IsClusterUnformed bool `protobuf:"varint,12,opt,name=is_cluster_unformed,json=isClusterUnformed,proto3" json:"is_cluster_unformed,omitempty"`
 	// With UNAVAILABLE: the client and the server belong to clusters that formed separately.
 	IsGenesisMismatch bool `protobuf:"varint,13,opt,name=is_genesis_mismatch,json=isGenesisMismatch,proto3" json:"is_genesis_mismatch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With UNAVAILABLE: ProposeRequest.deadline has passed or is on another clock. This is the server's present time.
+	ClockReading  *ClockReading `protobuf:"bytes,190,opt,name=clock_reading,json=clockReading,proto3" json:"clock_reading,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -464,6 +466,67 @@ func (x *Error) GetIsGenesisMismatch() bool {
 	return false
 }
 
+func (x *Error) GetClockReading() *ClockReading {
+	if x != nil {
+		return x.ClockReading
+	}
+	return nil
+}
+
+// ClockReading is a time on the monotonic clock of one server process.
+type ClockReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random for each process.
+	ClockId       uint64 `protobuf:"fixed64,1,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	ElapsedMs     int64  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_rpc_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ClockReading) GetClockId() uint64 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
+}
+
+func (x *ClockReading) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
+	}
+	return 0
+}
+
 // LookupRoute tells clients where to send the lookups of a busy shard. It affects only performance.
 type LookupRoute struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -476,7 +539,7 @@ type LookupRoute struct {
 
 func (x *LookupRoute) Reset() {
 	*x = LookupRoute{}
-	mi := &file_rpc_proto_msgTypes[1]
+	mi := &file_rpc_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +551,7 @@ func (x *LookupRoute) String() string {
 func (*LookupRoute) ProtoMessage() {}
 
 func (x *LookupRoute) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[1]
+	mi := &file_rpc_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +564,7 @@ func (x *LookupRoute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRoute.ProtoReflect.Descriptor instead.
 func (*LookupRoute) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{1}
+	return file_rpc_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LookupRoute) GetLeaderNodeId() NodeID {
@@ -529,7 +592,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_rpc_proto_msgTypes[2]
+	mi := &file_rpc_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +604,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[2]
+	mi := &file_rpc_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +617,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{2}
+	return file_rpc_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Announcement) GetLedGroupIds() []GroupID {
@@ -572,7 +635,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_rpc_proto_msgTypes[3]
+	mi := &file_rpc_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +647,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[3]
+	mi := &file_rpc_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +660,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{3}
+	return file_rpc_proto_rawDescGZIP(), []int{4}
 }
 
 // Handshake is each of the messages that open a connection: see docs/formats/wire.md.
@@ -622,7 +685,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_rpc_proto_msgTypes[4]
+	mi := &file_rpc_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +697,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[4]
+	mi := &file_rpc_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +710,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{4}
+	return file_rpc_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Handshake) GetClusterId() string {
@@ -726,7 +789,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_rpc_proto_msgTypes[5]
+	mi := &file_rpc_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +801,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[5]
+	mi := &file_rpc_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +814,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{5}
+	return file_rpc_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Caller) GetKeyId() string {
@@ -772,14 +835,19 @@ var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\trpc.proto\x12\acpstore\"\xf6\x01\n" +
+	"\trpc.proto\x12\acpstore\"\xb3\x02\n" +
 	"\x05Error\x12!\n" +
 	"\x04code\x18\x01 \x01(\x0e2\r.cpstore.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\x12*\n" +
 	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12.\n" +
 	"\x13is_cluster_unformed\x18\f \x01(\bR\x11isClusterUnformed\x12.\n" +
-	"\x13is_genesis_mismatch\x18\r \x01(\bR\x11isGenesisMismatch\"N\n" +
+	"\x13is_genesis_mismatch\x18\r \x01(\bR\x11isGenesisMismatch\x12;\n" +
+	"\rclock_reading\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\fclockReading\"H\n" +
+	"\fClockReading\x12\x19\n" +
+	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
+	"\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"N\n" +
 	"\vLookupRoute\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +
@@ -914,27 +982,29 @@ func file_rpc_proto_rawDescGZIP() []byte {
 }
 
 var file_rpc_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_rpc_proto_goTypes = []any{
 	(Method)(0),          // 0: cpstore.Method
 	(Code)(0),            // 1: cpstore.Code
 	(*Error)(nil),        // 2: cpstore.Error
-	(*LookupRoute)(nil),  // 3: cpstore.LookupRoute
-	(*Announcement)(nil), // 4: cpstore.Announcement
-	(*Empty)(nil),        // 5: cpstore.Empty
-	(*Handshake)(nil),    // 6: cpstore.Handshake
-	(*Caller)(nil),       // 7: cpstore.Caller
+	(*ClockReading)(nil), // 3: cpstore.ClockReading
+	(*LookupRoute)(nil),  // 4: cpstore.LookupRoute
+	(*Announcement)(nil), // 5: cpstore.Announcement
+	(*Empty)(nil),        // 6: cpstore.Empty
+	(*Handshake)(nil),    // 7: cpstore.Handshake
+	(*Caller)(nil),       // 8: cpstore.Caller
 }
 var file_rpc_proto_depIdxs = []int32{
 	1, // 0: cpstore.Error.code:type_name -> cpstore.Code
-	3, // 1: cpstore.Error.route:type_name -> cpstore.LookupRoute
-	2, // 2: cpstore.Handshake.error:type_name -> cpstore.Error
-	0, // 3: cpstore.Handshake.method:type_name -> cpstore.Method
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 1: cpstore.Error.route:type_name -> cpstore.LookupRoute
+	3, // 2: cpstore.Error.clock_reading:type_name -> cpstore.ClockReading
+	2, // 3: cpstore.Handshake.error:type_name -> cpstore.Error
+	0, // 4: cpstore.Handshake.method:type_name -> cpstore.Method
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_rpc_proto_init() }
@@ -942,14 +1012,14 @@ func file_rpc_proto_init() {
 	if File_rpc_proto != nil {
 		return
 	}
-	file_rpc_proto_msgTypes[4].OneofWrappers = []any{}
+	file_rpc_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_proto_rawDesc), len(file_rpc_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
