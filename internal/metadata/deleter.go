@@ -195,6 +195,10 @@ func (s *Server) sendDeletes(address string, request *protocol.DeleteFragmentsRe
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, deleteTimeout)
 	defer cancel()
+	err := s.deletionGuard.checkGeneration(ctx, request.MapEpoch)
+	if err != nil {
+		return err
+	}
 	payload, err := s.options.Router.Pool().Call(ctx, address, rpc.Request{
 		Method: protocol.Method_DELETE_FRAGMENTS, Message: request,
 	})

@@ -134,7 +134,11 @@ func (s *Server) handleGetVerdicts(
 		}
 		return nil
 	})
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	s.deletionGuard.holdUnconfirmedVerdicts(ctx, response)
+	return response, nil
 }
 
 // readVerdicts sets results[index] to the verdict on fragmentIDs[index], for the indexes of one shard.

@@ -107,6 +107,7 @@ type Server struct {
 	changeLog       *changelog.Log
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
+	deletionGuard   *deletionGuard
 	deletingDiskIDs sync.Map
 	tombstones      shard.TombstoneRanges
 	delays          delayHistory
@@ -142,7 +143,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		Node: options.Node, Directory: options.Directory, FS: s.options.FS,
 		InitialAddresses: options.InitialAddresses, Settings: options.Settings, AdminKey: options.AdminKey,
 		OnAuditedChanges: s.logMapChanges,
-		OpenHost: s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent,
+		OpenHost:         s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent,
 		Logger: options.Logger,
 	})
 	if err != nil {
@@ -151,6 +152,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	s.deletionGuard = &deletionGuard{router: options.Router, startWorker: s.workers.Go, ctx: s.ctx}
 	s.isOpen.Store(true)
 	go func() {
 		defer close(s.done)
