@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -36,6 +37,8 @@ func (c *groupCopier) followGroup(ctx context.Context, tasks *errgroup.Group) er
 			if pending == nil {
 				pending = c.startSnapshot(ctx, tasks)
 			}
+		case isRetryable(err) && c.Router.HasGenesisMismatch():
+			return fmt.Errorf("the cluster has formed anew: no server with genesis ID %d answers", c.genesisID)
 		case isRetryable(err) || errors.Is(err, errUnconfirmedRecovery):
 			c.failureLog.Do(func() { c.Logger.Warn("the backup is delayed", "error", c.wrapError(err)) })
 		case err != nil:
