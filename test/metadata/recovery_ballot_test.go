@@ -72,11 +72,13 @@ func (f *fixture) abandonRecoveryInTransit() {
 }
 
 // abandonRecoveryAfterDecision ends a run whose map is in effect only on isolatedStorageName.
-func (f *fixture) abandonRecoveryAfterDecision() {
+func (f *fixture) abandonRecoveryAfterDecision() { f.abandonRestoreAfterDecision(nil) }
+
+func (f *fixture) abandonRestoreAfterDecision(source *backup.Reader) {
 	for _, name := range f.listReachableNames() {
 		f.Network.SetDelay(secondOperatorHost, name, 100*time.Millisecond)
 	}
-	run := f.startRecovery(secondOperatorHost, nil)
+	run := f.startRecovery(secondOperatorHost, source)
 	pool := f.NewNodeRouter("observer").Pool()
 	response := new(protocol.GetCachedMapResponse)
 	request := rpc.Request{Method: protocol.Method_GET_CACHED_MAP, Message: &protocol.Empty{}, Response: response}
@@ -172,6 +174,20 @@ func TestAbandonedMapDoesNotReplaceALaterRecovery(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An empty server has no source of the map that recovers the control group on it, except the next run.
+func TestRestoreContinuesIfItsTargetMissedTheMap(t *testing.T) {
+	runSimulation(t, configureSpareStorage, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		source := f.copyMetadata()
+		f.listMetadataNodes()[2].Kill()
+		f.emptyNodes(f.listMetadataNodes()[:2]...)
+		f.abandonRestoreAfterDecision(source)
+		f.Network.Heal()
+		require.NoError(t, f.recoverGroups(source))
+		f.requireContents()
+	})
 }
 
 // One run waits for the lost servers' addresses, while their replacements start and another run finishes.

@@ -301,7 +301,7 @@ func (s *survey) checkStores(minEpoch uint64) error {
 		isMetadata := s.view.NodeByName(answered.name).GetRole() == protocol.Role_ROLE_METADATA
 		isClosed := isMetadata && (answered.GetReplicasResponse == nil)
 		isBehind := answered.GetIsEnrolled() && !answered.isForeign && (answered.AppliedEpoch < max(minEpoch, 1))
-		if isClosed || isBehind || s.isAwaitingEnrollment(answered) {
+		if isClosed || isBehind || s.isAwaitingEnrollment(answered, minEpoch) {
 			return fmt.Errorf("metadata server %q answers, but has not applied the cluster map; see its log, or "+
 				"stop it",
 				answered.name)
@@ -310,10 +310,20 @@ func (s *survey) checkStores(minEpoch uint64) error {
 	return nil
 }
 
-// isAwaitingEnrollment reports whether the map lists a store that has yet to learn of that.
-func (s *survey) isAwaitingEnrollment(answered *server) bool {
+// isAwaitingEnrollment reports whether the map lists a store that has yet to learn of that, and will without a
+// further step. The map at installedEpoch has been sent to it.
+func (s *survey) isAwaitingEnrollment(answered *server, installedEpoch uint64) bool {
 	storeID := answered.GetNode().GetStoreId()
-	return (storeID != 0) && !answered.IsEnrolled && (s.view.NodeByName(answered.name).GetStoreId() == storeID)
+	if (storeID == 0) || answered.IsEnrolled || (s.view.NodeByName(answered.name).GetStoreId() != storeID) {
+		return false
+	}
+	group := s.view.Group(protocol.ControlGroupID)
+	if s.hasMajority(group.Id) || !group.HasUnconfirmedRecovery() {
+		return true
+	}
+	// Without a control leader, a store enrolls only by the map that recovers the control group on it.
+	isOnStore := func(member *protocol.Replica) bool { return member.StoreId == storeID }
+	return (installedEpoch >= group.Recovery.Epoch) && slices.ContainsFunc(group.Replicas, isOnStore)
 }
 
 // checkLostGroups fails while the cluster has contact with a server that the coordinator would take for lost.
