@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,19 +20,74 @@ const maxConcurrentReopens = 32
 func (c *Client) lookUpInSession(
 	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
 ) (lookupResult, error) {
+	result, err := c.lookUpAndReopen(ctx, t, request, onProvisional)
+	onLookup := readsession.GetAccess(ctx).OnLookup
+	if (err == nil) && (onLookup != nil) {
+		onLookup(result.Object)
+	}
+	return result, err
+}
+
+func (c *Client) lookUpAndReopen(
+	ctx context.Context, t target, request *protocol.LookupRequest, onProvisional func(message []byte),
+) (lookupResult, error) {
 	access := readsession.GetAccess(ctx)
 	request.ReaderId = access.ReaderID
 	request.ReadStep = access.Step
 	request.DefersReopen = access.Step == protocol.ReadStep_READ_STEP_OPEN
+	request.AcceptsNeedsReopen = request.DefersReopen && c.supportsOpenedObject()
+	request.ComparesParts = access.ComparesParts
+	if access.ContinuesLargeObject {
+		request.ReopenLimit = protocol.ReopenLimit_REOPEN_LIMIT_SMALL
+	}
+	request.FallbackReaderId = access.FallbackReaderID
 	result, err := c.admitAndLookUp(ctx, t, request, onProvisional)
-	if request.DefersReopen && errors.Is(err, ErrPreconditionFailed) {
+	if (err == nil) && result.NeedsReopen {
+		return result, c.reopenSession(ctx, t, request.VersionId, result.Object)
+	}
+	if request.DefersReopen && !request.AcceptsNeedsReopen && errors.Is(err, ErrPreconditionFailed) {
+		err = checkReaderWaits(access)
+		if err != nil {
+			return lookupResult{}, err
+		}
 		request.DefersReopen = false
 		return c.admitAndLookUp(ctx, t, request, nil)
 	}
 	return result, err
 }
 
-// reopenListedKeys moves the reader's outdated sessions to the current versions, and puts those versions in entries.
+func (c *Client) supportsOpenedObject() bool { return c.getSettings().Revision >= protocol.Revision3 }
+
+func checkReaderWaits(access readsession.Access) error {
+	if (access.IsAbandoned != nil) && access.IsAbandoned() {
+		return fmt.Errorf("%w: the reader has closed its connection", ErrUnavailable)
+	}
+	return nil
+}
+
+// reopenSession moves the reader's session to object, which a lookup or a listing has returned. The reader still waits
+// after that reply, so any request with which it replaces this one opens the same version or a later one.
+func (c *Client) reopenSession(ctx context.Context, t target, versionID uint64, object *protocol.Object) error {
+	access := readsession.GetAccess(ctx)
+	err := checkReaderWaits(access)
+	if err != nil {
+		return err
+	}
+	opened := &protocol.Object{
+		Version: object.Version, Size: object.Size, Checksum: object.Checksum, Crc64: object.Crc64,
+	}
+	request := &protocol.LookupRequest{
+		ReaderId: access.ReaderID, ReadStep: access.Step, VersionId: versionID, OpenedObject: opened,
+	}
+	_, err = c.lookUpKey(ctx, t, request, nil)
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// reopenListedKeys moves the reader's outdated sessions to the versions in entries.
+// Below Revision3 it moves them to the current versions, and puts those in entries.
 func (c *Client) reopenListedKeys(
 	ctx context.Context, bucket string, current incarnation, entries []*protocol.ListEntry,
 ) error {
@@ -43,8 +99,12 @@ func (c *Client) reopenListedKeys(
 			continue
 		}
 		group.Go(func() error {
+			t := target{bucket, entry.Key, current}
+			if c.supportsOpenedObject() {
+				return c.reopenSession(ctx, t, 0, entry.Object)
+			}
 			request := &protocol.LookupRequest{ReaderId: access.ReaderID, ReadStep: access.Step}
-			response, err := c.lookUpKey(ctx, target{bucket, entry.Key, current}, request, nil)
+			response, err := c.lookUpKey(ctx, t, request, nil)
 			if errors.Is(err, ErrNotFound) {
 				return nil
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // ifVersionHeader is a condition on the native version, which, unlike an ETag, never repeats.
@@ -95,6 +98,19 @@ func evaluateReadConditions(header http.Header, prefix string, info *client.Obje
 	}
 	date, isSet := parseDate(header[prefix+"If-Modified-Since"])
 	return !isSet || modifiedAt.After(date), nil
+}
+
+// recordOtherContentTime returns a context whose first lookup stores Object.other_content_unix_ms in unixMs.
+func recordOtherContentTime(ctx context.Context, unixMs *int64) context.Context {
+	access := readsession.GetAccess(ctx)
+	access.OnLookup = func(object *protocol.Object) { *unixMs = object.GetOtherContentUnixMs() }
+	return readsession.WithAccess(ctx, access)
+}
+
+// hasAmbiguousDate reports whether If-Modified-Since applies, and may be the Last-Modified of another content.
+func hasAmbiguousDate(header http.Header, otherContentUnixMs int64) bool {
+	date, isSet := parseDate(header["If-Modified-Since"])
+	return isSet && (header["If-None-Match"] == nil) && (date.UnixMilli() <= otherContentUnixMs)
 }
 
 func containsETag(list, etag string) bool {

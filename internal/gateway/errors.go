@@ -104,15 +104,15 @@ func (c *call) reportError(err error) {
 	_ = c.writeXMLStatus(apiError.Code.Status, response) // A failure means that the client has disconnected.
 }
 
-// getCodeName renames the refusal of a write unless it asked for an absent key and found one that exists.
+// getCodeName renames a refusal, except that of a write which asked for an absent key and found one that exists.
 // `aws s3` takes every PreconditionFailed for the effect of --no-overwrite, and silently exits with 0.
 func (c *call) getCodeName(code apierror.Code, err error) string {
-	if (code != apierror.PreconditionFailed) || c.operation.isRead() {
+	if code != apierror.PreconditionFailed {
 		return code.Name
 	}
 	clientError, isClientError := errors.AsType[*client.Error](err)
 	hasFoundKey := isClientError && (clientError.CurrentVersion != 0)
-	isRequested := hasFoundKey && (c.request.Header["If-None-Match"] != nil)
+	isRequested := !c.operation.isRead() && hasFoundKey && (c.request.Header["If-None-Match"] != nil)
 	if !isRequested && (findProduct(c.request.UserAgent(), "md/command#s3.") != "") {
 		return "ImplicitPreconditionFailed"
 	}

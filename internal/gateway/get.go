@@ -23,11 +23,13 @@ type selection struct {
 }
 
 func (c *call) headObject() error {
-	info, err := c.statVersion(c.newOpenContext(), c.query.Has("partNumber"))
+	var otherContentUnixMs int64
+	ctx := recordOtherContentTime(c.newOpenContext(), &otherContentUnixMs)
+	info, err := c.statVersion(ctx, c.query.Has("partNumber"))
 	if err != nil {
 		return err
 	}
-	selected, err := c.prepareRead(&info, parseRange(c.request.Header.Get("Range")))
+	selected, err := c.prepareRead(&info, parseRange(c.request.Header.Get("Range")), otherContentUnixMs)
 	if err == nil {
 		c.writeHeader(selected.status)
 	}
@@ -71,7 +73,8 @@ func (c *call) isVersionPinned() bool {
 
 func (c *call) sendVersion(requested *client.Range, step protocol.ReadStep) error {
 	options := client.GetOptions{VersionID: c.versionID, Range: requested, IncludeParts: c.query.Has("partNumber")}
-	ctx := c.newReadContext(c.versionID, step)
+	var otherContentUnixMs int64
+	ctx := recordOtherContentTime(c.newReadContext(c.versionID, step), &otherContentUnixMs)
 	reader, err := c.Client.Get(ctx, c.bucket, c.key, options)
 	if errors.Is(err, client.ErrInvalidRange) {
 		// Conditions take precedence over the range, and they need the object's attributes.
@@ -84,7 +87,7 @@ func (c *call) sendVersion(requested *client.Range, step protocol.ReadStep) erro
 	defer reader.Close()
 	info := reader.Info()
 	c.setReadVersionID(versionIDHeader, &info)
-	selected, err := c.prepareRead(&info, requested)
+	selected, err := c.prepareRead(&info, requested, otherContentUnixMs)
 	if err != nil {
 		return err
 	}
@@ -113,7 +116,9 @@ func selectRange(reader *client.Reader, offset, length int64) error {
 }
 
 // prepareRead evaluates a GET or a HEAD against one version, and sets the response's headers.
-func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (selection, error) {
+func (c *call) prepareRead(
+	info *client.ObjectInfo, requested *client.Range, otherContentUnixMs int64,
+) (selection, error) {
 	isModified, err := evaluateReadConditions(c.request.Header, "", info)
 	if err != nil {
 		return selection{}, err
@@ -121,7 +126,7 @@ func (c *call) prepareRead(info *client.ObjectInfo, requested *client.Range) (se
 	c.setHeader("ETag", encodeHeaderValue(quoteETag(info.ETag)))
 	c.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
 	c.setVersionHeaders(info.Version, info.WriteID)
-	if !isModified {
+	if !isModified && !hasAmbiguousDate(c.request.Header, otherContentUnixMs) {
 		return selection{status: http.StatusNotModified}, nil
 	}
 	// A date in If-Range never matches, since a key can change twice in one second.

@@ -39,7 +39,7 @@ func TestProxyProtocolIdentifiesReader(t *testing.T) {
 	for _, scheme := range []string{"http", "https"} {
 		t.Run(scheme, func(t *testing.T) {
 			runWithScheme(t, scheme, func(f *fixture) {
-				f = f.withUserAgent(awsCopyAgent)
+				f = f.withUserAgent(rcloneAgent)
 				sendGet := func(version byte, proxyHost, clientHost string, headers ...string) reply {
 					connection := f.dialWithProxyHeader(version, proxyHost, clientHost)
 					return connection.sendHeader("GET /runs/key", headers...).receive()

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -21,12 +23,28 @@ func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep
 	if hasFixedContent(versionID) {
 		return c.ctx
 	}
-	readerID := c.computeReaderID(identifyTool(c.request.UserAgent()).name)
+	toolName := identifyTool(c.request.UserAgent()).name
+	access := readsession.Access{
+		ReaderID: c.computeReaderID(toolName), Step: step, ComparesParts: c.query.Has("partNumber"),
+		IsAbandoned: c.isAbandoned,
+	}
+	isWholeGet := (c.operation.name == "GetObject") && (c.request.Header["Range"] == nil) && !access.ComparesParts
+	if isWholeGet && !c.hasETagCondition("If-Match") {
+		access.ContinuesLargeObject = repeatsWholeGets(c.request.UserAgent())
+	}
 	if versionID == client.NullVersionID {
 		// The null version need not be current, so opening it must not reopen the current one.
-		readerID = xxh3.HashStringSeed(versionID.String(), readerID) | 1
+		access.ReaderID = xxh3.HashStringSeed(versionID.String(), access.ReaderID) | 1
+	} else if c.authorization.IsPresigned {
+		// A gateway of v0.2.0 may have served the start of the read.
+		access.FallbackReaderID = c.hashCaller(toolName) | 1
 	}
-	return readsession.WithAccess(c.ctx, readsession.Access{ReaderID: readerID, Step: step})
+	return readsession.WithAccess(c.ctx, access)
+}
+
+// isAbandoned asks the kernel too, since net/http notices a disconnect only some time after it has read the request.
+func (c *call) isAbandoned() bool {
+	return (c.ctx.Err() != nil) || connlimit.HasPeerClosed(c.request.Context())
 }
 
 // newOpenContext returns the context for a request that shows the client a version's attributes.
@@ -38,12 +56,13 @@ func (c *call) newOpenContext() context.Context {
 func (c *call) newListContext() context.Context {
 	reader := identifyTool(c.request.UserAgent())
 	access := readsession.Access{
-		ReaderID:        c.computeReaderID(reader.name),
-		Step:            protocol.ReadStep_READ_STEP_LIST,
-		UsesListedSizes: reader.rangeStep != protocol.ReadStep_READ_STEP_NONE,
+		ReaderID:          c.computeReaderID(reader.name),
+		Step:              protocol.ReadStep_READ_STEP_LIST,
+		UsesListedSizes:   reader.usesListedSizes,
+		OpensSmallObjects: reader.readsSmallRanges,
+		IsAbandoned:       c.isAbandoned,
 	}
-	if reader.rangeStep == protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN {
-		// Such a tool starts a transfer with either a HEAD or a listing.
+	if reader.startsWithListing {
 		access.Step = protocol.ReadStep_READ_STEP_OPEN
 	}
 	return readsession.WithAccess(c.ctx, access)
@@ -55,9 +74,26 @@ func (c *call) newCommitContext() context.Context {
 	return readsession.WithAccess(c.ctx, readsession.Access{ReaderID: c.computeReaderID("")})
 }
 
-// computeReaderID must give the same nonzero result on every gateway. Of the User-Agent it takes
-// only two products, since SDKs vary others between the requests of one download.
+// computeReaderID must give the same nonzero result on every gateway.
 func (c *call) computeReaderID(toolName string) uint64 {
+	readerID := c.hashCaller(toolName)
+	if c.authorization.IsPresigned && !c.hasRevision1Gateway() {
+		// The access key is the signer's, who may give a new URL to anybody after each overwrite.
+		readerID = xxh3.HashStringSeed(c.request.URL.RawQuery, readerID)
+	}
+	return readerID | 1
+}
+
+// hasRevision1Gateway reports a gateway of v0.2.0, which takes all presigned URLs of a signer for one reader.
+func (c *call) hasRevision1Gateway() bool {
+	return slices.ContainsFunc(c.Router.View().Nodes(), func(node *protocol.Node) bool {
+		isActiveGateway := (node.Role == protocol.Role_ROLE_GATEWAY) && (node.State == protocol.State_STATE_ACTIVE)
+		return isActiveGateway && (node.Revision == protocol.Revision1)
+	})
+}
+
+// hashCaller takes only two products of the User-Agent, since SDKs vary others between the requests of one download.
+func (c *call) hashCaller(toolName string) uint64 {
 	product, _, _ := strings.Cut(c.request.UserAgent(), " ")
 	// The AWS SDKs send the value of AWS_EXECUTION_ENV, with which the jobs on one host can name themselves.
 	job := findProduct(c.request.UserAgent(), "exec-env/")
@@ -65,11 +101,7 @@ func (c *call) computeReaderID(toolName string) uint64 {
 	for _, field := range [...]string{c.authorization.AccessKey, c.getClientHost(), product, job, toolName} {
 		readerID = xxh3.HashStringSeed(field, readerID)
 	}
-	if c.authorization.IsPresigned {
-		// The access key is the signer's, who may give a new URL to anybody after each overwrite.
-		readerID = xxh3.HashStringSeed(c.request.URL.RawQuery, readerID)
-	}
-	return readerID | 1
+	return readerID
 }
 
 // selectGetStep classifies a GetObject request. requested may be nil.
@@ -81,9 +113,15 @@ func (c *call) selectGetStep(requested *client.Range) protocol.ReadStep {
 	if c.hasETagCondition("If-Match") || (requested != nil && c.hasETagCondition("If-Range")) {
 		return protocol.ReadStep_READ_STEP_NONE
 	}
-	step := identifyTool(c.request.UserAgent()).rangeStep
-	if step != protocol.ReadStep_READ_STEP_NONE {
-		return step
+	reader := identifyTool(c.request.UserAgent())
+	if reader.probesFirstByte && (requested != nil) && (*requested == client.Range{Length: 1}) {
+		return protocol.ReadStep_READ_STEP_OPEN
+	}
+	if reader.rangeStep != protocol.ReadStep_READ_STEP_NONE {
+		return reader.rangeStep
+	}
+	if (requested != nil) && (reader.chunkBytes != 0) && (requested.Length == reader.chunkBytes) {
+		return protocol.ReadStep_READ_STEP_CONTINUE
 	}
 	if (requested != nil) && (requested.Length >= minChunkBytes) && hasUnguardedTransfers(c.request.UserAgent()) {
 		return protocol.ReadStep_READ_STEP_CONTINUE

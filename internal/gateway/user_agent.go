@@ -55,6 +55,17 @@ func hasUnguardedTransfers(userAgent string) bool {
 	return isBoto3 && (err == nil) && (minorVersion <= lastUnguardedMinorVersion)
 }
 
+// repeatsWholeGets reports a transfer manager that sends a HEAD or a listing before each whole GET. If the body
+// is cut, it repeats the GET and keeps the bytes that it has written.
+func repeatsWholeGets(userAgent string) bool {
+	if strings.HasPrefix(userAgent, "Boto3/") {
+		// G is the feature ID of download_file and download_fileobj.
+		features := strings.TrimPrefix(findProduct(userAgent, "m/"), "m/")
+		return slices.Contains(strings.Split(features, ","), "G")
+	}
+	return strings.HasPrefix(userAgent, "aws-cli/") && (findS3Subcommand(userAgent) != "")
+}
+
 // tool describes how a client reads an object. The zero value assumes nothing.
 type tool struct {
 	// name is set for a tool that opens each key before it reads. Such a tool is a reader of its own.
@@ -62,6 +73,26 @@ type tool struct {
 	// rangeStep, if set, is the step of every range request, because the tool learns an object's size first.
 	// Its range from offset 0 must not reopen the key: it may follow the other ranges.
 	rangeStep protocol.ReadStep
+	// probesFirstByte means that the tool learns the size from the range of the first byte if its HEAD fails.
+	probesFirstByte bool
+	// chunkBytes, if set, is the length of the ranges that the tool sends only after it has learned the size.
+	chunkBytes int64
+	// usesListedSizes means that the tool may plan its ranges from a listing, and readsSmallRanges that it does so
+	// for small objects too.
+	usesListedSizes, readsSmallRanges bool
+	// startsWithListing means that a listing may be the only request before a transfer, so it reopens keys.
+	startsWithListing bool
+}
+
+// s3fsChunkBytes is the default block size of s3fs for Python.
+const s3fsChunkBytes = 50 << 20
+
+// newCopyTool describes a tool that starts each transfer with either a HEAD or a listing.
+func newCopyTool(name string) tool {
+	return tool{
+		name: name, rangeStep: protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN,
+		usesListedSizes: true, startsWithListing: true,
+	}
 }
 
 func identifyTool(userAgent string) tool {
@@ -71,10 +102,10 @@ func identifyTool(userAgent string) tool {
 		// This matches "aws s3", which sends a HEAD or a listing first, and not "aws s3api".
 		command := findS3Subcommand(userAgent)
 		if command != "" {
-			return tool{name: command, rangeStep: protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN}
+			return newCopyTool(command)
 		}
 	case "rclone":
-		return tool{name: productName, rangeStep: protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN}
+		return newCopyTool(productName)
 	case "htslib":
 		return tool{name: productName}
 	case "aws-sdk-go":
@@ -82,7 +113,15 @@ func identifyTool(userAgent string) tool {
 		return tool{name: findProduct(userAgent, "S3Manager")}
 	case "aws-sdk-cpp":
 		// pyarrow reads a whole object as the range from 0 to the size that its HEAD returned.
+		return tool{rangeStep: protocol.ReadStep_READ_STEP_CONTINUE, usesListedSizes: true, readsSmallRanges: true}
+	case "s3fs":
+		// s3fs-fuse sends a HEAD when a file is opened.
 		return tool{rangeStep: protocol.ReadStep_READ_STEP_CONTINUE}
+	case "polars":
+		return tool{rangeStep: protocol.ReadStep_READ_STEP_CONTINUE, probesFirstByte: true}
+	case "aiobotocore":
+		// s3fs for Python has no product of its own, and caches the sizes of a listing.
+		return tool{chunkBytes: s3fsChunkBytes, usesListedSizes: true, startsWithListing: true}
 	}
 	return tool{}
 }

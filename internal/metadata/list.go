@@ -98,7 +98,7 @@ func (s *Server) serveListing(
 	})
 	err = checkResults(reads, err)
 	if err == nil && request.ReaderId != 0 {
-		s.readSessions.recordListing(request, response.Entries)
+		err = s.recordListing(ctx, request, response.Entries)
 	}
 	return response, err
 }

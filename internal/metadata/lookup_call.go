@@ -100,7 +100,7 @@ func (c *lookupCall) allowsProvisionalRead() bool {
 	for index := range c.lookups {
 		request := c.lookups[index].request
 		// A read session that is reopened during the round would refuse to continue with the earlier row.
-		isContinuation := request.ReadStep > protocol.ReadStep_READ_STEP_OPEN
+		isContinuation := (request.ReadStep > protocol.ReadStep_READ_STEP_OPEN) || continuesLargeObject(request)
 		if request.WaitMs != 0 || isContinuation {
 			return false
 		}
@@ -125,7 +125,7 @@ func (c *lookupCall) readRows(err error) {
 
 func (c *lookupCall) finishReads() {
 	if !c.isProvisional {
-		c.sendResults()
+		c.checkSessions()
 		return
 	}
 	c.sendProvisionalStripes()
@@ -141,7 +141,7 @@ func (c *lookupCall) finishProvisionalRead(err error) {
 		c.call.Fail(err)
 		return
 	}
-	c.sendResults()
+	c.checkSessions()
 }
 
 // sendProvisionalStripes sends nothing if no lookup has a stripe to prefetch.
@@ -192,12 +192,9 @@ func (c *lookupCall) sendResults() {
 	c.call.Reply(&protocol.ForwardLookupsResponse{Results: results})
 }
 
-// buildResult applies the lookup to its read session and adds the shard's route. Exactly one result is nil.
+// buildResult adds the shard's route. Exactly one result is nil.
 func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
 	err := l.err
-	if l.request.WaitMs == 0 && l.request.ReaderId != 0 && err == nil {
-		err = l.server.readSessions.checkLookup(l.request, l.response.Object)
-	}
 	// The server that received a lookup from its client counts it.
 	if l.request.WaitMs == 0 && !l.isForwarded {
 		l.server.metrics.lookupLatency.Observe(time.Since(l.startTime).Seconds())

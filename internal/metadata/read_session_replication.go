@@ -3,7 +3,6 @@ package metadata
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -13,11 +12,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// A leader copies read sessions to the shard's other replicas, so that they outlive its leadership. No request waits
-// for a copy. A replica gets each change, and all of the shard's sessions whenever it may lack some: after a failed
-// copy, its own restart, or a change of leader.
+// A request waits until a majority holds its session; see exchangeSessions. The copies in this file restore the
+// redundancy in the background: a replica gets all of the shard's sessions whenever it may lack some, which is after
+// a failed copy, its own restart, or a change of leader.
 const (
-	// minSessionRoundInterval bounds the message rate, and under load the changes that a crash loses.
+	// minSessionRoundInterval bounds the rate of the background copies.
 	minSessionRoundInterval = 20 * time.Millisecond
 	// fullCopyInterval is far shorter than the time for which a replica must be healthy to get its leadership back.
 	fullCopyInterval = 500 * time.Millisecond
@@ -140,12 +139,14 @@ func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) session
 	if len(nodeIDsByShard) == 0 {
 		return nil
 	}
+	// A node gets a message even without sessions, because that carries the start of their history.
 	batches := sessionBatches{}
-	for session := range s.readSessions.getTable().ListSessions() {
-		// v0.2.0 would refuse every range in a session without a version.
-		if session.Version == 0 {
-			continue
+	for _, nodeIDs := range nodeIDsByShard {
+		for _, nodeID := range nodeIDs {
+			batches[nodeID] = nil
 		}
+	}
+	for session := range s.readSessions.getTable().ListSessions() {
 		for _, nodeID := range nodeIDsByShard[protocol.ShardID(session.ShardID)] {
 			batches[nodeID] = append(batches[nodeID], session)
 		}
@@ -153,18 +154,14 @@ func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) session
 	return batches
 }
 
-// startSessionCopies sends each node's batch on a goroutine of calls, and records failures.
+// startSessionCopies sends each node's batch on a goroutine of calls.
 func (s *Server) startSessionCopies(ctx context.Context, batches sessionBatches, calls *sync.WaitGroup) {
-	r := s.readSessions
 	for nodeID, sessions := range batches {
-		address := r.getView().Node(nodeID).GetAddress()
 		calls.Go(func() {
-			for chunk := range slices.Chunk(sessions, maxSessionsPerMessage) {
-				err := r.sendSessions(ctx, s.options.Router.Pool(), address, chunk)
+			for start := 0; start < max(len(sessions), 1); start += maxSessionsPerMessage {
+				chunk := sessions[start:min(start+maxSessionsPerMessage, len(sessions))]
+				_, err := s.sendSessions(ctx, nodeID, chunk, nil, true)
 				if err != nil {
-					r.mutex.Lock()
-					r.failedNodeIDs[nodeID] = true
-					r.mutex.Unlock()
 					return
 				}
 			}
@@ -172,44 +169,79 @@ func (s *Server) startSessionCopies(ctx context.Context, batches sessionBatches,
 	}
 }
 
-func (r *readSessions) sendSessions(
-	ctx context.Context, pool *rpc.Pool, address string, sessions []readsession.Session,
-) error {
+// sendSessions merges the node's sessions for queriedIDs into the table, and returns them. It records a failure.
+func (s *Server) sendSessions(
+	ctx context.Context, nodeID protocol.NodeID, sessions []readsession.Session, queriedIDs []uint64, isBulk bool,
+) ([]*protocol.ReadSession, error) {
+	r := s.readSessions
+	view := r.getView()
 	nowSeconds := r.getTable().GetSeconds()
-	message := &protocol.CopyReadSessionsRequest{Sessions: make([]*protocol.ReadSession, len(sessions))}
-	for index, session := range sessions {
-		message.Sessions[index] = &protocol.ReadSession{
-			Id:               session.ID,
-			Version:          session.Version,
-			ContentHash:      session.ContentHash,
-			Crc64:            session.CRC64,
-			RemainingSeconds: max(session.ExpirySeconds, nowSeconds) - nowSeconds,
-			ShardId:          protocol.ShardID(session.ShardID),
-			IsHighPriority:   session.IsHighPriority,
-			FollowsListings:  session.FollowsListings,
+	message := &protocol.CopyReadSessionsRequest{QueriedIds: queriedIDs, HistoryStartUnixMs: s.getHistoryStartUnixMs()}
+	for _, session := range sessions {
+		// v0.2.0 would refuse every range in a session without a version.
+		if (session.Version != 0) || (view.Settings().Revision >= protocol.Revision2) {
+			message.Sessions = append(message.Sessions, encodeSession(session, nowSeconds))
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, sessionMessageTimeout)
 	defer cancel()
-	request := rpc.Request{Method: protocol.Method_COPY_READ_SESSIONS, Message: message, IsBulk: true}
-	_, err := pool.Call(ctx, address, request)
-	return err
+	response := &protocol.CopyReadSessionsResponse{}
+	request := rpc.Request{
+		Method: protocol.Method_COPY_READ_SESSIONS, Message: message, Response: response, IsBulk: isBulk,
+	}
+	_, err := s.options.Router.Pool().Call(ctx, view.Node(nodeID).GetAddress(), request)
+	if err != nil {
+		r.mutex.Lock()
+		r.failedNodeIDs[nodeID] = true
+		r.mutex.Unlock()
+		return nil, err
+	}
+	r.mergeAnswers(response.Sessions)
+	r.mergeHistoryStart(response.HistoryStartUnixMs)
+	return response.Sessions, nil
 }
 
-func (r *readSessions) handleCopy(call *rpc.Call, request *protocol.CopyReadSessionsRequest) {
-	table := r.getTable()
+func (s *Server) handleCopySessions(call *rpc.Call, request *protocol.CopyReadSessionsRequest) {
+	s.readSessions.mergeHistoryStart(request.HistoryStartUnixMs)
+	table := s.readSessions.getTable()
 	nowSeconds := table.GetSeconds()
 	for _, session := range request.Sessions {
-		table.Update(readsession.Session{
-			ID:              session.Id,
-			Version:         session.Version,
-			ContentHash:     session.ContentHash,
-			CRC64:           session.Crc64,
-			ExpirySeconds:   nowSeconds + session.RemainingSeconds,
-			ShardID:         uint16(session.ShardId),
-			IsHighPriority:  session.IsHighPriority,
-			FollowsListings: session.FollowsListings,
-		}, openRule)
+		table.Update(decodeSession(session, nowSeconds), openRule)
 	}
-	call.Reply(nil)
+	response := &protocol.CopyReadSessionsResponse{HistoryStartUnixMs: s.getHistoryStartUnixMs()}
+	for _, id := range request.QueriedIds {
+		answer := encodeSession(table.FindSession(id), nowSeconds)
+		answer.Id = id
+		answer.EvictedUnixMs = s.getEvictionUnixMs(id)
+		response.Sessions = append(response.Sessions, answer)
+	}
+	call.Reply(response)
+}
+
+func encodeSession(session readsession.Session, nowSeconds uint32) *protocol.ReadSession {
+	return &protocol.ReadSession{
+		Id:               session.ID,
+		Version:          session.Version,
+		ContentHash:      session.ContentHash,
+		Crc64:            session.CRC64,
+		Size:             uint64(session.SizeBytes),
+		RemainingSeconds: max(session.ExpirySeconds, nowSeconds) - nowSeconds,
+		ShardId:          protocol.ShardID(session.ShardID),
+		IsHighPriority:   session.IsHighPriority,
+		FollowsListings:  session.FollowsListings,
+	}
+}
+
+func decodeSession(session *protocol.ReadSession, nowSeconds uint32) readsession.Session {
+	return readsession.Session{
+		ID:              session.Id,
+		Version:         session.Version,
+		ContentHash:     session.ContentHash,
+		CRC64:           session.Crc64,
+		SizeBytes:       uint32(session.Size),
+		ExpirySeconds:   nowSeconds + session.RemainingSeconds,
+		ShardID:         uint16(session.ShardId),
+		IsHighPriority:  session.IsHighPriority,
+		FollowsListings: session.FollowsListings,
+	}
 }

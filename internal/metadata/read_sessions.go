@@ -2,6 +2,8 @@ package metadata
 
 import (
 	"cmp"
+	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,14 +34,6 @@ var (
 	}
 )
 
-// These errors make the client repeat its lookup: at the leader, and without defers_reopen.
-var (
-	errForwardedReopen = protocol.Errorf(protocol.Code_UNAVAILABLE,
-		"a lookup with leader_node_id cannot change the content of a read session")
-	errDeferredReopen = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-		"a lookup with defers_reopen cannot change the content of a read session")
-)
-
 // readSessions holds the read sessions of the shards that the server hosts; see package readsession.
 // Only the methods that copy sessions to other nodes block.
 type readSessions struct {
@@ -48,11 +42,17 @@ type readSessions struct {
 	getTable func() *readsession.Table
 	hasTable atomic.Bool
 
+	startTime time.Time
+
 	// These wake runSessionReplication.
 	hasChanges, hasNewLeader chan struct{}
 
 	mutex sync.Mutex
-	// changedSessions are yet to be sent to the other replicas. Guarded by mutex.
+	// queues holds the exchanges that wait for the call in flight to a node. Guarded by mutex.
+	queues map[protocol.NodeID][]*sessionExchange
+	// peerHistoryStartUnixMs is the earliest history start that another server has sent, or 0. Guarded by mutex.
+	peerHistoryStartUnixMs int64
+	// changedSessions are the reopens for which no request waits. Guarded by mutex.
 	changedSessions []readsession.Session
 	// failedNodeIDs holds the nodes that may have missed a copy. Guarded by mutex.
 	failedNodeIDs map[protocol.NodeID]bool
@@ -61,6 +61,8 @@ type readSessions struct {
 func newReadSessions(getView func() *clustermap.View, cacheBytes int64) *readSessions {
 	r := &readSessions{
 		getView:       getView,
+		startTime:     time.Now(),
+		queues:        map[protocol.NodeID][]*sessionExchange{},
 		hasChanges:    make(chan struct{}, 1),
 		hasNewLeader:  make(chan struct{}, 1),
 		failedNodeIDs: map[protocol.NodeID]bool{},
@@ -81,89 +83,71 @@ func (r *readSessions) newSession(readerID uint64, name objectName, object *prot
 		ContentHash:   xxh3.Hash(object.Checksum),
 		CRC64:         object.Crc64,
 		ExpirySeconds: r.getTable().GetSeconds() + uint32(readsession.IdleTimeout/time.Second),
+		SizeBytes:     uint32(min(object.Size, math.MaxUint32)),
 		ShardID:       uint16(protocol.ComputeShardID(name.bucketID, name.key, r.getView().Settings().ShardCount)),
 	}
-}
-
-func (r *readSessions) updateSession(session readsession.Session, rule readsession.Rule) error {
-	stored, result := r.getTable().Update(session, rule)
-	if result == readsession.Refused {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"this reader opened version %d, and the key now has version %d with other content; "+
-				"restart the read with a HEAD request, or send If-Match", stored.Version, session.Version)
-	}
-	// A small get causes no message, unless another replica may hold the previous content.
-	if (result == readsession.Reopened) || ((result == readsession.Changed) && stored.IsHighPriority) {
-		r.queueSession(stored)
-	}
-	return nil
 }
 
 func (r *readSessions) isGuarded(bucketID protocol.BucketID) bool {
 	return !r.getView().Bucket(bucketID).GetIsRangeGuardDisabled()
 }
 
-// checkLookup records a lookup that found object, or refuses it.
-func (r *readSessions) checkLookup(request *protocol.LookupRequest, object *protocol.Object) error {
-	rule, isKnown := rulesByStep[request.ReadStep]
-	// Of the named versions, only the null version can be overwritten.
-	hasFixedContent := (request.VersionId != 0) && (request.VersionId != protocol.NullVersionID)
-	if !isKnown || hasFixedContent || !r.isGuarded(request.BucketId) {
+// recordListing starts and replicates sessions, since a tool that takes sizes from a listing sends no HEAD.
+func (s *Server) recordListing(
+	ctx context.Context, request *protocol.ListObjectsRequest, entries []*protocol.ListEntry,
+) error {
+	if !s.readSessions.isGuarded(request.BucketId) {
 		return nil
 	}
-	session := r.newSession(request.ReaderId, objectName{request.BucketId, request.Key}, object)
-	session.IsHighPriority = (rule != openRule) || (object.Size > maxSmallObjectBytes)
-	session.FollowsListings = request.ReadStep == protocol.ReadStep_READ_STEP_LIST
-	if rule == openRule {
-		err := r.checkReopen(request, session)
-		if err != nil {
-			return err
+	sessionsByShard := map[protocol.ShardID][]readsession.Session{}
+	for _, entry := range entries {
+		stored := s.readSessions.recordListEntry(request, entry)
+		if (stored.ID != 0) && !stored.IsReplicated {
+			shardID := protocol.ShardID(stored.ShardID)
+			sessionsByShard[shardID] = append(sessionsByShard[shardID], stored)
 		}
 	}
-	return r.updateSession(session, rule)
-}
-
-// checkReopen refuses a change of content by a request that may be late. Its client may have abandoned it,
-// opened an earlier version with another request, and still be reading that version.
-func (r *readSessions) checkReopen(request *protocol.LookupRequest, session readsession.Session) error {
-	stored := r.getTable().FindSession(session.ID)
-	switch {
-	case stored.HasSameContent(session):
-		return nil
-	case request.DefersReopen && stored.IsHighPriority:
-		return errDeferredReopen
-	case request.LeaderNodeId != 0:
-		return errForwardedReopen
+	results := make(chan error, len(sessionsByShard))
+	for shardID, sessions := range sessionsByShard {
+		s.exchangeSessions(shardID, sessions, nil, func(_ int64, err error) { results <- err })
+	}
+	for range sessionsByShard {
+		select {
+		case err := <-results:
+			if err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	return nil
 }
 
-// recordListing starts sessions of large objects, since a tool that takes sizes from a listing sends no HEAD.
-// It only marks the entries that need a reopen, because the client discards those beyond its merged page.
-func (r *readSessions) recordListing(request *protocol.ListObjectsRequest, entries []*protocol.ListEntry) {
-	if !r.isGuarded(request.BucketId) {
-		return
+// recordListEntry returns the session that it has started or extended, or the zero value. It only marks
+// an entry that needs a reopen, because the client discards the entries beyond its merged page.
+func (r *readSessions) recordListEntry(
+	request *protocol.ListObjectsRequest, entry *protocol.ListEntry,
+) (updated readsession.Session) {
+	if entry.Object == nil {
+		return updated
 	}
-	for _, entry := range entries {
-		if entry.Object == nil {
-			continue
+	session := r.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
+	session.FollowsListings = true
+	mayCreate := request.OpensSmallObjects || (entry.Object.Size > maxSmallObjectBytes)
+	stored := r.getTable().FindSession(session.ID)
+	switch {
+	case request.ReadStep == protocol.ReadStep_READ_STEP_NONE:
+		updated, _ = r.getTable().Update(session, readsession.Rule{MayCreate: mayCreate, MayChangeContent: true})
+	case !stored.HasSameContent(session):
+		entry.NeedsReopen = stored.FollowsListings || (request.ReadStep == protocol.ReadStep_READ_STEP_OPEN)
+	case mayCreate:
+		if !request.UsesListedSizes {
+			session.Version = 0
 		}
-		session := r.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
-		session.FollowsListings = true
-		isLarge := entry.Object.Size > maxSmallObjectBytes
-		stored := r.getTable().FindSession(session.ID)
-		switch {
-		case request.ReadStep == protocol.ReadStep_READ_STEP_NONE:
-			r.reopenSession(session, isLarge)
-		case !stored.HasSameContent(session):
-			entry.NeedsReopen = stored.FollowsListings || (request.ReadStep == protocol.ReadStep_READ_STEP_OPEN)
-		case isLarge:
-			if !request.UsesListedSizes {
-				session.Version = 0
-			}
-			r.getTable().Update(session, readsession.Rule{MayCreate: true})
-		}
+		updated, _ = r.getTable().Update(session, readsession.Rule{MayCreate: true})
 	}
+	return updated
 }
 
 // recordCommit lets a reader continue in the version that it has written.
@@ -174,10 +158,8 @@ func (r *readSessions) recordCommit(request *protocol.ProposeRequest, outcome *p
 	}
 	session := r.newSession(request.ReaderId, objectName{command.BucketId, command.Key}, command.GetCommit().Object)
 	session.Version = outcome.Version
-	r.reopenSession(session, false)
-}
-
-func (r *readSessions) reopenSession(session readsession.Session, mayCreate bool) {
-	// A rule that may change the content refuses nothing.
-	_ = r.updateSession(session, readsession.Rule{MayCreate: mayCreate, MayChangeContent: true})
+	stored, result := r.getTable().Update(session, readsession.Rule{MayChangeContent: true})
+	if result == readsession.Reopened {
+		r.queueSession(stored)
+	}
 }

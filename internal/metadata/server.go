@@ -240,7 +240,7 @@ func (s *Server) registerHandlers() {
 	rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, s.handleRaftMessages)
 	rpc.HandleAsync(server, protocol.Method_PROPOSE, rpc.AccessKey, s.handlePropose)
 	rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, s.handleLookup)
-	rpc.HandleAsync(server, protocol.Method_COPY_READ_SESSIONS, rpc.AccessNode, s.readSessions.handleCopy)
+	rpc.HandleAsync(server, protocol.Method_COPY_READ_SESSIONS, rpc.AccessNode, s.handleCopySessions)
 	rpc.Handle(server, protocol.Method_RAFT_SNAPSHOT, rpc.AccessNode, trackHandler(s, s.handleRaftSnapshot))
 	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleListObjects))
 	rpc.Handle(server, protocol.Method_LIST_VERSIONS, rpc.AccessKey, trackHandler(s, s.handleListVersions))

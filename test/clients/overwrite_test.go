@@ -82,6 +82,16 @@ boto3.client('s3', endpoint_url='$1').download_file(*'${2#s3://}'.split('/', 1),
 	"pyarrow-read": {script: `"$TOOLS"/pyarrow/bin/python -c "import pyarrow.fs, shutil
 with pyarrow.fs.S3FileSystem(endpoint_override='$1').open_input_file('${2#s3://}') as source:
     with open('$3', 'wb') as output: shutil.copyfileobj(source, output, 6 << 20)"`},
+	"s3fs-get": {
+		script: `"$TOOLS"/s3fs/bin/python -c "import s3fs
+s3fs.S3FileSystem(endpoint_url='$1').get_file('$2', '$3')"`,
+		generateVersion: generateS3fsVersion,
+	},
+	"s3fs-cat": {
+		script: `"$TOOLS"/s3fs/bin/python -c "import s3fs
+open('$3', 'wb').write(s3fs.S3FileSystem(endpoint_url='$1').cat_file('$2'))"`,
+		generateVersion: generateS3fsVersion,
+	},
 	"samtools-regions": {
 		script: `HTS_S3_HOST=${1#http://} HTS_S3_ADDRESS_STYLE=path \
 			/usr/bin/samtools view -X s3+http${2#s3} local.bam.bai ` + samtoolsRegions + ` >$3`,
@@ -106,6 +116,12 @@ func generateBAMVersion(f *fixture, index int) (content, output []byte) {
 // generateRandomVersion varies the size, so that a reader with an outdated size truncates the object.
 func generateRandomVersion(_ *fixture, index int) (content, output []byte) {
 	content = testutil.GenerateBytes(17<<20 + index*1000)
+	return content, content
+}
+
+// generateS3fsVersion returns three chunks of s3fs.
+func generateS3fsVersion(_ *fixture, index int) (content, output []byte) {
+	content = testutil.GenerateBytes(101<<20 + index*1000)
 	return content, content
 }
 

@@ -5,7 +5,7 @@
 // continues in it. The shard's leader keeps a Session with the content that each reader last opened,
 // and refuses a continuation in any other content. It never serves an old version.
 //
-// Sessions are not in the log. Losing one lets a mixed download pass, and an outdated one causes a refusal.
+// Sessions are not in the log. A majority of the replicas holds each in memory before its request is answered.
 package readsession
 
 import (
@@ -21,6 +21,15 @@ type Access struct {
 	Step protocol.ReadStep
 	// UsesListedSizes means that the reader plans its ranges from a listing, unless it opens the key again.
 	UsesListedSizes bool
+	// These set the fields of the same names in protocol.ListObjectsRequest and protocol.LookupRequest.
+	OpensSmallObjects, ComparesParts bool
+	FallbackReaderID                 uint64
+	// ContinuesLargeObject selects REOPEN_LIMIT_SMALL.
+	ContinuesLargeObject bool
+	// IsAbandoned, if set, reports whether the reader has stopped waiting for the request.
+	IsAbandoned func() bool
+	// OnLookup, if set, receives the object that the first lookup has found.
+	OnLookup func(*protocol.Object)
 }
 
 type contextKey struct{}

@@ -10,9 +10,11 @@ const (
 	// IdleTimeout ends a session. A refused request does not count as activity.
 	IdleTimeout = time.Hour
 	// SessionBytes is the size of a Session.
-	SessionBytes = 40
+	SessionBytes = 48
 
-	sessionsPerSet = 16
+	// copyPeriodSeconds bounds the difference between the expiry of a session and that of its copies.
+	copyPeriodSeconds = 60
+	sessionsPerSet    = 16
 	// reservedLowPriorityCount is the number of low-priority sessions that a full set keeps.
 	reservedLowPriorityCount = 4
 )
@@ -27,12 +29,16 @@ type Session struct {
 	ContentHash, CRC64 uint64
 	// ExpirySeconds is the value of Table.GetSeconds at which the session ends.
 	ExpirySeconds uint32
-	ShardID       uint16
+	// SizeBytes is the object's size, up to math.MaxUint32.
+	SizeBytes uint32
+	ShardID   uint16
 	// IsHighPriority marks a session that is likely to be continued. It is never cleared.
 	IsHighPriority bool
 	// FollowsListings means that a listing probably starts the reader's next download: a listing
 	// has opened the session, or a refusal has ended the previous download.
 	FollowsListings bool
+	// IsReplicated means that a majority of the shard's replicas has acknowledged this state.
+	IsReplicated bool
 }
 
 // HasSameContent reports whether a reader may combine the versions of two sessions.
@@ -41,6 +47,18 @@ func (s Session) HasSameContent(other Session) bool {
 		return true
 	}
 	return (s.ContentHash == other.ContentHash) || ((s.CRC64 != 0) && (s.CRC64 == other.CRC64))
+}
+
+// HasSameParts is HasSameContent for a reader that selects parts by number.
+func (s Session) HasSameParts(other Session) bool {
+	return (s.Version == 0) || (other.Version == 0) || (s.ContentHash == other.ContentHash)
+}
+
+// isCoveredBy reports whether a replica that holds other needs no copy of s.
+func (s Session) isCoveredBy(other Session) bool {
+	return (s.Version == other.Version) && (s.IsHighPriority == other.IsHighPriority) &&
+		(s.FollowsListings == other.FollowsListings) &&
+		(s.ExpirySeconds/copyPeriodSeconds == other.ExpirySeconds/copyPeriodSeconds)
 }
 
 // Table is a set-associative cache of sessions, with a fixed size. It is safe for concurrent use.
@@ -53,6 +71,8 @@ type sessionSet struct {
 	mutex sync.Mutex
 	// An expired session is a free slot.
 	sessions [sessionsPerSet]Session
+	// evictionTime is when the set last dropped an unexpired session.
+	evictionTime time.Time
 }
 
 // NewTable returns a table for about capacity sessions.
@@ -69,6 +89,15 @@ type Rule struct {
 	MayCreate bool
 	// MayChangeContent accepts a content other than the stored one, and replaces FollowsListings.
 	MayChangeContent bool
+	// ComparesParts takes the same bytes in other parts for another content.
+	ComparesParts bool
+}
+
+func (r Rule) acceptsContent(stored, session Session) bool {
+	if r.ComparesParts {
+		return stored.HasSameParts(session)
+	}
+	return stored.HasSameContent(session)
 }
 
 // Result is the effect of Table.Update.
@@ -95,16 +124,22 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 	stored := set.findSession(session.ID, nowSeconds)
 	switch {
 	case stored == nil && rule.MayCreate:
-		*set.selectSlot(nowSeconds) = session
+		slot := set.selectSlot(nowSeconds)
+		if slot.ExpirySeconds > nowSeconds {
+			set.evictionTime = time.Now()
+		}
+		*slot = session
 		return session, Changed
 	case stored == nil:
 		return Session{}, Unchanged
-	case !stored.HasSameContent(session) && !rule.MayChangeContent:
+	case !rule.MayChangeContent && !rule.acceptsContent(*stored, session):
 		stored.FollowsListings = true
 		return *stored, Refused
 	}
 	previous := *stored
-	if session.Version > stored.Version {
+	// Only an open may change the part boundaries.
+	if (session.Version > stored.Version) && (rule.MayChangeContent || stored.HasSameParts(session)) {
+		stored.SizeBytes = session.SizeBytes
 		stored.Version = session.Version
 		stored.ContentHash = session.ContentHash
 		stored.CRC64 = session.CRC64
@@ -114,6 +149,7 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 	}
 	stored.ExpirySeconds = max(stored.ExpirySeconds, session.ExpirySeconds)
 	stored.IsHighPriority = stored.IsHighPriority || session.IsHighPriority
+	stored.IsReplicated = stored.IsReplicated && stored.isCoveredBy(previous)
 	if *stored == previous {
 		return previous, Unchanged
 	}
@@ -133,6 +169,25 @@ func (t *Table) FindSession(id uint64) Session {
 		return Session{}
 	}
 	return *stored
+}
+
+// MarkReplicated sets IsReplicated, unless the stored session has changed since session was read.
+func (t *Table) MarkReplicated(session Session) {
+	set := &t.sets[session.ID%uint64(len(t.sets))]
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	stored := set.findSession(session.ID, t.GetSeconds())
+	if (stored != nil) && stored.isCoveredBy(session) {
+		stored.IsReplicated = true
+	}
+}
+
+// GetEvictionTime returns when the table last evicted a session that may have had the given ID, or the zero time.
+func (t *Table) GetEvictionTime(id uint64) time.Time {
+	set := &t.sets[id%uint64(len(t.sets))]
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	return set.evictionTime
 }
 
 // ListSessions iterates over the unexpired sessions. It holds no lock while it yields.

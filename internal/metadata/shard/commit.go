@@ -146,6 +146,7 @@ func (t *transaction) removeCurrent(current *row.Version) {
 
 // replaceVersion changes the command's key from previous to next. Either may be nil.
 func (t *transaction) replaceVersion(previous, next *row.Version) {
+	t.recordSuccession(previous.GetObject(), next.GetObject())
 	key := t.makeVersionKey(t.command.BucketId, t.command.Key)
 	if next == nil {
 		t.deleteRow(key)

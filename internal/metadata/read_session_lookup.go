@@ -1,0 +1,170 @@
+package metadata
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// These errors make the client repeat its lookup: at the leader, and without defers_reopen.
+var (
+	errForwardedReopen = protocol.Errorf(protocol.Code_UNAVAILABLE,
+		"a lookup with leader_node_id cannot change the content of a read session")
+	errDeferredReopen = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+		"a lookup with defers_reopen cannot change the content of a read session")
+)
+
+const restartAdvice = "restart the read with a HEAD request, or send If-Match"
+
+// sessionLookup is a successful lookup that takes part in a read session.
+type sessionLookup struct {
+	*lookup
+	rule readsession.Rule
+	// session has the content that the lookup opens or reads.
+	session readsession.Session
+	// fallbackID is the session ID for fallback_reader_id, or 0.
+	fallbackID uint64
+}
+
+func continuesLargeObject(request *protocol.LookupRequest) bool {
+	return request.ReopenLimit == protocol.ReopenLimit_REOPEN_LIMIT_SMALL
+}
+
+// checkSessions applies the call's lookups to their read sessions, and continues in sendResults.
+func (c *lookupCall) checkSessions() {
+	var lookups []sessionLookup
+	var queriedIDs []uint64
+	for index := range c.lookups {
+		l, hasSession := c.lookups[index].prepareSession()
+		if hasSession {
+			lookups = append(lookups, l)
+			queriedIDs = append(queriedIDs, l.listQueriedIDs()...)
+		}
+	}
+	if len(lookups) == 0 {
+		c.sendResults()
+		return
+	}
+	c.server.exchangeSessions(c.shard.id, nil, queriedIDs, func(evictedUnixMs int64, err error) {
+		if err != nil {
+			c.call.Fail(err)
+			return
+		}
+		c.updateSessions(lookups, evictedUnixMs)
+	})
+}
+
+func (c *lookupCall) updateSessions(lookups []sessionLookup, evictedUnixMs int64) {
+	var unreplicated []readsession.Session
+	for _, l := range lookups {
+		var stored readsession.Session
+		stored, l.err = l.updateSession(evictedUnixMs)
+		if (stored.ID != 0) && !stored.IsReplicated {
+			unreplicated = append(unreplicated, stored)
+		}
+	}
+	c.server.exchangeSessions(c.shard.id, unreplicated, nil, func(_ int64, err error) {
+		if err != nil {
+			c.call.Fail(err)
+			return
+		}
+		c.sendResults()
+	})
+}
+
+func (l *lookup) prepareSession() (prepared sessionLookup, hasSession bool) {
+	request := l.request
+	if (request.WaitMs != 0) || (request.ReaderId == 0) || (l.err != nil) {
+		return prepared, false
+	}
+	r := l.server.readSessions
+	rule, isKnown := rulesByStep[request.ReadStep]
+	// Of the named versions, only the null version can be overwritten.
+	hasFixedContent := (request.VersionId != 0) && (request.VersionId != protocol.NullVersionID)
+	if !isKnown || hasFixedContent || !r.isGuarded(request.BucketId) {
+		return prepared, false
+	}
+	name := objectName{request.BucketId, request.Key}
+	object := cmp.Or(request.OpenedObject, l.response.Object)
+	prepared = sessionLookup{lookup: l, rule: rule, session: r.newSession(request.ReaderId, name, object)}
+	prepared.rule.ComparesParts = request.ComparesParts
+	prepared.session.IsHighPriority = !rule.MayChangeContent || (object.Size > maxSmallObjectBytes)
+	prepared.session.FollowsListings = request.ReadStep == protocol.ReadStep_READ_STEP_LIST
+	if request.FallbackReaderId != 0 {
+		prepared.fallbackID = r.newSession(request.FallbackReaderId, name, object).ID
+	}
+	return prepared, true
+}
+
+// listQueriedIDs returns the sessions for which another replica's state may change the answer.
+func (l sessionLookup) listQueriedIDs() []uint64 {
+	stored := l.server.readSessions.getTable().FindSession(l.session.ID)
+	if (stored.Version == l.session.Version) || (l.rule.MayChangeContent && !continuesLargeObject(l.request)) {
+		return nil
+	}
+	return slices.DeleteFunc([]uint64{l.session.ID, l.fallbackID}, func(id uint64) bool { return id == 0 })
+}
+
+// updateSession returns the session that the reply depends on, or the zero value. evictedUnixMs
+// is the latest time at which another replica may have evicted the session.
+func (l sessionLookup) updateSession(evictedUnixMs int64) (readsession.Session, error) {
+	table := l.server.readSessions.getTable()
+	stored := table.FindSession(l.session.ID)
+	if continuesLargeObject(l.request) && (stored.SizeBytes > maxSmallObjectBytes) {
+		l.rule.MayChangeContent = false
+	}
+	if l.rule.MayChangeContent && !stored.HasSameParts(l.session) && (l.request.OpenedObject == nil) {
+		// The request may be late: its client may have abandoned it, and be reading an earlier version.
+		switch {
+		case l.request.AcceptsNeedsReopen:
+			l.response.NeedsReopen = true
+			return readsession.Session{}, nil
+		case l.request.DefersReopen && stored.IsHighPriority:
+			return readsession.Session{}, errDeferredReopen
+		case l.request.LeaderNodeId != 0:
+			return readsession.Session{}, errForwardedReopen
+		}
+	}
+	if !l.rule.MayChangeContent && (stored.ID == 0) {
+		err := l.restoreSession(evictedUnixMs)
+		if err != nil {
+			return readsession.Session{}, err
+		}
+	}
+	stored, result := table.Update(l.session, l.rule)
+	if result == readsession.Refused {
+		return readsession.Session{}, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"this reader opened version %d, and the key now has version %d with other content; %s",
+			stored.Version, l.session.Version, restartAdvice)
+	}
+	return stored, nil
+}
+
+// restoreSession handles a continuation without a session. If the session may have been lost,
+// it fails for a recently overwritten key, and otherwise starts the session again.
+func (l sessionLookup) restoreSession(evictedUnixMs int64) error {
+	s := l.server
+	table := s.readSessions.getTable()
+	fallback := table.FindSession(l.fallbackID)
+	if fallback.ID != 0 {
+		fallback.ID = l.session.ID
+		fallback.IsReplicated = false
+		table.Update(fallback, openRule)
+		return nil
+	}
+	object := l.response.Object
+	lostUnixMs := max(evictedUnixMs, s.getEvictionUnixMs(l.session.ID), s.getHistoryStartUnixMs())
+	oldestUnixMs := s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli()
+	if (lostUnixMs < oldestUnixMs) || (lostUnixMs < cmp.Or(object.FirstVersionUnixMs, object.ModifiedUnixMs)) {
+		return nil
+	}
+	if (object.FirstVersionUnixMs != 0) && (max(object.ModifiedUnixMs, object.OtherContentUnixMs) > oldestUnixMs) {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"the key was overwritten within the last hour, and an eviction or a restart of the metadata servers "+
+				"may have lost which version this reader opened; %s", restartAdvice)
+	}
+	table.Update(l.session, readsession.Rule{MayCreate: true})
+	return nil
+}

@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// recordSuccession stores in next what readers may remember of the key's earlier versions.
+// previous or next is nil if the key is absent before or after the change.
+func (t *transaction) recordSuccession(previous, next *protocol.Object) {
+	if t.getRevision() < protocol.Revision3 {
+		return
+	}
+	otherUnixMs := max(previous.GetModifiedUnixMs(), previous.GetOtherContentUnixMs())
+	if next == nil {
+		if otherUnixMs > t.state.MaxRemovedUnixMs {
+			t.state.MaxRemovedUnixMs = otherUnixMs
+			t.saveState()
+		}
+		return
+	}
+	nowUnixMs := t.getEventUnixMs()
+	next.FirstVersionUnixMs = previous.GetFirstVersionUnixMs()
+	switch {
+	case next.ModifiedUnixMs < nowUnixMs:
+		// A retained version has become current with its original time.
+		next.FirstVersionUnixMs = next.ModifiedUnixMs
+		otherUnixMs = max(nowUnixMs, t.state.MaxRemovedUnixMs)
+	case previous == nil:
+		otherUnixMs = t.state.MaxRemovedUnixMs
+	case !bytes.Equal(previous.Checksum, next.Checksum):
+		next.FirstVersionUnixMs = cmp.Or(previous.FirstVersionUnixMs, previous.ModifiedUnixMs)
+	}
+	next.OtherContentUnixMs = 0
+	// HTTP dates have whole seconds.
+	if otherUnixMs/1000 >= next.ModifiedUnixMs/1000 {
+		next.OtherContentUnixMs = otherUnixMs
+	}
+}

@@ -1,0 +1,37 @@
+# The range guard forgot readers
+
+Found by the tester of the S3 gateway, a model. After a pause or a graceful stop of a leader, a third of the ranges
+continued in new content. A [crash](bug-leader-crash-mixes-ranges.md) and an eviction had the same effect.
+
+**Cause.** Sessions were copied after the reply, and those of listings and small objects not at all. A continuation
+without a session was always served.
+
+**Fix.** Each session is a register on the shard's replicas, in which the higher version wins.
+
+- A lookup or a listing is answered only after a majority has acknowledged its sessions.
+- A continuation first merges a majority's sessions, unless the leader's own has the current version.
+- If there is none, and one may have been evicted or lost with all servers, it is refused for a key that existed then and was
+  overwritten within the hour. For any other key that existed then, it starts the session again.
+
+**Safety.** A reader that has seen the reply to an open of version V is held by a majority at V or higher. Any later leader's
+majority contains one such replica. The shortcut is safe because no session is above the current version. Only an open raises a session
+to other content, so a continuation in other content is refused. If that replica has evicted the session, it reports the time.
+The key then existed at that time, and a later overwrite has set `first_version_unix_ms`, so the last rule refuses. The row is read and
+confirmed as before, and the exchange only delays or refuses the reply, so linearizability is unaffected. The new fields of
+a row depend only on the log, from revision 3.
+
+It assumes that one replica of the intersection has kept its memory, or got the full copy that follows a restart or a change of
+replicas. It does not cover a delete and a new put after a lost session: no row remembers the deleted key. Whether a late request or
+a listing in mid-read would reopen a key is decided from the leader's table alone. Servers of v0.3.0
+acknowledge copies but answer no queries, so the guarantee starts at revision 3.
+
+**Cost.** A round trip among the replicas for each new pair, once a minute for a pair in use, for each S3 listing that opens keys, and for
+each range of a reader that has opened nothing. Exchanges share messages. Throughput was not measured. Every replica now holds every pair, and a session has 48
+bytes instead of 40. Where the table evicts, a reader that never opens a key gets 412 for an hour after an overwrite; likewise
+after a restart of all metadata servers, and in the first hour after the upgrade.
+
+**Rejected.** Refusing unknown readers after every election, without replication: each rebalancing would refuse reads that start after
+the overwrite.
+
+**Tests.** `TestReadSessionSurvivesCrashRightAfterOpen`, `TestFirstRangeAfterListingOpensKeyAtNextLeader`,
+`TestRangeIsRefusedIfSessionMayBeLost`, `TestRollingRestartRefusesNoUnknownReader`.
