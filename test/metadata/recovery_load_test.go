@@ -123,7 +123,7 @@ func (f *fixture) runInterruptedRecoveries(random *rand.Rand, source *backup.Rea
 			time.Sleep(duration)
 			f.Network.Crash(host)
 			run.cancel()
-			<-run.result
+			f.t.Logf("the run on %s returned %v", host, <-run.result)
 		})
 	}
 	time.Sleep(drawDuration(maxDuration))
@@ -143,7 +143,8 @@ func (f *fixture) loseAndRecoverMajority(random *rand.Rand, prefix string) {
 	lostNodes = lostNodes[random.IntN(2):]
 	keepsDisks := random.IntN(3) == 0
 	isolatedName := fmt.Sprint("storage-", 1+random.IntN(7))
-	f.t.Logf("%s: losing %v, keepsDisks=%t, isolating %s", prefix, listHostNames(lostNodes...), keepsDisks, isolatedName)
+	f.t.Logf("%s: losing %v, keepsDisks=%t, isolating %s",
+		prefix, listHostNames(lostNodes...), keepsDisks, isolatedName)
 	for _, lost := range lostNodes {
 		lost.Kill()
 	}

@@ -67,18 +67,18 @@ func (f *ballotFixture) prepareRound(addresses ...string) *ballot.Round {
 	return round
 }
 
-// acceptOnMinority makes only witness 0 accept the map at epoch.
-func (f *ballotFixture) acceptOnMinority(epoch uint64) {
+// acceptOnMinority makes only witness 0 accept a map at epoch 9.
+func (f *ballotFixture) acceptOnMinority() {
 	round := f.prepareRound("0", "1", "2")
 	f.network.Partition([]string{"proposer"}, []string{"1", "2"})
-	_, err := round.DecideMap(f.t.Context(), newWitnessMap(epoch))
+	_, err := round.DecideMap(f.t.Context(), newWitnessMap(9))
 	require.ErrorContains(f.t, err, "needs a majority")
-	f.network.ResetConnections("proposer")
-	f.network.Heal()
+	f.network.Crash("proposer")
 	require.Nil(f.t, f.agents[0].options.Router.View(), "an undecided map must have no effect")
 	for index := range witnessCount {
 		f.startWitness(index)
 	}
+	f.network.Heal()
 	f.pool = newRouter(f.t, f.network.Host("proposer"), protocol.NodeKeyID).Pool()
 }
 
@@ -96,7 +96,7 @@ func TestLaterRoundPreemptsAnEarlierOne(t *testing.T) {
 
 func TestRoundCompletesAMapThatMayBeDecided(t *testing.T) {
 	runBallotTest(t, func(f *ballotFixture) {
-		f.acceptOnMinority(9)
+		f.acceptOnMinority()
 		decidedMap, err := f.prepareRound("0", "1", "2").DecideMap(f.t.Context(), newWitnessMap(5))
 		require.NoError(f.t, err)
 		require.EqualValues(f.t, 9, decidedMap.Epoch)
@@ -106,14 +106,14 @@ func TestRoundCompletesAMapThatMayBeDecided(t *testing.T) {
 
 func TestRoundDropsAMapThatAQuorumLacks(t *testing.T) {
 	runBallotTest(t, func(f *ballotFixture) {
-		f.acceptOnMinority(9)
+		f.acceptOnMinority()
 		require.Nil(f.t, f.prepareRound("0", "1", "2", "3").PreviousMap)
 	})
 }
 
 func TestEmptyDecisionOverridesAnUnseenMap(t *testing.T) {
 	runBallotTest(t, func(f *ballotFixture) {
-		f.acceptOnMinority(9)
+		f.acceptOnMinority()
 		_, err := f.prepareRound("2", "3", "4").DecideMap(f.t.Context(), nil)
 		require.NoError(f.t, err)
 		require.Nil(f.t, f.prepareRound("0", "1", "2").PreviousMap)
@@ -122,7 +122,7 @@ func TestEmptyDecisionOverridesAnUnseenMap(t *testing.T) {
 
 func TestOpenBallotRefusesAnActivationUntilItIsDecided(t *testing.T) {
 	runBallotTest(t, func(f *ballotFixture) {
-		f.acceptOnMinority(9)
+		f.acceptOnMinority()
 		activate := func() error { return nil }
 		require.Equal(f.t, protocol.Code_STALE_MAP, protocol.GetCode(f.agents[1].RunWithoutOpenBallot(activate)))
 		_, err := f.prepareRound("1", "2", "3").DecideMap(f.t.Context(), nil)

@@ -92,7 +92,7 @@ func (r *Round) findPreviousMap() (*protocol.ClusterMap, error) {
 		lacksCandidate := func(name string) bool {
 			return isAccountedFor(name) && (r.promises[name].GetAcceptedMap().GetEpoch() < candidate.Epoch)
 		}
-		if CheckQuorum(candidateView, lacksCandidate) != nil {
+		if !hasQuorum(candidateView, lacksCandidate) {
 			return candidate, nil
 		}
 	}
@@ -159,6 +159,10 @@ func (p phaseResult) checkQuorum(view *clustermap.View) error {
 		return ErrPreempted
 	}
 	return errors.Join(err, p.lastFailure)
+}
+
+func hasQuorum(view *clustermap.View, isCounted func(name string) bool) bool {
+	return CheckQuorum(view, isCounted) == nil
 }
 
 // CheckQuorum requires a majority of the witnesses, which intersects the one that a returning server asks.
