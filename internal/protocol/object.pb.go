@@ -1011,6 +1011,61 @@ func (x *Upload) GetOwnerKeyId() string {
 	return ""
 }
 
+// DirectorySet is a superset of some directories, in bounded space. An unset one holds every directory.
+type DirectorySet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The set holds a directory if the CRC-32 (IEEE) of each of its first max_depth prefixes
+	// that end with a slash is among hashes.
+	MaxDepth      uint32   `protobuf:"varint,1,opt,name=max_depth,json=maxDepth,proto3" json:"max_depth,omitempty"`
+	Hashes        []uint32 `protobuf:"fixed32,2,rep,packed,name=hashes,proto3" json:"hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectorySet) Reset() {
+	*x = DirectorySet{}
+	mi := &file_object_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectorySet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectorySet) ProtoMessage() {}
+
+func (x *DirectorySet) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectorySet.ProtoReflect.Descriptor instead.
+func (*DirectorySet) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DirectorySet) GetMaxDepth() uint32 {
+	if x != nil {
+		return x.MaxDepth
+	}
+	return 0
+}
+
+func (x *DirectorySet) GetHashes() []uint32 {
+	if x != nil {
+		return x.Hashes
+	}
+	return nil
+}
+
 var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
@@ -1118,7 +1173,10 @@ const file_object_proto_rawDesc = "" +
 	"\x04tags\x18\x05 \x01(\fR\x04tags\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x06 \x01(\x03R\rcreatedUnixMs\x12 \n" +
 	"\fowner_key_id\x18d \x01(\tR\n" +
-	"ownerKeyId*\x86\x01\n" +
+	"ownerKeyId\"C\n" +
+	"\fDirectorySet\x12\x1b\n" +
+	"\tmax_depth\x18\x01 \x01(\rR\bmaxDepth\x12\x16\n" +
+	"\x06hashes\x18\x02 \x03(\aR\x06hashes*\x86\x01\n" +
 	"\vOutcomeKind\x12\x1b\n" +
 	"\x17OUTCOME_KIND_UNRECORDED\x10\x00\x12\x1a\n" +
 	"\x16OUTCOME_KIND_COMMITTED\x10\x01\x12\x18\n" +
@@ -1138,28 +1196,29 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_object_proto_goTypes = []any{
-	(OutcomeKind)(0),    // 0: cpstore.OutcomeKind
-	(*Stripe)(nil),      // 1: cpstore.Stripe
-	(*Replacement)(nil), // 2: cpstore.Replacement
-	(*Object)(nil),      // 3: cpstore.Object
-	(*Attributes)(nil),  // 4: cpstore.Attributes
-	(*Tags)(nil),        // 5: cpstore.Tags
-	(*Condition)(nil),   // 6: cpstore.Condition
-	(*Write)(nil),       // 7: cpstore.Write
-	(*Outcome)(nil),     // 8: cpstore.Outcome
-	(*Part)(nil),        // 9: cpstore.Part
-	(*Upload)(nil),      // 10: cpstore.Upload
-	nil,                 // 11: cpstore.Attributes.UserMetadataEntry
-	nil,                 // 12: cpstore.Attributes.SystemMetadataEntry
-	nil,                 // 13: cpstore.Tags.TagsEntry
+	(OutcomeKind)(0),     // 0: cpstore.OutcomeKind
+	(*Stripe)(nil),       // 1: cpstore.Stripe
+	(*Replacement)(nil),  // 2: cpstore.Replacement
+	(*Object)(nil),       // 3: cpstore.Object
+	(*Attributes)(nil),   // 4: cpstore.Attributes
+	(*Tags)(nil),         // 5: cpstore.Tags
+	(*Condition)(nil),    // 6: cpstore.Condition
+	(*Write)(nil),        // 7: cpstore.Write
+	(*Outcome)(nil),      // 8: cpstore.Outcome
+	(*Part)(nil),         // 9: cpstore.Part
+	(*Upload)(nil),       // 10: cpstore.Upload
+	(*DirectorySet)(nil), // 11: cpstore.DirectorySet
+	nil,                  // 12: cpstore.Attributes.UserMetadataEntry
+	nil,                  // 13: cpstore.Attributes.SystemMetadataEntry
+	nil,                  // 14: cpstore.Tags.TagsEntry
 }
 var file_object_proto_depIdxs = []int32{
 	2,  // 0: cpstore.Stripe.replacements:type_name -> cpstore.Replacement
-	11, // 1: cpstore.Attributes.user_metadata:type_name -> cpstore.Attributes.UserMetadataEntry
-	12, // 2: cpstore.Attributes.system_metadata:type_name -> cpstore.Attributes.SystemMetadataEntry
-	13, // 3: cpstore.Tags.tags:type_name -> cpstore.Tags.TagsEntry
+	12, // 1: cpstore.Attributes.user_metadata:type_name -> cpstore.Attributes.UserMetadataEntry
+	13, // 2: cpstore.Attributes.system_metadata:type_name -> cpstore.Attributes.SystemMetadataEntry
+	14, // 3: cpstore.Tags.tags:type_name -> cpstore.Tags.TagsEntry
 	0,  // 4: cpstore.Outcome.kind:type_name -> cpstore.OutcomeKind
 	3,  // 5: cpstore.Outcome.required_content:type_name -> cpstore.Object
 	6,  // [6:6] is the sub-list for method output_type
@@ -1181,7 +1240,7 @@ func file_object_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -159,6 +159,9 @@ type Command struct {
 	// Set by a pass over lifecycle rules: the epoch of a map that has those rules. From Revision3,
 	// the command fails with PRECONDITION_FAILED if the bucket is known to have changed at a later epoch.
 	ExpiryEpoch uint64 `protobuf:"varint,150,opt,name=expiry_epoch,json=expiryEpoch,proto3" json:"expiry_epoch,omitempty"`
+	// Set by such a pass for a Delete, DeleteVersion or AbortUpload. From Revision3, the command
+	// fails with NOT_FOUND if its target exists and is younger than this in shard time.
+	MinAgeMs uint64 `protobuf:"varint,230,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"`
 	// From Revision3, the caller's access key if it has no write grant on the key. It may change only its own uploads.
 	RequiredOwnerKeyId string `protobuf:"bytes,100,opt,name=required_owner_key_id,json=requiredOwnerKeyId,proto3" json:"required_owner_key_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
@@ -305,6 +308,13 @@ func (x *Command) GetIsCreateOnly() bool {
 func (x *Command) GetExpiryEpoch() uint64 {
 	if x != nil {
 		return x.ExpiryEpoch
+	}
+	return 0
+}
+
+func (x *Command) GetMinAgeMs() uint64 {
+	if x != nil {
+		return x.MinAgeMs
 	}
 	return 0
 }
@@ -739,7 +749,9 @@ func (*Command_RecordBackup) isCommand_Operation() {}
 // OpenIntent announces a commit of the key, which is a run's manifest; see package runfence. It creates the key's
 // intent, or resets the idle timer of the existing one. Needs Revision3.
 type OpenIntent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The directories that hold the sender's files, relative to the manifest's. They are added to those of the intent.
+	Directories   *DirectorySet `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +784,13 @@ func (x *OpenIntent) ProtoReflect() protoreflect.Message {
 // Deprecated: Use OpenIntent.ProtoReflect.Descriptor instead.
 func (*OpenIntent) Descriptor() ([]byte, []int) {
 	return file_shard_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *OpenIntent) GetDirectories() *DirectorySet {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
 }
 
 // RenewVersion sets Object.renewal_index of the key's current version. It fails with NOT_FOUND if the key
@@ -832,7 +851,10 @@ func (x *RenewVersion) GetMakesImmutable() bool {
 type FenceManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The intent is only reported. The leader sets it unless the caller has a write grant on the key.
-	KeepsIntent   bool `protobuf:"varint,1,opt,name=keeps_intent,json=keepsIntent,proto3" json:"keeps_intent,omitempty"`
+	KeepsIntent bool `protobuf:"varint,1,opt,name=keeps_intent,json=keepsIntent,proto3" json:"keeps_intent,omitempty"`
+	// Empty, or a path relative to the manifest's directory that ends with a slash. The sender removes
+	// only objects below it, so an intent that has no file there is neither aborted nor reported.
+	Subdirectory  string `protobuf:"bytes,2,opt,name=subdirectory,proto3" json:"subdirectory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +894,13 @@ func (x *FenceManifest) GetKeepsIntent() bool {
 		return x.KeepsIntent
 	}
 	return false
+}
+
+func (x *FenceManifest) GetSubdirectory() string {
+	if x != nil {
+		return x.Subdirectory
+	}
+	return ""
 }
 
 // FenceResult is the state of a key after a FenceManifest.
@@ -2896,7 +2925,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xe0\x10\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xff\x10\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2909,7 +2938,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x10retention_policy\x18< \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12$\n" +
 	"\x0eis_create_only\x18Q \x01(\bR\fisCreateOnly\x12\"\n" +
-	"\fexpiry_epoch\x18\x96\x01 \x01(\x04R\vexpiryEpoch\x121\n" +
+	"\fexpiry_epoch\x18\x96\x01 \x01(\x04R\vexpiryEpoch\x12\x1d\n" +
+	"\n" +
+	"min_age_ms\x18\xe6\x01 \x01(\x04R\bminAgeMs\x121\n" +
 	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
@@ -2945,14 +2976,16 @@ const file_shard_proto_rawDesc = "" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
 	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackupB\v\n" +
-	"\toperation\"\f\n" +
+	"\toperation\"E\n" +
 	"\n" +
-	"OpenIntent\"Q\n" +
+	"OpenIntent\x127\n" +
+	"\vdirectories\x18\x01 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\"Q\n" +
 	"\fRenewVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"2\n" +
+	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"V\n" +
 	"\rFenceManifest\x12!\n" +
-	"\fkeeps_intent\x18\x01 \x01(\bR\vkeepsIntent\"\x95\x01\n" +
+	"\fkeeps_intent\x18\x01 \x01(\bR\vkeepsIntent\x12\"\n" +
+	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\"\x95\x01\n" +
 	"\vFenceResult\x12\x1d\n" +
 	"\n" +
 	"has_intent\x18\x01 \x01(\bR\thasIntent\x12\x18\n" +
@@ -3181,15 +3214,16 @@ var file_shard_proto_goTypes = []any{
 	(*Caller)(nil),             // 36: cpstore.Caller
 	(*Undelete)(nil),           // 37: cpstore.Undelete
 	(*DeleteVersion)(nil),      // 38: cpstore.DeleteVersion
-	(*Error)(nil),              // 39: cpstore.Error
-	(*Outcome)(nil),            // 40: cpstore.Outcome
-	(*Write)(nil),              // 41: cpstore.Write
-	(*Condition)(nil),          // 42: cpstore.Condition
-	(*Object)(nil),             // 43: cpstore.Object
-	(*Stripe)(nil),             // 44: cpstore.Stripe
-	(*Part)(nil),               // 45: cpstore.Part
-	(*Upload)(nil),             // 46: cpstore.Upload
-	(*LookupRoute)(nil),        // 47: cpstore.LookupRoute
+	(*DirectorySet)(nil),       // 39: cpstore.DirectorySet
+	(*Error)(nil),              // 40: cpstore.Error
+	(*Outcome)(nil),            // 41: cpstore.Outcome
+	(*Write)(nil),              // 42: cpstore.Write
+	(*Condition)(nil),          // 43: cpstore.Condition
+	(*Object)(nil),             // 44: cpstore.Object
+	(*Stripe)(nil),             // 45: cpstore.Stripe
+	(*Part)(nil),               // 46: cpstore.Part
+	(*Upload)(nil),             // 47: cpstore.Upload
+	(*LookupRoute)(nil),        // 48: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	8,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -3222,37 +3256,38 @@ var file_shard_proto_depIdxs = []int32{
 	30, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
 	31, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
 	7,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	39, // 30: cpstore.CommandResult.error:type_name -> cpstore.Error
-	40, // 31: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	34, // 32: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	6,  // 33: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	41, // 34: cpstore.Commit.write:type_name -> cpstore.Write
-	42, // 35: cpstore.Commit.condition:type_name -> cpstore.Condition
-	43, // 36: cpstore.Commit.object:type_name -> cpstore.Object
-	44, // 37: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	45, // 38: cpstore.Commit.parts:type_name -> cpstore.Part
-	11, // 39: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	41, // 40: cpstore.Delete.write:type_name -> cpstore.Write
-	42, // 41: cpstore.Delete.condition:type_name -> cpstore.Condition
-	41, // 42: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	46, // 43: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	44, // 44: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	45, // 45: cpstore.FinishPart.part:type_name -> cpstore.Part
-	41, // 46: cpstore.SetTags.write:type_name -> cpstore.Write
-	44, // 47: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	32, // 48: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	1,  // 49: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	43, // 50: cpstore.LookupRequest.opened_object:type_name -> cpstore.Object
-	0,  // 51: cpstore.LookupRequest.reopen_limit:type_name -> cpstore.ReopenLimit
-	43, // 52: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	44, // 53: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	45, // 54: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	47, // 55: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	56, // [56:56] is the sub-list for method output_type
-	56, // [56:56] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	39, // 30: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	40, // 31: cpstore.CommandResult.error:type_name -> cpstore.Error
+	41, // 32: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	34, // 33: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	6,  // 34: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	42, // 35: cpstore.Commit.write:type_name -> cpstore.Write
+	43, // 36: cpstore.Commit.condition:type_name -> cpstore.Condition
+	44, // 37: cpstore.Commit.object:type_name -> cpstore.Object
+	45, // 38: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	46, // 39: cpstore.Commit.parts:type_name -> cpstore.Part
+	11, // 40: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	42, // 41: cpstore.Delete.write:type_name -> cpstore.Write
+	43, // 42: cpstore.Delete.condition:type_name -> cpstore.Condition
+	42, // 43: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	47, // 44: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	45, // 45: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	46, // 46: cpstore.FinishPart.part:type_name -> cpstore.Part
+	42, // 47: cpstore.SetTags.write:type_name -> cpstore.Write
+	45, // 48: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	32, // 49: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	1,  // 50: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
+	44, // 51: cpstore.LookupRequest.opened_object:type_name -> cpstore.Object
+	0,  // 52: cpstore.LookupRequest.reopen_limit:type_name -> cpstore.ReopenLimit
+	44, // 53: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	45, // 54: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	46, // 55: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	48, // 56: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	57, // [57:57] is the sub-list for method output_type
+	57, // [57:57] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

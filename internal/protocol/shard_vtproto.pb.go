@@ -37,6 +37,7 @@ func (m *Command) CloneVT() *Command {
 	r.Caller = m.Caller.CloneVT()
 	r.IsCreateOnly = m.IsCreateOnly
 	r.ExpiryEpoch = m.ExpiryEpoch
+	r.MinAgeMs = m.MinAgeMs
 	r.RequiredOwnerKeyId = m.RequiredOwnerKeyId
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
@@ -300,6 +301,7 @@ func (m *OpenIntent) CloneVT() *OpenIntent {
 		return (*OpenIntent)(nil)
 	}
 	r := new(OpenIntent)
+	r.Directories = m.Directories.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -335,6 +337,7 @@ func (m *FenceManifest) CloneVT() *FenceManifest {
 	}
 	r := new(FenceManifest)
 	r.KeepsIntent = m.KeepsIntent
+	r.Subdirectory = m.Subdirectory
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1102,6 +1105,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if this.ExpiryEpoch != that.ExpiryEpoch {
 		return false
 	}
+	if this.MinAgeMs != that.MinAgeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1793,6 +1799,9 @@ func (this *OpenIntent) EqualVT(that *OpenIntent) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if !this.Directories.EqualVT(that.Directories) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1832,6 +1841,9 @@ func (this *FenceManifest) EqualVT(that *FenceManifest) bool {
 		return false
 	}
 	if this.KeepsIntent != that.KeepsIntent {
+		return false
+	}
+	if this.Subdirectory != that.Subdirectory {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2796,6 +2808,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.MinAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAgeMs))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.ExpiryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryEpoch))
 		i--
@@ -3493,6 +3512,16 @@ func (m *OpenIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Directories != nil {
+		size, err := m.Directories.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xa
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3573,6 +3602,13 @@ func (m *FenceManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Subdirectory) > 0 {
+		i -= len(m.Subdirectory)
+		copy(dAtA[i:], m.Subdirectory)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Subdirectory)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.KeepsIntent {
 		i--
@@ -5567,6 +5603,9 @@ func (m *Command) SizeVT() (n int) {
 	if m.ExpiryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpiryEpoch))
 	}
+	if m.MinAgeMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5901,6 +5940,10 @@ func (m *OpenIntent) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.Directories != nil {
+		l = m.Directories.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5929,6 +5972,10 @@ func (m *FenceManifest) SizeVT() (n int) {
 	_ = l
 	if m.KeepsIntent {
 		n += 2
+	}
+	l = len(m.Subdirectory)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8106,6 +8153,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_FenceManifest{FenceManifest: v}
 			}
 			iNdEx = postIndex
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAgeMs", wireType)
+			}
+			m.MinAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8157,6 +8223,42 @@ func (m *OpenIntent) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: OpenIntent: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directories", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Directories == nil {
+				m.Directories = &DirectorySet{}
+			}
+			if err := m.Directories.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8318,6 +8420,38 @@ func (m *FenceManifest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepsIntent = bool(v != 0)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subdirectory", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Subdirectory = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

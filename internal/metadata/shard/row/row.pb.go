@@ -67,8 +67,10 @@ type State struct {
 	RecoveryHorizonUnixMs int64 `protobuf:"varint,61,opt,name=recovery_horizon_unix_ms,json=recoveryHorizonUnixMs,proto3" json:"recovery_horizon_unix_ms,omitempty"`
 	// From Revision3, the highest modified_unix_ms or other_content_unix_ms of a current version that was removed.
 	MaxRemovedUnixMs int64 `protobuf:"varint,210,opt,name=max_removed_unix_ms,json=maxRemovedUnixMs,proto3" json:"max_removed_unix_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set once, by the first tick at Revision3 with a confirmed clock.
+	AgeOrigin     *AgeOrigin `protobuf:"bytes,230,opt,name=age_origin,json=ageOrigin,proto3" json:"age_origin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -269,6 +271,66 @@ func (x *State) GetMaxRemovedUnixMs() int64 {
 	return 0
 }
 
+func (x *State) GetAgeOrigin() *AgeOrigin {
+	if x != nil {
+		return x.AgeOrigin
+	}
+	return nil
+}
+
+// AgeOrigin converts the wall-clock times of the rows that have no shard time.
+type AgeOrigin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardTimeMs   uint64                 `protobuf:"varint,1,opt,name=shard_time_ms,json=shardTimeMs,proto3" json:"shard_time_ms,omitempty"`
+	UnixMs        int64                  `protobuf:"varint,2,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgeOrigin) Reset() {
+	*x = AgeOrigin{}
+	mi := &file_row_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgeOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgeOrigin) ProtoMessage() {}
+
+func (x *AgeOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgeOrigin.ProtoReflect.Descriptor instead.
+func (*AgeOrigin) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AgeOrigin) GetShardTimeMs() uint64 {
+	if x != nil {
+		return x.ShardTimeMs
+	}
+	return 0
+}
+
+func (x *AgeOrigin) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
 // TimeRange includes both of its ends.
 type TimeRange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -280,7 +342,7 @@ type TimeRange struct {
 
 func (x *TimeRange) Reset() {
 	*x = TimeRange{}
-	mi := &file_row_proto_msgTypes[1]
+	mi := &file_row_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +354,7 @@ func (x *TimeRange) String() string {
 func (*TimeRange) ProtoMessage() {}
 
 func (x *TimeRange) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[1]
+	mi := &file_row_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +367,7 @@ func (x *TimeRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeRange.ProtoReflect.Descriptor instead.
 func (*TimeRange) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{1}
+	return file_row_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TimeRange) GetFirstUnixMs() int64 {
@@ -338,7 +400,7 @@ type ClockWindow struct {
 
 func (x *ClockWindow) Reset() {
 	*x = ClockWindow{}
-	mi := &file_row_proto_msgTypes[2]
+	mi := &file_row_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +412,7 @@ func (x *ClockWindow) String() string {
 func (*ClockWindow) ProtoMessage() {}
 
 func (x *ClockWindow) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[2]
+	mi := &file_row_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +425,7 @@ func (x *ClockWindow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockWindow.ProtoReflect.Descriptor instead.
 func (*ClockWindow) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{2}
+	return file_row_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockWindow) GetStartMs() uint64 {
@@ -407,7 +469,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_row_proto_msgTypes[3]
+	mi := &file_row_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +481,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[3]
+	mi := &file_row_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +494,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{3}
+	return file_row_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Cursor) GetProcessed() []byte {
@@ -478,7 +540,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_row_proto_msgTypes[4]
+	mi := &file_row_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +552,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[4]
+	mi := &file_row_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +565,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{4}
+	return file_row_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Bucket) GetObjectCount() uint64 {
@@ -618,15 +680,17 @@ type Version struct {
 	// The version has been retained, so other rows may reference its stripe or content.
 	IsShared bool `protobuf:"varint,7,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// From Revision3: the range of the IDs of the undeleted versions that were deleted from directly above this entry.
-	MinRemovedId  uint64 `protobuf:"varint,170,opt,name=min_removed_id,json=minRemovedId,proto3" json:"min_removed_id,omitempty"`
-	MaxRemovedId  uint64 `protobuf:"varint,171,opt,name=max_removed_id,json=maxRemovedId,proto3" json:"max_removed_id,omitempty"`
+	MinRemovedId uint64 `protobuf:"varint,170,opt,name=min_removed_id,json=minRemovedId,proto3" json:"min_removed_id,omitempty"`
+	MaxRemovedId uint64 `protobuf:"varint,171,opt,name=max_removed_id,json=maxRemovedId,proto3" json:"max_removed_id,omitempty"`
+	// From Revision3: the shard time at which object.modified_unix_ms was set.
+	ModifiedMs    *uint64 `protobuf:"varint,230,opt,name=modified_ms,json=modifiedMs,proto3,oneof" json:"modified_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_row_proto_msgTypes[5]
+	mi := &file_row_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +702,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[5]
+	mi := &file_row_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +715,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{5}
+	return file_row_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Version) GetObject() *protocol.Object {
@@ -717,6 +781,13 @@ func (x *Version) GetMaxRemovedId() uint64 {
 	return 0
 }
 
+func (x *Version) GetModifiedMs() uint64 {
+	if x != nil && x.ModifiedMs != nil {
+		return *x.ModifiedMs
+	}
+	return 0
+}
+
 // Retained is a version that is no longer current, or a delete marker.
 type Retained struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -731,7 +802,7 @@ type Retained struct {
 
 func (x *Retained) Reset() {
 	*x = Retained{}
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +814,7 @@ func (x *Retained) String() string {
 func (*Retained) ProtoMessage() {}
 
 func (x *Retained) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[6]
+	mi := &file_row_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +827,7 @@ func (x *Retained) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retained.ProtoReflect.Descriptor instead.
 func (*Retained) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{6}
+	return file_row_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Retained) GetVersion() *Version {
@@ -790,7 +861,7 @@ type Number struct {
 
 func (x *Number) Reset() {
 	*x = Number{}
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +873,7 @@ func (x *Number) String() string {
 func (*Number) ProtoMessage() {}
 
 func (x *Number) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[7]
+	mi := &file_row_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +886,7 @@ func (x *Number) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Number.ProtoReflect.Descriptor instead.
 func (*Number) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{7}
+	return file_row_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Number) GetValue() uint64 {
@@ -843,7 +914,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +926,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[8]
+	mi := &file_row_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +939,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{8}
+	return file_row_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Attempt) GetStripe() *protocol.Stripe {
@@ -917,7 +988,7 @@ type IndexedFragment struct {
 
 func (x *IndexedFragment) Reset() {
 	*x = IndexedFragment{}
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1000,7 @@ func (x *IndexedFragment) String() string {
 func (*IndexedFragment) ProtoMessage() {}
 
 func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[9]
+	mi := &file_row_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1013,7 @@ func (x *IndexedFragment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexedFragment.ProtoReflect.Descriptor instead.
 func (*IndexedFragment) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{9}
+	return file_row_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexedFragment) GetDiskId() protocol.DiskID {
@@ -970,7 +1041,7 @@ type DiskAudit struct {
 
 func (x *DiskAudit) Reset() {
 	*x = DiskAudit{}
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1053,7 @@ func (x *DiskAudit) String() string {
 func (*DiskAudit) ProtoMessage() {}
 
 func (x *DiskAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[10]
+	mi := &file_row_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1066,7 @@ func (x *DiskAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskAudit.ProtoReflect.Descriptor instead.
 func (*DiskAudit) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{10}
+	return file_row_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DiskAudit) GetOpenCount() uint64 {
@@ -1024,7 +1095,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1107,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[11]
+	mi := &file_row_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1120,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{11}
+	return file_row_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Copy) GetFragmentId() []byte {
@@ -1086,7 +1157,7 @@ type Garbage struct {
 
 func (x *Garbage) Reset() {
 	*x = Garbage{}
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1169,7 @@ func (x *Garbage) String() string {
 func (*Garbage) ProtoMessage() {}
 
 func (x *Garbage) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[12]
+	mi := &file_row_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1182,7 @@ func (x *Garbage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Garbage.ProtoReflect.Descriptor instead.
 func (*Garbage) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{12}
+	return file_row_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Garbage) GetVersion() *Version {
@@ -1147,7 +1218,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1230,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[13]
+	mi := &file_row_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1243,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{13}
+	return file_row_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Outcome) GetOutcome() *protocol.Outcome {
@@ -1203,14 +1274,16 @@ type Upload struct {
 	ContentId    uint64 `protobuf:"varint,2,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
 	LastActiveMs uint64 `protobuf:"varint,3,opt,name=last_active_ms,json=lastActiveMs,proto3" json:"last_active_ms,omitempty"`
 	// Finished and unfinished parts.
-	PartCount     uint32 `protobuf:"varint,4,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	PartCount uint32 `protobuf:"varint,4,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	// From Revision3: the shard time of the CreateUpload.
+	CreatedMs     *uint64 `protobuf:"varint,230,opt,name=created_ms,json=createdMs,proto3,oneof" json:"created_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1295,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[14]
+	mi := &file_row_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1308,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{14}
+	return file_row_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Upload) GetUpload() *protocol.Upload {
@@ -1266,6 +1339,13 @@ func (x *Upload) GetPartCount() uint32 {
 	return 0
 }
 
+func (x *Upload) GetCreatedMs() uint64 {
+	if x != nil && x.CreatedMs != nil {
+		return *x.CreatedMs
+	}
+	return 0
+}
+
 type Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 until the part is finished.
@@ -1280,7 +1360,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_row_proto_msgTypes[15]
+	mi := &file_row_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1372,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[15]
+	mi := &file_row_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1385,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{15}
+	return file_row_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1340,15 +1420,17 @@ func (x *Part) GetLastActiveMs() uint64 {
 type Intent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index of the OpenIntent that created the row.
-	Index         uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	LastActiveMs  uint64 `protobuf:"varint,2,opt,name=last_active_ms,json=lastActiveMs,proto3" json:"last_active_ms,omitempty"`
+	Index        uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	LastActiveMs uint64 `protobuf:"varint,2,opt,name=last_active_ms,json=lastActiveMs,proto3" json:"last_active_ms,omitempty"`
+	// The union of OpenIntent.directories.
+	Directories   *protocol.DirectorySet `protobuf:"bytes,3,opt,name=directories,proto3" json:"directories,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1360,7 +1442,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1373,7 +1455,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{16}
+	return file_row_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Intent) GetIndex() uint64 {
@@ -1388,6 +1470,13 @@ func (x *Intent) GetLastActiveMs() uint64 {
 		return x.LastActiveMs
 	}
 	return 0
+}
+
+func (x *Intent) GetDirectories() *protocol.DirectorySet {
+	if x != nil {
+		return x.Directories
+	}
+	return nil
 }
 
 // Timer names an upload, one of its parts, an intent or, without upload_id and intent_index, a bucket.
@@ -1406,7 +1495,7 @@ type Timer struct {
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1418,7 +1507,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1431,7 +1520,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{17}
+	return file_row_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Timer) GetBucketId() protocol.BucketID {
@@ -1486,7 +1575,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[18]
+	mi := &file_row_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1587,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[18]
+	mi := &file_row_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1600,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{18}
+	return file_row_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -1525,7 +1614,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\x97\b\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xcf\b\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1552,7 +1641,12 @@ const file_row_proto_rawDesc = "" +
 	"\x0eaborted_ranges\x182 \x03(\v2\x16.cpstore.row.TimeRangeR\rabortedRanges\x12(\n" +
 	"\x10recovery_unix_ms\x18< \x01(\x03R\x0erecoveryUnixMs\x127\n" +
 	"\x18recovery_horizon_unix_ms\x18= \x01(\x03R\x15recoveryHorizonUnixMs\x12.\n" +
-	"\x13max_removed_unix_ms\x18\xd2\x01 \x01(\x03R\x10maxRemovedUnixMs\"Q\n" +
+	"\x13max_removed_unix_ms\x18\xd2\x01 \x01(\x03R\x10maxRemovedUnixMs\x126\n" +
+	"\n" +
+	"age_origin\x18\xe6\x01 \x01(\v2\x16.cpstore.row.AgeOriginR\tageOrigin\"H\n" +
+	"\tAgeOrigin\x12\"\n" +
+	"\rshard_time_ms\x18\x01 \x01(\x04R\vshardTimeMs\x12\x17\n" +
+	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"Q\n" +
 	"\tTimeRange\x12\"\n" +
 	"\rfirst_unix_ms\x18\x01 \x01(\x03R\vfirstUnixMs\x12 \n" +
 	"\flast_unix_ms\x18\x02 \x01(\x03R\n" +
@@ -1580,7 +1674,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13delete_marker_count\x18\r \x01(\x04R\x11deleteMarkerCount\x12$\n" +
 	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
 	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\x12)\n" +
-	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xc7\x02\n" +
+	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xfe\x02\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
@@ -1592,7 +1686,10 @@ const file_row_proto_rawDesc = "" +
 	"\bsequence\x18\x06 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tis_shared\x18\a \x01(\bR\bisShared\x12%\n" +
 	"\x0emin_removed_id\x18\xaa\x01 \x01(\x04R\fminRemovedId\x12%\n" +
-	"\x0emax_removed_id\x18\xab\x01 \x01(\x04R\fmaxRemovedId\"\x81\x01\n" +
+	"\x0emax_removed_id\x18\xab\x01 \x01(\x04R\fmaxRemovedId\x12%\n" +
+	"\vmodified_ms\x18\xe6\x01 \x01(\x04H\x00R\n" +
+	"modifiedMs\x88\x01\x01B\x0e\n" +
+	"\f_modified_ms\"\x81\x01\n" +
 	"\bRetained\x12.\n" +
 	"\aversion\x18\x01 \x01(\v2\x14.cpstore.row.VersionR\aversion\x12\x1d\n" +
 	"\n" +
@@ -1627,23 +1724,27 @@ const file_row_proto_rawDesc = "" +
 	"\aOutcome\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12$\n" +
-	"\x0eissued_unix_ms\x18\x03 \x01(\x03R\fissuedUnixMs\"\x95\x01\n" +
+	"\x0eissued_unix_ms\x18\x03 \x01(\x03R\fissuedUnixMs\"\xc9\x01\n" +
 	"\x06Upload\x12'\n" +
 	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x02 \x01(\x04R\tcontentId\x12$\n" +
 	"\x0elast_active_ms\x18\x03 \x01(\x04R\flastActiveMs\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\x04 \x01(\rR\tpartCount\"\x8a\x01\n" +
+	"part_count\x18\x04 \x01(\rR\tpartCount\x12#\n" +
+	"\n" +
+	"created_ms\x18\xe6\x01 \x01(\x04H\x00R\tcreatedMs\x88\x01\x01B\r\n" +
+	"\v_created_ms\"\x8a\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
 	"\x0eattached_bytes\x18\x02 \x01(\x04R\rattachedBytes\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12$\n" +
-	"\x0elast_active_ms\x18\x04 \x01(\x04R\flastActiveMs\"D\n" +
+	"\x0elast_active_ms\x18\x04 \x01(\x04R\flastActiveMs\"}\n" +
 	"\x06Intent\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12$\n" +
-	"\x0elast_active_ms\x18\x02 \x01(\x04R\flastActiveMs\"\xb9\x01\n" +
+	"\x0elast_active_ms\x18\x02 \x01(\x04R\flastActiveMs\x127\n" +
+	"\vdirectories\x18\x03 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\"\xb9\x01\n" +
 	"\x05Timer\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -1667,52 +1768,56 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_row_proto_goTypes = []any{
 	(*State)(nil),                    // 0: cpstore.row.State
-	(*TimeRange)(nil),                // 1: cpstore.row.TimeRange
-	(*ClockWindow)(nil),              // 2: cpstore.row.ClockWindow
-	(*Cursor)(nil),                   // 3: cpstore.row.Cursor
-	(*Bucket)(nil),                   // 4: cpstore.row.Bucket
-	(*Version)(nil),                  // 5: cpstore.row.Version
-	(*Retained)(nil),                 // 6: cpstore.row.Retained
-	(*Number)(nil),                   // 7: cpstore.row.Number
-	(*Attempt)(nil),                  // 8: cpstore.row.Attempt
-	(*IndexedFragment)(nil),          // 9: cpstore.row.IndexedFragment
-	(*DiskAudit)(nil),                // 10: cpstore.row.DiskAudit
-	(*Copy)(nil),                     // 11: cpstore.row.Copy
-	(*Garbage)(nil),                  // 12: cpstore.row.Garbage
-	(*Outcome)(nil),                  // 13: cpstore.row.Outcome
-	(*Upload)(nil),                   // 14: cpstore.row.Upload
-	(*Part)(nil),                     // 15: cpstore.row.Part
-	(*Intent)(nil),                   // 16: cpstore.row.Intent
-	(*Timer)(nil),                    // 17: cpstore.row.Timer
-	(*ClosedUpload)(nil),             // 18: cpstore.row.ClosedUpload
-	(*protocol.RetentionPolicy)(nil), // 19: cpstore.RetentionPolicy
-	(*protocol.Object)(nil),          // 20: cpstore.Object
-	(*protocol.Stripe)(nil),          // 21: cpstore.Stripe
-	(*protocol.Outcome)(nil),         // 22: cpstore.Outcome
-	(*protocol.Upload)(nil),          // 23: cpstore.Upload
+	(*AgeOrigin)(nil),                // 1: cpstore.row.AgeOrigin
+	(*TimeRange)(nil),                // 2: cpstore.row.TimeRange
+	(*ClockWindow)(nil),              // 3: cpstore.row.ClockWindow
+	(*Cursor)(nil),                   // 4: cpstore.row.Cursor
+	(*Bucket)(nil),                   // 5: cpstore.row.Bucket
+	(*Version)(nil),                  // 6: cpstore.row.Version
+	(*Retained)(nil),                 // 7: cpstore.row.Retained
+	(*Number)(nil),                   // 8: cpstore.row.Number
+	(*Attempt)(nil),                  // 9: cpstore.row.Attempt
+	(*IndexedFragment)(nil),          // 10: cpstore.row.IndexedFragment
+	(*DiskAudit)(nil),                // 11: cpstore.row.DiskAudit
+	(*Copy)(nil),                     // 12: cpstore.row.Copy
+	(*Garbage)(nil),                  // 13: cpstore.row.Garbage
+	(*Outcome)(nil),                  // 14: cpstore.row.Outcome
+	(*Upload)(nil),                   // 15: cpstore.row.Upload
+	(*Part)(nil),                     // 16: cpstore.row.Part
+	(*Intent)(nil),                   // 17: cpstore.row.Intent
+	(*Timer)(nil),                    // 18: cpstore.row.Timer
+	(*ClosedUpload)(nil),             // 19: cpstore.row.ClosedUpload
+	(*protocol.RetentionPolicy)(nil), // 20: cpstore.RetentionPolicy
+	(*protocol.Object)(nil),          // 21: cpstore.Object
+	(*protocol.Stripe)(nil),          // 22: cpstore.Stripe
+	(*protocol.Outcome)(nil),         // 23: cpstore.Outcome
+	(*protocol.Upload)(nil),          // 24: cpstore.Upload
+	(*protocol.DirectorySet)(nil),    // 25: cpstore.DirectorySet
 }
 var file_row_proto_depIdxs = []int32{
-	3,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
-	2,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
-	1,  // 2: cpstore.row.State.aborted_ranges:type_name -> cpstore.row.TimeRange
-	19, // 3: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	20, // 4: cpstore.row.Version.object:type_name -> cpstore.Object
-	21, // 5: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	5,  // 6: cpstore.row.Retained.version:type_name -> cpstore.row.Version
-	21, // 7: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
-	11, // 8: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
-	9,  // 9: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
-	5,  // 10: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	22, // 11: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	23, // 12: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	4,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
+	3,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
+	2,  // 2: cpstore.row.State.aborted_ranges:type_name -> cpstore.row.TimeRange
+	1,  // 3: cpstore.row.State.age_origin:type_name -> cpstore.row.AgeOrigin
+	20, // 4: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	21, // 5: cpstore.row.Version.object:type_name -> cpstore.Object
+	22, // 6: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	6,  // 7: cpstore.row.Retained.version:type_name -> cpstore.row.Version
+	22, // 8: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	12, // 9: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
+	10, // 10: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
+	6,  // 11: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
+	23, // 12: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	24, // 13: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	25, // 14: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
@@ -1720,13 +1825,15 @@ func file_row_proto_init() {
 	if File_row_proto != nil {
 		return
 	}
+	file_row_proto_msgTypes[6].OneofWrappers = []any{}
+	file_row_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,6 +45,7 @@ func (m *State) CloneVT() *State {
 	r.RecoveryUnixMs = m.RecoveryUnixMs
 	r.RecoveryHorizonUnixMs = m.RecoveryHorizonUnixMs
 	r.MaxRemovedUnixMs = m.MaxRemovedUnixMs
+	r.AgeOrigin = m.AgeOrigin.CloneVT()
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -82,6 +83,24 @@ func (m *State) CloneVT() *State {
 }
 
 func (m *State) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *AgeOrigin) CloneVT() *AgeOrigin {
+	if m == nil {
+		return (*AgeOrigin)(nil)
+	}
+	r := new(AgeOrigin)
+	r.ShardTimeMs = m.ShardTimeMs
+	r.UnixMs = m.UnixMs
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *AgeOrigin) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -216,6 +235,10 @@ func (m *Version) CloneVT() *Version {
 		} else {
 			r.Stripe = proto.Clone(rhs).(*protocol.Stripe)
 		}
+	}
+	if rhs := m.ModifiedMs; rhs != nil {
+		tmpVal := *rhs
+		r.ModifiedMs = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -433,6 +456,10 @@ func (m *Upload) CloneVT() *Upload {
 			r.Upload = proto.Clone(rhs).(*protocol.Upload)
 		}
 	}
+	if rhs := m.CreatedMs; rhs != nil {
+		tmpVal := *rhs
+		r.CreatedMs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -471,6 +498,13 @@ func (m *Intent) CloneVT() *Intent {
 	r := new(Intent)
 	r.Index = m.Index
 	r.LastActiveMs = m.LastActiveMs
+	if rhs := m.Directories; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.DirectorySet }); ok {
+			r.Directories = vtpb.CloneVT()
+		} else {
+			r.Directories = proto.Clone(rhs).(*protocol.DirectorySet)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -635,11 +669,36 @@ func (this *State) EqualVT(that *State) bool {
 	if this.MaxRemovedUnixMs != that.MaxRemovedUnixMs {
 		return false
 	}
+	if !this.AgeOrigin.EqualVT(that.AgeOrigin) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *State) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*State)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *AgeOrigin) EqualVT(that *AgeOrigin) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ShardTimeMs != that.ShardTimeMs {
+		return false
+	}
+	if this.UnixMs != that.UnixMs {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *AgeOrigin) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*AgeOrigin)
 	if !ok {
 		return false
 	}
@@ -820,6 +879,9 @@ func (this *Version) EqualVT(that *Version) bool {
 		return false
 	}
 	if this.MaxRemovedId != that.MaxRemovedId {
+		return false
+	}
+	if p, q := this.ModifiedMs, that.ModifiedMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1084,6 +1146,9 @@ func (this *Upload) EqualVT(that *Upload) bool {
 	if this.PartCount != that.PartCount {
 		return false
 	}
+	if p, q := this.CreatedMs, that.CreatedMs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1132,6 +1197,15 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		return false
 	}
 	if this.LastActiveMs != that.LastActiveMs {
+		return false
+	}
+	if equal, ok := interface{}(this.Directories).(interface {
+		EqualVT(*protocol.DirectorySet) bool
+	}); ok {
+		if !equal.EqualVT(that.Directories) {
+			return false
+		}
+	} else if !proto.Equal(this.Directories, that.Directories) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1226,6 +1300,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AgeOrigin != nil {
+		size, err := m.AgeOrigin.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.MaxRemovedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRemovedUnixMs))
@@ -1396,6 +1482,49 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *AgeOrigin) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *AgeOrigin) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *AgeOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.ShardTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardTimeMs))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1711,6 +1840,13 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ModifiedMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ModifiedMs))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.MaxRemovedId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxRemovedId))
@@ -2286,6 +2422,13 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CreatedMs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.CreatedMs))
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.PartCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartCount))
 		i--
@@ -2408,6 +2551,28 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Directories != nil {
+		if vtmsg, ok := interface{}(m.Directories).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Directories)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.LastActiveMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastActiveMs))
@@ -2624,6 +2789,26 @@ func (m *State) SizeVT() (n int) {
 	if m.MaxRemovedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRemovedUnixMs))
 	}
+	if m.AgeOrigin != nil {
+		l = m.AgeOrigin.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *AgeOrigin) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ShardTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardTimeMs))
+	}
+	if m.UnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2790,6 +2975,9 @@ func (m *Version) SizeVT() (n int) {
 	}
 	if m.MaxRemovedId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxRemovedId))
+	}
+	if m.ModifiedMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.ModifiedMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2993,6 +3181,9 @@ func (m *Upload) SizeVT() (n int) {
 	if m.PartCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartCount))
 	}
+	if m.CreatedMs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.CreatedMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3030,6 +3221,16 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.LastActiveMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastActiveMs))
+	}
+	if m.Directories != nil {
+		if size, ok := interface{}(m.Directories).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Directories)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3653,6 +3854,131 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxRemovedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 230:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeOrigin", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.AgeOrigin == nil {
+				m.AgeOrigin = &AgeOrigin{}
+			}
+			if err := m.AgeOrigin.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *AgeOrigin) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: AgeOrigin: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: AgeOrigin: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardTimeMs", wireType)
+			}
+			m.ShardTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShardTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMs", wireType)
+			}
+			m.UnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4625,6 +4951,26 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ModifiedMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5773,6 +6119,26 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatedMs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CreatedMs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5989,6 +6355,50 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directories", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Directories == nil {
+				m.Directories = &protocol.DirectorySet{}
+			}
+			if unmarshal, ok := interface{}(m.Directories).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Directories); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
