@@ -72,5 +72,5 @@ func (p *pass) selectAction(_ context.Context, manifest runfence.Object) (runfen
 func (p *pass) deleteObject(ctx context.Context, object runfence.Object) (isAbsent bool, err error) {
 	request := &protocol.Delete{Write: p.newWrite(), Condition: object.NewCondition()}
 	command := &protocol.Command{Key: object.Key, Operation: &protocol.Command_Delete{Delete: request}}
-	return p.sendRemoval(ctx, command)
+	return p.sendRemoval(ctx, command, getObjectAgeMs)
 }

@@ -15,7 +15,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-const maxConcurrentRequests = 128
+const (
+	maxConcurrentRequests = 128
+	// anyAge is the lowest age of a rule, which selects everything that was written before the pass.
+	anyAge = time.Millisecond
+)
 
 var (
 	errBucketChanged       = errors.New("the bucket's settings have changed")
@@ -178,12 +182,22 @@ func (p *pass) proposeCommand(ctx context.Context, command *protocol.Command) (*
 }
 
 // sendRemoval proposes and counts one removal. isAbsent is false if its target has changed and still exists.
-func (p *pass) sendRemoval(ctx context.Context, command *protocol.Command) (isAbsent bool, err error) {
+// The shard requires the rule's age in shard time too, since the wall-clock times of isDue may be wrong.
+func (p *pass) sendRemoval(
+	ctx context.Context, command *protocol.Command, getAgeMs ageGetter,
+) (isAbsent bool, err error) {
+	_, age := p.bucket.Lifecycle.FindRule(command.Key, getAgeMs)
+	if age > anyAge {
+		command.MinAgeMs = uint64(age.Milliseconds())
+	}
 	result, err := p.proposeCommand(ctx, command)
 	outcome := result.GetOutcome()
 	switch {
 	case protocol.GetCode(err) == protocol.Code_UPLOAD_NOT_FOUND:
 		return true, nil
+	case protocol.GetCode(err) == protocol.Code_NOT_FOUND:
+		// The target is younger than MinAgeMs.
+		return false, nil
 	case err != nil:
 		return false, err
 	case (outcome != nil) && (outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_COMMITTED):

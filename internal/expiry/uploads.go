@@ -41,6 +41,6 @@ func (p *pass) abortUpload(ctx context.Context, upload client.UploadInfo) error 
 		return err
 	}
 	operation := &protocol.Command_AbortUpload{AbortUpload: &protocol.AbortUpload{UploadId: id[:]}}
-	_, err = p.sendRemoval(ctx, &protocol.Command{Key: upload.Key, Operation: operation})
+	_, err = p.sendRemoval(ctx, &protocol.Command{Key: upload.Key, Operation: operation}, getUploadAgeMs)
 	return err
 }

@@ -11,7 +11,7 @@ import (
 // It is positive for every rule that expireVersions applies.
 func getMarkerAgeMs(rule *protocol.LifecycleRule) uint64 {
 	if rule.RemovesDeleteMarkers {
-		return 1
+		return uint64(anyAge.Milliseconds())
 	}
 	return max(rule.ObjectAgeMs, rule.NoncurrentAgeMs)
 }
@@ -80,11 +80,13 @@ func (p *pass) deleteVersion(ctx context.Context, entry client.VersionEntry) err
 		Write: p.newWrite(), Condition: &protocol.Condition{IfVersion: entry.Version},
 		VersionId: uint64(entry.VersionID),
 	}
+	getAgeMs := getNoncurrentAgeMs
 	if entry.IsDeleteMarker {
+		getAgeMs = getMarkerAgeMs
 		// An object may have replaced a marker with the null version ID.
 		request.Condition = &protocol.Condition{IfAbsent: true}
 	}
 	operation := &protocol.Command_DeleteVersion{DeleteVersion: request}
-	_, err := p.sendRemoval(ctx, &protocol.Command{Key: entry.Key, Operation: operation})
+	_, err := p.sendRemoval(ctx, &protocol.Command{Key: entry.Key, Operation: operation}, getAgeMs)
 	return err
 }

@@ -101,6 +101,7 @@ func (t *transaction) acceptContent(commit *protocol.Commit, completion *complet
 	object.ModifiedUnixMs = t.getEventUnixMs()
 	object.WriteId = commit.Write.Id
 	version := &row.Version{Object: object, InlineData: commit.InlineData, Stripe: commit.Stripe}
+	version.ModifiedMs = t.newTimeStamp()
 	if commit.Stripe != nil {
 		t.saveAttempt(&row.Attempt{Stripe: commit.Stripe, Key: t.command.Key})
 	}

@@ -90,6 +90,11 @@ func (t *transaction) openClockWindow() {
 // computeOldestWriteMs returns the lowest issue time of an acceptable write ID. It may exceed the horizon, since
 // the refusal only says that the outcome is unknown. It follows a jump of the estimate a retention period later.
 func (t *transaction) computeOldestWriteMs() int64 {
+	return max(t.state.HorizonUnixMs, t.computeSlowestUnixMs()-int64(t.state.WriteIdRetentionMs))
+}
+
+// computeSlowestUnixMs returns the present time according to the lowest clock in the window.
+func (t *transaction) computeSlowestUnixMs() int64 {
 	state := t.state
 	nowUnixMs := min(state.ClockUnixMs, t.command.LeaderUnixMs)
 	window := state.ClockWindow
@@ -99,7 +104,7 @@ func (t *transaction) computeOldestWriteMs() int64 {
 	if window.GetHasPreviousPeriod() {
 		nowUnixMs = min(nowUnixMs, int64(state.ShardTimeMs)+window.PreviousMinOffsetMs)
 	}
-	return max(state.HorizonUnixMs, nowUnixMs-int64(state.WriteIdRetentionMs))
+	return nowUnixMs
 }
 
 // checkIssueTime refuses an ID whose record would outlive the retention period by far. An ID at the horizon

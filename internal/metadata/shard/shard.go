@@ -253,7 +253,7 @@ func (t *transaction) raiseRevision() {
 func (s *Shard) getRevision() uint32 { return max(s.state.FormatVersion, 1) - 1 }
 
 func (t *transaction) dispatchCommand() *protocol.Error {
-	err := t.checkExpiryEpoch()
+	err := cmp.Or(t.checkExpiryEpoch(), t.checkMinAge())
 	if err != nil {
 		return err
 	}

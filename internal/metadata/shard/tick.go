@@ -46,6 +46,7 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	}
 	state.WriteIdRetentionMs = tick.WriteIdRetentionMs
 	t.advanceClock(elapsedMs)
+	t.recordAgeOrigin()
 	state.TickIndex = t.index
 	state.HasMoreWork = false
 	if state.ShardTimeMs-state.TrimMs >= min(maxTrimIntervalMs, state.WriteIdRetentionMs/8) {

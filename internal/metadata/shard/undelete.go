@@ -69,6 +69,7 @@ func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.V
 	restored.MaxRemovedId = 0
 	// A cache or an expiry rule that compares times must see a new write.
 	restored.Object.ModifiedUnixMs = t.getEventUnixMs()
+	restored.ModifiedMs = t.newTimeStamp()
 	restored.Object.WriteId = request.Write.Id
 	restored.Object.IsImmutable = restored.Object.IsImmutable || current.GetObject().GetIsImmutable()
 	t.retainVersion(current, restored.Object)

@@ -70,7 +70,7 @@ func (t *transaction) applyCreateUpload(request *protocol.Upload) *protocol.Erro
 	}
 	request.Key = key
 	request.CreatedUnixMs = t.getEventUnixMs()
-	t.renewUpload(&row.Upload{Upload: request, ContentId: t.index})
+	t.renewUpload(&row.Upload{Upload: request, ContentId: t.index, CreatedMs: t.newTimeStamp()})
 	queue := queueStageTimers
 	if request.IsMultipart {
 		queue = queueMultipartTimers
