@@ -153,7 +153,7 @@ func (d *prefixDeletion) getShardID(key string) protocol.ShardID {
 }
 
 func (d *prefixDeletion) fenceManifest(ctx context.Context, key string) (*protocol.FenceResult, error) {
-	return d.client.fenceManifest(ctx, d.bucket, key, false)
+	return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)
 }
 
 func (d *prefixDeletion) selectAction(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {

@@ -49,6 +49,9 @@ type manifestDecoder struct {
 
 var errSampleComplete = errors.New("the sample is complete")
 
+// errLaterFormat accompanies the ErrInvalidManifest of a format version that a later release may have written.
+var errLaterFormat = errors.New("a later release may be able to read it")
+
 // decodeManifest reads source to its end. It returns the error of source, or ErrInvalidManifest.
 func decodeManifest(source io.Reader) (Manifest, error) { return decodeManifestStart(source, 0) }
 
@@ -67,6 +70,9 @@ func decodeManifestStart(source io.Reader, sampleCount int) (Manifest, error) {
 	}
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
+	}
+	if d.manifest.FormatVersion > extendedFormatVersion {
+		return Manifest{}, fmt.Errorf("%w: %w; %w", ErrInvalidManifest, err, errLaterFormat)
 	}
 	if err != nil {
 		return Manifest{}, fmt.Errorf("%w: %.1000s", ErrInvalidManifest, err.Error())

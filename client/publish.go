@@ -117,7 +117,8 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	err = p.client.runWithIntent(ctx, p.bucket, joinKey(p.prefix, ManifestName), func(condition Condition) (err error) {
+	key := joinKey(p.prefix, ManifestName)
+	err = p.client.runWithIntent(ctx, p.bucket, key, p.scan.manifest.Files, func(condition Condition) (err error) {
 		run, err = p.createRun(ctx, condition)
 		return err
 	})
@@ -127,6 +128,7 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 // createRun requires the open intent of condition.
 func (p *publication) createRun(ctx context.Context, condition Condition) (RunInfo, error) {
 	p.isPublished = false
+	p.conflicts = nil
 	if !p.isStored {
 		p.manifest = p.scan.manifest
 		p.manifest.Files = slices.Clone(p.manifest.Files)
@@ -220,7 +222,7 @@ func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addByte
 	if err != nil {
 		return err
 	}
-	*file, err = p.client.describeObject(ctx, *file, info)
+	*file, err = p.describeObject(ctx, *file, info)
 	if err != nil || isUploaded {
 		return err
 	}
@@ -245,7 +247,7 @@ func (p *publication) findOrUpload(ctx context.Context, file *ManifestFile, addB
 	if (err != nil) || (info.Version == file.Version) {
 		return info, err
 	}
-	stored, err := p.client.describeObject(ctx, *file, info)
+	stored, err := p.describeObject(ctx, *file, info)
 	if err != nil {
 		return info, err
 	}
@@ -327,12 +329,27 @@ func (p *publication) uploadIfAbsent(
 		}
 	}
 	options.IfAbsent = true
-	info, err = p.uploadFile(ctx, file, options)
-	if !isKeyOccupied(err) {
-		return info, err == nil, err
+	for {
+		info, err = p.uploadFile(ctx, file, options)
+		if !isKeyOccupied(err) {
+			return info, err == nil, err
+		}
+		info, err = p.client.Stat(ctx, p.bucket, key)
+		if !errors.Is(err, ErrNotFound) {
+			return info, false, err
+		}
+		// The object was deleted after the put, which has already reported the file's bytes.
+		options.Progress = nil
 	}
-	info, err = p.client.Stat(ctx, p.bucket, key)
-	return info, false, err
+}
+
+// describeObject is Client.describeObject, for an object that may be deleted or replaced before it is read.
+func (p *publication) describeObject(ctx context.Context, file ManifestFile, info ObjectInfo) (ManifestFile, error) {
+	stored, err := p.client.describeObject(ctx, file, info)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed) {
+		return stored, errCommitInterrupted
+	}
+	return stored, err
 }
 
 func (p *publication) uploadFile(

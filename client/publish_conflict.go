@@ -78,7 +78,7 @@ func (p *publication) findConflict(ctx context.Context, file *ManifestFile) erro
 	if err != nil {
 		return err
 	}
-	stored, err := p.client.describeObject(ctx, *file, info)
+	stored, err := p.describeObject(ctx, *file, info)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -74,12 +75,19 @@ func (c *Client) proposeRunCommand(
 }
 
 // runWithIntent opens the intent of a manifest key, and keeps it from timing out while use runs.
-// use must write or renew each file, and then commit the manifest on the given condition.
-func (c *Client) runWithIntent(ctx context.Context, bucket, key string, use func(Condition) error) error {
+// use must write or renew each of files, and then commit the manifest on the given condition.
+func (c *Client) runWithIntent(
+	ctx context.Context, bucket, key string, files []ManifestFile, use func(Condition) error,
+) error {
 	if !c.supportsRunFence() {
 		return use(Condition{intentIndex: unsupportedIntentIndex})
 	}
-	command := &protocol.Command{Operation: &protocol.Command_OpenIntent{OpenIntent: &protocol.OpenIntent{}}}
+	paths := make([]string, len(files))
+	for index, file := range files {
+		paths[index] = file.Path
+	}
+	request := &protocol.OpenIntent{Directories: protocol.NewDirectorySet(paths)}
+	command := &protocol.Command{Operation: &protocol.Command_OpenIntent{OpenIntent: request}}
 	result, err := c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
 	if err != nil {
 		return err
@@ -115,11 +123,20 @@ func (c *Client) renewVersion(ctx context.Context, info ObjectInfo, makesImmutab
 	return err == nil, err
 }
 
-// fenceManifest proposes a FenceManifest.
-func (c *Client) fenceManifest(
-	ctx context.Context, bucket, key string, keepsIntent bool,
+// fenceManifest precedes the removal of objects below removedPrefix, which ends with a slash or is empty.
+// It aborts no intent of an enclosing run that has no file there.
+func (c *Client) fenceManifest(ctx context.Context, bucket, key, removedPrefix string) (*protocol.FenceResult, error) {
+	request := &protocol.FenceManifest{}
+	subdirectory, isEnclosed := strings.CutPrefix(removedPrefix, getManifestDirectory(key))
+	if isEnclosed {
+		request.Subdirectory = subdirectory
+	}
+	return c.proposeFence(ctx, bucket, key, request)
+}
+
+func (c *Client) proposeFence(
+	ctx context.Context, bucket, key string, request *protocol.FenceManifest,
 ) (*protocol.FenceResult, error) {
-	request := &protocol.FenceManifest{KeepsIntent: keepsIntent}
 	command := &protocol.Command{Operation: &protocol.Command_FenceManifest{FenceManifest: request}}
 	result, err := c.proposeRunCommand(ctx, "fence", bucket, key, command)
 	return result.GetFence(), err
@@ -137,6 +154,7 @@ func newUnchangedCondition(object runfence.Object) Condition {
 
 // readListedFiles returns the files of the manifest at key, sorted by path.
 // There are none if the key is absent, or holds another program's file of that name.
+// It fails for the manifest of a later release, which may list any file.
 func (c *Client) readListedFiles(ctx context.Context, bucket, key string) ([]ManifestFile, error) {
 	run, err := c.readCurrentRun(ctx, bucket, key)
 	return run.Manifest.Files, err
@@ -145,7 +163,8 @@ func (c *Client) readListedFiles(ctx context.Context, bucket, key string) ([]Man
 // readCurrentRun is readListedFiles for the whole run, which is zero if key holds no manifest.
 func (c *Client) readCurrentRun(ctx context.Context, bucket, key string) (RunInfo, error) {
 	run, err := c.readManifestVersion(ctx, bucket, key, 0)
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidManifest) {
+	isForeign := errors.Is(err, ErrInvalidManifest) && !errors.Is(err, errLaterFormat)
+	if errors.Is(err, ErrNotFound) || isForeign {
 		return RunInfo{}, nil
 	}
 	run.Manifest.sortEntries()
@@ -161,7 +180,7 @@ func (c *Client) readRunIfPresent(ctx context.Context, bucket, key string) (RunI
 	if !c.supportsRunFence() {
 		return RunInfo{}, fmt.Errorf("%w before every metadata server runs v0.4.0: %w", errRunUnknown, readErr)
 	}
-	fence, err := c.fenceManifest(ctx, bucket, key, true)
+	fence, err := c.proposeFence(ctx, bucket, key, &protocol.FenceManifest{KeepsIntent: true})
 	switch {
 	case errors.Is(err, ErrPermissionDenied):
 		return RunInfo{}, fmt.Errorf("%w: %w", errRunUnknown, err)

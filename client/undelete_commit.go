@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -71,7 +72,9 @@ func (r *prefixRestoration) restoreManifest(
 		}
 		return err
 	}
-	return r.client.retryCommit(ctx, func() error { return r.client.runWithIntent(ctx, r.bucket, key, commit) })
+	return r.client.retryCommit(ctx, func() error {
+		return r.client.runWithIntent(ctx, r.bucket, key, run.Manifest.Files, commit)
+	})
 }
 
 func (r *prefixRestoration) renewFiles(parent context.Context, run RunInfo) error {
@@ -157,7 +160,9 @@ func (r *prefixRestoration) fenceReplacement(
 	var keptErr error
 	deleter := runfence.Deleter{
 		Concurrency: 1,
-		Fence:       r.fenceManifest,
+		Fence: func(ctx context.Context, key string) (*protocol.FenceResult, error) {
+			return r.fenceManifest(ctx, key, current.Key[:strings.LastIndexByte(current.Key, '/')+1])
+		},
 		SelectAction: func(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
 			if manifest.Key == current.Key {
 				return runfence.IgnoreManifest, nil
@@ -182,9 +187,11 @@ func (r *prefixRestoration) fenceReplacement(
 }
 
 // fenceManifest only looks the key up in a dry run, and takes the manifest for absent that deleteOtherManifest deletes.
-func (r *prefixRestoration) fenceManifest(ctx context.Context, key string) (*protocol.FenceResult, error) {
+func (r *prefixRestoration) fenceManifest(
+	ctx context.Context, key, removedPrefix string,
+) (*protocol.FenceResult, error) {
 	if !r.options.IsDryRun {
-		return r.client.fenceManifest(ctx, r.bucket, key, false)
+		return r.client.fenceManifest(ctx, r.bucket, key, removedPrefix)
 	}
 	info, err := r.client.Stat(ctx, r.bucket, key)
 	// openEnclosingRuns has checked the keys outside the grant.

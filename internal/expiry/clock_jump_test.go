@@ -11,7 +11,7 @@ import (
 )
 
 func (f *fixture) setClockOffsets(offset time.Duration) {
-	for _, role := range []config.Role{config.RoleMetadata, config.RoleStorage} {
+	for _, role := range []string{config.RoleMetadata, config.RoleStorage} {
 		for _, node := range f.cluster.ListNodes(role) {
 			node.SetClockOffset(offset)
 		}

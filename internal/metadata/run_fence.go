@@ -18,7 +18,7 @@ func (s *Server) authorizeFence(view *clustermap.View, keyID string, command *pr
 		return err
 	}
 	command.GetFenceManifest().KeepsIntent = true
-	directory := command.Key[:len(command.Key)-len(runfence.ManifestName)]
+	directory := command.Key[:len(command.Key)-len(runfence.ManifestName)] + command.GetFenceManifest().Subdirectory
 	_, err = s.authorizeBucket(view, keyID, command.BucketId, clustermap.Create, clustermap.RequireAnyKey(directory))
 	return err
 }

@@ -14,6 +14,16 @@ func validateRunCommand(command *protocol.Command) error {
 	if command.Revision < protocol.Revision3 {
 		return newInvalidError("intents, renewals and fences need v0.4.0 on every metadata server")
 	}
+	hashCount := len(command.GetOpenIntent().GetDirectories().GetHashes())
+	if hashCount > protocol.MaxDirectoryHashCount {
+		return newInvalidError("the intent has %d directory hashes, the limit is %d",
+			hashCount, protocol.MaxDirectoryHashCount)
+	}
+	subdirectoryBytes := len(command.GetFenceManifest().GetSubdirectory())
+	if subdirectoryBytes > protocol.MaxKeyBytes {
+		return newInvalidError("the fence's subdirectory has %d bytes, the limit is %d",
+			subdirectoryBytes, protocol.MaxKeyBytes)
+	}
 	return nil
 }
 
@@ -38,12 +48,14 @@ func (t *transaction) applyOpenIntent() *protocol.Error {
 	if err != nil {
 		return err
 	}
+	directories := t.command.GetOpenIntent().GetDirectories()
 	intent := t.getIntent()
 	if intent == nil {
-		intent = &row.Intent{Index: t.index}
+		intent = &row.Intent{Index: t.index, Directories: directories}
 		timer := &row.Timer{BucketId: t.command.BucketId, Key: t.command.Key, IntentIndex: t.index}
 		t.startTimer(queueStageTimers, t.state.ShardTimeMs, t.index, timer)
 	}
+	intent.Directories = protocol.MergeDirectorySets(intent.Directories, directories)
 	intent.LastActiveMs = t.state.ShardTimeMs
 	t.setRow(t.makeIntentKey(t.command.BucketId, t.command.Key), intent)
 	t.result.IntentIndex = intent.Index
@@ -68,7 +80,8 @@ func (t *transaction) applyFenceManifest(request *protocol.FenceManifest) *proto
 	if err != nil {
 		return err
 	}
-	hasIntent := t.getIntent() != nil
+	intent := t.getIntent()
+	hasIntent := (intent != nil) && intent.Directories.HoldsDirectory(request.Subdirectory)
 	if hasIntent && !request.KeepsIntent {
 		t.deleteIntent()
 	}

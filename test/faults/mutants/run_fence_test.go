@@ -35,11 +35,11 @@ var runFenceMutants = map[string]substitution{
 	"renewal-condition": {shardFencePath, "if (condition.IfRenewalIndex != nil) &&", "if false &&"},
 	"version-condition": {"client/run_fence.go", "Condition{IfVersion: object.Version, ", "Condition{"},
 	"listing-before-fence": {
-		"client/delete_prefix.go", "return d.client.fenceManifest(ctx, d.bucket, key, false)", `
+		"client/delete_prefix.go", "return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)", `
 		if _, isFenced := d.ignoredVersions.LoadOrStore("fenced "+key, true); isFenced {
 			return &protocol.FenceResult{}, nil
 		}
-		return d.client.fenceManifest(ctx, d.bucket, key, false)`,
+		return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)`,
 	},
 	"nested-fence-first": {deleterPath, "range slices.Backward(levels) {", "range levels {"},
 	"outer-manifest-first": {
@@ -49,7 +49,8 @@ var runFenceMutants = map[string]substitution{
 	"replacement-fence": {
 		"client/undelete_commit.go", "FenceObjects(ctx, []runfence.Object{object})", "FenceObjects(ctx, nil)",
 	},
-	"expiry-epoch": {"internal/expiry/pass.go", "command.ExpiryEpoch = p.confirmedEpoch", ""},
+	"intent-directories": {"client/run_fence.go", "NewDirectorySet(paths)", "NewDirectorySet(paths[:0])"},
+	"expiry-epoch":       {"internal/expiry/pass.go", "command.ExpiryEpoch = p.confirmedEpoch", ""},
 }
 
 var runViolation = regexp.MustCompile(`run invariant violated: .*,`)
