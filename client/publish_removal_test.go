@@ -33,7 +33,7 @@ func (c interceptedConnection) Write(data []byte) (int, error) {
 func (f *fixture) publishWithInterception(
 	t *testing.T, files fstest.MapFS, method protocol.Method, text string, intercept func(),
 ) (client.RunInfo, error) {
-	clientConfig := f.cluster.NewClientConfig("publisher")
+	clientConfig := f.NewClientConfig("publisher")
 	dial := clientConfig.Dial
 	clientConfig.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dial(ctx, address)

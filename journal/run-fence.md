@@ -10,6 +10,7 @@ deleted the files. Every key may be on another shard, so a pause or a late reque
   So a late or repeated request can only do what it could have done on time. A late fence or a timeout aborts an intent, which costs a retry.
   A late `OpenIntent` or renewal keeps objects for longer. No step depends on a clock, or on a sender that resolves its writes.
 - **Committers share one intent.** The row existed without a gap from its creation to the commit, and so during each joiner's renewals.
+  It has [the directories of them all](bug-unrelated-rm-fails-publish.md).
 - **A repeated `publish` needs no intent.** It renews the files and then the manifest's version. That version was current throughout, so no
   deleter has passed it, and a deleter that has observed it earlier fails. If it is gone, the call starts again as a committer.
 - **A manifest that another deleter has just deleted counts as deleted.** The fence has already excluded every intent from before the observation.
@@ -54,5 +55,5 @@ No speed was measured. In log entries:
 ## Tests
 
 `TestRunsSurviveRacingCommands` stops the connections of racing commands before random proposals, and delivers them later, also after the
-command has ended. Each of the 16 mutants of `TestRunFenceMutantsAreDetected` lacks one rule, and fails it. The rarest, the order of nested fences, once
+command has ended. Each of the mutants of `TestRunFenceMutantsAreDetected` lacks one rule, and fails it. The rarest, the order of nested fences, once
 needed about 900 rounds of each of 4 seeds, so `TestDeleterFencesInnermostFirstAndDeletesOutermostFirst` checks that order directly.
