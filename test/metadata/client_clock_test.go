@@ -121,3 +121,16 @@ func TestFirstCallOfClientUsesClusterTime(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteDirectlyAfterClockStepUsesClusterTime(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		for _, step := range []time.Duration{2 * time.Hour, -48 * time.Hour} {
+			var offset atomic.Int64
+			f.restartClient(func() time.Duration { return time.Duration(offset.Load()) })
+			f.requirePutWithTrueTime()
+			offset.Store(int64(step))
+			f.requirePutWithTrueTime()
+		}
+	})
+}

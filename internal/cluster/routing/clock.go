@@ -1,41 +1,67 @@
 package routing
 
 import (
+	"context"
+	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// clockTolerance is the skew up to which a client uses its machine's clock. It exceeds watchTimeout.
-const clockTolerance = 15 * time.Second
+const (
+	// clockTolerance is the skew up to which a client uses its machine's clock. It exceeds watchTimeout.
+	clockTolerance = 15 * time.Second
+	// clockRefreshTimeout includes a reply to WATCH_MAP, which arrives even while the control group is down.
+	clockRefreshTimeout = watchWait + time.Second
+)
 
 // clockSample is the cluster's time from the latest reply to GET_MAP or WATCH_MAP.
 type clockSample struct {
 	clusterTime time.Time
 	// receivedAt is used for its monotonic reading only.
 	receivedAt time.Time
+	// skew is how far Options.WallClock was then ahead of clusterTime.
+	skew        time.Duration
+	refreshOnce sync.Once
 }
 
+func (s *clockSample) readTime() time.Time { return s.clusterTime.Add(time.Since(s.receivedAt)) }
+
 // ReadTime returns Options.WallClock, or the cluster's time if the latest map reply showed that clock to be wrong.
+//
+// If the wall clock has jumped against the monotonic clock since that reply, either may be wrong: the monotonic clock
+// stops during a suspension. ReadTime then waits for another reply, once and for clockRefreshTimeout at most.
 func (r *Router) ReadTime() time.Time {
+	now := r.options.WallClock()
 	sample := r.clockSample.Load()
 	if sample == nil {
-		return r.options.WallClock()
+		return now
 	}
-	return sample.clusterTime.Add(time.Since(sample.receivedAt))
+	jump := now.Sub(sample.readTime()) - sample.skew
+	if jump.Abs() > clockTolerance {
+		sample.refreshOnce.Do(r.refreshClockSample)
+		now = r.options.WallClock()
+		sample = r.clockSample.Load()
+	}
+	if sample.skew.Abs() > clockTolerance {
+		return sample.readTime()
+	}
+	return now
+}
+
+func (r *Router) refreshClockSample() {
+	ctx, cancel := context.WithTimeout(r.ctx, clockRefreshTimeout)
+	defer cancel()
+	_, _ = r.Refresh(ctx) // Without a reply, the earlier sample stays.
 }
 
 // recordClusterTime takes the reply to a request that was sent at sentAt or later. It must precede Install, which
 // lets waiting calls issue IDs. It ignores a reply that a pause of this process has delayed.
-// It keeps no sample for a correct clock, because the monotonic clock stops during a suspension.
 func (r *Router) recordClusterTime(reply *protocol.ClusterMap, sentAt time.Time) {
 	if (reply.ClusterUnixMs == 0) || (time.Since(sentAt) > watchTimeout) {
 		return
 	}
 	clusterTime := time.UnixMilli(reply.ClusterUnixMs)
-	var sample *clockSample
-	if r.options.WallClock().Sub(clusterTime).Abs() > clockTolerance {
-		sample = &clockSample{clusterTime: clusterTime, receivedAt: time.Now()}
-	}
-	r.clockSample.Store(sample)
+	skew := r.options.WallClock().Sub(clusterTime)
+	r.clockSample.Store(&clockSample{clusterTime: clusterTime, receivedAt: time.Now(), skew: skew})
 }
