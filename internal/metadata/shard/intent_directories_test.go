@@ -45,5 +45,6 @@ func TestIntentWithTooManyDirectoriesHoldsThemAll(t *testing.T) {
 	require.False(t, r.hasIntentBelow("scratch/"))
 
 	oversized := &protocol.DirectorySet{Hashes: make([]uint32, protocol.MaxDirectoryHashCount+1)}
-	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, newCommand(manifestKey, &protocol.OpenIntent{Directories: oversized}))
+	command := newCommand(manifestKey, &protocol.OpenIntent{Directories: oversized})
+	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, command)
 }
