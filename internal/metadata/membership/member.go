@@ -82,6 +82,9 @@ func Open(options Options) (*Member, error) {
 	m := &Member{options: options, refusalLog: rate.Sometimes{Interval: waitLogInterval}}
 	m.missingServerLog.Interval = waitLogInterval
 	err := m.openStore()
+	if m.isSalvageable(err) {
+		err = m.salvageStore(err)
+	}
 	if isUnusable(err) {
 		err = m.replaceStore(err)
 	}
@@ -104,7 +107,7 @@ func (m *Member) Join(ctx context.Context) (*multiraft.Host, protocol.NodeID, er
 	if errors.Is(err, errReleasedStore) {
 		err = m.classifyReleasedStore(err)
 	}
-	if isUnusable(err) {
+	if isUnusable(err) && !m.isSalvageable(err) {
 		err = m.replaceStore(err)
 		if err == nil {
 			err = m.admitStore(ctx)
@@ -118,9 +121,13 @@ func (m *Member) Join(ctx context.Context) (*multiraft.Host, protocol.NodeID, er
 
 // Close closes the host. If cause, the error that stopped the server, or the host's own error shows
 // that the store is unusable, Close quarantines it, so the next start rejoins with an empty one.
+// After a damaged table, the next start salvages the store instead.
 func (m *Member) Close(cause error) error {
 	if m.host != nil {
 		cause = errors.Join(cause, m.host.Err())
+	}
+	if m.isSalvageable(cause) {
+		return m.scheduleSalvage(cause)
 	}
 	if isUnusable(cause) {
 		return m.quarantineStore(cause)

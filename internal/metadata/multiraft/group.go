@@ -67,6 +67,9 @@ type group struct {
 	leadership         *leadership // nil unless Raft's state is leader
 	desired            desiredMembership
 	exchange           checksumExchange
+	// damage is nil unless the replica has lost its rows. node is then nil.
+	damage                     *replicaDamage
+	isSendingRequestedSnapshot bool
 }
 
 // groupView is an immutable copy of what other goroutines need from the event loop.

@@ -91,7 +91,7 @@ func Open(options Options) (*Host, error) {
 	if err != nil {
 		h.cancel()
 		return nil, errors.Join(
-			fmt.Errorf("open Raft store %s: %w", options.Directory, markCorruption(err)), h.closeStore(),
+			fmt.Errorf("open Raft store %s: %w", options.Directory, markCorruption(err)), h.closeStore(), h.Err(),
 		)
 	}
 	// Metrics are registered last, so the caller can retry a failed Open with the same Registerer.
@@ -122,7 +122,7 @@ func (h *Host) recoverStore() (err error) {
 	h.loop = newEventLoop(h, log)
 	h.syncCount.Store(log.SyncCount())
 	h.peers.initialize(log.CopyWitnessedCounts())
-	err = h.openDatabase()
+	err = h.openOrSalvageDatabase()
 	if err != nil {
 		return err
 	}

@@ -44,6 +44,14 @@ func (h *Host) recoverGroups() error {
 		if err != nil {
 			return err
 		}
+		isDamaged, err := g.hasDamageRecord(h.db)
+		if err != nil {
+			return err
+		}
+		if isDamaged {
+			h.loop.startDamagedReplica(g)
+			continue
+		}
 		err = h.loop.startNode(g, state)
 		if err != nil {
 			return err

@@ -110,8 +110,13 @@ func (l *eventLoop) processEvents() {
 	groups := *l.host.groups.Load()
 	for _, m := range l.events.messages {
 		g := groups[m.groupID]
-		if g != nil && g.node != nil && g.ReplicaID == m.to {
+		if (g == nil) || (g.ReplicaID != m.to) {
+			continue
+		}
+		if g.node != nil {
 			l.receiveMessage(g, m)
+		} else if g.damage != nil {
+			l.requestSnapshot(g, m)
 		}
 	}
 }
@@ -169,6 +174,9 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 		return
 	case messageTypeChecksums:
 		l.receiveChecksums(g, m)
+		return
+	case messageTypeSnapshotRequest:
+		l.receiveSnapshotRequest(g, m)
 		return
 	}
 	l.step(g, &m.message)

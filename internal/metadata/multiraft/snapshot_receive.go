@@ -225,6 +225,10 @@ func (s *incomingSnapshot) discard() {
 func (h *Host) installSnapshot(g *group, snapshot *incomingSnapshot) error {
 	isNeeded := false
 	err := h.runInLoop(func() error {
+		if (g.damage != nil) && (h.getGroup(g.GroupID) == g) {
+			isNeeded = h.acceptRequestedSnapshot(g, snapshot)
+			return nil
+		}
 		if g.node == nil {
 			return protocol.Errorf(protocol.Code_UNAVAILABLE, "group %d was removed from this server", g.GroupID)
 		}

@@ -20,6 +20,7 @@ const (
 	snapshotChunkBytes   = 1 << 20
 	snapshotChunkTimeout = time.Minute
 	maxOutgoingSnapshots = 4
+	anyTerm              = 0
 )
 
 // chunkHeader starts the body of a kindSnapshotChunk batch. Keys and values follow.
@@ -76,7 +77,7 @@ func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
 	leader.snapshotBytes[replicaID] = sentBytes
 	l.snapshotAdmission.activeCount++
 	h.tasks.Go(func() {
-		err := h.sendSnapshot(g, leader.term, replicaID, sentBytes)
+		err := h.sendSnapshot(g, leader.term, replicaID, newRandomID(), sentBytes)
 		h.inbox.addCommand(func() {
 			l.releaseSnapshotSlot()
 			if g.leadership != leader {
@@ -110,17 +111,17 @@ func (h *Host) openGroupIterator(groupID protocol.GroupID) (*pebble.Iterator, er
 	return iterator, nil
 }
 
-// sendSnapshot streams a group's keys.
-func (h *Host) sendSnapshot(g *group, term, replicaID uint64, sentBytes *atomic.Int64) (err error) {
+// sendSnapshot streams a group's keys. It stops when the leadership of term ends, unless that is anyTerm.
+func (h *Host) sendSnapshot(g *group, term, replicaID, transferID uint64, sentBytes *atomic.Int64) (err error) {
 	iterator, err := h.openGroupIterator(g.GroupID)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	var chunk []byte
-	for sequence, transferID := uint64(0), newRandomID(); iterator.Valid(); sequence++ {
+	for sequence := uint64(0); iterator.Valid(); sequence++ {
 		view := g.view.Load()
-		if !view.isElected || view.term != term {
+		if (term != anyTerm) && (!view.isElected || (view.term != term)) {
 			return newNotLeaderError(g.GroupID, view.leaderID)
 		}
 		chunk = codec.AppendUints(startBatch(chunk), uint64(g.GroupID), replicaID, transferID, sequence)

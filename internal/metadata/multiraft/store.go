@@ -15,7 +15,7 @@ import (
 )
 
 // ErrCorrupt marks an error of Open or Err after which the directory must not be
-// used again: data that was synced is damaged or missing.
+// used again as it is: data that was synced is damaged or missing.
 var ErrCorrupt = raftlog.ErrCorrupt
 
 const (
@@ -51,7 +51,7 @@ func (h *Host) openLog() (*raftlog.Log, error) {
 	if err != nil || log.SyncCount() > 0 {
 		return log, err
 	}
-	if h.hasFile(stateDirectoryName) {
+	if h.hasFile(stateDirectoryName) || h.hasFile(damagedDirectoryName) {
 		return nil, fmt.Errorf("%w: the database exists, but the Raft log is empty", ErrCorrupt)
 	}
 	frame := log.Seal()
@@ -117,7 +117,9 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 					h.fail(fmt.Errorf("database: %w", err))
 				}
 			},
-			DataCorruption: func(info pebble.DataCorruptionInfo) { h.fail(fmt.Errorf("%w: %s", ErrCorrupt, info)) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				h.fail(fmt.Errorf("%w: %s", ErrDamagedTable, info))
+			},
 		},
 	}
 	if sizes.MemTableBytes <= GetSmallSizes().MemTableBytes {

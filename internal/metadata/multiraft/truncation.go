@@ -129,8 +129,9 @@ func (l *eventLoop) dropOldestSegment() bool {
 		if index < firstIndex {
 			continue
 		}
-		commitIndex := g.log.HardState().Commit
-		if index > commitIndex && (isExpired || age > flushDelay) && g.node != nil {
+		// The stored commit index of a damaged replica may precede its log.
+		commitIndex := max(g.log.HardState().Commit, firstIndex-1)
+		if index > commitIndex && (isExpired || age > flushDelay) && ((g.node != nil) || (g.damage != nil)) {
 			// A group without a quorum cannot apply its last entries.
 			err := g.log.Relocate(commitIndex + 1)
 			if err != nil {

@@ -1,0 +1,144 @@
+package multiraft
+
+import (
+	"bytes"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// damageFirstGroup stops a node, damages a table that has only rows of group 0, and schedules the salvage.
+func (c *testCluster) damageFirstGroup(nodeID protocol.NodeID) {
+	node := c.nodes[nodeID-1]
+	host := node.host.Swap(nil)
+	marker := []byte("0123456789abcdefghijklmnopqrstuvwxyz")
+	tables := &incomingSnapshot{host: host}
+	require.NoError(c.t, tables.writeRow(append(KeyPrefix(0), 0xff), marker))
+	require.NoError(c.t, tables.closeTable())
+	require.NoError(c.t, host.db.Ingest(c.t.Context(), tables.paths))
+	require.NoError(c.t, host.Close())
+	damageDatabaseFiles(c.t, node.memory, "*.sst", func(table []byte) []byte {
+		return bytes.ReplaceAll(table, marker, bytes.ToUpper(marker))
+	})
+	require.NoError(c.t, ScheduleSalvage(node.memory, "data/raft"))
+}
+
+func (c *testCluster) isInitialized(nodeID protocol.NodeID, groupID protocol.GroupID) bool {
+	status, _ := c.getHost(nodeID).GetStatus(groupID)
+	return status.IsInitialized
+}
+
+func startSalvageCluster(t *testing.T) *testCluster {
+	c := startCluster(t, 3, 3, 3)
+	c.commitEntries(20, 1000)
+	return c
+}
+
+func TestDamagedReplicasAreRestoredWithOrWithoutLeader(t *testing.T) {
+	for _, nodeIDs := range [][]protocol.NodeID{{1}, {1, 2}} {
+		t.Run(fmt.Sprint(nodeIDs), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startSalvageCluster(t)
+				for _, nodeID := range nodeIDs {
+					c.damageFirstGroup(nodeID)
+				}
+				for _, nodeID := range nodeIDs {
+					c.restart(nodeID)
+					require.False(t, c.isInitialized(nodeID, 0))
+					require.True(t, c.isInitialized(nodeID, 2))
+				}
+				c.commitEntries(3, 10)
+				c.requireConvergence(1, 2, 3)
+				c.crash(1, 3)
+				c.restart(1)
+				c.commitEntries(3, 10)
+				c.requireConvergence(1, 2)
+			})
+		})
+	}
+}
+
+// Only nodes 1 and 2 have the last entries. Those of node 1 are in its log, or only in its lost rows.
+func TestDamagedReplicaIsNotRestoredFromLaggingPeer(t *testing.T) {
+	for _, isLogEmpty := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLogEmpty=", isLogEmpty), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startSalvageCluster(t)
+				c.crash(3)
+				c.commitEntries(100, 1000)
+				time.Sleep(time.Second)
+				c.crash(2)
+				for isLogEmpty && c.hasLogEntries(1) {
+					// Each start begins a segment, and the preceding ones expire.
+					c.restartCleanly(1)
+					require.NoError(t, c.getHost(1).JoinGroup(9, protocol.NewReplicaID(1, 1)))
+					time.Sleep(segmentRetention + time.Minute)
+				}
+				c.damageFirstGroup(1)
+				c.restart(1)
+				c.restart(3)
+				time.Sleep(30 * time.Second)
+				require.Zero(t, c.findLeader(0))
+				require.False(t, c.isInitialized(1, 0))
+
+				c.restart(2)
+				c.commitEntries(3, 10)
+				c.requireConvergence(1, 2, 3)
+			})
+		})
+	}
+}
+
+func (c *testCluster) hasLogEntries(nodeID protocol.NodeID) (hasEntries bool) {
+	host := c.getHost(nodeID)
+	require.NoError(c.t, host.runInLoop(func() error {
+		g := host.getGroup(0)
+		hasEntries = g.log.GetLastIndex() > g.getTruncatedIndex()
+		return nil
+	}))
+	return hasEntries
+}
+
+func TestSalvageSurvivesCrashAtEveryWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSalvageCluster(t)
+		c.damageFirstGroup(1)
+		node := c.nodes[0]
+		images := make(chan *vfs.MemFS, 10_000)
+		var isCloning atomic.Bool
+		cloneBeforeWrite := func(operation errorfs.Op) error { //nolint:unparam // The hook type requires an error.
+			if (operation.Kind.ReadOrWrite() == errorfs.OpIsWrite) && isCloning.CompareAndSwap(false, true) {
+				images <- cloneAfterCrash(node.memory)
+				isCloning.Store(false)
+			}
+			return nil
+		}
+		node.onOperation.Store(&cloneBeforeWrite)
+		host, err := c.openHost(1)
+		require.NoError(t, err)
+		expectedIndex, err := ReadAppliedIndex(host.db, 2)
+		require.NoError(t, err)
+		require.NoError(t, host.Close())
+		node.onOperation.Store(nil)
+		close(images)
+		require.Greater(t, len(images), 20)
+		for node.memory = range images {
+			host, err := c.openHost(1)
+			require.NoError(t, err)
+			_, _, err = host.db.Get(host.getGroup(0).appliedStateKey)
+			require.ErrorIs(t, err, pebble.ErrNotFound)
+			require.NotNil(t, host.getGroup(0).damage)
+			require.Equal(t, expectedIndex, host.getGroup(2).appliedIndex.Load())
+			require.NoError(t, host.Close())
+		}
+	})
+}
