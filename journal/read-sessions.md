@@ -6,6 +6,8 @@ states the rule that brought this to 0.
 
 ## Where the state is
 
+Since v0.4.0, a reply [waits for a majority](bug-range-guard-lost-pairs.md) of the copies. This section describes the earlier design.
+
 | Option | Verdict |
 |---|---|
 | Serve the old version to the reader | A new process can look like the old one, so reads would be stale |
