@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -61,9 +62,8 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 	err = cmp.Or(convertInvalid(protocol.ValidateBucketName(name)), err)
 	if err == nil {
 		err = c.changeBuckets(ctx, protocol.Method_CREATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
-			requestID := c.NewWriteID()
 			request := &protocol.CreateBucketRequest{
-				Name: name, RequestId: requestID[:], KnownEpoch: view.Epoch(),
+				Name: name, RequestId: c.newBucketRequestID(ctx), KnownEpoch: view.Epoch(),
 				IsWriteOnce: options.IsWriteOnce, IsRangeGuardDisabled: options.IsRangeGuardDisabled,
 				RetentionMs: retentionMs, Versioning: protocol.Versioning(options.Versioning),
 			}
@@ -76,21 +76,21 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 	return wrapError("create bucket", name, "", err)
 }
 
+// newBucketRequestID returns an ID that only the retries of a creation share.
+func (c *Client) newBucketRequestID(ctx context.Context) []byte {
+	changeID := protocol.GetBucketChangeID(ctx)
+	if changeID != 0 {
+		return binary.BigEndian.AppendUint64(nil, changeID)
+	}
+	requestID := c.NewWriteID()
+	return requestID[:]
+}
+
 // UpdateBucket changes a bucket's settings. They reach the servers with the cluster map, normally within a second.
 // Once the call has succeeded, a new Retention or Versioning holds on every shard, and nothing more expires under the
 // earlier LifecycleRules. After an error, repeat it.
 func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpdate) error {
-	err := c.changeBuckets(ctx, protocol.Method_UPDATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
-		bucket, err := findBucket(view, name)
-		request := &protocol.UpdateBucketRequest{
-			BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), IsRangeGuardDisabled: update.IsRangeGuardDisabled,
-		}
-		if update.CORSRules != nil {
-			request.Cors = encodeCORSRules(*update.CORSRules)
-		}
-		return request, cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
-			checkBucketSettingSupport(view))
-	})
+	err := c.storeBucketUpdate(ctx, name, update)
 	if (err == nil) && ((update.Retention != nil) || (update.Versioning != nil) || (update.LifecycleRules != nil)) {
 		err = c.syncBucket(ctx, name)
 		if err != nil {
@@ -99,6 +99,60 @@ func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpd
 		}
 	}
 	return wrapError("update bucket", name, "", err)
+}
+
+// storeBucketUpdate repeats an update that the control group refuses because another one has overtaken it.
+func (c *Client) storeBucketUpdate(ctx context.Context, name string, update BucketUpdate) error {
+	ctx, cancel := c.limitStep(ctx)
+	defer cancel()
+	for retryIndex := 0; ; retryIndex++ {
+		knownEpoch, err := c.tryBucketUpdate(ctx, name, update)
+		if !errors.Is(err, ErrPreconditionFailed) {
+			return err
+		}
+		// An unanswered try may have been applied, and its repetition would undo the other update.
+		refusal, _ := errors.AsType[*remoteError](err)
+		if (refusal != nil) && refusal.hasUnansweredTry && (protocol.GetBucketChangeID(ctx) == 0) {
+			return err
+		}
+		view, refreshErr := c.refreshView(ctx)
+		if refreshErr != nil {
+			return refreshErr
+		}
+		if view.BucketByName(name).GetEpoch() <= knownEpoch {
+			return err
+		}
+		// If ctx ends, the next try reports that.
+		sleepBeforeRetry(ctx, retryIndex)
+	}
+}
+
+func (c *Client) tryBucketUpdate(ctx context.Context, name string, update BucketUpdate) (knownEpoch uint64, err error) {
+	err = c.changeBuckets(ctx, protocol.Method_UPDATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
+		bucket, err := findChangedBucket(ctx, view, name)
+		knownEpoch = view.Epoch()
+		request := &protocol.UpdateBucketRequest{
+			BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), IsRangeGuardDisabled: update.IsRangeGuardDisabled,
+			ChangeId: protocol.GetBucketChangeID(ctx),
+		}
+		if update.CORSRules != nil {
+			request.Cors = encodeCORSRules(*update.CORSRules)
+		}
+		return request, cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
+			checkBucketSettingSupport(view))
+	})
+	return knownEpoch, err
+}
+
+// findChangedBucket is findBucket, but prefers a bucket or tombstone that an earlier try of the change has reached.
+func findChangedBucket(ctx context.Context, view *clustermap.View, name string) (*protocol.Bucket, error) {
+	changeID := protocol.GetBucketChangeID(ctx)
+	for _, bucket := range view.Buckets() {
+		if (bucket.Name == name) && (bucket.FindChange(changeID) != nil) {
+			return bucket, nil
+		}
+	}
+	return findBucket(view, name)
 }
 
 // checkBucketSettingSupport fails if a server could ignore the setting.
@@ -113,8 +167,10 @@ func checkBucketSettingSupport(view *clustermap.View) error {
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	return wrapError("delete bucket", name, "",
 		c.changeBuckets(ctx, protocol.Method_DELETE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
-			bucket, err := findBucket(view, name)
-			return &protocol.DeleteBucketRequest{BucketId: bucket.GetId(), KnownEpoch: view.Epoch()}, err
+			bucket, err := findChangedBucket(ctx, view, name)
+			return &protocol.DeleteBucketRequest{
+				BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), ChangeId: protocol.GetBucketChangeID(ctx),
+			}, err
 		}))
 }
 

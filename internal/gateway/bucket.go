@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -9,6 +12,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -81,7 +85,7 @@ func (c *call) createBucket() error {
 				"the bucket name %q is an IP address, or has a dot next to a dot or a hyphen", c.bucket,
 			)
 		}
-		err = c.Client.CreateBucket(c.ctx, c.bucket, client.BucketOptions{})
+		err = c.Client.CreateBucket(c.newBucketChangeContext(), c.bucket, client.BucketOptions{})
 		if errors.Is(err, client.ErrBucketExists) {
 			// Either a concurrent call created it, or the name belongs to a deleted write-once bucket.
 			_, getErr := c.Client.GetBucket(c.ctx, c.bucket)
@@ -110,13 +114,23 @@ func (c *call) checkBucketConfiguration() error {
 	return c.readXML(&configuration, maxSmallXMLBytes)
 }
 
+// newBucketChangeContext makes every retry with the request's invocation ID the same change, on any gateway.
+func (c *call) newBucketChangeContext() context.Context {
+	key := c.deriveInvocationIdentity().IdempotencyKey
+	if key == "" {
+		return c.ctx
+	}
+	digest := sha256.Sum256([]byte(key))
+	return protocol.WithBucketChangeID(c.ctx, binary.BigEndian.Uint64(digest[:]))
+}
+
 // updateBucket changes a setting, and responds with status.
 func (c *call) updateBucket(update client.BucketUpdate, status int) error {
 	err := c.authorizeBucketChange()
 	if err != nil {
 		return err
 	}
-	err = c.Client.UpdateBucket(c.ctx, c.bucket, update)
+	err = c.Client.UpdateBucket(c.newBucketChangeContext(), c.bucket, update)
 	if err != nil {
 		return err
 	}
@@ -129,7 +143,7 @@ func (c *call) deleteBucket() error {
 	if err != nil {
 		return err
 	}
-	err = c.Client.DeleteBucket(c.ctx, c.bucket)
+	err = c.Client.DeleteBucket(c.newBucketChangeContext(), c.bucket)
 	if err != nil {
 		return err
 	}

@@ -24,10 +24,14 @@ type copyResult struct {
 	checksumElements
 }
 
-// copySource is a parsed x-amz-copy-source header.
+// copySource is a parsed x-amz-copy-source header, and what the request implies about it.
 type copySource struct {
 	bucket, key string
 	versionID   client.VersionID
+	// isCopiedWhole is set for a part whose upload has wholeCopyKey.
+	isCopiedWhole bool
+	// currentVersion is the result of findCurrentOwnVersion.
+	currentVersion uint64
 }
 
 // parseCopySource fails unless the caller may read the source.
@@ -50,7 +54,8 @@ func (c *call) parseCopySource() (copySource, error) {
 	if err != nil {
 		return copySource{}, err
 	}
-	return copySource{bucket, key, versionID}, c.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
+	source := copySource{bucket: bucket, key: key, versionID: versionID}
+	return source, c.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
 }
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.
@@ -132,6 +137,11 @@ func (c *call) storeCopy(
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
+	selected.currentVersion, err = c.findCurrentOwnVersion(selected)
+	if err != nil {
+		return client.ObjectInfo{}, err
+	}
+	options.IfVersion = cmp.Or(options.IfVersion, selected.currentVersion)
 	reader, err := c.openCopySource(selected, nil)
 	if err != nil {
 		return client.ObjectInfo{}, err
@@ -203,11 +213,16 @@ func (c *call) copyPart() error {
 			)
 		}
 	}
-	partNumber, declared, err := c.preparePart()
+	prepared, err := c.preparePart()
 	if err != nil {
 		return err
 	}
 	selected, err := c.parseCopySource()
+	if err != nil {
+		return err
+	}
+	selected.isCopiedWhole = prepared.isWholeCopy
+	selected.currentVersion, err = c.findCurrentOwnVersion(selected)
 	if err != nil {
 		return err
 	}
@@ -222,13 +237,13 @@ func (c *call) copyPart() error {
 			"x-amz-copy-source-range exceeds the source, which has %d bytes", reader.Info().Size,
 		)
 	}
-	body, err := c.newContent(reader, length, copyLimit, declared)
+	body, err := c.newContent(reader, length, copyLimit, prepared.declared)
 	if err != nil {
 		return err
 	}
 	defer body.close()
 	source := c.encodePartSource(reader.Info(), selected, requested)
-	part, err := c.storeCopiedPart(partNumber, body, source)
+	part, err := c.storeCopiedPart(prepared.number, body, source)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,9 @@ const (
 	partSourceKey = "cpstore-source"
 	// partSourceFormat starts with its format version. Gateways before v0.4.0 neither write nor read its last field.
 	partSourceFormat = "1 %x %x %x %t %x"
+	// wholeCopyKey is an entry of an upload's system metadata. It marks an upload that was created with the headers
+	// of a HEAD response, as s3cmd does to copy a whole object.
+	wholeCopyKey = "cpstore-copy"
 )
 
 // partSource identifies the object that a part was copied from.
@@ -41,6 +44,8 @@ const (
 	startsAtZeroFlag
 	// needsSuccessorFlag marks a range that ends before the source does, from a client that copies whole objects.
 	needsSuccessorFlag
+	// currentOwnVersionFlag marks a numbered version that was the current one of the upload's own key.
+	currentOwnVersionFlag
 )
 
 func hashObjectName(bucket, key string) uint64 { return xxh3.HashString(bucket + "/" + key) }
@@ -48,6 +53,22 @@ func hashObjectName(bucket, key string) uint64 { return xxh3.HashString(bucket +
 // namesVersion reports whether a copy selects a version that need not be current, so that it may restore old content.
 func (c *call) namesVersion(selected copySource) bool {
 	return hasFixedContent(selected.versionID) || ((selected.versionID != 0) && c.isVersioned(selected.bucket))
+}
+
+// findCurrentOwnVersion returns the current version of the request's own key, if selected names it by a numbered ID.
+// Otherwise it returns 0. Such a copy restores nothing: mc names the version that its HEAD has returned.
+func (c *call) findCurrentOwnVersion(selected copySource) (uint64, error) {
+	if (selected.bucket != c.bucket) || (selected.key != c.key) || !hasFixedContent(selected.versionID) {
+		return 0, nil
+	}
+	current, err := c.Client.Stat(c.ctx, c.bucket, c.key)
+	switch {
+	case (err != nil) && !errors.Is(err, client.ErrNotFound):
+		return 0, err
+	case current.VersionID != selected.versionID:
+		return 0, nil
+	}
+	return current.Version, nil
 }
 
 // pinNullSource extends the condition of a copy from the null version of the request's own key, which was read at
@@ -74,11 +95,15 @@ func (c *call) pinNullSource(condition client.Condition, sourceVersion uint64) (
 // from an earlier size than that of their last HEAD, so the range guard does not notice an overwrite in between.
 func (c *call) copiesWholeObject(selected copySource) bool {
 	userAgent := c.request.UserAgent()
+	if strings.HasPrefix(userAgent, "s3fs/") {
+		// s3fs-fuse copies from another key only to rename it.
+		return (selected.bucket != c.bucket) || (selected.key != c.key)
+	}
 	if findProduct(userAgent, "aiobotocore/") != "" {
 		// s3fs has no product of its own. Another program on aiobotocore can pin the source to copy a prefix of it.
 		return !hasFixedContent(selected.versionID) && !c.hasETagCondition(copySourceHeader+"-If-Match")
 	}
-	return strings.HasPrefix(userAgent, "rclone/") || (findS3Subcommand(userAgent) != "")
+	return selected.isCopiedWhole || strings.HasPrefix(userAgent, "rclone/") || (findS3Subcommand(userAgent) != "")
 }
 
 // encodePartSource describes a copy of the requested range of source. requested may be nil.
@@ -91,6 +116,9 @@ func (c *call) encodePartSource(source client.ObjectInfo, selected copySource, r
 	if c.namesVersion(selected) {
 		flags |= namesVersionFlag
 	}
+	if selected.currentVersion != 0 {
+		flags |= currentOwnVersionFlag
+	}
 	isRange := requested != nil
 	if isRange && (requested.Offset == 0) {
 		flags |= startsAtZeroFlag
@@ -99,7 +127,8 @@ func (c *call) encodePartSource(source client.ObjectInfo, selected copySource, r
 		flags |= needsSuccessorFlag
 	}
 	contentHash := binary.BigEndian.Uint64(source.Checksum[:])
-	return fmt.Sprintf(partSourceFormat, nameHash, source.Version, contentHash, isRange, flags)
+	version := cmp.Or(selected.currentVersion, source.Version)
+	return fmt.Sprintf(partSourceFormat, nameHash, version, contentHash, isRange, flags)
 }
 
 // copiedPart is a part that UploadPartCopy has stored.
@@ -140,6 +169,8 @@ func (c *call) checkCopiedParts(parts []client.PartInfo, condition client.Condit
 	var ownVersion, nullVersion uint64
 	for _, part := range copiedParts {
 		switch {
+		case (part.flags & currentOwnVersionFlag) != 0:
+			ownVersion = max(ownVersion, part.version)
 		case part.nameHash != ownNameHash:
 		case (part.flags & namesVersionFlag) == 0:
 			ownVersion = max(ownVersion, part.version)

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -158,5 +159,47 @@ func TestChecksumTypeIgnoresCase(t *testing.T) {
 		upload := f.stageUpload("/runs/key", parts, "X-Amz-Checksum-Algorithm: CRC32", typeHeader)
 		response := f.send("POST "+upload, formatCompletion(parts...), typeHeader).requireOK()
 		require.Equal(f, []string{"FULL_OBJECT"}, response.findElements("ChecksumType"))
+	})
+}
+
+func TestMultipartCopyOfS3cmdAndS3fsFuseCoversItsSource(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		content := []byte("the longer version")
+		version := f.put("/runs/source", content).getVersion()
+		for userAgent, headers := range map[string][]string{
+			"unknown": {"X-Cpstore-Version: " + version}, "s3fs/1.90 (commit hash unknown; GnuTLS(gcrypt))": nil,
+		} {
+			tool := f.withUserAgent(userAgent)
+			upload := tool.createUpload("/runs/copy", headers...)
+			tool.copyPart(upload, 1, 0, 10).requireOK()
+			tool.send("POST "+upload, formatCompletion(content[:10])).requireError(http.StatusBadRequest, "InvalidPart")
+
+			tool.copyPart(upload, 1, 0, len(content)).requireOK()
+			tool.send("POST "+upload, formatCompletion(content)).requireOK()
+			f.requireContent("/runs/copy", content)
+		}
+	})
+}
+
+func TestSelfCopyOfCurrentVersionKeepsConcurrentPut(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.delayStorage(20 * time.Millisecond)
+		f.setVersioning("Enabled").requireOK()
+		old := make([]byte, 64<<10)
+		source := sourceHeader + "?versionId=" + f.put("/runs/source", old).getVersionID()
+		upload := f.createUpload("/runs/source")
+		f.put(upload+"&partNumber=1", nil, source)
+
+		result := make(chan reply)
+		go func() { result <- f.send("PUT /runs/source", nil, source, "X-Amz-Metadata-Directive: REPLACE") }()
+		time.Sleep(10 * time.Millisecond)
+		f.put("/runs/source", []byte("new"))
+		(<-result).requireStatus(http.StatusPreconditionFailed)
+		f.send("POST "+upload, formatCompletion(old)).requireStatus(http.StatusPreconditionFailed)
+		f.requireContent("/runs/source", []byte("new"))
+
+		// The version is noncurrent now, so this is a restoration.
+		f.put("/runs/source", nil, source)
+		f.requireContent("/runs/source", old)
 	})
 }

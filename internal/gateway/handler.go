@@ -212,9 +212,19 @@ func (c *call) serve() error {
 	}
 	c.ctx = admission.WithKeyID(c.ctx, c.authorization.AccessKey)
 	c.ctx = protocol.WithCaller(c.ctx, c.newCaller())
+	var unansweredWrites *routing.UnansweredWrites
+	c.ctx, unansweredWrites = routing.WithProposalDeadlines(c.ctx)
 	c.prepareTransfer()
 	mayIssueWrongIDs := c.mayIssueWrongIDs()
 	err = c.runOperation()
+	if (err != nil) && (convertError(err).Code.Status >= http.StatusInternalServerError) {
+		// A write that failed must not replace one that starts after the response.
+		waitErr := unansweredWrites.WaitForDeadlines(c.ctx)
+		if waitErr != nil {
+			// A client that has closed only its own half of the connection would read the response.
+			_ = getConnection(c.request).Close()
+		}
+	}
 	// These are the shard's final refusals of an ID that is too far ahead, and of an upload ID that is too old.
 	if mayIssueWrongIDs && (errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrUploadNotFound)) {
 		return c.newClockError()

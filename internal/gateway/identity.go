@@ -33,11 +33,16 @@ func (c *call) parseIdentity() (client.Identity, error) {
 		}
 		return client.Identity{WriteID: writeID}, nil
 	}
+	return c.deriveInvocationIdentity(), nil
+}
+
+// deriveInvocationIdentity returns zero unless the request has an invocation ID that no other call shares.
+func (c *call) deriveInvocationIdentity() client.Identity {
 	invocationID := c.request.Header.Get(invocationIDHeader)
 	if invocationID != "" && hasUniqueInvocationIDs(c.request.UserAgent()) {
-		return c.deriveIdentity(c.authorization.AccessKey, invocationID), nil
+		return c.deriveIdentity(c.authorization.AccessKey, invocationID)
 	}
-	return client.Identity{}, nil
+	return client.Identity{}
 }
 
 // deriveIdentity must give the same key in every release, since a retry may reach an upgraded gateway.

@@ -34,6 +34,9 @@ func (c *call) createUpload() error {
 		c.setHeader(checksumAlgorithmKey, declared.algorithm.Name)
 		c.setHeader(checksumTypeKey, checksumType)
 	}
+	if repeatsResponse(c.request.Header) {
+		attributes.SystemMetadata[wholeCopyKey] = "1"
+	}
 	upload, err := c.Client.CreateUpload(c.ctx, c.bucket, c.key, attributes)
 	if err != nil {
 		return err
@@ -76,28 +79,37 @@ func (c *call) parsePartNumber() (int, error) {
 	return partNumber, nil
 }
 
-// preparePart returns the part's number and checksum. If the upload has an algorithm, every part uses it.
-func (c *call) preparePart() (int, checksum, error) {
+// preparedPart is a part whose upload is open.
+type preparedPart struct {
+	number int
+	// declared has the upload's algorithm, if that has one.
+	declared checksum
+	// isWholeCopy is set if the upload has wholeCopyKey.
+	isWholeCopy bool
+}
+
+func (c *call) preparePart() (preparedPart, error) {
 	partNumber, numberErr := c.parsePartNumber()
 	declared, checksumErr := c.parseChecksum()
 	err := cmp.Or(numberErr, checksumErr)
 	if err != nil {
-		return 0, declared, err
+		return preparedPart{}, err
 	}
 	upload, err := c.Client.GetUpload(c.ctx, c.bucket, c.key, c.getUploadID())
 	if err != nil {
-		return 0, declared, err
+		return preparedPart{}, err
 	}
 	algorithm := digest.FindAlgorithm(upload.SystemMetadata[checksumAlgorithmKey])
 	if algorithm != nil {
 		if declared.algorithm != nil && declared.algorithm != algorithm {
-			return 0, declared, apierror.InvalidRequest.Errorf(
+			return preparedPart{}, apierror.InvalidRequest.Errorf(
 				"the part's checksum algorithm is %s, but the upload's is %s", declared.algorithm.Name, algorithm.Name,
 			)
 		}
 		declared.algorithm = algorithm
 	}
-	return partNumber, declared, nil
+	isWholeCopy := upload.SystemMetadata[wholeCopyKey] != ""
+	return preparedPart{number: partNumber, declared: declared, isWholeCopy: isWholeCopy}, nil
 }
 
 func (c *call) uploadPart() error {
@@ -105,16 +117,16 @@ func (c *call) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	partNumber, declared, err := c.preparePart()
+	prepared, err := c.preparePart()
 	if err != nil {
 		return err
 	}
-	body, err := c.openBody(declared, sizeLimit{maxPartBytes, apierror.EntityTooLarge})
+	body, err := c.openBody(prepared.declared, sizeLimit{maxPartBytes, apierror.EntityTooLarge})
 	if err != nil {
 		return err
 	}
 	defer body.close()
-	part, err := c.storePart(partNumber, body, map[string]string{})
+	part, err := c.storePart(prepared.number, body, map[string]string{})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
@@ -49,9 +50,9 @@ func (c *call) completeUpload() error {
 		return err
 	}
 	fingerprint := request.computeFingerprint()
+	var otherIdentity client.Identity
 	if identity.WriteID.IsZero() {
-		// Every repetition of the request is the same write, whichever SDK call it belongs to.
-		identity = c.deriveIdentity(c.getUploadID(), fingerprint)
+		identity, otherIdentity = c.deriveCompletionIdentities(fingerprint)
 	}
 	write := repeatableWrite{
 		identity:       identity,
@@ -68,7 +69,7 @@ func (c *call) completeUpload() error {
 		info, err = c.commitUpload(request, write)
 	}
 	if err != nil {
-		info, err = c.findFirstResult(write, err)
+		info, err = c.findFirstCompletion(write, otherIdentity, err)
 	}
 	if errors.Is(err, client.ErrInvalidPart) {
 		return apierror.SlowDown.Errorf("a part was replaced during each of %d tries to commit", maxCompletionTries)
@@ -87,6 +88,34 @@ func (c *call) completeUpload() error {
 		checksumElements
 	}{Location: c.getObjectURL(), Bucket: c.bucket, Key: exactText(c.key), ETag: quoteETag(request.computeETag()),
 		checksumElements: newChecksumElements(info.SystemMetadata)})
+}
+
+// deriveCompletionIdentities makes every repetition of the request the same write, whichever SDK call it belongs to.
+// Callers that may not overwrite the key have an identity of their own, since their refusal is recorded.
+// other is that of the other kind of caller. At most one of the two commits, because that closes the upload.
+func (c *call) deriveCompletionIdentities(fingerprint string) (own, other client.Identity) {
+	writer := c.deriveIdentity(c.getUploadID(), fingerprint)
+	creator := c.deriveIdentity(c.getUploadID(), fingerprint, "create")
+	if c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(c.key)) != nil {
+		return creator, writer
+	}
+	return writer, creator
+}
+
+// findFirstCompletion is findFirstResult, but also finds a commit under otherIdentity, which may be zero.
+func (c *call) findFirstCompletion(
+	write repeatableWrite, otherIdentity client.Identity, tryErr error,
+) (client.ObjectInfo, error) {
+	if errors.Is(tryErr, client.ErrUploadNotFound) && (otherIdentity != client.Identity{}) {
+		outcome, err := c.Client.GetOutcome(c.ctx, c.bucket, c.key, otherIdentity)
+		if err != nil {
+			return client.ObjectInfo{}, err
+		}
+		if outcome.Kind == client.OutcomeCommitted {
+			write.identity = otherIdentity
+		}
+	}
+	return c.findFirstResult(write, tryErr)
 }
 
 func (c *call) getObjectURL() string {
@@ -182,6 +211,7 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 	}
 	systemMetadata := map[string]string{}
 	maps.Copy(systemMetadata, upload.SystemMetadata)
+	delete(systemMetadata, wholeCopyKey)
 	err = request.addChecksum(systemMetadata, parts)
 	if err != nil {
 		return client.ObjectInfo{}, err

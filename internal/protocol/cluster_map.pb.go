@@ -1458,7 +1458,7 @@ func (x *Bucket) GetRecentChanges() []*BucketChange {
 type BucketChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	// As in the first DeleteBucketRequest with this ID. 0 for an update.
+	// As in the first request with this ID that was accepted.
 	KnownEpoch    uint64 `protobuf:"varint,2,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -177,6 +177,7 @@ func ConvertError(err error) *protocol.Error {
 		result.Route = cause.Route
 		result.IsClusterUnformed = cause.IsClusterUnformed
 		result.IsGenesisMismatch = cause.IsGenesisMismatch
+		result.ClockReading = cause.ClockReading
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		result.Code = protocol.Code_OUTCOME_UNKNOWN
 	}

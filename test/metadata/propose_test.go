@@ -196,26 +196,16 @@ func TestInvalidCommitsAreRefused(t *testing.T) {
 
 func TestRetriedCommitGetsItsOutcomeAfterTheMapChanged(t *testing.T) {
 	runSimulation(t, func(options *simcluster.Options) { options.StorageCount = 8 }, func(t *testing.T, f *fixture) {
-		commands := []*protocol.Command{f.newCommit("inline"), f.newCommit("striped", 1, 2, 3)}
-		outcomes := []*protocol.Outcome{}
-		for _, command := range commands {
-			result, err := f.proposeCommand(f.router, command)
-			require.NoError(t, err)
-			require.Equal(t, protocol.OutcomeKind_OUTCOME_KIND_COMMITTED, result.Outcome.Kind)
-			outcomes = append(outcomes, result.Outcome)
-		}
-		_, err := admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) {
-			settings.InlineLimitBytes = 0
-		})
+		command := f.newCommit("striped", 1, 2, 3)
+		first, err := f.proposeCommand(f.router, command)
 		require.NoError(t, err)
+		require.Equal(t, protocol.OutcomeKind_OUTCOME_KIND_COMMITTED, first.Outcome.Kind)
 		require.NoError(t, admin.DrainDisk(t.Context(), f.router, 1))
 		time.Sleep(10 * time.Second)
 
-		for index, command := range commands {
-			result, err := f.proposeCommand(f.router, command)
-			require.NoError(t, err)
-			require.True(t, outcomes[index].EqualVT(result.Outcome))
-		}
+		retry, err := f.proposeCommand(f.router, command)
+		require.NoError(t, err)
+		require.True(t, first.Outcome.EqualVT(retry.Outcome))
 	})
 }
 

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	minElectedBackoff  = 2 * time.Millisecond
-	minStaleMapBackoff = 5 * time.Millisecond
-	minOverloadBackoff = 20 * time.Millisecond
+	minClockReadingBackoff = time.Millisecond
+	minElectedBackoff      = 2 * time.Millisecond
+	minStaleMapBackoff     = 5 * time.Millisecond
+	minOverloadBackoff     = 20 * time.Millisecond
 	// staleMapTryCount refusals suggest that the server is cut off, so the leader is looked up again.
 	staleMapTryCount = 3
 )
@@ -27,15 +28,29 @@ const (
 // STALE_MAP is retried too, unless the request (or its Command) names a bucket that the map shows as
 // deleted, which gives BUCKET_NOT_FOUND. A refusal speaks for the last try only: see MayHaveTakenEffect.
 func (r *Router) CallGroup(ctx context.Context, groupID protocol.GroupID, request rpc.Request) error {
+	request.Deadline, _ = ctx.Deadline()
+	writes := findUnansweredWrites(ctx, request)
+	if writes == nil {
+		return r.callLeader(ctx, groupID, request)
+	}
+	request.Message.(*protocol.ProposeRequest).Deadline = &protocol.ClockReading{}
+	err := r.callLeader(ctx, groupID, request)
+	if (err != nil) && MayHaveTakenEffect(err) {
+		writes.addDeadline(request.Deadline)
+	}
+	return err
+}
+
+func (r *Router) callLeader(ctx context.Context, groupID protocol.GroupID, request rpc.Request) error {
 	cache, err := r.getLeaderCache(ctx, groupID)
 	if err != nil {
 		return err
 	}
-	request.Deadline, _ = ctx.Deadline()
 	tries := newTrySet(r.pool)
 	leaderChanged := cache.watch()
 	address := r.getUsableLeader(cache)
 	if address != "" && ctx.Err() == nil {
+		r.setProposalDeadline(address, request)
 		first := try{address: address, pending: r.pool.StartWithEvents(address, request, tries.events)}
 		select {
 		case <-tries.events:
@@ -105,6 +120,7 @@ func (c *groupCall) run(ctx context.Context) error {
 		address, delay := c.chooseAddress()
 		if address != "" {
 			c.handoverTime = time.Time{}
+			c.router.setProposalDeadline(address, c.request)
 			c.tries.start(address, c.request)
 			continue
 		}
@@ -198,6 +214,11 @@ func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
 		c.mayHaveTakenEffect = true
 		c.cache.forget(address)
 	case protocol.Code_UNAVAILABLE:
+		hasReading := c.router.monotonicClocks.recordReading(address, err)
+		if hasReading {
+			delay = c.computeBackoff(minClockReadingBackoff)
+			break
+		}
 		c.cache.forget(address)
 	case protocol.Code_OVERLOADED:
 		delay = c.computeBackoff(minOverloadBackoff)

@@ -55,6 +55,8 @@ type Router struct {
 	// firstMapCalls holds the requests for the first map, which belong to no operation.
 	firstMapCalls tracing.CallLog
 	retryCount    atomic.Int64
+	// monotonicClocks serves proposal deadlines.
+	monotonicClocks *monotonicClocks
 
 	ctx           context.Context
 	cancel        context.CancelFunc
@@ -82,12 +84,13 @@ func New(options Options) *Router {
 		options.WallClock = time.Now
 	}
 	r := &Router{
-		options:       options,
-		urgentRefresh: make(chan struct{}, 1),
-		lazyRefresh:   make(chan struct{}, 1),
-		subscribers:   map[chan struct{}]bool{},
-		stateChanged:  make(chan struct{}),
-		nextRound:     newRefreshRound(),
+		monotonicClocks: newMonotonicClocks(),
+		options:         options,
+		urgentRefresh:   make(chan struct{}, 1),
+		lazyRefresh:     make(chan struct{}, 1),
+		subscribers:     map[chan struct{}]bool{},
+		stateChanged:    make(chan struct{}),
+		nextRound:       newRefreshRound(),
 	}
 	r.pool = rpc.NewPool(rpc.PoolOptions{
 		ClusterID: options.ClusterID, Credential: options.Credential, TLS: options.TLS, Network: options.Network,

@@ -165,6 +165,7 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 		bucket.Id = latest.Id
 		bucket.SealGeneration = latest.SealGeneration + 1
 		bucket.DeletionEpoch = latest.GetLastDeletionEpoch()
+		bucket.RecentChanges = findBucket(d.Buckets, latest.Id).GetRecentChanges()
 	}
 	retention := &protocol.UpdateBucketRequest{RetentionMs: &request.RetentionMs, Versioning: &request.Versioning}
 	err = d.changeRetentionPolicy(bucket, retention)
@@ -179,7 +180,21 @@ func (d *draft) canReuseID(tombstone *protocol.Bucket) bool {
 	return (tombstone != nil) && !tombstone.IsIdRetired
 }
 
+// updateBucket applies request, unless it is a retry. It also records one that changes no setting.
 func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
+	if findBucket(d.Buckets, request.BucketId).FindChange(request.ChangeId) != nil {
+		return nil
+	}
+	err := d.changeBucketSettings(request)
+	if err != nil {
+		return err
+	}
+	updated := findBucket(d.Buckets, request.BucketId)
+	d.recordBucketChange(updated, request.ChangeId, d.limitKnownEpoch(request.KnownEpoch))
+	return nil
+}
+
+func (d *draft) changeBucketSettings(request *protocol.UpdateBucketRequest) error {
 	err := request.Cors.Validate()
 	if err != nil {
 		return err

@@ -87,8 +87,7 @@ func (s *Service) deleteBucket(
 	var generation, knownEpoch uint64
 	audited := s.newAuditedChange(call, protocol.Method_DELETE_BUCKET, request)
 	epoch, err := s.commit(ctx, &change{audited: audited, apply: func(d *draft) (err error) {
-		knownEpoch = d.limitKnownEpoch(request.KnownEpoch)
-		generation, err = d.beginDeletion(request.BucketId, knownEpoch)
+		generation, knownEpoch, err = d.beginRequestedDeletion(request)
 		return err
 	}})
 	if err != nil {

@@ -2,6 +2,8 @@ package multiraft
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -22,11 +24,14 @@ const maxLeaderApplyBacklog = 1 << 13
 var errApplyBacklog = protocol.Errorf(protocol.Code_OVERLOADED,
 	"more than %d committed entries of the group wait to be applied", maxLeaderApplyBacklog)
 
+var errDeadlinePassed = protocol.Errorf(protocol.Code_OVERLOADED, "the proposal's deadline passed while it was queued")
+
 type proposal struct {
 	group       *group
 	data        []byte
 	done        func(result any, err error)
 	tick        int64
+	deadline    time.Time
 	index, term uint64 // set once the proposal is in the log
 }
 
@@ -35,6 +40,14 @@ type proposal struct {
 // and must not block. It receives the result of StateMachine.Apply, or a
 // *protocol.Error; only after OUTCOME_UNKNOWN can the entry still be applied.
 func (h *Host) Propose(groupID protocol.GroupID, data []byte, done func(result any, err error)) {
+	h.ProposeBefore(groupID, data, time.Time{}, done)
+}
+
+// ProposeBefore is Propose with a deadline, which may be zero. If the entry is ever applied,
+// it precedes every entry that is proposed after the deadline and is applied.
+func (h *Host) ProposeBefore(
+	groupID protocol.GroupID, data []byte, deadline time.Time, done func(result any, err error),
+) {
 	if len(data) == 0 || len(data) > MaxProposalBytes {
 		done(
 			nil,
@@ -44,7 +57,9 @@ func (h *Host) Propose(groupID protocol.GroupID, data []byte, done func(result a
 		)
 		return
 	}
-	p := proposal{group: h.getElectedGroup(groupID), data: data, done: done, tick: h.tickCount.Load()}
+	p := proposal{
+		group: h.getElectedGroup(groupID), data: data, done: done, tick: h.tickCount.Load(), deadline: deadline,
+	}
 	count := h.pendingProposalCount.Add(1)
 	totalBytes := h.pendingProposalBytes.Add(int64(len(data)))
 	if (count > maxPendingProposalCount) || (totalBytes > maxPendingProposalBytes) {
@@ -98,6 +113,7 @@ func (h *Host) completeProposal(p proposal, result any, err error) {
 // proposeQueued gives all of g's queued proposals to Raft in one message, and
 // reports whether it accepted any. They are the last entries of the next Ready.
 func (l *eventLoop) proposeQueued(g *group) bool {
+	l.rejectLateProposals(g)
 	if len(g.queuedProposals) == 0 {
 		return false
 	}
@@ -127,6 +143,17 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 	}
 	g.queuedProposals = nil
 	return false
+}
+
+// rejectLateProposals runs on the goroutine that orders the log, so no later proposal can overtake one that passes.
+func (l *eventLoop) rejectLateProposals(g *group) {
+	g.queuedProposals = slices.DeleteFunc(g.queuedProposals, func(p proposal) bool {
+		isLate := !p.deadline.IsZero() && (time.Until(p.deadline) <= 0)
+		if isLate {
+			l.host.completeProposal(p, nil, errDeadlinePassed)
+		}
+		return isLate
+	})
 }
 
 // recordProposals notes the indexes that the accepted proposals received.

@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
@@ -10,6 +12,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// keyDigestSize is the number of bytes of the object key's SHA-256 that end an outcome's row key from Revision3 on.
+// Keys with an equal scope can be constructed.
+const keyDigestSize = 16
+
 // writeRecord locates the outcome row of one write ID.
 type writeRecord struct {
 	id           []byte
@@ -17,19 +23,43 @@ type writeRecord struct {
 	issuedUnixMs int64
 	// isV7 means that the row's key begins with its issue time. Other rows need an expiry row.
 	isV7 bool
+	// keyWithoutDigest is the key of a row from before Revision3. It is nil if key has that form.
+	keyWithoutDigest rowKey
 }
 
-func (p keyspace) locateWrite(bucketID protocol.BucketID, key string, write *protocol.Write) writeRecord {
+func (t *transaction) locateWrite(bucketID protocol.BucketID, key string, write *protocol.Write) writeRecord {
+	return t.locateWriteAtRevision(bucketID, key, write, t.getRevision())
+}
+
+func (p keyspace) locateWriteAtRevision(
+	bucketID protocol.BucketID, key string, write *protocol.Write, revision uint32,
+) writeRecord {
 	issuedUnixMs, isV7 := protocol.ParseUUIDv7Time(write.Id)
 	table := tableOutcomesV7
 	if !isV7 {
 		table = tableOutcomesV8
 		issuedUnixMs = write.IssuedUnixMs
 	}
-	return writeRecord{
+	record := writeRecord{
 		id: write.Id, key: p.makeKey(table).addBytes(write.Id).addScope(bucketID, key), issuedUnixMs: issuedUnixMs,
 		isV7: isV7,
 	}
+	if revision >= protocol.Revision3 {
+		digest := sha256.Sum256([]byte(key))
+		record.keyWithoutDigest = slices.Clip(record.key)
+		record.key = record.key.addBytes(digest[:keyDigestSize])
+	}
+	return record
+}
+
+// readOutcome fills recorded and returns the key of its row, or returns nil.
+func (r *reader) readOutcome(write writeRecord, recorded *row.Outcome) rowKey {
+	for _, key := range []rowKey{write.key, write.keyWithoutDigest} {
+		if (key != nil) && r.getRow(key, recorded) {
+			return key
+		}
+	}
+	return nil
 }
 
 // computeFingerprint identifies what a write does, apart from where its bytes are. object is nil for a delete.
@@ -67,7 +97,8 @@ func (t *transaction) findOutcome(write writeRecord) (*row.Outcome, *protocol.Er
 		return nil, futureError
 	}
 	recorded := &row.Outcome{}
-	if !t.getRow(write.key, recorded) {
+	write.key = t.readOutcome(write, recorded)
+	if write.key == nil {
 		return nil, futureError
 	}
 	if !write.isV7 && write.issuedUnixMs > recorded.IssuedUnixMs && futureError == nil {
@@ -161,9 +192,9 @@ func (s *Shard) GetOutcome(db *pebble.DB, request *protocol.GetOutcomeRequest) (
 		return nil, err
 	}
 	return runQuery(s, db, func(r *reader) (*protocol.Outcome, error) {
-		write := r.locateWrite(request.BucketId, request.Key, request.Write)
+		write := r.locateWriteAtRevision(request.BucketId, request.Key, request.Write, protocol.LatestRevision)
 		recorded := &row.Outcome{Outcome: &protocol.Outcome{}}
-		if r.getRow(write.key, recorded) {
+		if r.readOutcome(write, recorded) != nil {
 			return recorded.Outcome, nil
 		}
 		if write.issuedUnixMs < s.GetStats().HorizonUnixMs {

@@ -1,0 +1,136 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// The timeout of an RPC counts from its arrival, so a delayed write could enter the log at any later time.
+// A proposal deadline is a time on the server's monotonic clock instead. The sender computes it from a reading
+// that it has received, so any delay of a message only makes it earlier.
+
+const (
+	// maxClockDriftPercent is the most by which a server's monotonic clock may run slower than the sender's.
+	maxClockDriftPercent = 1
+	// maxClockReadingAge bounds the allowance for drift, and how long a suspension of the server's clock matters.
+	maxClockReadingAge = time.Minute
+)
+
+// monotonicClocks holds the clock of this process, and the latest readings of the servers' clocks.
+type monotonicClocks struct {
+	id        uint64
+	startTime time.Time
+	// readings maps an address to a receivedReading.
+	readings sync.Map
+}
+
+type receivedReading struct {
+	*protocol.ClockReading
+	receiveTime time.Time
+}
+
+func newMonotonicClocks() *monotonicClocks {
+	// No clock has ID 0, which is that of an empty reading.
+	return &monotonicClocks{id: rand.Uint64() | 1, startTime: time.Now()}
+}
+
+// computeDeadline returns a reading that the clock of the server at address reaches no later than deadline.
+// It is empty without a recent reading, which makes the server send one.
+func (m *monotonicClocks) computeDeadline(address string, deadline time.Time) *protocol.ClockReading {
+	value, _ := m.readings.Load(address)
+	reading, isKnown := value.(receivedReading)
+	if !isKnown || (time.Since(reading.receiveTime) > maxClockReadingAge) {
+		return &protocol.ClockReading{}
+	}
+	intervalMs := deadline.Sub(reading.receiveTime).Milliseconds() * (100 - maxClockDriftPercent) / 100
+	return &protocol.ClockReading{ClockId: reading.ClockId, ElapsedMs: reading.ElapsedMs + intervalMs}
+}
+
+// recordReading reports whether err is the refusal of a proposal deadline.
+func (m *monotonicClocks) recordReading(address string, err error) bool {
+	refusal, _ := errors.AsType[*protocol.Error](err)
+	reading := refusal.GetClockReading()
+	if reading != nil {
+		m.readings.Store(address, receivedReading{ClockReading: reading, receiveTime: time.Now()})
+	}
+	return reading != nil
+}
+
+// DecodeProposalDeadline converts the ProposeRequest.Deadline of a request to this process. For nil it returns
+// the zero time. The error implies no effect.
+func (r *Router) DecodeProposalDeadline(encoded *protocol.ClockReading) (time.Time, error) {
+	if encoded == nil {
+		return time.Time{}, nil
+	}
+	clocks := r.monotonicClocks
+	elapsedMs := time.Since(clocks.startTime).Milliseconds()
+	if (encoded.ClockId != clocks.id) || (encoded.ElapsedMs <= elapsedMs) {
+		refusal := protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"the request's deadline has passed or is on another clock")
+		refusal.ClockReading = &protocol.ClockReading{ClockId: clocks.id, ElapsedMs: elapsedMs}
+		return time.Time{}, refusal
+	}
+	return clocks.startTime.Add(time.Duration(encoded.ElapsedMs) * time.Millisecond), nil
+}
+
+// UnansweredWrites tracks the writes of a context that may still be in transit.
+type UnansweredWrites struct {
+	mutex        sync.Mutex
+	lastDeadline time.Time
+}
+
+type unansweredWritesKey struct{}
+
+// WithProposalDeadlines makes each write of the returned context enter a log by the deadline of its CallGroup, or
+// never. That costs one more round trip per server and maxClockReadingAge. Servers before v0.4.0 ignore it.
+func WithProposalDeadlines(ctx context.Context) (context.Context, *UnansweredWrites) {
+	writes := &UnansweredWrites{}
+	return context.WithValue(ctx, unansweredWritesKey{}, writes), writes
+}
+
+// WaitForDeadlines returns once no write of an ended CallGroup can enter a log any more, or ctx has ended.
+func (w *UnansweredWrites) WaitForDeadlines(ctx context.Context) error {
+	w.mutex.Lock()
+	remaining := time.Until(w.lastDeadline)
+	w.mutex.Unlock()
+	if remaining <= 0 {
+		return nil
+	}
+	return async.Sleep(ctx, remaining)
+}
+
+func (w *UnansweredWrites) addDeadline(deadline time.Time) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if deadline.After(w.lastDeadline) {
+		w.lastDeadline = deadline
+	}
+}
+
+// findUnansweredWrites returns nil unless request needs a proposal deadline.
+func findUnansweredWrites(ctx context.Context, request rpc.Request) *UnansweredWrites {
+	proposal, _ := request.Message.(*protocol.ProposeRequest)
+	command := proposal.GetCommand()
+	mayReplaceData := (command.GetWrite() != nil) || (command.GetFinishPart() != nil) || (command.GetSetTags() != nil)
+	// A late ResolveWrite replaces nothing.
+	if !mayReplaceData || (command.GetResolveWrite() != nil) || request.Deadline.IsZero() {
+		return nil
+	}
+	writes, _ := ctx.Value(unansweredWritesKey{}).(*UnansweredWrites)
+	return writes
+}
+
+// setProposalDeadline prepares request for a try at address, if it has a proposal deadline.
+func (r *Router) setProposalDeadline(address string, request rpc.Request) {
+	proposal, _ := request.Message.(*protocol.ProposeRequest)
+	if proposal.GetDeadline() != nil {
+		proposal.Deadline = r.monotonicClocks.computeDeadline(address, request.Deadline)
+	}
+}

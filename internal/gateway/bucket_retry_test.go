@@ -1,0 +1,68 @@
+package gateway_test
+
+import (
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+const suspendedVersioning = "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>"
+
+func TestRetriedBucketUpdateLeavesLaterUpdate(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		// The first try of the second call changes nothing.
+		statusesByHeader := map[string]string{invocationHeader: "Enabled", invocationHeader + "2": "Suspended"}
+		for header, status := range statusesByHeader {
+			f.setVersioning(status).requireOK()
+			f.send("PUT /runs?versioning", []byte(suspendedVersioning), header).requireOK()
+			f.setVersioning("Enabled").requireOK()
+			f.viaGateway(1).send("PUT /runs?versioning", []byte(suspendedVersioning), header).requireOK()
+			require.Equal(f, []string{"Enabled"}, f.send("GET /runs?versioning", nil).findElements("Status"))
+		}
+	})
+}
+
+func TestRetriedCreationAndDeletionLeaveLaterBucketState(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.send("PUT /scratch", nil, invocationHeader).requireOK()
+		f.send("DELETE /scratch", nil, invocationHeader).requireStatus(http.StatusNoContent)
+		retrier := f.viaGateway(1)
+		retrier.send("PUT /scratch", nil, invocationHeader).requireOK()
+		f.send("HEAD /scratch", nil).requireStatus(http.StatusNotFound)
+		retrier.send("DELETE /scratch", nil, invocationHeader).requireStatus(http.StatusNoContent)
+
+		f.send("PUT /scratch", nil).requireOK()
+		retrier.send("DELETE /scratch", nil, invocationHeader).requireStatus(http.StatusNoContent)
+		f.send("HEAD /scratch", nil).requireOK()
+	})
+}
+
+func TestConcurrentBucketUpdatesAreAllApplied(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		const corsDocument = "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>" +
+			"<AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"
+		// The second gateway reads the map before the first update, and its own update arrives after that.
+		slowGateway := f.cluster.ListNodes(config.RoleGateway)[1]
+		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			f.cluster.Network.SetDelay(node.Config.Name, slowGateway.Config.Name, 100*time.Millisecond)
+		}
+		var corsReply reply
+		var senders sync.WaitGroup
+		senders.Go(func() { corsReply = f.viaGateway(1).send("PUT /runs?cors", []byte(corsDocument)) })
+		time.Sleep(50 * time.Millisecond)
+		versioningReply := f.setVersioning("Enabled")
+		senders.Wait()
+		versioningReply.requireOK()
+		corsReply.requireOK()
+		info, err := f.store.GetBucket(f.Context(), bucket)
+		require.NoError(f, err)
+		require.Equal(f, client.VersioningEnabled, info.Versioning)
+		require.Len(f, info.CORSRules, 1)
+	})
+}
