@@ -46,7 +46,7 @@ type Router struct {
 	poolWithoutGenesis *rpc.Pool
 	// leaders is indexed by shard ID; the last element is the control group's.
 	leaders [protocol.MaxShardCount + 1]atomic.Pointer[leaderCache]
-	// clockSample is nil unless Options.WallClock is known to be wrong.
+	// clockSample is nil until a reply has supplied the time of the cluster.
 	clockSample atomic.Pointer[clockSample]
 	// unrecordedAddresses holds, by store ID, the addresses of metadata servers that the map does not show yet.
 	unrecordedAddresses atomic.Pointer[map[uint64]string]
