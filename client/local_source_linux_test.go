@@ -152,3 +152,24 @@ func TestVerifyReportsChangesOfTheDirectoryDuringTheCall(t *testing.T) {
 		require.Equal(t, []string{"added", "appended", "removed", "rewritten"}, listProblemPaths(t, err))
 	})
 }
+
+func TestVerifyReportsAWriteThroughAMappingDuringTheCall(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, fstest.MapFS{"mapped": {Data: make([]byte, rewrittenFileBytes)}})
+		_, err := f.publishRun(directory, "run")
+		require.NoError(t, err)
+		mapping := mapFile(t, directory+"/mapped")
+		defer func() { assert.NoError(t, unix.Munmap(mapping)) }()
+		// A later store to the dirty page changes no timestamp.
+		mapping[0] = 0
+		_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{
+			Directory: directory,
+			Progress: func(progress client.Progress) {
+				if progress.DoneFileCount == progress.TotalFileCount {
+					mapping[0] = 1
+				}
+			},
+		})
+		require.Equal(t, []string{"mapped"}, listProblemPaths(t, err))
+	})
+}

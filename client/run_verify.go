@@ -90,7 +90,8 @@ func (v *verification) scanAndCompare(ctx context.Context, local localRun, inclu
 	return nil
 }
 
-// verifyLateChanges scans the directory again, since the caller may delete it next, and compares the changed files.
+// verifyLateChanges scans the directory again, since the caller may delete it next, and compares
+// the files that have changed, or may have been written through a mapping.
 func (v *verification) verifyLateChanges(ctx context.Context, include globSet, expected Manifest) error {
 	earlierScan := v.scan
 	err := v.scanAndCompare(ctx, earlierScan.localRun, include, expected)
@@ -100,7 +101,8 @@ func (v *verification) verifyLateChanges(ctx context.Context, include globSet, e
 	changedFiles := slices.DeleteFunc(slices.Clone(expected.Files), func(file ManifestFile) bool {
 		earlier := earlierScan.getState(file.GetLocalPath())
 		current := v.scan.getState(file.GetLocalPath())
-		return !current.IsModifiedSince(earlier) && !current.IsInodeChangedSince(earlier)
+		mayBeMapped := earlier.MayBeMapped || current.MayBeMapped
+		return !current.IsModifiedSince(earlier) && !current.IsInodeChangedSince(earlier) && !mayBeMapped
 	})
 	return forEachFile(ctx, changedFiles, v.options.Concurrency, func(ctx context.Context, file *ManifestFile) error {
 		v.addProblem(file.GetLocalPath(), v.verifyLocalFile(ctx, *file))

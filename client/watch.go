@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,6 +29,7 @@ type WatchOptions struct {
 	Prefix, Suffix string
 	// RunsOnly selects the manifests of published runs. Unlike a Suffix, with which it cannot be combined,
 	// it omits a run's own files named ManifestName, which are committed before the run is complete.
+	// A copied manifest is reported once all its files are stored.
 	RunsOnly bool
 	// Cursor, unless empty, is a result of Watcher.GetCursor for the same bucket, Prefix and Suffix.
 	Cursor []byte
@@ -35,7 +37,7 @@ type WatchOptions struct {
 	// It cannot be combined with Cursor.
 	CursorFile string
 	// SkipExisting omits the objects that were committed before Watch was called. It has no effect with a cursor.
-	// Watch fails with ErrUnavailable if a shard cannot tell them from later ones, as after a restart during the call.
+	// Watch fails with ErrUnavailable if a shard cannot tell them from later ones, as after a restart or a failover.
 	SkipExisting bool
 }
 
@@ -114,14 +116,19 @@ func (w *Watcher) openCursor(ctx context.Context, bucket string, options WatchOp
 	case stored != nil:
 		return w.cursor.resumeFrom(stored)
 	case options.SkipExisting:
-		err = w.skipExisting(ctx, startTime)
-		if (err == nil) && (view.Settings().Revision < protocol.Revision3) && (time.Since(startTime) > maxSkipDelay) {
-			return fmt.Errorf("%w: the start took over %s, and skipping only the objects from before it "+
-				"requires v0.4.0 on every metadata server", ErrUnavailable, maxSkipDelay)
-		}
-		return err
+		return w.skipExistingAtRevision(ctx, startTime, view.Settings().Revision)
 	}
 	return nil
+}
+
+// skipExistingAtRevision refuses a slow start if a server may ignore the age of the watch.
+func (w *Watcher) skipExistingAtRevision(ctx context.Context, startTime time.Time, revision uint32) error {
+	err := w.skipExisting(ctx, startTime)
+	if (err == nil) && (revision < protocol.Revision3) && (time.Since(startTime) > maxSkipDelay) {
+		return fmt.Errorf("%w: the start took over %s, and skipping only the objects from before it "+
+			"requires v0.4.0 on every metadata server", ErrUnavailable, maxSkipDelay)
+	}
+	return err
 }
 
 // skipExisting moves the cursor to the end that every shard's log had at startTime.
@@ -129,7 +136,10 @@ func (w *Watcher) skipExisting(ctx context.Context, startTime time.Time) error {
 	var mutex sync.Mutex
 	initial := w.cursor.clone()
 	callServer := func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-		response, err := w.client.fetchInitialPositions(ctx, address, initial.newRequest(shardIDs), startTime)
+		request := initial.newRequest(shardIDs)
+		// This also matches the manifest of a run without a prefix.
+		request.Suffix = strings.TrimPrefix(request.Suffix, "/")
+		response, err := w.client.fetchInitialPositions(ctx, address, request, startTime)
 		if err != nil {
 			return nil, err
 		}
@@ -191,7 +201,7 @@ func (w *Watcher) ReadObjects(ctx context.Context) ([]ObjectInfo, error) {
 // appendUnreported appends the received objects that the cursor does not cover to objects, and to latestObjects.
 func (w *Watcher) appendUnreported(objects, received []ObjectInfo) []ObjectInfo {
 	for _, object := range received {
-		shardID := protocol.ComputeShardID(w.cursor.BucketID, object.Key, uint32(len(w.cursor.Shards)))
+		shardID := w.cursor.computeShardID(object.Key)
 		_, isReported := slices.BinarySearch(w.cursor.Shards[shardID].ReportedVersions, object.Version)
 		if !isReported {
 			objects = append(objects, object)
@@ -247,6 +257,10 @@ func (w *Watcher) saveCursor(cursor *watchCursor) error {
 	encoded := cursor.encode()
 	if bytes.Equal(encoded, w.savedCursor) {
 		return nil
+	}
+	if len(encoded) > maxWatchCursorBytes {
+		return w.wrapError(fmt.Errorf("the cursor exceeds %d bytes: the prefix holds too many manifests "+
+			"whose files are not stored; delete them, or watch a narrower prefix", maxWatchCursorBytes))
 	}
 	err := localfile.WriteFile(context.Background(), w.cursorFile, func(file *os.File, _ bool) error {
 		_, err := file.Write(encoded)

@@ -15,8 +15,9 @@ import (
 
 const (
 	watchCursorVersion = 1
-	// maxWatchCursorBytes allows each shard a scan_key in which JSON escapes every byte.
-	maxWatchCursorBytes = 8 * MaxKeyBytes * protocol.MaxShardCount
+	// maxWatchCursorBytes allows each shard a scan_key in which JSON escapes every byte,
+	// and leaves 16 MiB for pending manifests.
+	maxWatchCursorBytes = (8 * MaxKeyBytes * protocol.MaxShardCount) + (16 << 20)
 )
 
 // watchCursor is the format in docs/watch.md.
@@ -45,6 +46,8 @@ type shardPosition struct {
 	ScanKey      string `json:"scan_key,omitzero"`
 	// ReportedVersions holds the reported versions from NextIndex on, sorted. Clones share it, so it is immutable.
 	ReportedVersions []uint64 `json:"reported_versions,omitempty"`
+	// PendingManifests is immutable too.
+	PendingManifests []pendingManifest `json:"pending_manifests,omitempty"`
 }
 
 func getWatchHistory(view *clustermap.View, bucketName string) (watchHistory, error) {
@@ -180,8 +183,28 @@ func (c *watchCursor) setPositions(positions []*protocol.WatchPosition) {
 		coveredCount, _ := slices.BinarySearch(reportedVersions, position.NextIndex)
 		c.Shards[position.ShardId] = shardPosition{
 			position.NextIndex, position.ScanEndIndex, position.ScanKey, reportedVersions[coveredCount:],
+			c.Shards[position.ShardId].PendingManifests,
 		}
 	}
+}
+
+func (c *watchCursor) computeShardID(key string) protocol.ShardID {
+	return protocol.ComputeShardID(c.BucketID, key, uint32(len(c.Shards)))
+}
+
+// removePending removes the pending manifests of key whose version matches.
+func (c *watchCursor) removePending(key string, matchesVersion func(uint64) bool) (isRemoved bool) {
+	return c.Shards[c.computeShardID(key)].removePending(func(candidate pendingManifest) bool {
+		return (candidate.Key == key) && matchesVersion(candidate.Version)
+	})
+}
+
+func (s *shardPosition) removePending(isMatch func(pendingManifest) bool) (isRemoved bool) {
+	isRemoved = slices.ContainsFunc(s.PendingManifests, isMatch)
+	if isRemoved {
+		s.PendingManifests = slices.DeleteFunc(slices.Clone(s.PendingManifests), isMatch)
+	}
+	return isRemoved
 }
 
 // addReportedVersions makes the cursor cover objects, without a change of its positions.
@@ -194,5 +217,8 @@ func (c *watchCursor) addReportedVersions(objects []objectVersion) {
 		versions = append(versions, c.Shards[shardID].ReportedVersions...)
 		slices.Sort(versions)
 		c.Shards[shardID].ReportedVersions = versions
+		c.Shards[shardID].removePending(func(candidate pendingManifest) bool {
+			return slices.Contains(versions, candidate.Version)
+		})
 	}
 }

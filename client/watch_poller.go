@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -25,6 +27,8 @@ type watchPoller struct {
 	// runsOnly is WatchOptions.RunsOnly.
 	runsOnly bool
 	bucket   string
+	// recheckSlots bounds the concurrent checks of pending manifests.
+	recheckSlots *semaphore.Weighted
 	// results has the responses of one long poll in their order. It has room for one element per shard.
 	results chan watchResult
 	// routesChanged is signalled after a change of the map or the announcement of a leader.
@@ -46,17 +50,28 @@ type watchResult struct {
 	err      error
 	// isPartial means that the shards stay in poll.
 	isPartial bool
+	// pending has the undecided candidates that were removed from the events of response.
+	pending []pendingManifest
+	// decided is set instead of address if response has only the outcome of that pending manifest.
+	decided *pendingManifest
 }
 
 func startWatchPoller(client *Client, cursor *watchCursor, runsOnly bool) *watchPoller {
 	p := &watchPoller{
 		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
-		runsOnly: runsOnly, bucket: cursor.Bucket,
+		runsOnly: runsOnly, bucket: cursor.Bucket, recheckSlots: semaphore.NewWeighted(manifestCheckConcurrency),
 		polls: map[string]*longPoll{}, idleShardIDs: map[string][]protocol.ShardID{},
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.routesChanged, p.unsubscribe = client.router.SubscribeToRoutes()
 	p.startLeaderSearch(listShardIDs(uint32(len(cursor.Shards))))
+	if runsOnly {
+		for _, position := range cursor.Shards {
+			for _, candidate := range position.PendingManifests {
+				p.startRechecks(candidate)
+			}
+		}
+	}
 	return p
 }
 
@@ -115,6 +130,8 @@ func (p *watchPoller) handleResult(result watchResult, consume func([]*protocol.
 		delete(p.polls, address)
 	}
 	switch {
+	case result.decided != nil:
+		return p.handleDecision(result, consume)
 	case result.err == nil:
 		return p.handleResponse(result, consume)
 	case result.poll == nil:
@@ -134,6 +151,7 @@ func (p *watchPoller) handleResponse(result watchResult, consume func([]*protoco
 	if err != nil {
 		return err
 	}
+	p.updatePending(result)
 	p.cursor.setPositions(response.Positions)
 	if result.isPartial {
 		return nil
@@ -224,15 +242,20 @@ func (p *watchPoller) newRequest(cursor *watchCursor, shardIDs []protocol.ShardI
 	return request
 }
 
-// sendResult blocks while results is full, until the watcher is read or closed.
+// sendResult applies runsOnly to a result, and queues it.
 func (p *watchPoller) sendResult(result watchResult) {
 	if p.runsOnly && (result.err == nil) {
 		var err error
-		result.response.Events, err = p.client.selectRunEvents(p.ctx, p.bucket, result.response.Events)
+		result.response.Events, result.pending, err = p.client.selectRunEvents(p.ctx, p.bucket, result.response.Events)
 		if err != nil {
 			result = watchResult{err: err}
 		}
 	}
+	p.queueResult(result)
+}
+
+// queueResult blocks while results is full, until the watcher is read or closed.
+func (p *watchPoller) queueResult(result watchResult) {
 	select {
 	case p.results <- result:
 	case <-p.ctx.Done():

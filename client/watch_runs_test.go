@@ -206,3 +206,71 @@ func TestPartialCursorCoversOnlyTheProcessedObjects(t *testing.T) {
 		}
 	})
 }
+
+func TestWatchOfRunsReportsACopyOnceItsFilesAreStored(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		run := f.publishSmallRun("source")
+		manifest, err := io.ReadAll(f.openObject("source/manifest.json", client.GetOptions{}))
+		require.NoError(t, err)
+		options := client.WatchOptions{RunsOnly: true, SkipExisting: true, CursorFile: t.TempDir() + "/cursor"}
+		watcher := f.startWatcher(options)
+		f.putJSON("copy/manifest.json", manifest)
+		// Publish makes the saved manifest of another run immutable, like any file.
+		f.putJSON("result/input/manifest.json", manifest)
+		saved, err := f.store.Stat(f.ctx, bucket, "result/input/manifest.json")
+		require.NoError(t, err)
+		require.NoError(t, f.store.MakeImmutable(f.ctx, bucket, saved.Key, saved.Version))
+		require.Empty(t, f.readKeys(watcher))
+		require.Empty(t, f.readKeys(f.startWatcher(client.WatchOptions{RunsOnly: true, Prefix: "result/"})))
+		require.NoError(t, watcher.SaveCursor())
+		for path, file := range run {
+			f.putData("copy/"+path, file.Data)
+		}
+		require.Equal(t, []string{"copy/manifest.json"}, f.readKeys(watcher))
+		resumed := f.startWatcher(options)
+		require.Equal(t, []string{"copy/manifest.json"}, f.readKeys(resumed))
+		require.NoError(t, resumed.SaveCursor())
+		require.Empty(t, f.readKeys(f.startWatcher(options)))
+	})
+}
+
+func TestUnreadableManifestDelaysNoOtherRun(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.putJSON("a/manifest.json", bytes.Repeat([]byte(" "), 100<<10))
+		var expected []string
+		for index := range 10 {
+			entry := formatFileEntry("file", f.putData(fmt.Sprintf("%d/file", index), nil), "")
+			expected = append(expected, fmt.Sprintf("%d/manifest.json", index))
+			f.putJSON(expected[index], []byte(`{"format_version":1,"files":[`+entry+`]}`))
+		}
+		for _, node := range f.listStorageNodes() {
+			f.Network.Block(node.Config.Name, "client")
+		}
+		require.ElementsMatch(t, expected, f.readKeys(f.startWatcher(client.WatchOptions{RunsOnly: true})))
+	})
+}
+
+func TestSkipExistingNeverReportsACommitThatANewLeaderAppliesLate(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		leader := f.getShardLeader("old")
+		f.putData("old", nil)
+		// The followers have the entry, and apply it only after the election.
+		leader.Kill()
+		_, err := f.store.Watch(f.ctx, bucket, client.WatchOptions{SkipExisting: true})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "earlier leader")
+		require.Empty(t, f.readKeys(f.startWatcher(client.WatchOptions{SkipExisting: true})))
+	})
+}
+
+func TestSkipExistingBelowRevision3RefusesASlowStart(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		watcher := f.startWatcher(client.WatchOptions{})
+		require.NoError(t, watcher.SkipExistingAsAtRevision2(f.ctx))
+		f.blockReplies()
+		time.AfterFunc(2*time.Second, f.Network.Heal)
+		err := watcher.SkipExistingAsAtRevision2(f.ctx)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "requires v0.4.0")
+	})
+}

@@ -5,5 +5,5 @@
   directory. It was a lead, seen once.
 - **Cause:** The directory was scanned only at the start.
 - **Fix:** If all else matches, `verify` scans it again, and compares the files whose attributes have changed.
-- **Cost:** A second scan. A write through a mapping that changes no attribute is still missed once the file has been compared.
+- **Cost:** A second scan. [Mapped files](bug-verify-misses-mapped-change.md) needed a later fix.
 - **Test:** `TestVerifyReportsChangesOfTheDirectoryDuringTheCall`.

@@ -8,11 +8,13 @@ import (
 	"log/slog"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 )
 
 const (
@@ -59,7 +61,12 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 func (a *application) runWatch(
 	ctx context.Context, store *client.Client, bucket string, options client.WatchOptions,
 ) error {
-	watcher, err := a.startWatcher(ctx, store, bucket, options)
+	startCtx, cancelStart := a.cancelAtBrokenPipe(ctx)
+	watcher, err := a.startWatcher(startCtx, store, bucket, options)
+	cancelStart()
+	if (err != nil) && errors.Is(context.Cause(startCtx), syscall.EPIPE) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -94,6 +101,19 @@ func (a *application) runWatch(
 		}
 	}
 	return ctx.Err()
+}
+
+// cancelAtBrokenPipe returns a context that ends with the cause EPIPE once the output has no reader.
+func (a *application) cancelAtBrokenPipe(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(parent)
+	go func() {
+		for async.Sleep(ctx, pipeCheckInterval) == nil {
+			if isBrokenPipe(a.stdout) {
+				cancel(syscall.EPIPE)
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // startWatcher waits through an outage, unless another try would move the start of a watch with SkipExisting.

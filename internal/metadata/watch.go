@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -111,12 +112,24 @@ func (q *watchQuery) skipExisting(ctx context.Context) error {
 				"the leader of shard %d cannot tell which commits preceded the start of the watch, %s ago: "+
 					"its change log is more recent", read.shard.id, age.Round(time.Millisecond))
 		}
+		if q.hasInheritedChange(&window, nextIndex) && (age > 0) {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"the leader of shard %d cannot tell which commits preceded the start of the watch, %s ago: "+
+					"it has since applied commits of an earlier leader", read.shard.id, age.Round(time.Millisecond))
+		}
 		// FirstWatchIndex would start a scan. The entry at that index is a leader's empty one, and never a commit.
 		nextIndex = max(nextIndex, protocol.FirstWatchIndex+1)
 		position := &protocol.WatchPosition{ShardId: read.shard.id, NextIndex: nextIndex}
 		q.response.Positions = append(q.response.Positions, position)
 	}
 	return nil
+}
+
+// hasInheritedChange reports whether a matching commit from firstIndex on precedes the server's leadership.
+func (q *watchQuery) hasInheritedChange(window *changelog.Window, firstIndex uint64) bool {
+	return slices.ContainsFunc(window.ListChanges(firstIndex), func(change changelog.Change) bool {
+		return (change.Version < window.LeadershipIndex) && q.filter.MatchesChange(&change)
+	})
 }
 
 // readEndIndex returns the index after the shard's last applied entry.

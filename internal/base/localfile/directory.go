@@ -135,15 +135,16 @@ func writeExistingDirectory(ctx context.Context, directory string, content Conte
 	if err != nil {
 		return err
 	}
+	// A refused call must neither add nor remove a staging directory, since the recovery of a marker depends on them.
+	err = checkNoUserEntries(directory, false)
+	if err != nil {
+		return err
+	}
 	staging, err := openStagingDirectory(directory, ".")
 	if err != nil {
 		return err
 	}
 	defer func() { staging.release(err, content) }()
-	err = checkNoUserEntries(directory, false)
-	if err != nil {
-		return err
-	}
 	err = vacateRecoveryDirectory(directory, content.Layout)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -95,45 +96,78 @@ func moveMarkerAway(directory, stagingPath string) error {
 	return err
 }
 
-// hasInterruptedMoves reports whether directory has the marker and
-// one staging directory, whose writer must then have created the marker.
-func hasInterruptedMoves(directory string) bool {
+// readMoveState reports whether directory has the marker, and returns the sorted paths of its staging directories.
+func readMoveState(directory string) (hasMarker bool, stagingPaths []string) {
 	entries, _ := os.ReadDir(directory)
-	hasMarker := false
-	stagingCount := 0
 	for _, entry := range entries {
 		hasMarker = hasMarker || (entry.Name() == markerName)
 		if strings.HasPrefix(entry.Name(), stagingPrefix) {
-			stagingCount++
+			stagingPaths = append(stagingPaths, filepath.Join(directory, entry.Name()))
 		}
 	}
-	return hasMarker && (stagingCount == 1)
+	return hasMarker, stagingPaths
 }
 
-// recoverInterruptedMoves reverses the moves of an abandoned staging directory of any host, and leaves that directory
-// for openStagingDirectory. Otherwise any marker remains, for which the caller refuses the directory.
+// hasInterruptedMoves reports whether directory has the marker, and a staging directory that may be its writer's.
+func hasInterruptedMoves(directory string) bool {
+	hasMarker, stagingPaths := readMoveState(directory)
+	return hasMarker && (len(stagingPaths) > 0)
+}
+
+// recoverInterruptedMoves takes over all staging directories, of any host, reverses the moves, and leaves the files
+// for openStagingDirectory. If a writer is seen to run, the marker remains, for which the caller refuses the directory.
 func recoverInterruptedMoves(directory string, layout Layout) error {
-	stagingPaths := listOwnDirectories(directory, getDestinationPrefix("."))
-	if (len(stagingPaths) != 1) || !hasInterruptedMoves(directory) {
+	hasMarker, stagingPaths := readMoveState(directory)
+	ownPaths := listOwnDirectories(directory, getDestinationPrefix("."))
+	if !hasMarker || (len(stagingPaths) == 0) || !slices.Equal(stagingPaths, ownPaths) {
 		return nil
 	}
-	hostPrefix, err := getHostPrefix(".")
+	prefix, err := getHostPrefix(".")
 	if err != nil {
 		return err
 	}
-	stagingPath, lock, err := takeOverStagingDirectory(stagingPaths[0], hostPrefix)
+	// Only the marker's writer has finished its files. Among several it is unknown, so none may be continued.
+	isWriterKnown := len(stagingPaths) == 1
+	if !isWriterKnown {
+		prefix = getDestinationPrefix(".") + removedInfix
+	}
+	takenPaths, unlock, err := takeOverStagingDirectories(stagingPaths, prefix)
 	if errors.Is(err, errLocked) || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
-	if !hasInterruptedMoves(directory) {
+	defer unlock()
+	hasMarker, stagingPaths = readMoveState(directory)
+	switch {
+	case !hasMarker:
 		// The writer was running on another host, and may still write to its directory.
-		return removeTree(stagingPath)
+		return removeTrees(takenPaths)
+	case !slices.Equal(stagingPaths, takenPaths):
+		// The marker may be that of a new writer.
+		return nil
+	case isWriterKnown:
+		return reverseMoves(directory, takenPaths[0], layout)
 	}
-	return reverseMoves(directory, stagingPath, layout)
+	staging, err := openStagingDirectory(directory, ".")
+	if err != nil {
+		return err
+	}
+	defer staging.lock.Close()
+	err = reverseMoves(directory, staging.path, layout)
+	if err != nil {
+		_ = os.Remove(staging.path) // It fails unless the directory is empty.
+		return err
+	}
+	return removeTrees(takenPaths)
+}
+
+func removeTrees(paths []string) (err error) {
+	for _, path := range paths {
+		err = errors.Join(err, removeTree(path))
+	}
+	return err
 }
 
 // reverseMoves undoes an interrupted fillDirectory. It moves nothing if directory holds a file that layout lacks.

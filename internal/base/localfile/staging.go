@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -18,6 +19,9 @@ import (
 
 // A staging directory is named stagingPrefix + DESTINATION-HOST-RANDOM, with hashes of the first two.
 const stagingPrefix = ".cpstore-download-"
+
+// removedInfix replaces HOST in the name of a staging directory that no writer may continue.
+const removedInfix = "removed-"
 
 // minSyncfsFileCount keeps a small tree from waiting for the dirty pages of other programs.
 const minSyncfsFileCount = 2000
@@ -72,21 +76,36 @@ func openStagingDirectory(parent, destinationName string) (*stagingDirectory, er
 	return s, nil
 }
 
-// takeOverStagingDirectory locks the staging directory at path, and renames it within its parent to a name that begins
-// with prefix. It fails with errLocked if its writer is seen to run. A writer whose lock is not visible fails later,
-// since each step that changes its destination is a rename through path. lock is nil if the file system has no locks.
-func takeOverStagingDirectory(path, prefix string) (newPath string, lock *os.File, err error) {
-	lock, err = lockDirectory(path)
-	if errors.Is(err, errLocked) {
-		return "", nil, err
+// takeOverStagingDirectories locks the staging directories at paths, and then renames each within its parent to a name
+// that begins with prefix. It fails with errLocked, before any rename, if a writer is seen to run. A writer whose lock
+// is not visible fails later, since each of its moves is a rename through its path. newPaths is sorted.
+func takeOverStagingDirectories(paths []string, prefix string) (newPaths []string, unlock func(), err error) {
+	var locks []*os.File
+	unlock = func() {
+		for _, lock := range locks {
+			_ = lock.Close()
+		}
 	}
-	newPath = filepath.Join(filepath.Dir(path), prefix+rand.Text())
-	err = os.Rename(path, newPath)
-	if err != nil {
-		_ = lock.Close()
-		return "", nil, err
+	for _, path := range paths {
+		// lock is nil if the file system has no locks.
+		lock, err := lockDirectory(path)
+		if errors.Is(err, errLocked) {
+			unlock()
+			return nil, nil, err
+		}
+		locks = append(locks, lock)
 	}
-	return newPath, lock, nil
+	for _, path := range paths {
+		newPath := filepath.Join(filepath.Dir(path), prefix+rand.Text())
+		err := os.Rename(path, newPath)
+		if err != nil {
+			unlock()
+			return nil, nil, err
+		}
+		newPaths = append(newPaths, newPath)
+	}
+	slices.Sort(newPaths)
+	return newPaths, unlock, nil
 }
 
 // listOwnDirectories returns the paths of this user's directories in parent whose names begin with prefix.
@@ -254,10 +273,10 @@ func (s *stagingDirectory) release(writeErr error, content Content) {
 // removeAbandonedDirectories renames each directory before it removes an entry, so that no writer commits the rest.
 func (s *stagingDirectory) removeAbandonedDirectories() {
 	for _, stagingPath := range listOwnDirectories(filepath.Dir(s.path), s.destinationPrefix) {
-		removedPath, lock, err := takeOverStagingDirectory(stagingPath, s.destinationPrefix+"removed-")
+		removedPaths, unlock, err := takeOverStagingDirectories([]string{stagingPath}, s.destinationPrefix+removedInfix)
 		if err == nil {
-			_ = removeTree(removedPath)
-			_ = lock.Close()
+			_ = removeTrees(removedPaths)
+			unlock()
 		}
 	}
 }

@@ -154,3 +154,21 @@ func TestMovedRecoveryDirectoryIsResumed(t *testing.T) {
 	require.Equal(t, "lost+found", listVisibleNames(directory))
 	require.FileExists(t, directory+"/lost+found/file")
 }
+
+func TestInterruptedMovesAreReversedBesideAnotherAbandonedDirectory(t *testing.T) {
+	directory := t.TempDir()
+	prefix := getDestinationPrefix(".")
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{
+		markerName: {Mode: fs.ModeDir}, "first": {}, prefix + "A-RANDOM/first": {}, prefix + "B-RANDOM/second": {},
+	}))
+	lock, err := lockDirectory(filepath.Join(directory, prefix+"B-RANDOM"))
+	require.NoError(t, err)
+	require.ErrorContains(t, writeTwoFiles(t, directory, func(string) {}), markerName)
+	require.DirExists(t, filepath.Join(directory, prefix+"A-RANDOM"))
+	require.NoError(t, lock.Close())
+
+	require.NoError(t, writeTwoFiles(t, directory, func(string) {}))
+	names, err := fs.Glob(os.DirFS(directory), "*")
+	require.NoError(t, err)
+	require.Equal(t, []string{"first", "second"}, names)
+}

@@ -41,6 +41,9 @@ type Window struct {
 	// Every entry below EndIndex is applied to the database.
 	EndIndex uint64
 	IsLeader bool
+	// LeadershipIndex is the EndIndex at which the latest leadership began. A commit below it may have been
+	// applied long after it was acknowledged, by a replay or by a follower that was behind.
+	LeadershipIndex uint64
 	// Every commit below FirstIndex was applied by FirstTime.
 	FirstTime time.Time
 }
@@ -129,7 +132,11 @@ func (l *Log) SetLeader(shardID protocol.ShardID, isLeader bool) {
 	if !isLeader {
 		l.wakeAllLocked()
 	}
-	l.getReplicaLocked(shardID).IsLeader = isLeader
+	replica := l.getReplicaLocked(shardID)
+	replica.IsLeader = isLeader
+	if isLeader {
+		replica.LeadershipIndex = replica.EndIndex
+	}
 }
 
 // AppendChanges records all commits of a replica since its previous call or reset, up to appliedIndex.
