@@ -856,6 +856,8 @@ type Disk struct {
 	// From Revision2: its store had been replaced and is back, which may have hidden its successor. Its obsolete
 	// fragments may be the only reachable copies, so none is deleted until the planner clears this.
 	IsReturned bool `protobuf:"varint,15,opt,name=is_returned,json=isReturned,proto3" json:"is_returned,omitempty"`
+	// From Revision3: is_returned has been set at some time, so an operator has chosen this store over another.
+	HasReturned bool `protobuf:"varint,17,opt,name=has_returned,json=hasReturned,proto3" json:"has_returned,omitempty"`
 	// From Revision2: the epoch at which a drain was last started or cancelled.
 	DrainEpoch uint64 `protobuf:"varint,72,opt,name=drain_epoch,json=drainEpoch,proto3" json:"drain_epoch,omitempty"`
 	// From the latest heartbeat that reported the disk online or, at Revision1, its registration.
@@ -1002,6 +1004,13 @@ func (x *Disk) GetIsUnmounted() bool {
 func (x *Disk) GetIsReturned() bool {
 	if x != nil {
 		return x.IsReturned
+	}
+	return false
+}
+
+func (x *Disk) GetHasReturned() bool {
+	if x != nil {
+		return x.HasReturned
 	}
 	return false
 }
@@ -2192,7 +2201,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
 	"drainEpoch\x12\x1d\n" +
 	"\n" +
-	"public_url\x18U \x01(\tR\tpublicUrl\"\xb8\x04\n" +
+	"public_url\x18U \x01(\tR\tpublicUrl\"\xdb\x04\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -2216,7 +2225,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"mountPoint\x12!\n" +
 	"\fis_unmounted\x18\x0e \x01(\bR\visUnmounted\x12\x1f\n" +
 	"\vis_returned\x18\x0f \x01(\bR\n" +
-	"isReturned\x12\x1f\n" +
+	"isReturned\x12!\n" +
+	"\fhas_returned\x18\x11 \x01(\bR\vhasReturned\x12\x1f\n" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
 	"drainEpoch\x12(\n" +
 	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xf3\x01\n" +

@@ -203,6 +203,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.MountPoint = m.MountPoint
 	r.IsUnmounted = m.IsUnmounted
 	r.IsReturned = m.IsReturned
+	r.HasReturned = m.HasReturned
 	r.DrainEpoch = m.DrainEpoch
 	r.Class = m.Class
 	if len(m.unknownFields) > 0 {
@@ -937,6 +938,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.OpenedUnixMs != that.OpenedUnixMs {
+		return false
+	}
+	if this.HasReturned != that.HasReturned {
 		return false
 	}
 	if this.Class != that.Class {
@@ -2076,6 +2080,18 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.HasReturned {
+		i--
+		if m.HasReturned {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.OpenedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenedUnixMs))
@@ -3499,6 +3515,9 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.OpenedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenedUnixMs))
+	}
+	if m.HasReturned {
+		n += 3
 	}
 	if m.Class != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Class))
@@ -5785,6 +5804,26 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReturned", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReturned = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Class", wireType)

@@ -163,6 +163,7 @@ func TestRemountThatHidesNewerObjectsIsReportedAndReversible(t *testing.T) {
 		f.putFullStripes("before-", 10)
 		swapper := f.newDiskSwapper(3)
 		swapper.swapSequentially()
+		time.Sleep(3 * time.Minute) // The successors take whole stripes once the original disks have left the map.
 		f.putFullStripes("during-", 5)
 		time.Sleep(3 * time.Minute)
 
@@ -178,6 +179,25 @@ func TestRemountThatHidesNewerObjectsIsReportedAndReversible(t *testing.T) {
 		swapper.swapTogether(swapper.nodes...)
 		f.requireCompleteRepair()
 		f.putFullStripes("after-", 5)
+	})
+}
+
+func TestPutIsRefusedWhileRemountWouldHideIt(t *testing.T) {
+	runSimulation(t, configureSwaps(6, time.Hour), func(t *testing.T, f *fixture) {
+		f.putFullStripes("before-", 1)
+		swapper := f.newDiskSwapper(3)
+		swapper.swapSequentially()
+		content := bytes.NewReader(f.contents["before-0"])
+		_, err := f.store.Put(f.newContext(time.Minute), bucketName, "refused", content, client.PutOptions{})
+		require.ErrorContains(t, err, "give them up with 'cpstore drain disk'")
+
+		for _, disk := range f.refreshView().Disks() {
+			if disk.IsReplaced {
+				require.NoError(t, admin.DrainDisk(t.Context(), f.router, disk.Id))
+			}
+		}
+		f.putFullStripes("after-", 5)
+		f.requireContents()
 	})
 }
 

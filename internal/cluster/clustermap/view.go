@@ -28,6 +28,7 @@ type View struct {
 	genesisID      uint64
 
 	shardRecoveryEpoch uint64
+	provisionalDisks   map[protocol.DiskID]bool
 }
 
 // New indexes a complete map and retains its records.
@@ -89,6 +90,10 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 		bucketIDs: indexNames(v.bucketIDs, delta.Buckets),
 	}
 	next.shardRecoveryEpoch = max(v.shardRecoveryEpoch, findShardRecoveryEpoch(delta.Groups))
+	next.provisionalDisks = v.provisionalDisks
+	if len(delta.Disks) > 0 {
+		next.provisionalDisks = findProvisionalDisks(next.Disks())
+	}
 	if delta.Settings != nil {
 		next.settings = delta.Settings
 	}

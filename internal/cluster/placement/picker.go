@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -105,14 +106,23 @@ func (p *Picker) addCandidates(candidates []candidate, totalWeight float64) {
 
 // Pick returns count disks that obey the placement rule together with
 // keptDiskIDs, or UNAVAILABLE. isExcluded may be nil. Where possible a rack
-// receives no more than its share of the fragments, rounded up.
+// receives no more than its share of the fragments, rounded up, and the stripe passes CheckReturned.
 func (p *Picker) Pick(
 	count int, keptDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool,
 ) ([]protocol.DiskID, error) {
 	usedNodes := p.appendNodes(make([]*protocol.Node, 0, protocol.MaxStripeFragments), keptDiskIDs)
 	diskIDs := make([]protocol.DiskID, 0, count)
+	hideableCount := countHideableDisks(p.view, keptDiskIDs)
 	for range count {
 		chosen := p.pickCandidate(usedNodes, count+len(keptDiskIDs), isExcluded)
+		if (chosen != nil) && mayBeHidden(p.view, chosen.diskID) {
+			hideableCount++
+			if hideableCount > p.view.Settings().ParityFragmentCount {
+				chosen = cmp.Or(p.pickCandidate(usedNodes, count+len(keptDiskIDs), func(diskID protocol.DiskID) bool {
+					return mayBeHidden(p.view, diskID) || ((isExcluded != nil) && isExcluded(diskID))
+				}), chosen)
+			}
+		}
 		if chosen == nil {
 			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 				"too few storage servers: %d fragments need distinct failure domains, and %d are usable",

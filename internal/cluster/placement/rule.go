@@ -54,20 +54,33 @@ func CheckReplaced(view *clustermap.View, diskIDs []protocol.DiskID) error {
 	return nil
 }
 
-// CheckReturned returns ATTEMPT_EXPIRED if more than m of a new stripe's disks have is_returned set.
-// An operator who mounts their successors again would make that stripe unreadable.
-func CheckReturned(view *clustermap.View, diskIDs []protocol.DiskID) error {
-	var returnedCount uint32
+// mayBeHidden reports whether an operator may have to mount the disk that this one has displaced. A provisional disk
+// that has returned is the operator's choice, and is exempt once no stripe needs the other one.
+func mayBeHidden(view *clustermap.View, diskID protocol.DiskID) bool {
+	disk := view.Disk(diskID)
+	isFirstMount := !disk.GetHasReturned() && (view.Settings().Revision >= protocol.Revision3)
+	return disk.GetIsReturned() || (isFirstMount && view.IsProvisional(diskID))
+}
+
+func countHideableDisks(view *clustermap.View, diskIDs []protocol.DiskID) (count uint32) {
 	for _, diskID := range diskIDs {
-		if view.Disk(diskID).GetIsReturned() {
-			returnedCount++
+		if mayBeHidden(view, diskID) {
+			count++
 		}
 	}
+	return count
+}
+
+// CheckReturned returns ATTEMPT_EXPIRED if more than m of a new stripe's disks may be hidden; see mayBeHidden.
+// An operator who mounts the disks that they displaced would make that stripe unreadable.
+func CheckReturned(view *clustermap.View, diskIDs []protocol.DiskID) error {
+	hideableCount := countHideableDisks(view, diskIDs)
 	limit := view.Settings().ParityFragmentCount
-	if returnedCount > limit {
+	if hideableCount > limit {
 		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED,
-			"stripe has %d fragments on disks that have displaced newer ones, the limit is %d; see 'cpstore status'",
-			returnedCount, limit)
+			"stripe has %d fragments on disks that have displaced newer ones or older ones, the limit is %d; "+
+				"mount the replaced disks that 'cpstore status' lists, or give them up with 'cpstore drain disk'",
+			hideableCount, limit)
 	}
 	return nil
 }

@@ -235,6 +235,7 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		}
 		if isReturned && (d.Settings.Revision >= protocol.Revision2) {
 			disk.IsReturned = true
+			disk.HasReturned = d.Settings.Revision >= protocol.Revision3
 		}
 		disk.Path = listed.Path
 		disk.IsOffline = listed.IsOffline

@@ -36,7 +36,6 @@ type topology struct {
 	health map[protocol.DiskID]diskHealth
 	// hasUnhealthyDisk ignores removed disks, which a stripe references only after a recovery.
 	hasUnhealthyDisk bool
-	provisionalDisks diskSet
 	hasReturnedDisk  bool
 	// relabeledDisks belong to the nodes whose failure domain has changed. Every excess fragment's stripe has one.
 	relabeledDisks diskSet
@@ -67,7 +66,6 @@ func newTopology(view *clustermap.View) *topology {
 		}
 		t.hasUnhealthyDisk = t.hasUnhealthyDisk || (health != diskHealth{} && state != protocol.State_STATE_REMOVED)
 	}
-	t.provisionalDisks = findProvisionalDisks(view)
 	serverCounts := map[protocol.Role]int{}
 	for _, node := range view.Nodes() {
 		if node.State == protocol.State_STATE_ACTIVE {
