@@ -262,7 +262,8 @@ func TestWatchIsNotDelayedByShardWithoutMajority(t *testing.T) {
 func TestWatchEndsWithItsBucket(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		watcher := f.startWatcher(f.NewClient("pipeline"), client.WatchOptions{})
-		unread := f.startWatcher(f.NewClient("paused"), client.WatchOptions{Prefix: "new-"})
+		paused := f.NewClient("paused")
+		unread := f.startWatcher(paused, client.WatchOptions{Prefix: "new-"})
 		f.requireReports(unread, time.Second, nil)
 		commits := f.putVersions("old-%d", 10)
 		f.requireReports(watcher, time.Second, commits)
@@ -273,6 +274,9 @@ func TestWatchEndsWithItsBucket(t *testing.T) {
 
 		require.NoError(t, f.store.CreateBucket(t.Context(), bucketName, client.BucketOptions{}))
 		commits = f.putVersions("new-%d", 10)
+		// With a cached map from between the deletion and the creation, the error would be ErrBucketNotFound.
+		_, err = paused.GetBucket(t.Context(), bucketName)
+		require.NoError(t, err)
 		_, err = unread.ReadObjects(f.newContext(5 * time.Second))
 		require.ErrorIs(t, err, client.ErrInvalidCursor)
 		_, err = f.store.Watch(t.Context(), bucketName, client.WatchOptions{Cursor: watcher.GetCursor()})
