@@ -13,6 +13,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Immutable content](immutable-content.md)
 - [Retained versions and undelete](retained-versions.md)
 - [S3 versioning and expiry](lifecycle-expiry.md)
+- [Ordering a manifest's commit against the deletes of its files](run-fence.md)
 - [Deleting a bucket and creating it again](bucket-deletion.md)
 - [Driving ticks and deletes](ticks-and-deletes.md)
 - [Where the collector keeps its unconfirmed fragments](unconfirmed-fragments.md)
@@ -134,3 +135,162 @@ Start with [the commit protocol](commit-protocol.md).
 - [The fleet's rate, and the tail that remains](fleet-tail.md)
 - [The full cluster with a key for each client](full-fleet.md)
 - [Separate machines of two cores, before v0.2.0](earlier-fleet-figures.md)
+
+## Bugs
+
+- [An abandoned request reopened a key in mid-read](bug-abandoned-open-reopens-key.md)
+- [The map of a failed `recover` later replaced the live map](bug-abandoned-recover-reverts-map.md)
+- [`aws s3 cp` succeeded without downloading](bug-aws-crt-download-skipped.md)
+- [`aws s3 cp --no-overwrite` exited with 0 and stored nothing](bug-aws-no-overwrite-silent-refusal.md)
+- [An SDK's retry undid a later change of a bucket](bug-bucket-retry-applied-twice.md)
+- [Commands exited with 130 although their change took effect](bug-bucket-update-commits-with-exit-130.md)
+- [The health check passed before a restored disk was audited](bug-check-passes-on-old-disk.md)
+- [A step of a client's clock made its next writes fail](bug-client-clock-step-refuses-writes.md)
+- [Wrong clocks expired new objects for good](bug-clock-jump-expires-objects.md)
+- [One slow put cut a client's conditional writes to a tenth for good](bug-commit-window-never-regrows.md)
+- [Overlapping changes of one bucket got 412](bug-concurrent-bucket-changes-get-412.md)
+- [A run of `recover` acted on an outdated survey](bug-concurrent-recover-deletes-shards.md)
+- [Two runs of `recover` left the cluster down for good](bug-concurrent-recover-splits-map.md)
+- [Conditional writers of one small object stalled when they shared a client](bug-contended-small-object-stalls.md)
+- [A copy's retry got another refusal than its first try](bug-copy-retry-other-result.md)
+- [Other bytes with the same CRC replaced immutable content](bug-crc-collision-replaces-immutable.md)
+- [A create grant changed another key's upload](bug-create-grant-alters-foreign-upload.md)
+- [An administrator's completion got the 403 of another key](bug-create-grant-refusal-replayed-to-admin.md)
+- [CRLF line ends accumulated in certificates](bug-crlf-breaks-certificates.md)
+- [One damaged bit in the control group's copy made the whole backup unusable](bug-damaged-control-copy.md)
+- [A replica that differed from all others kept leading](bug-diverged-leader-keeps-serving.md)
+- [A download that was killed during its moves could not be repeated on another host](bug-download-cannot-restart-after-marker.md)
+- [A download could not be repeated after two kills on different hosts](bug-download-cannot-restart-after-two-kills.md)
+- [A download deleted the staging directory of a running download](bug-download-deletes-running-download.md)
+- [At a low descriptor limit, a download failed at its end and deleted its files](bug-download-discards-files-at-descriptor-limit.md)
+- [A download failed under a umask that removes a permission of the owner](bug-download-fails-with-restrictive-umask.md)
+- [A publisher could make world-writable files on the downloading machine](bug-download-trusts-links-and-modes.md)
+- [A drain finished before a recovery was confirmed](bug-drain-finishes-before-confirmation.md)
+- [A server of an empty cluster voted in the original groups](bug-empty-cluster-server-votes.md)
+- [Versions outlived the acknowledged end of a retention](bug-ended-retention-keeps-versions.md)
+- [A new lifecycle rule deleted the files of a successful `publish`](bug-expiry-breaks-published-run.md)
+- [A pass deleted the files of a restored run](bug-expiry-breaks-undeleted-run.md)
+- [A put that got 503 replaced a later acknowledged put](bug-failed-put-replaces-later-put.md)
+- [A failed `recover` with a fast clock destroyed the recovered cluster](bug-failed-recover-with-fast-clock.md)
+- [A start on the wrong machine destroyed a healthy metadata store](bug-failed-start-takes-over-name.md)
+- [With --follow-links, a run lacked a file whose target was inaccessible](bug-follow-links-omits-inaccessible-target.md)
+- [Disks whose writes hung counted as unreadable](bug-frozen-disks-fsck.md)
+- [A backup's own leftover files kept it from resuming](bug-full-disk-blocks-resumption.md)
+- [One full rack refused every put and stopped all repair](bug-full-rack.md)
+- [A gateway read from and wrote to an empty cluster](bug-gateway-uses-empty-cluster.md)
+- [A get dropped the user attributes of a read-only file with an ACL](bug-get-drops-user-attributes.md)
+- [A class in a glob matched the separator](bug-glob-class-matches-separator.md)
+- [Forms and links committed a body that failed its digest](bug-ignored-upload-checksums.md)
+- [Conditions of S3 writes were ignored](bug-ignored-write-conditions.md)
+- [One flipped bit in an index's MANIFEST made a storage server panic at every start](bug-index-manifest-crash-loop.md)
+- [One flipped bit in an index's MANIFEST destroyed live fragments](bug-index-manifest-loses-data.md)
+- [`init` discarded the only admin key](bug-init-discards-admin-key.md)
+- [`init` replaced a cluster's files with those of a new cluster](bug-init-without-secrets.md)
+- [Lowering `inline_limit` failed valid puts](bug-inline-limit-change-aborts-put.md)
+- [The manifest of an interrupted `publish` committed after the cleanup](bug-interrupted-publish-commits-later.md)
+- [An interrupted `undelete --recursive` restored manifests after a removal](bug-interrupted-undelete-restores-manifest-late.md)
+- [A replaced generation deleted fragments behind a partition](bug-isolated-generation-deletes-fragments.md)
+- [Keys with one XXH3-64 shared their write outcomes](bug-key-hash-collision-drops-delete.md)
+- [A key's history was empty after a leader change](bug-key-history-empty-after-leader-change.md)
+- [Late deletes of a removal damaged a later run](bug-late-deletes-damage-republished-run.md)
+- [A leader's crash let downloads mix versions](bug-leader-crash-mixes-ranges.md)
+- [A server that missed `recover` answered "bucket not found"](bug-leftover-server-serves-empty-map.md)
+- [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
+- [A checksum type in lower case was refused](bug-lowercase-checksum-type-refused.md)
+- [`maintenance start` ignored a lost server after a control failover](bug-maintenance-after-control-failover.md)
+- [`maintenance start` accepted a rack that was being relabeled](bug-maintenance-during-relabeling.md)
+- [A maintenance raised `CpstoreDeletesStalled`](bug-maintenance-raises-alert.md)
+- [`maintenance start` ignored fragments that an online disk lacked](bug-maintenance-with-degraded-stripes.md)
+- [`MakeImmutable` took effect after `ErrUnavailable`](bug-make-immutable-commits-after-unavailable.md)
+- [Pebble panicked after a failed manifest write](bug-manifest-write-panic.md)
+- [A file that was written through a mapping was stored as a mixture, on overlayfs and tmpfs](bug-mapped-write-stores-mixed-file.md)
+- [`mc cp --attr K K` restored old content over a concurrent put](bug-mc-self-copy-lost-write.md)
+- [`mc cp` and `mc mirror` truncate an object that has grown (open)](bug-mc-truncated-download.md)
+- [The health check passed with a metadata majority in one rack](bug-metadata-majority-in-one-rack.md)
+- [One flipped bit in a metadata server's MANIFEST returned older versions](bug-metadata-manifest-stale-reads.md)
+- [A truncated table kept a metadata server down](bug-metadata-table-not-quarantined.md)
+- [A recovery trusted a minority of the clocks](bug-minority-clocks-block-puts-after-recovery.md)
+- [Two wrong clocks among 11 machines expired new objects](bug-minority-clocks-expire-objects.md)
+- [Admin commands were silently weaker under leaders of v0.2.0](bug-mixed-release-admin-commands.md)
+- [A server-side move committed a truncated copy](bug-multipart-copy-truncated.md)
+- [A self-copy in parts restored old content](bug-multipart-self-copy-lost-write.md)
+- [A self-copy of the null version lost a concurrent put](bug-null-version-self-copy-lost-write.md)
+- [A gateway of v0.2.0 read and deleted the wrong version](bug-old-gateway-ignores-version-id.md)
+- [A download by part number continued in other parts](bug-part-number-download-corrupt.md)
+- [A paused server expired objects under a removed rule](bug-paused-expiry-outlives-rule.md)
+- [A piped put committed a killed producer's partial output](bug-pipe-commits-truncated-output.md)
+- [polars and the Ruby SDK truncated an object that had grown](bug-polars-and-ruby-truncated-download.md)
+- [A presigned download mixed versions across a gateway's upgrade](bug-presigned-read-across-upgrade.md)
+- [`publish` advised deleting the files of another run](bug-publish-advises-deleting-published-files.md)
+- [`publish` committed a manifest after a removal had deleted its files](bug-publish-commits-manifest-after-rm.md)
+- [`publish` exited with "object not found" during a removal](bug-publish-exits-3-during-rm.md)
+- [Publishing a run again left its unreadable files unreadable](bug-publish-keeps-unreadable-files.md)
+- [After a restore, an upload committed parts whose fragments were gone](bug-publish-resumes-reclaimed-upload.md)
+- [Publish stored the remains of an unfinished download below the top level](bug-publish-stores-unfinished-download.md)
+- [PutCommand did not end with its context](bug-put-command-outlives-context.md)
+- [put --exec left its command running after the put had failed](bug-put-exec-keeps-command-after-failure.md)
+- [A pyarrow dataset truncated a small file](bug-pyarrow-small-file-truncated.md)
+- [The range guard forgot readers](bug-range-guard-lost-pairs.md)
+- [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
+- [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
+- [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
+- [A repeated `publish` succeeded without a manifest](bug-repeated-publish-succeeds-without-manifest.md)
+- [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
+- [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
+- [A restored manifest can lack files (open)](bug-restored-manifest-lacks-files.md)
+- [A retry after a cut body mixed two versions](bug-retried-get-mixes-versions.md)
+- [Replaced disks that returned together hid acknowledged puts](bug-returned-disks-hide-puts.md)
+- [Lost metadata disks were quarantined when they returned](bug-returned-disks-quarantined.md)
+- [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
+- [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
+- [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
+- [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
+- [s3cmd could not copy in parts](bug-s3cmd-multipart-copy-refused.md)
+- [s3fs-fuse read a truncated new version](bug-s3fs-fuse-truncated-read.md)
+- [s3fs for Python mixed or truncated a download](bug-s3fs-truncated-download.md)
+- [Under sustained writes, the scrubber never returned to old data](bug-scrub-never-wraps.md)
+- [A self-copy reverted acknowledged tags](bug-self-copy-reverts-tags.md)
+- [Acknowledged tags were lost beside an overwrite](bug-set-tags-lost-to-overwrite.md)
+- [Clock skew reversed the times of a key's versions](bug-skewed-leader-reverses-version-times.md)
+- [--skip-existing omitted a run that was published after the command had started](bug-skip-existing-omits-later-run.md)
+- [--skip-existing reported old runs after a restart](bug-skip-existing-reports-old-runs.md)
+- [On a slow link, a put that got 503 still replaced a later put](bug-slow-link-put-replaces-later-put.md)
+- [If-Modified-Since got 304 for changed content](bug-stale-not-modified.md)
+- [SIGHUP to `cpstore start` killed every node of the machine](bug-start-sighup.md)
+- [A status page whose URL had a fragment never reloaded](bug-status-page-never-reloads.md)
+- [A suffix range of an empty object got 416](bug-suffix-of-empty-object-refused.md)
+- [A retry of PutObjectTagging tagged a later version](bug-tagging-retry-applied-twice.md)
+- [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
+- [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
+- [`undelete --recursive` destroyed the null version that it should restore](bug-undelete-destroys-null-version.md)
+- [`undelete --recursive` ignored the run above its prefix](bug-undelete-ignores-enclosing-manifest.md)
+- [`undelete --recursive` overwrote a current nested run](bug-undelete-overwrites-current-nested-run.md)
+- [`undelete --recursive` refused a run that holds a copy of a manifest](bug-undelete-refuses-run-with-copied-manifest.md)
+- [`undelete --recursive` replaced a current run's file by a multipart version](bug-undelete-replaces-multipart-file-of-current-run.md)
+- [`undelete --recursive` replaced a run that was published meanwhile](bug-undelete-replaces-new-run.md)
+- [`undelete --recursive` restored a manifest above other bytes](bug-undelete-restores-wrong-content.md)
+- [An undelete changes the result of point-in-time reads (open)](bug-undelete-rewrites-version-history.md)
+- [`undelete --recursive --version-id` left neither run published](bug-undelete-version-unpublishes-both-runs.md)
+- [A follower released fragments that its durable copy needed](bug-unfinished-snapshot-releases-hold.md)
+- [A server that only sent heartbeats counted as up](bug-unreachable-server-counts-as-up.md)
+- [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
+- [Removals of other directories made `publish` fail](bug-unrelated-rm-fails-publish.md)
+- [Verify succeeded for a directory that had changed during the call](bug-verify-misses-late-changes.md)
+- [Verify missed a write through a mapping during the call](bug-verify-misses-mapped-change.md)
+- [Verify did not compare a file whose modification time is the zero time](bug-verify-skips-file-with-zero-time.md)
+- [A listing from a deleted version's ID omitted versions](bug-version-id-marker-skips-versions.md)
+- [After a read error, a listing of versions succeeded without some keys](bug-version-listing-omits-keys-after-read-error.md)
+- [A paged listing omitted a version that was undeleted between two pages](bug-version-listing-omits-undeleted.md)
+- [A purge of versions made deleted runs current](bug-version-purge-reports-deleted-runs.md)
+- [Acknowledged tags of a named version were lost beside an undelete](bug-version-tags-lost-to-undelete.md)
+- [A change of versioning ended the retention that a recovery had kept](bug-versioning-drops-kept-retention.md)
+- [A virtual-host listing was empty](bug-virtual-host-listing-is-empty.md)
+- [A write reached another bucket than its host named](bug-virtual-host-write-reaches-other-bucket.md)
+- [A watch that started during an outage exited, and wait reported a timeout that was never set](bug-watch-exits-when-started-in-outage.md)
+- [A watch ignored SIGTERM while its pipe was full, and then repeated lines](bug-watch-ignores-sigterm-on-full-pipe.md)
+- [A watch lost lines at a power failure](bug-watch-loses-lines-at-power-loss.md)
+- [watch --runs never reported a run whose manifest was copied before its files](bug-watch-misses-completed-copy.md)
+- [watch --runs never reported a run with an empty prefix](bug-watch-misses-run-without-prefix.md)
+- [A watch that started in an outage outlived its reader](bug-watch-outlives-reader-at-start.md)
+- [watch --runs reported a run's own manifest.json](bug-watch-reports-nested-manifest.md)
+- [watch --runs reported a saved copy of another run's manifest](bug-watch-reports-saved-manifest.md)
