@@ -35,3 +35,11 @@ the overwrite.
 
 **Tests.** `TestReadSessionSurvivesCrashRightAfterOpen`, `TestFirstRangeAfterListingOpensKeyAtNextLeader`,
 `TestRangeIsRefusedIfSessionMayBeLost`, `TestRollingRestartRefusesNoUnknownReader`.
+
+## Gaps that a second reader found
+
+A model read the argument against the code. These are not reproduced, and not fixed. Each needs a lost session.
+
+1. A rewrite with equal content resets `FirstVersionUnixMs` (`shard/succession.go`), so a third, different version is served.
+2. So does `promoteRetained`, after the newest version is deleted by its ID.
+3. A reported eviction counts only if the leader has no session (`read_session_lookup.go`), not if it has a listing's session of version 0.
