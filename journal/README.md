@@ -244,6 +244,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
+- [A short rollback loses commits that one replica still has](bug-short-rollback-loses-commits.md)
 - [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
 - [s3cmd could not copy in parts](bug-s3cmd-multipart-copy-refused.md)
 - [s3fs-fuse read a truncated new version](bug-s3fs-fuse-truncated-read.md)
