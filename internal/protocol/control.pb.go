@@ -304,6 +304,8 @@ type HeartbeatRequest struct {
 	// Of the node's binary. v0.1.0 sends none.
 	Version       string         `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
 	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
+	// The node refuses each key that was revoked up to this epoch, also after a restart. 0 before v0.4.0.
+	EnforcedEpoch uint64 `protobuf:"varint,90,opt,name=enforced_epoch,json=enforcedEpoch,proto3" json:"enforced_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +429,13 @@ func (x *HeartbeatRequest) GetMetadataSpace() *MetadataSpace {
 		return x.MetadataSpace
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetEnforcedEpoch() uint64 {
+	if x != nil {
+		return x.EnforcedEpoch
+	}
+	return 0
 }
 
 // MetadataSpace describes the file system of a metadata server's directory.
@@ -2166,6 +2175,8 @@ type NodeStatus struct {
 	// Empty without a recent heartbeat.
 	Version       string         `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
 	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
+	// As in HeartbeatRequest. 0 without a recent heartbeat.
+	EnforcedEpoch uint64 `protobuf:"varint,90,opt,name=enforced_epoch,json=enforcedEpoch,proto3" json:"enforced_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2268,6 +2279,13 @@ func (x *NodeStatus) GetMetadataSpace() *MetadataSpace {
 		return x.MetadataSpace
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetEnforcedEpoch() uint64 {
+	if x != nil {
+		return x.EnforcedEpoch
+	}
+	return 0
 }
 
 type GroupStatus struct {
@@ -2495,7 +2513,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xba\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe1\x04\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -2512,7 +2530,8 @@ const file_control_proto_rawDesc = "" +
 	"\vmount_point\x18\x1e \x01(\tR\n" +
 	"mountPoint\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
-	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\"_\n" +
+	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
+	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\"_\n" +
 	"\rMetadataSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"K\n" +
@@ -2682,7 +2701,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"get_p50_us\x18\a \x01(\x04R\bgetP50Us\x12\x1c\n" +
 	"\n" +
-	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xa7\x03\n" +
+	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xce\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -2695,7 +2714,8 @@ const file_control_proto_rawDesc = "" +
 	"\x13recommended_sysctls\x18\x19 \x03(\tR\x12recommendedSysctls\x125\n" +
 	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
-	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\"\xac\x01\n" +
+	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
+	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +

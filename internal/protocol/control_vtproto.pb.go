@@ -125,6 +125,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.MountPoint = m.MountPoint
 	r.Version = m.Version
 	r.MetadataSpace = m.MetadataSpace.CloneVT()
+	r.EnforcedEpoch = m.EnforcedEpoch
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -704,6 +705,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.ClockSkewMs = m.ClockSkewMs
 	r.Version = m.Version
 	r.MetadataSpace = m.MetadataSpace.CloneVT()
+	r.EnforcedEpoch = m.EnforcedEpoch
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -1007,6 +1009,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if !this.MetadataSpace.EqualVT(that.MetadataSpace) {
+		return false
+	}
+	if this.EnforcedEpoch != that.EnforcedEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1872,6 +1877,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if !this.MetadataSpace.EqualVT(that.MetadataSpace) {
 		return false
 	}
+	if this.EnforcedEpoch != that.EnforcedEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2223,6 +2231,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EnforcedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.MetadataSpace != nil {
 		size, err := m.MetadataSpace.MarshalToSizedBufferVT(dAtA[:i])
@@ -3941,6 +3956,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EnforcedEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedEpoch))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.MetadataSpace != nil {
 		size, err := m.MetadataSpace.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4361,6 +4383,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.MetadataSpace != nil {
 		l = m.MetadataSpace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EnforcedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EnforcedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5021,6 +5046,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.MetadataSpace != nil {
 		l = m.MetadataSpace.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.EnforcedEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EnforcedEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6012,6 +6040,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnforcedEpoch", wireType)
+			}
+			m.EnforcedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnforcedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10265,6 +10312,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnforcedEpoch", wireType)
+			}
+			m.EnforcedEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EnforcedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
