@@ -1131,8 +1131,10 @@ type Recovery struct {
 	ImportId uint64 `protobuf:"fixed64,6,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	// GroupAssignment.last_index. An import replaces no replica that has applied a later entry.
 	SurveyedIndex uint64 `protobuf:"varint,7,opt,name=surveyed_index,json=surveyedIndex,proto3" json:"surveyed_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Shards only: a manifest of any shard may lack its files, so none is served until recover has cleared this.
+	HasUncheckedRuns bool `protobuf:"varint,8,opt,name=has_unchecked_runs,json=hasUncheckedRuns,proto3" json:"has_unchecked_runs,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1205,6 +1207,13 @@ func (x *Recovery) GetSurveyedIndex() uint64 {
 		return x.SurveyedIndex
 	}
 	return 0
+}
+
+func (x *Recovery) GetHasUncheckedRuns() bool {
+	if x != nil {
+		return x.HasUncheckedRuns
+	}
+	return false
 }
 
 type Replica struct {
@@ -2237,7 +2246,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
-	" \x03(\rR\x11shardRequestRates\"\xd9\x01\n" +
+	" \x03(\rR\x11shardRequestRates\"\x87\x02\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2245,7 +2254,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"firstIndex\x12)\n" +
 	"\x10replica_sequence\x18\x05 \x01(\rR\x0freplicaSequence\x12\x1b\n" +
 	"\timport_id\x18\x06 \x01(\x06R\bimportId\x12%\n" +
-	"\x0esurveyed_index\x18\a \x01(\x04R\rsurveyedIndexJ\x04\b\x02\x10\x03\"S\n" +
+	"\x0esurveyed_index\x18\a \x01(\x04R\rsurveyedIndex\x12,\n" +
+	"\x12has_unchecked_runs\x18\b \x01(\bR\x10hasUncheckedRunsJ\x04\b\x02\x10\x03\"S\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +

@@ -260,6 +260,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.ReplicaSequence = m.ReplicaSequence
 	r.ImportId = m.ImportId
 	r.SurveyedIndex = m.SurveyedIndex
+	r.HasUncheckedRuns = m.HasUncheckedRuns
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1035,6 +1036,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		return false
 	}
 	if this.SurveyedIndex != that.SurveyedIndex {
+		return false
+	}
+	if this.HasUncheckedRuns != that.HasUncheckedRuns {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2323,6 +2327,16 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasUncheckedRuns {
+		i--
+		if m.HasUncheckedRuns {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SurveyedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SurveyedIndex))
 		i--
@@ -3588,6 +3602,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.SurveyedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SurveyedIndex))
+	}
+	if m.HasUncheckedRuns {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6273,6 +6290,26 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRuns", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRuns = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

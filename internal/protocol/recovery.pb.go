@@ -531,8 +531,10 @@ type RecoverGroupsRequest struct {
 	Assignments []*GroupAssignment     `protobuf:"bytes,2,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	// Shards hold objects of these buckets, although the map lacks them or lists them as deleted.
 	UnlistedBucketIds []BucketID `protobuf:"varint,3,rep,packed,name=unlisted_bucket_ids,json=unlistedBucketIds,proto3" json:"unlisted_bucket_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Clears has_unchecked_runs in the recoveries up to known_epoch.
+	EndsRunCheck  bool `protobuf:"varint,4,opt,name=ends_run_check,json=endsRunCheck,proto3" json:"ends_run_check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverGroupsRequest) Reset() {
@@ -584,6 +586,13 @@ func (x *RecoverGroupsRequest) GetUnlistedBucketIds() []BucketID {
 		return x.UnlistedBucketIds
 	}
 	return nil
+}
+
+func (x *RecoverGroupsRequest) GetEndsRunCheck() bool {
+	if x != nil {
+		return x.EndsRunCheck
+	}
+	return false
 }
 
 // GroupAssignment names the server that gets the first replica of a group's next generation.
@@ -853,12 +862,13 @@ const file_recovery_proto_rawDesc = "" +
 	"\tvoter_ids\x18\x05 \x03(\x04R\bvoterIds\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x06 \x03(\x04R\x10outgoingVoterIds\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\a \x01(\bR\thasLeader\"\xa3\x01\n" +
+	"has_leader\x18\a \x01(\bR\thasLeader\"\xc9\x01\n" +
 	"\x14RecoverGroupsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12:\n" +
 	"\vassignments\x18\x02 \x03(\v2\x18.cpstore.GroupAssignmentR\vassignments\x12.\n" +
-	"\x13unlisted_bucket_ids\x18\x03 \x03(\rR\x11unlistedBucketIds\"\x83\x01\n" +
+	"\x13unlisted_bucket_ids\x18\x03 \x03(\rR\x11unlistedBucketIds\x12$\n" +
+	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\x83\x01\n" +
 	"\x0fGroupAssignment\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +

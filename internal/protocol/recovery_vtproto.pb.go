@@ -187,6 +187,7 @@ func (m *RecoverGroupsRequest) CloneVT() *RecoverGroupsRequest {
 	}
 	r := new(RecoverGroupsRequest)
 	r.KnownEpoch = m.KnownEpoch
+	r.EndsRunCheck = m.EndsRunCheck
 	if rhs := m.Assignments; rhs != nil {
 		tmpContainer := make([]*GroupAssignment, len(rhs))
 		for k, v := range rhs {
@@ -560,6 +561,9 @@ func (this *RecoverGroupsRequest) EqualVT(that *RecoverGroupsRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.EndsRunCheck != that.EndsRunCheck {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1169,6 +1173,16 @@ func (m *RecoverGroupsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EndsRunCheck {
+		i--
+		if m.EndsRunCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.UnlistedBucketIds) > 0 {
 		var pksize2 int
 		for _, num := range m.UnlistedBucketIds {
@@ -1603,6 +1617,9 @@ func (m *RecoverGroupsRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.EndsRunCheck {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3002,6 +3019,26 @@ func (m *RecoverGroupsRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnlistedBucketIds", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsRunCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsRunCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
