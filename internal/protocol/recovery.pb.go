@@ -360,6 +360,8 @@ type GetReplicasResponse struct {
 	Replicas []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The entries in the log of the control replica that it has not applied.
 	UnappliedDeltas []*ClusterMap `protobuf:"bytes,5,rep,name=unapplied_deltas,json=unappliedDeltas,proto3" json:"unapplied_deltas,omitempty"`
+	// The replicas that have lost their rows, but have log entries. Only their IDs and last positions are set.
+	DamagedReplicas []*ReplicaReport `protobuf:"bytes,6,rep,name=damaged_replicas,json=damagedReplicas,proto3" json:"damaged_replicas,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -429,6 +431,13 @@ func (x *GetReplicasResponse) GetUnappliedDeltas() []*ClusterMap {
 	return nil
 }
 
+func (x *GetReplicasResponse) GetDamagedReplicas() []*ReplicaReport {
+	if x != nil {
+		return x.DamagedReplicas
+	}
+	return nil
+}
+
 type ReplicaReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	GroupId   GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -440,8 +449,12 @@ type ReplicaReport struct {
 	// Empty unless the configuration is joint.
 	OutgoingVoterIds []uint64 `protobuf:"varint,6,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
 	HasLeader        bool     `protobuf:"varint,7,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its rows have differed from those of an agreeing majority.
+	IsInMinority bool `protobuf:"varint,8,opt,name=is_in_minority,json=isInMinority,proto3" json:"is_in_minority,omitempty"`
+	// It has committed entries that the other replicas have lost and replaced.
+	HasLostCommits bool `protobuf:"varint,9,opt,name=has_lost_commits,json=hasLostCommits,proto3" json:"has_lost_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -519,6 +532,20 @@ func (x *ReplicaReport) GetOutgoingVoterIds() []uint64 {
 func (x *ReplicaReport) GetHasLeader() bool {
 	if x != nil {
 		return x.HasLeader
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIsInMinority() bool {
+	if x != nil {
+		return x.IsInMinority
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetHasLostCommits() bool {
+	if x != nil {
+		return x.HasLostCommits
 	}
 	return false
 }
@@ -844,14 +871,15 @@ const file_recovery_proto_rawDesc = "" +
 	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\"e\n" +
 	"\x11InstallMapRequest\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
-	"\x10replaces_genesis\x18\x02 \x01(\bR\x0freplacesGenesis\"\xf2\x01\n" +
+	"\x10replaces_genesis\x18\x02 \x01(\bR\x0freplacesGenesis\"\xb5\x02\n" +
 	"\x13GetReplicasResponse\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.cpstore.NodeR\x04node\x12\x1f\n" +
 	"\vis_enrolled\x18\x02 \x01(\bR\n" +
 	"isEnrolled\x12#\n" +
 	"\rapplied_epoch\x18\x03 \x01(\x04R\fappliedEpoch\x122\n" +
 	"\breplicas\x18\x04 \x03(\v2\x16.cpstore.ReplicaReportR\breplicas\x12>\n" +
-	"\x10unapplied_deltas\x18\x05 \x03(\v2\x13.cpstore.ClusterMapR\x0funappliedDeltas\"\xef\x01\n" +
+	"\x10unapplied_deltas\x18\x05 \x03(\v2\x13.cpstore.ClusterMapR\x0funappliedDeltas\x12A\n" +
+	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\"\xbf\x02\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -862,7 +890,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\tvoter_ids\x18\x05 \x03(\x04R\bvoterIds\x12,\n" +
 	"\x12outgoing_voter_ids\x18\x06 \x03(\x04R\x10outgoingVoterIds\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\a \x01(\bR\thasLeader\"\xc9\x01\n" +
+	"has_leader\x18\a \x01(\bR\thasLeader\x12$\n" +
+	"\x0eis_in_minority\x18\b \x01(\bR\fisInMinority\x12(\n" +
+	"\x10has_lost_commits\x18\t \x01(\bR\x0ehasLostCommits\"\xc9\x01\n" +
 	"\x14RecoverGroupsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12:\n" +
@@ -924,12 +954,13 @@ var file_recovery_proto_depIdxs = []int32{
 	13, // 5: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
 	6,  // 6: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
 	12, // 7: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
-	8,  // 8: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 8: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
+	8,  // 9: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }

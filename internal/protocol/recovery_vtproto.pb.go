@@ -139,6 +139,13 @@ func (m *GetReplicasResponse) CloneVT() *GetReplicasResponse {
 		}
 		r.UnappliedDeltas = tmpContainer
 	}
+	if rhs := m.DamagedReplicas; rhs != nil {
+		tmpContainer := make([]*ReplicaReport, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DamagedReplicas = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -160,6 +167,8 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.HasLeader = m.HasLeader
+	r.IsInMinority = m.IsInMinority
+	r.HasLostCommits = m.HasLostCommits
 	if rhs := m.VoterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -468,6 +477,23 @@ func (this *GetReplicasResponse) EqualVT(that *GetReplicasResponse) bool {
 			}
 		}
 	}
+	if len(this.DamagedReplicas) != len(that.DamagedReplicas) {
+		return false
+	}
+	for i, vx := range this.DamagedReplicas {
+		vy := that.DamagedReplicas[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ReplicaReport{}
+			}
+			if q == nil {
+				q = &ReplicaReport{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -515,6 +541,12 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		}
 	}
 	if this.HasLeader != that.HasLeader {
+		return false
+	}
+	if this.IsInMinority != that.IsInMinority {
+		return false
+	}
+	if this.HasLostCommits != that.HasLostCommits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -988,6 +1020,18 @@ func (m *GetReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DamagedReplicas) > 0 {
+		for iNdEx := len(m.DamagedReplicas) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DamagedReplicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x32
+		}
+	}
 	if len(m.UnappliedDeltas) > 0 {
 		for iNdEx := len(m.UnappliedDeltas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.UnappliedDeltas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1069,6 +1113,26 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostCommits {
+		i--
+		if m.HasLostCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IsInMinority {
+		i--
+		if m.IsInMinority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.HasLeader {
 		i--
@@ -1553,6 +1617,12 @@ func (m *GetReplicasResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.DamagedReplicas) > 0 {
+		for _, e := range m.DamagedReplicas {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1590,6 +1660,12 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.HasLeader {
+		n += 2
+	}
+	if m.IsInMinority {
+		n += 2
+	}
+	if m.HasLostCommits {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2540,6 +2616,40 @@ func (m *GetReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedReplicas", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DamagedReplicas = append(m.DamagedReplicas, &ReplicaReport{})
+			if err := m.DamagedReplicas[len(m.DamagedReplicas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2839,6 +2949,46 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLeader = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInMinority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInMinority = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
