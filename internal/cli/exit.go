@@ -42,7 +42,7 @@ type adminError struct {
 func (e adminError) Unwrap() error { return e.error }
 
 func classifyAdminError(err error) error {
-	if errors.Is(err, admin.ErrOutcomeUnknown) {
+	if errors.Is(err, admin.ErrOutcomeUnknown) || errors.Is(err, admin.ErrRevocationUnconfirmed) {
 		return adminError{err, exitOutcomeUnknown}
 	}
 	switch protocol.GetCode(err) {

@@ -25,9 +25,17 @@ func (a *application) newKeyCommand() *cobra.Command {
 	revoke := &cobra.Command{
 		Use:   "revoke ACCESS_KEY",
 		Short: "Revoke an access key and close its connections",
-		Args:  cobra.ExactArgs(1),
+		Long: `Revoke an access key, and wait until every node confirms that it refuses the key.
+
+If a node has not confirmed that within --request-timeout, the command names it and exits with 5.
+The revocation stays, and reaches that node when it returns. The command can be repeated.`,
+		Args: cobra.ExactArgs(1),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
 			err := admin.RevokeKey(ctx, router, arguments[0])
+			if err != nil {
+				return err
+			}
+			err = admin.WaitForRevocation(ctx, router, arguments[0])
 			if err != nil {
 				return err
 			}

@@ -117,7 +117,7 @@ func ConvertKey(record *protocol.AccessKey) Key {
 }
 
 // RevokeKey returns once the revocation is in the map. Each node closes the key's connections when it receives that
-// map. A caller that revokes its own key may lose its connection before the reply.
+// map; see WaitForRevocation. A caller that revokes its own key may lose its connection before the reply.
 func RevokeKey(ctx context.Context, router *routing.Router, id string) error {
 	_, err := changeMap(ctx, router, protocol.Method_REVOKE_KEY, &protocol.RevokeKeyRequest{Id: id})
 	return err

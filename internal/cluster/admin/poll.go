@@ -147,6 +147,7 @@ func ConvertHeartbeat(nodeID protocol.NodeID, heartbeat *protocol.HeartbeatReque
 		RecommendedSysctls: heartbeat.GetRecommendedSysctls(),
 		Version:            heartbeat.GetVersion(),
 		MetadataSpace:      heartbeat.GetMetadataSpace(),
+		EnforcedEpoch:      heartbeat.GetEnforcedEpoch(),
 	}
 }
 

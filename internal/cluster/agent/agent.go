@@ -74,6 +74,11 @@ type Agent struct {
 	ballotMutex sync.Mutex
 	ballotState atomic.Pointer[protocol.BallotState]
 
+	// checkedEpoch is that of the latest map whose revoked keys have lost their connections.
+	checkedEpoch atomic.Uint64
+	// durableEpoch is that of the map that loadState has read or saveMap has written.
+	durableEpoch atomic.Uint64
+
 	// saveMutex serializes the file writes and guards the fields below.
 	saveMutex            sync.Mutex
 	savedEpoch           uint64
@@ -99,8 +104,9 @@ func Open(options Options) (*Agent, error) {
 		rpc.Handle(options.Server, protocol.Method_INSTALL_MAP, rpc.AccessNode, a.handleInstallMap)
 		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessAdmin, a.getHeartbeat)
 		a.registerBallotHandlers()
-		a.workers.Go(a.enforceRevocations)
 	}
+	a.workers.Go(func() { a.followMap(a.closeRevokedConnections) })
+	a.workers.Go(func() { a.followMap(a.saveRevocations) })
 	a.workers.Go(func() {
 		a.followMap(func(*clustermap.View) {
 			a.logSaveError(a.saveMap())
@@ -170,6 +176,7 @@ func (a *Agent) loadState() error {
 	}
 	if hasMap {
 		a.savedEpoch = clusterMap.Epoch
+		a.durableEpoch.Store(clusterMap.Epoch)
 		a.options.Router.Install(clusterMap)
 	}
 	if !hasCounts {
@@ -191,6 +198,7 @@ func (a *Agent) saveMap() error {
 			return err
 		}
 		a.savedEpoch = view.Epoch()
+		a.durableEpoch.Store(view.Epoch())
 	}
 	return nil
 }
@@ -230,22 +238,6 @@ func (a *Agent) followMap(handle func(*clustermap.View)) {
 		case <-a.ctx.Done():
 		}
 	}
-}
-
-func (a *Agent) enforceRevocations() {
-	var checkedEpoch uint64
-	a.followMap(func(view *clustermap.View) {
-		if view.MayHaveRevocationAfter(checkedEpoch) {
-			a.options.Server.CloseConnections(a.isKeyRevoked)
-		}
-		checkedEpoch = view.Epoch()
-	})
-}
-
-// isKeyRevoked takes the key of an authenticated connection. If the latest map lacks that key, it has dropped it.
-func (a *Agent) isKeyRevoked(keyID string) bool {
-	key := a.options.Router.View().Key(keyID)
-	return (keyID != protocol.NodeKeyID) && ((key == nil) || key.IsRevoked)
 }
 
 // sleepWithJitter sleeps for 0.8 to 1.2 times interval, which spreads out nodes that started together.

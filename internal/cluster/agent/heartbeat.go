@@ -152,6 +152,7 @@ func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
 		source.fill(request)
 	}
 	request.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
+	request.EnforcedEpoch = a.getEnforcedEpoch()
 	request.Version = buildinfo.GetVersion()
 	request.RecommendedSysctls = a.recommendSysctls()
 	return request

@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const revocationPollInterval = 250 * time.Millisecond
+
+// ErrRevocationUnconfirmed marks every error of WaitForRevocation.
+var ErrRevocationUnconfirmed = errors.New("the key is revoked, but nodes that have not confirmed may still accept it")
+
+// WaitForRevocation follows RevokeKey. It returns once every node that is not removed refuses the key, also after a
+// restart. A silent node counts as accepting it, because a partition looks like a crash.
+func WaitForRevocation(ctx context.Context, router *routing.Router, id string) error {
+	pendingNames, err := pollRevocation(ctx, router, id)
+	switch {
+	case err == nil:
+		return nil
+	case len(pendingNames) == 0:
+		return fmt.Errorf("%w; repeat the command, with another key if it revoked its own: read the status: %w",
+			ErrRevocationUnconfirmed, err)
+	}
+	return fmt.Errorf("%w: %s; reconnect or drain them, and repeat the command",
+		ErrRevocationUnconfirmed, strings.Join(pendingNames, ", "))
+}
+
+// pollRevocation returns, with an error, the nodes that had not confirmed at the last status.
+func pollRevocation(ctx context.Context, router *routing.Router, id string) (pendingNames []string, _ error) {
+	view, err := router.Refresh(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// The record of a revoked key never changes, until it is dropped.
+	epoch := view.Epoch()
+	key := view.Key(id)
+	if key.GetIsRevoked() {
+		epoch = key.Epoch
+	}
+	hasConfirmed := map[protocol.NodeID]bool{}
+	for {
+		status := new(protocol.ClusterStatus)
+		request := rpc.Request{Method: protocol.Method_GET_STATUS, Message: new(protocol.Empty), Response: status}
+		err := router.CallGroup(ctx, protocol.ControlGroupID, request)
+		if err != nil {
+			return pendingNames, err
+		}
+		for _, node := range status.Nodes {
+			if node.EnforcedEpoch >= epoch {
+				hasConfirmed[node.NodeId] = true
+			}
+		}
+		pendingNames = listUnconfirmedNodes(clustermap.New(status.Map), hasConfirmed)
+		if len(pendingNames) == 0 {
+			return nil, nil
+		}
+		err = async.Sleep(ctx, revocationPollInterval)
+		if err != nil {
+			return pendingNames, err
+		}
+	}
+}
+
+func listUnconfirmedNodes(view *clustermap.View, hasConfirmed map[protocol.NodeID]bool) (names []string) {
+	for _, node := range view.Nodes() {
+		if (node.State == protocol.State_STATE_REMOVED) || hasConfirmed[node.Id] {
+			continue
+		}
+		name := node.Name
+		if node.Revision < protocol.Revision3 {
+			name += " (needs v0.4.0)"
+		}
+		names = append(names, name)
+	}
+	slices.Sort(names)
+	return names
+}
