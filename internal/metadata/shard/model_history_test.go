@@ -143,6 +143,11 @@ func (m *model) recordWrite(key string, object modelObject, isDelete bool) {
 	if m.getVersioning() == versioningEnabled {
 		object.versionID = m.index
 	}
+	if isDelete && (m.getVersioning() == versioningDisabled) {
+		// No delete marker takes the ID of a retained null version, which stays until the next tick.
+		delete(m.objects, key)
+		return
+	}
 	m.retireCurrent(key, object.versionID)
 	if isDelete {
 		m.pushRetained(key, object, true)
@@ -259,5 +264,5 @@ func (m *model) readByVersionID(key string, object modelObject) {
 	request.VersionId = object.versionID
 	response, err := m.shard.Lookup(m.db, request)
 	require.NoError(m.t, err)
-	m.takeLease(key, object, m.requireObject(object, response))
+	m.takeLease(key, object, object.versionID, m.requireObject(object, response))
 }

@@ -26,8 +26,10 @@ type modelObject struct {
 }
 
 type modelRead struct {
-	key          string
-	object       modelObject
+	key    string
+	object modelObject
+	// versionID is 0 unless the reader renews with a lookup by ID.
+	versionID    uint64
 	copies       []fragmentCopy
 	expiryUnixMs int64
 }
@@ -313,14 +315,24 @@ func (m *model) requireObject(expected modelObject, response *protocol.LookupRes
 	return listCopies(response.GetStripes()...)
 }
 
+// extendRead renews a lease as the client does: only a lookup by ID finds a version that is still retained.
 func (m *model) extendRead(read *modelRead) {
+	request := &protocol.LookupRequest{BucketId: testBucketID, Key: read.key, VersionId: read.versionID}
+	request.Length = wholeObject
+	if read.versionID != 0 {
+		response, _ := m.shard.Lookup(m.db, request)
+		if response.GetObject().GetVersion() == read.object.version {
+			m.takeLease(read.key, read.object, read.versionID, m.requireObject(read.object, response))
+			return
+		}
+	}
 	result := m.apply(newExtendRead(read.key, read.object.version))
 	if result.Error != nil {
 		require.Greater(m.t, m.nowUnixMs, read.expiryUnixMs, "a live lease was refused")
 		return
 	}
 	m.reads = append(m.reads, &modelRead{
-		read.key, read.object, m.requireObject(read.object, result.Lookup), m.nowUnixMs + testLeaseMs,
+		read.key, read.object, 0, m.requireObject(read.object, result.Lookup), m.nowUnixMs + testLeaseMs,
 	})
 }
 
@@ -331,11 +343,12 @@ func (m *model) receiveDeletes(copies []fragmentCopy) {
 	}
 }
 
-func (m *model) takeLease(key string, object modelObject, copies []fragmentCopy) {
+func (m *model) takeLease(key string, object modelObject, versionID uint64, copies []fragmentCopy) {
 	m.reads = slices.DeleteFunc(m.reads, func(read *modelRead) bool {
-		return read.object.version == object.version && slices.Equal(read.copies, copies)
+		isSameRead := (read.object.version == object.version) && (read.versionID == versionID)
+		return isSameRead && slices.Equal(read.copies, copies)
 	})
-	m.reads = append(m.reads, &modelRead{key, object, copies, m.nowUnixMs + testLeaseMs})
+	m.reads = append(m.reads, &modelRead{key, object, versionID, copies, m.nowUnixMs + testLeaseMs})
 }
 
 // checkInvariants also takes a read lease on every current version.
@@ -358,7 +371,7 @@ func (m *model) checkInvariants() {
 		copies := m.requireObject(m.objects[key], m.lookUpRange(key, 0, wholeObject))
 		object, exists := m.objects[key]
 		if exists {
-			m.takeLease(key, object, copies)
+			m.takeLease(key, object, 0, copies)
 		}
 	}
 	if !m.bucket.GetIsSealing() && !m.bucket.GetIsDeleted() {
