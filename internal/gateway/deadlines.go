@@ -50,6 +50,8 @@ func (b *timedBody) Read(destination []byte) (int, error) {
 		return 0, io.EOF
 	}
 	b.call.response.setReadTimeout(bodyIdleTimeout)
+	// TLS writes during a read, to answer a key update.
+	b.call.response.extendWriteDeadline()
 	count, err := request.Body.Read(destination)
 	switch {
 	case err == nil:
@@ -68,6 +70,8 @@ var errBodyTimeout = apierror.RequestTimeout.Errorf("the client sent no data for
 
 // prepareTransfer starts the deadlines of an authenticated request.
 func (c *call) prepareTransfer() {
+	// 100 Continue and the answer to a TLS key update bypass timedResponse.
+	c.response.extendWriteDeadline()
 	if c.request.ContentLength != 0 {
 		// net/http discards up to 256 KiB of a body that the handler leaves unread.
 		c.response.setReadTimeout(bodyIdleTimeout)
@@ -75,7 +79,6 @@ func (c *call) prepareTransfer() {
 	if c.request.Header["Expect"] == nil || !c.request.ProtoAtLeast(1, 1) {
 		return
 	}
-	c.response.extendWriteDeadline()
 	if c.request.ContentLength == 0 {
 		// net/http omits 100 Continue for an empty body, and botocore then misparses the next response.
 		c.response.WriteHeader(http.StatusContinue)

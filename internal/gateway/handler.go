@@ -187,9 +187,7 @@ func (c *call) admitRequest() error {
 		return err
 	}
 	if !connlimit.Authenticate(c.ctx, c.authorization.AccessKey) {
-		return apierror.SlowDown.Errorf(
-			"the gateway has %d authenticated connections, which is its limit", maxConnections,
-		)
+		return apierror.SlowDown.Errorf("the gateway has reached its limit of authenticated connections")
 	}
 	return nil
 }

@@ -5,8 +5,11 @@ import (
 	"net/netip"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/pires/go-proxyproto"
+
+	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
 )
 
 // TrustedProxies holds the peers that may state a client's address, in a PROXY protocol header or in X-Forwarded-For.
@@ -32,13 +35,21 @@ func (p TrustedProxies) acceptProxyHeader(socket halfCloser) halfCloser {
 	}
 	policy := proxyproto.WithPolicy(proxyproto.USE)
 	conn := proxyproto.NewConn(socket, policy, proxyproto.SetReadHeaderTimeout(headerTimeout))
-	return proxiedConnection{Conn: conn, socket: socket}
+	moveCharge := sync.OnceFunc(func() { connlimit.SetPeerAddress(socket, conn.RemoteAddr()) })
+	return proxiedConnection{Conn: conn, socket: socket, moveCharge: moveCharge}
 }
 
 // proxiedConnection reports the source address of its PROXY protocol header, if it has one, as RemoteAddr.
 type proxiedConnection struct {
 	net.Conn
 	socket halfCloser
+	// moveCharge waits for the header, and charges the connection to its source address.
+	moveCharge func()
+}
+
+func (c proxiedConnection) Read(data []byte) (int, error) {
+	c.moveCharge()
+	return c.Conn.Read(data)
 }
 
 func (c proxiedConnection) NetConn() net.Conn { return c.socket }

@@ -18,6 +18,7 @@ type Server struct {
 	*http.Server
 	tlsConfig *tls.Config
 	proxies   TrustedProxies
+	limits    connlimit.Limits
 
 	// mutex orders each addition to handlers before the wait in Close.
 	mutex    sync.Mutex
@@ -34,6 +35,7 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config, proxies TrustedProxi
 		tlsConfig.DynamicRecordSizingDisabled = true
 	}
 	s := &Server{tlsConfig: tlsConfig, proxies: proxies}
+	s.limits = connlimit.Limits{MaxAnonymousBytes: maxAnonymousBytes, MaxAuthenticatedCount: maxConnections}
 	s.Server = &http.Server{
 		Handler:           s.trackHandler(closeAfterAmbiguousFraming(handler)),
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -49,6 +51,12 @@ func NewServer(handler http.Handler, tlsConfig *tls.Config, proxies TrustedProxi
 	}
 	s.closeUnusedConnectionsOnShutdown()
 	return s
+}
+
+// LimitConnections lowers the limits on authenticated connections and on all connections. It must precede Serve.
+func (s *Server) LimitConnections(maxAuthenticatedCount, maxOpenCount int) {
+	s.limits.MaxAuthenticatedCount = int64(min(maxAuthenticatedCount, maxConnections))
+	s.limits.MaxOpenCount = maxOpenCount
 }
 
 // closeUnusedConnectionsOnShutdown saves the 5 s for which net/http waits for a connection without any request.
@@ -92,8 +100,7 @@ func (s *Server) Close() error {
 
 // Serve accepts connections from a plain listener, and closes it. It returns nil after Shutdown or Close.
 func (s *Server) Serve(listener net.Listener) error {
-	limits := connlimit.Limits{MaxAnonymousBytes: maxAnonymousBytes, MaxAuthenticatedCount: maxConnections}
-	limited := connlimit.NewListener(listener, limits)
+	limited := connlimit.NewListener(listener, s.limits)
 	err := s.Server.Serve(framingListener{Listener: limited, tlsConfig: s.tlsConfig, proxies: s.proxies})
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

@@ -51,6 +51,8 @@ type Options struct {
 	AdminKey *protocol.AccessKey
 	// CacheBytes sizes the block cache, and with it the memtables and the log. 0 selects the defaults.
 	CacheBytes int64
+	// MaxCachedFileCount is multiraft.Sizes.MaxOpenTableCount.
+	MaxCachedFileCount int
 	// AuditLogDirectory defaults to one inside Directory. AuditLogBytes is auditlog.Options.MaxStreamBytes.
 	AuditLogDirectory string
 	AuditLogBytes     int64
@@ -168,7 +170,7 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 	cacheBytes := s.options.CacheBytes
 	return multiraft.Open(multiraft.Options{
 		Sizes: multiraft.Sizes{
-			BlockCacheBytes: cacheBytes, MaxLogBytes: cacheBytes,
+			BlockCacheBytes: cacheBytes, MaxLogBytes: cacheBytes, MaxOpenTableCount: s.options.MaxCachedFileCount,
 			MemTableBytes: min(cacheBytes/8, multiraft.DefaultMemTableBytes),
 			SegmentBytes:  min(cacheBytes/128, maxSegmentBytes),
 		},

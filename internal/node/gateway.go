@@ -38,6 +38,8 @@ func (n *Node) startGateway() error {
 		Client: store, Router: n.router, Domain: n.config.Domain, OwnHosts: n.config.ListOwnHosts(),
 		WallClock: n.clock.ReadTime, HasClusterTime: n.clock.HasClusterTime, Logger: logger, Registerer: n.registry,
 	}), tlsConfig, proxies, logger)
+	shares := n.getDescriptorShares()
+	server.LimitConnections(shares.clientCount, shares.s3Count)
 	n.closers = append(n.closers, server.Close)
 	n.agent.StartPeerClockPolling()
 	n.runInBackground(func() error {

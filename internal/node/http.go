@@ -66,7 +66,9 @@ func (n *Node) listenHTTP(address string) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener = connlimit.NewListener(listener, connlimit.Limits{MaxAnonymousBytes: httpMemoryBytes})
+	listener = connlimit.NewListener(listener, connlimit.Limits{
+		MaxAnonymousBytes: httpMemoryBytes, MaxOpenCount: n.getDescriptorShares().httpCount,
+	})
 	if n.tlsConfig == nil {
 		return listener, nil
 	}

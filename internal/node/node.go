@@ -36,13 +36,18 @@ type Environment struct {
 	Network   rpc.Network
 	WallClock func() time.Time
 	Logger    *slog.Logger
+	// DescriptorLimit is the number of file descriptors that the node may open; 0 means no limit.
+	DescriptorLimit int
 	// Reloads, which may be nil, delivers the configurations that Run passes to Node.Reload.
 	Reloads <-chan config.Node
 }
 
 // NewEnvironment returns the operating system's environment.
 func NewEnvironment(logger *slog.Logger) Environment {
-	return Environment{FS: filesystem.NewOS(), Network: rpc.TCP{}, WallClock: time.Now, Logger: logger}
+	return Environment{
+		FS: filesystem.NewOS(), Network: rpc.TCP{}, WallClock: time.Now, Logger: logger,
+		DescriptorLimit: rpc.GetDescriptorLimit(),
+	}
 }
 
 // Node is a running server.
@@ -227,7 +232,9 @@ func (n *Node) connect() (err error) {
 		return err
 	}
 	n.onClose(n.router.Close)
+	shares := n.getDescriptorShares()
 	n.server = rpc.NewServer(rpc.ServerOptions{
+		MaxConnections: shares.clientCount, MaxHandshakes: shares.handshakeCount,
 		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.router.IsAdmin,
 		Logger: logger, TicketSecrets: n.config.NodeSecrets, GetGenesisID: n.router.GetGenesisID,
 	})

@@ -16,7 +16,8 @@ import (
 func (n *Node) startStorage() error {
 	server, err := storage.Start(n.ctx, storage.Options{
 		Node: n.config.ToProto(), Disks: listDiskConfigs(n.config.Server),
-		FS: n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
+		MaxCachedFileCount: n.getDescriptorShares().cachedFileCount,
+		FS:                 n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
 		WallClock: n.clock.ReadTime, Logger: n.environment.Logger, Registerer: n.registry,
 	})
 	if err != nil {
@@ -73,7 +74,8 @@ func (n *Node) startMetadata() error {
 		AdminKey: &protocol.AccessKey{
 			Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true,
 		},
-		AuditLogDirectory: n.config.AuditLogDirectory, AuditLogBytes: int64(n.config.AuditLogSize),
+		MaxCachedFileCount: n.getDescriptorShares().cachedFileCount,
+		AuditLogDirectory:  n.config.AuditLogDirectory, AuditLogBytes: int64(n.config.AuditLogSize),
 		CacheBytes: int64(n.config.CacheSize), Router: n.router, Server: n.server, Agent: n.agent,
 		Clock: n.clock, Logger: n.environment.Logger, Registerer: n.registry,
 	})

@@ -13,15 +13,16 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
-	defaultMaxConnections = 32768
+	maxConnections        = 32768
 	defaultMaxMemoryBytes = 512 << 20
 
 	handshakeTimeout = 10 * time.Second
-	// With maxHandshakes in progress, a new connection displaces the oldest one after handshakeGracePeriod.
+	// With MaxHandshakes in progress, a new connection displaces the oldest one after handshakeGracePeriod.
 	maxHandshakes        = 1024
 	handshakeGracePeriod = time.Second
 	acceptRetryDelay     = 50 * time.Millisecond
@@ -44,8 +45,11 @@ type ServerOptions struct {
 	IsAdmin func(keyID string) bool
 	// GetGenesisID is as PoolOptions.GetGenesisID.
 	GetGenesisID func() uint64
-	// MaxConnections limits the connections of nodes and, separately, those of other keys. The default is 32768.
+	// MaxConnections lowers the limit of 32768 connections of access keys, which is that of a connlimit.Budget.
+	// Nodes have 32768 of their own.
 	MaxConnections int
+	// MaxHandshakes lowers the limit of 1024 handshakes in progress.
+	MaxHandshakes int
 	// MaxMemoryBytes limits each of: unanswered AccessNode requests, other unanswered requests,
 	// and queued replies. One connection may use a quarter of it. The default is 512 MiB.
 	MaxMemoryBytes int64
@@ -67,6 +71,9 @@ type Server struct {
 	handshakeFailureCount atomic.Int64
 	warningSampler        rate.Sometimes
 
+	// These count the authenticated connections by key.
+	clientConnections, nodeConnections *connlimit.Budget[string]
+
 	// poller reads the connections of clients.
 	poller poller
 
@@ -77,24 +84,24 @@ type Server struct {
 	mutex       sync.Mutex
 	listeners   []net.Listener
 	connections map[*serverConnection]struct{}
-	// admittedCounts counts authenticated connections by whether they belong to a node.
-	admittedCounts map[bool]int
-	usageByKey     map[string]*keyUsage
+	usageByKey  map[string]*keyUsage
 }
 
 // NewServer returns a server without handlers or listeners.
 func NewServer(options ServerOptions) *Server {
 	options.TLS = prepareServerTLS(options.TLS, options.TicketSecrets)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
+	options.MaxConnections = min(cmp.Or(options.MaxConnections, maxConnections), maxConnections)
+	options.MaxHandshakes = min(cmp.Or(options.MaxHandshakes, maxHandshakes), maxHandshakes)
 	options.MaxMemoryBytes = cmp.Or(options.MaxMemoryBytes, defaultMaxMemoryBytes)
 	s := &Server{
-		options:        options,
-		poller:         poller{hasRescue: true},
-		connections:    map[*serverConnection]struct{}{},
-		admittedCounts: map[bool]int{},
-		usageByKey:     map[string]*keyUsage{},
-		warningSampler: rate.Sometimes{First: 10, Interval: time.Second},
+		options:           options,
+		poller:            poller{hasRescue: true},
+		connections:       map[*serverConnection]struct{}{},
+		clientConnections: connlimit.NewBudget[string](int64(options.MaxConnections)),
+		nodeConnections:   connlimit.NewBudget[string](maxConnections),
+		usageByKey:        map[string]*keyUsage{},
+		warningSampler:    rate.Sometimes{First: 10, Interval: time.Second},
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
@@ -131,13 +138,13 @@ func (s *Server) Serve(listener net.Listener) error {
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
 	defer listener.Close()
-	slots := make([]handshakeSlot, maxHandshakes)
+	slots := make([]handshakeSlot, s.options.MaxHandshakes)
 	for slotIndex := 0; s.ctx.Err() == nil; {
 		conn, err := listener.Accept()
 		switch {
 		case err == nil:
 			slot := &slots[slotIndex]
-			slotIndex = (slotIndex + 1) % maxHandshakes
+			slotIndex = (slotIndex + 1) % len(slots)
 			slot.vacate(s.ctx)
 			*slot = handshakeSlot{conn: conn, startTime: time.Now(), done: make(chan struct{})}
 			s.startConnection(conn, slot.done)
@@ -180,12 +187,16 @@ func (s *Server) startConnection(conn net.Conn, handshakeDone chan<- struct{}) {
 func (s *Server) admitConnection(c *serverConnection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.admittedCounts[c.isNode()] >= s.options.MaxConnections {
-		return protocol.Errorf(
-			protocol.Code_OVERLOADED, "the server has reached its limit of %d connections", s.options.MaxConnections,
-		)
+	budget := s.clientConnections
+	if c.isNode() {
+		budget = s.nodeConnections
 	}
-	s.admittedCounts[c.isNode()]++
+	reservation, isAcquired := budget.TryAcquire(c.keyID, 1)
+	if !isAcquired {
+		return protocol.Errorf(protocol.Code_OVERLOADED,
+			"the server has reached its limit of %d connections; see its descriptor limit (ulimit -n)", budget.GetLimit())
+	}
+	c.reservation = reservation
 	c.usage = cmp.Or(s.usageByKey[c.keyID], new(keyUsage))
 	c.usage.connectionCount++
 	s.usageByKey[c.keyID] = c.usage
@@ -200,7 +211,7 @@ func (s *Server) removeConnection(c *serverConnection) {
 	if c.usage == nil {
 		return
 	}
-	s.admittedCounts[c.isNode()]--
+	c.reservation.Release()
 	c.usage.connectionCount--
 	if c.usage.connectionCount == 0 {
 		delete(s.usageByKey, c.keyID)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -45,6 +46,8 @@ type serverConnection struct {
 	caller *protocol.Caller
 	// usage is nil until the connection is admitted.
 	usage *keyUsage
+	// reservation is set together with usage.
+	reservation connlimit.Reservation[string]
 	// acceptsTiming and clientGenesisID are constant once the first frame is read.
 	acceptsTiming   bool
 	clientGenesisID uint64

@@ -175,10 +175,12 @@ func (s *diskSlot) openStore(ctx context.Context, isReadOnly bool) (*segment.Sto
 	}
 	// A directory that does not exist yet has no capacity.
 	usage, _ := s.fileSystem.GetDiskUsage(s.config.Path)
+	diskCount := max(len(s.options.Disks), 1)
 	defer s.rebuilding.Store(nil)
 	return segment.Open(segment.Options{
 		FS: s.fileSystem, Directory: s.config.Path, ClusterID: s.options.ClusterID, Logger: s.options.Logger,
-		IsReadOnly: isReadOnly, Background: s.getBackgroundLimiter(), Observer: s.latencies,
+		MaxCachedFileCount: (s.options.MaxCachedFileCount + diskCount - 1) / diskCount,
+		IsReadOnly:         isReadOnly, Background: s.getBackgroundLimiter(), Observer: s.latencies,
 		ListIndexParents: func() []segment.IndexParent { return s.listIndexParents(usage.TotalBytes) },
 		OnRebuildProgress: func(store *segment.Store, doneCount, segmentCount int) error {
 			s.rebuilding.Store(newDisk(s, store, ""))

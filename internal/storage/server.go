@@ -42,6 +42,8 @@ type Options struct {
 	Router    *routing.Router
 	Server    *rpc.Server
 	Agent     *agent.Agent
+	// MaxCachedFileCount, unless 0, is divided equally among Disks. A disk that is added later gets as much as those.
+	MaxCachedFileCount int
 	// WallClock schedules scrubs across restarts. It defaults to time.Now.
 	WallClock  func() time.Time
 	Logger     *slog.Logger

@@ -45,6 +45,9 @@ func NewBudget[Holder comparable](limit int64) *Budget[Holder] {
 	}
 }
 
+// GetLimit returns the limit without the reserve.
+func (b *Budget[Holder]) GetLimit() int64 { return b.limit }
+
 // TryAcquire acquires amount if that needs no wait.
 func (b *Budget[Holder]) TryAcquire(holder Holder, amount int64) (acquired Reservation[Holder], isAcquired bool) {
 	b.mutex.Lock()

@@ -1,13 +1,14 @@
 // Package connlimit bounds what peers without credentials, and single access keys, can hold of an HTTP server.
 //
 // A connection is anonymous until a handler calls Authenticate. Anonymous connections share a memory budget. At its
-// limit the peer address that holds the most loses its oldest connection, so a new connection is always admitted,
-// and one peer cannot displace another that holds less. Authenticated connections are never displaced.
+// limit, a peer that holds much or has held it for long loses its oldest connection, so a new connection is always
+// admitted. Authenticated connections are never displaced.
 package connlimit
 
 import (
-	"container/list"
+	"cmp"
 	"context"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,9 @@ type Limits struct {
 	MaxAnonymousBytes int
 	// MaxAuthenticatedCount is the limit of a Budget.
 	MaxAuthenticatedCount int64
+	// MaxOpenCount, unless 0, limits all connections by displacing anonymous ones. It must exceed
+	// MaxAuthenticatedCount with its reserve.
+	MaxOpenCount int
 }
 
 // Listener applies Limits to its connections. The server's ConnContext must be ConnContext.
@@ -37,27 +41,23 @@ type Listener struct {
 	authenticated *Budget[string]
 
 	// mutex guards the fields below, and the accounting fields of every connection.
-	mutex          sync.Mutex
-	peers          map[string]*peer
-	anonymousBytes int
-}
-
-// peer holds the anonymous connections of one host, oldest first.
-type peer struct {
-	connections  list.List
-	chargedBytes int
+	mutex       sync.Mutex
+	anonymous   peerGroup
+	acceptCount int64
+	// authenticatedCount counts the open connections that are not in anonymous.
+	authenticatedCount int
 }
 
 type connection struct {
 	net.Conn
 	listener        *Listener
-	host            string
 	ctx             context.Context
 	cancel          context.CancelFunc
 	isAuthenticated atomic.Bool
 
-	// element is nil unless the connection is open and anonymous.
-	element      *list.Element
+	// memberships is nil unless the connection is open and anonymous. It starts at the root.
+	memberships  []membership
+	acceptIndex  int64
 	chargedBytes int
 	isClosed     bool
 	// reservation is set if isAuthenticated is.
@@ -66,8 +66,9 @@ type connection struct {
 
 // NewListener wraps a plain listener. TLS goes on top of it, so that handshakes are charged.
 func NewListener(listener net.Listener, limits Limits) *Listener {
+	limits.MaxOpenCount = cmp.Or(limits.MaxOpenCount, math.MaxInt)
 	authenticated := NewBudget[string](limits.MaxAuthenticatedCount)
-	return &Listener{Listener: listener, limits: limits, authenticated: authenticated, peers: map[string]*peer{}}
+	return &Listener{Listener: listener, limits: limits, authenticated: authenticated}
 }
 
 // Accept implements net.Listener.
@@ -77,17 +78,29 @@ func (l *Listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &connection{Conn: socket, listener: l}
-	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String())
+	groupNames := getGroupNames(socket.RemoteAddr())
 	c.ctx, c.cancel = context.WithCancel(context.WithValue(context.Background(), contextKey{}, c))
 
 	l.mutex.Lock()
-	if l.peers[c.host] == nil {
-		l.peers[c.host] = new(peer)
-	}
-	c.element = l.peers[c.host].connections.PushBack(c)
+	c.acceptIndex = l.acceptCount
+	l.acceptCount++
+	l.anonymous.addConnection(c, groupNames)
 	l.mutex.Unlock()
 	c.chargeBytes(ConnectionBytes)
 	return c, nil
+}
+
+// SetPeerAddress moves the charge of conn, a Listener's connection, to the client that a trusted proxy has named.
+func SetPeerAddress(conn net.Conn, address net.Addr) {
+	c := conn.(*connection)
+	groupNames := getGroupNames(address)
+	l := c.listener
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.memberships != nil {
+		c.leaveGroups()
+		l.anonymous.addConnection(c, groupNames)
+	}
 }
 
 type contextKey struct{}
@@ -112,14 +125,15 @@ func Authenticate(ctx context.Context, keyID string) bool {
 	l := c.listener
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if c.element == nil {
+	if c.memberships == nil {
 		return false
 	}
 	acquired, isAcquired := l.authenticated.TryAcquire(keyID, 1)
 	if !isAcquired {
 		return false
 	}
-	l.releaseLocked(c)
+	c.leaveGroups()
+	l.authenticatedCount++
 	c.reservation = acquired
 	c.isAuthenticated.Store(true)
 	return true
@@ -145,9 +159,10 @@ func (c *connection) CloseWrite() error {
 func (c *connection) Close() error {
 	l := c.listener
 	l.mutex.Lock()
-	l.releaseLocked(c)
+	c.leaveGroups()
 	if c.isAuthenticated.Load() && !c.isClosed {
 		c.reservation.Release()
+		l.authenticatedCount--
 	}
 	c.isClosed = true
 	l.mutex.Unlock()
@@ -155,48 +170,29 @@ func (c *connection) Close() error {
 	return c.Conn.Close()
 }
 
-// chargeBytes adds to the charge of an anonymous connection, and closes connections until the budget holds.
+// chargeBytes adds to the charge of an anonymous connection, and closes connections until the limits hold.
 func (c *connection) chargeBytes(byteCount int) {
 	l := c.listener
 	l.mutex.Lock()
-	if c.element != nil {
-		byteCount = min(byteCount, maxChargedBytes-c.chargedBytes)
-		c.chargedBytes += byteCount
-		l.peers[c.host].chargedBytes += byteCount
-		l.anonymousBytes += byteCount
+	byteCount = min(byteCount, maxChargedBytes-c.chargedBytes)
+	c.chargedBytes += byteCount
+	for _, member := range c.memberships {
+		member.group.chargedBytes += byteCount
 	}
 	var displaced []*connection
-	for l.anonymousBytes > l.limits.MaxAnonymousBytes {
-		oldest := l.findLargestPeerLocked().connections.Front().Value.(*connection)
-		l.releaseLocked(oldest)
-		displaced = append(displaced, oldest)
+	for l.mustDisplaceLocked() {
+		victim := l.anonymous.selectVictim(l.acceptCount)
+		victim.leaveGroups()
+		displaced = append(displaced, victim)
 	}
 	l.mutex.Unlock()
-	for _, oldest := range displaced {
-		_ = oldest.Close()
+	for _, victim := range displaced {
+		_ = victim.Close()
 	}
 }
 
-func (l *Listener) findLargestPeerLocked() (largest *peer) {
-	for _, candidate := range l.peers {
-		if largest == nil || candidate.chargedBytes > largest.chargedBytes {
-			largest = candidate
-		}
-	}
-	return largest
-}
-
-// releaseLocked takes a connection out of the anonymous budget, if it is in it.
-func (l *Listener) releaseLocked(c *connection) {
-	if c.element == nil {
-		return
-	}
-	owner := l.peers[c.host]
-	owner.connections.Remove(c.element)
-	owner.chargedBytes -= c.chargedBytes
-	l.anonymousBytes -= c.chargedBytes
-	c.element = nil
-	if owner.connections.Len() == 0 {
-		delete(l.peers, c.host)
-	}
+func (l *Listener) mustDisplaceLocked() bool {
+	maxAnonymousCount := max(l.limits.MaxOpenCount-l.authenticatedCount, 0)
+	return (l.anonymous.chargedBytes > l.limits.MaxAnonymousBytes) ||
+		(l.anonymous.connections.Len() > maxAnonymousCount)
 }

@@ -81,6 +81,8 @@ type Sizes struct {
 	MaxLogBytes int64
 	// ComparedRangeBytes is the size of the rows that one state comparison reads; default 1 MiB.
 	ComparedRangeBytes int64
+	// MaxOpenTableCount lowers the limit of 8192 files that the database keeps open.
+	MaxOpenTableCount int
 }
 
 // GetSmallSizes returns budgets for simulated clusters.
@@ -123,6 +125,8 @@ func (o *Options) setDefaults() {
 	o.Sizes.SegmentBytes = cmp.Or(o.Sizes.SegmentBytes, 4<<20)
 	o.Sizes.MaxLogBytes = cmp.Or(o.Sizes.MaxLogBytes, 1<<30)
 	o.Sizes.ComparedRangeBytes = cmp.Or(o.Sizes.ComparedRangeBytes, 1<<20)
+	const maxOpenTableCount = 8192
+	o.Sizes.MaxOpenTableCount = min(cmp.Or(o.Sizes.MaxOpenTableCount, maxOpenTableCount), maxOpenTableCount)
 	if o.AllowsFollowerLag == nil {
 		o.AllowsFollowerLag = func(protocol.GroupID) bool { return false }
 	}

@@ -108,7 +108,7 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		L0CompactionThreshold:       2 * compactedSublevelCount,
 		L0StopWritesThreshold:       64,
 		LBaseMaxBytes:               32 * sizes.MemTableBytes,
-		MaxOpenFiles:                8192,
+		MaxOpenFiles:                sizes.MaxOpenTableCount,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.NumCPU()/2, 1), 4) },
 		Logger:                      databaseLogger{h},
 		EventListener: &pebble.EventListener{

@@ -17,8 +17,7 @@ import (
 const (
 	blockCacheBytes = 16 << 20
 	// A checkpoint above half of memTableBytes bypasses the memtable, so a small one costs nothing.
-	memTableBytes     = 256 << 10
-	maxOpenTableCount = 128
+	memTableBytes = 256 << 10
 )
 
 type databaseMode int
@@ -93,7 +92,7 @@ func (d *database) newOptions() *pebble.Options {
 		DisableWAL:          true,
 		CacheSize:           blockCacheBytes,
 		MemTableSize:        memTableBytes,
-		MaxOpenFiles:        maxOpenTableCount,
+		MaxOpenFiles:        max(d.store.options.MaxCachedFileCount/3, 1),
 		MaxManifestFileSize: 256 << 10,
 		// Only one checkpoint is in flight, and a write stall could not be interrupted.
 		MemTableStopWritesThreshold: 1 << 20,

@@ -6,7 +6,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 )
 
-const maxOpenSegmentCount = 256
+const (
+	maxOpenSegmentCount = 256
+	// maxCachedFileCount includes the tables of the index.
+	maxCachedFileCount = maxOpenSegmentCount * 3 / 2
+)
 
 // segmentFile is a shared open segment. It closes with its last reference.
 type segmentFile struct {
@@ -61,7 +65,7 @@ func (c *fileCache) acquire(segmentID uint32) (*segmentFile, error) {
 	// A file that was unlinked meanwhile would keep its space for as long as it was cached.
 	if c.files != nil && c.files[segmentID] == nil && c.dropCount == dropCount {
 		for evictedID := range c.files {
-			if len(c.files) >= maxOpenSegmentCount {
+			if len(c.files) >= c.store.options.MaxCachedFileCount*2/3 {
 				evicted = c.files[evictedID]
 				delete(c.files, evictedID)
 			}

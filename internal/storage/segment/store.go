@@ -49,6 +49,9 @@ type Options struct {
 	OnRebuildProgress func(store *Store, doneCount, segmentCount int) error
 	// SegmentBytes is the size at which a segment is sealed; 0 selects 256 MiB.
 	SegmentBytes int64
+	// MaxCachedFileCount lowers the limit of 384 cached files: two thirds are segments, and the rest index tables.
+	// Pebble raises its part to 64.
+	MaxCachedFileCount int
 	// Background limits the background I/O of a hard disk. It is nil for any other device.
 	Background *admission.TimeLimiter
 	// ListIndexParents, unless nil, returns the directories on other devices that may hold the index, in order of
@@ -115,6 +118,7 @@ type Stats struct {
 // Open locks a directory and recovers the store in it.
 func Open(options Options) (*Store, error) {
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
+	options.MaxCachedFileCount = min(cmp.Or(options.MaxCachedFileCount, maxCachedFileCount), maxCachedFileCount)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("disk", options.Directory)
 	if options.ListIndexParents == nil {
 		options.ListIndexParents = func() []IndexParent { return nil }

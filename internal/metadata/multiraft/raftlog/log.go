@@ -25,6 +25,8 @@ const (
 	spareRetention       = 10 * time.Second
 	maxRemovalsPerFrame  = 4
 	maxReusedBufferBytes = 4 << 20
+	// maxReaderCount bounds the file descriptors with which lagging replicas are served.
+	maxReaderCount = 32
 )
 
 // Options configure Open.
@@ -57,6 +59,8 @@ type Log struct {
 	witness  map[uint64]uint64
 	segments []*segment // live, oldest first
 	spares   []uint32   // obsolete segment files
+	// readSegments includes each segment whose reader is open, in the order of opening.
+	readSegments []*segment
 	// syncedFirstSegment is the oldest segment that recovery would read.
 	syncedFirstSegment uint32
 
@@ -260,10 +264,15 @@ func (s *segment) closeReader() {
 func (l *Log) readAt(data []byte, position uint64) (err error) {
 	segment := l.segments[uint32(position>>32)-l.segments[0].number]
 	if segment.reader == nil {
+		if len(l.readSegments) == maxReaderCount {
+			l.readSegments[0].closeReader()
+			l.readSegments = l.readSegments[1:]
+		}
 		segment.reader, err = l.options.FS.Open(l.options.getSegmentPath(segment.number))
 		if err != nil {
 			return err
 		}
+		l.readSegments = append(l.readSegments, segment)
 	}
 	_, err = segment.reader.ReadAt(data, int64(uint32(position)))
 	return err
