@@ -466,6 +466,8 @@ type ListObjectsRequest struct {
 	ReadStep ReadStep `protobuf:"varint,20,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
 	// If set, a new session has the listed content. Otherwise it gets that of the reader's first range.
 	UsesListedSizes bool `protobuf:"varint,21,opt,name=uses_listed_sizes,json=usesListedSizes,proto3" json:"uses_listed_sizes,omitempty"`
+	// As in LookupRequest.
+	IsRunCheck bool `protobuf:"varint,260,opt,name=is_run_check,json=isRunCheck,proto3" json:"is_run_check,omitempty"`
 	// LIST_VERSIONS only. If set, the entries of the key start are limited to those with a lower sequence.
 	EndSequence uint64 `protobuf:"varint,25,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// LIST_VERSIONS only. If set, only the key that equals prefix is listed.
@@ -568,6 +570,13 @@ func (x *ListObjectsRequest) GetReadStep() ReadStep {
 func (x *ListObjectsRequest) GetUsesListedSizes() bool {
 	if x != nil {
 		return x.UsesListedSizes
+	}
+	return false
+}
+
+func (x *ListObjectsRequest) GetIsRunCheck() bool {
+	if x != nil {
+		return x.IsRunCheck
 	}
 	return false
 }
@@ -1959,7 +1968,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\x15history_start_unix_ms\x18\x02 \x01(\x03R\x12historyStartUnixMs\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xf5\x03\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x98\x04\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -1970,6 +1979,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\treader_id\x18\a \x01(\x06R\breaderId\x12.\n" +
 	"\tread_step\x18\x14 \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12*\n" +
 	"\x11uses_listed_sizes\x18\x15 \x01(\bR\x0fusesListedSizes\x12!\n" +
+	"\fis_run_check\x18\x84\x02 \x01(\bR\n" +
+	"isRunCheck\x12!\n" +
 	"\fend_sequence\x18\x19 \x01(\x04R\vendSequence\x12 \n" +
 	"\fis_exact_key\x18\x1a \x01(\bR\n" +
 	"isExactKey\x12+\n" +

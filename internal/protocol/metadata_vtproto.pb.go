@@ -151,6 +151,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.ReaderId = m.ReaderId
 	r.ReadStep = m.ReadStep
 	r.UsesListedSizes = m.UsesListedSizes
+	r.IsRunCheck = m.IsRunCheck
 	r.EndSequence = m.EndSequence
 	r.IsExactKey = m.IsExactKey
 	r.RequiresAllKeys = m.RequiresAllKeys
@@ -922,6 +923,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 		return false
 	}
 	if this.OpensSmallObjects != that.OpensSmallObjects {
+		return false
+	}
+	if this.IsRunCheck != that.IsRunCheck {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2026,6 +2030,18 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRunCheck {
+		i--
+		if m.IsRunCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OpensSmallObjects {
 		i--
@@ -3598,6 +3614,9 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.OpensSmallObjects {
+		n += 3
+	}
+	if m.IsRunCheck {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -5269,6 +5288,26 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpensSmallObjects = bool(v != 0)
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRunCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRunCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

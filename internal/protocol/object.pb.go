@@ -523,8 +523,11 @@ type Condition struct {
 	IfIntentIndex uint64 `protobuf:"varint,151,opt,name=if_intent_index,json=ifIntentIndex,proto3" json:"if_intent_index,omitempty"`
 	// From Revision3, a Delete or Undelete requires that it destroys neither the current nor a retained version.
 	IfHistoryKept bool `protobuf:"varint,170,opt,name=if_history_kept,json=ifHistoryKept,proto3" json:"if_history_kept,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With if_intent_index: the epoch of the committer's map before it wrote or renewed a file. The leader voids
+	// if_intent_index if a shard has been recovered since.
+	IntentMapEpoch uint64 `protobuf:"varint,210,opt,name=intent_map_epoch,json=intentMapEpoch,proto3" json:"intent_map_epoch,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
@@ -611,6 +614,13 @@ func (x *Condition) GetIfHistoryKept() bool {
 		return x.IfHistoryKept
 	}
 	return false
+}
+
+func (x *Condition) GetIntentMapEpoch() uint64 {
+	if x != nil {
+		return x.IntentMapEpoch
+	}
+	return 0
 }
 
 // Write identifies one logical put or delete of a key.
@@ -1122,7 +1132,7 @@ const file_object_proto_rawDesc = "" +
 	"\x04tags\x18\x01 \x03(\v2\x17.cpstore.Tags.TagsEntryR\x04tags\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb4\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +
 	"\tCondition\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12\x1d\n" +
 	"\n" +
@@ -1132,7 +1142,8 @@ const file_object_proto_rawDesc = "" +
 	"\vif_not_etag\x18\x05 \x01(\tR\tifNotEtag\x12.\n" +
 	"\x10if_renewal_index\x18\x96\x01 \x01(\x04H\x00R\x0eifRenewalIndex\x88\x01\x01\x12'\n" +
 	"\x0fif_intent_index\x18\x97\x01 \x01(\x04R\rifIntentIndex\x12'\n" +
-	"\x0fif_history_kept\x18\xaa\x01 \x01(\bR\rifHistoryKeptB\x13\n" +
+	"\x0fif_history_kept\x18\xaa\x01 \x01(\bR\rifHistoryKept\x12)\n" +
+	"\x10intent_map_epoch\x18\xd2\x01 \x01(\x04R\x0eintentMapEpochB\x13\n" +
 	"\x11_if_renewal_index\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +

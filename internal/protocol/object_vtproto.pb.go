@@ -201,6 +201,7 @@ func (m *Condition) CloneVT() *Condition {
 	r.IfNotEtag = m.IfNotEtag
 	r.IfIntentIndex = m.IfIntentIndex
 	r.IfHistoryKept = m.IfHistoryKept
+	r.IntentMapEpoch = m.IntentMapEpoch
 	if rhs := m.IfRenewalIndex; rhs != nil {
 		tmpVal := *rhs
 		r.IfRenewalIndex = &tmpVal
@@ -617,6 +618,9 @@ func (this *Condition) EqualVT(that *Condition) bool {
 		return false
 	}
 	if this.IfHistoryKept != that.IfHistoryKept {
+		return false
+	}
+	if this.IntentMapEpoch != that.IntentMapEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1263,6 +1267,13 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IntentMapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentMapEpoch))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.IfHistoryKept {
 		i--
@@ -1921,6 +1932,9 @@ func (m *Condition) SizeVT() (n int) {
 	}
 	if m.IfHistoryKept {
 		n += 3
+	}
+	if m.IntentMapEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntentMapEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3680,6 +3694,25 @@ func (m *Condition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfHistoryKept = bool(v != 0)
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntentMapEpoch", wireType)
+			}
+			m.IntentMapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntentMapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1373,11 +1373,13 @@ func (x *Comparison) GetIsEqual() bool {
 
 // Delete removes the current version. Without a condition, deleting an absent key commits.
 type Delete struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Write         *Write                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
-	Condition     *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Write     *Write                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	Condition *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
+	// For nodes only: the leader clears Command.is_write_once, so the key can be written again.
+	SkipsTombstone bool `protobuf:"varint,210,opt,name=skips_tombstone,json=skipsTombstone,proto3" json:"skips_tombstone,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Delete) Reset() {
@@ -1422,6 +1424,13 @@ func (x *Delete) GetCondition() *Condition {
 		return x.Condition
 	}
 	return nil
+}
+
+func (x *Delete) GetSkipsTombstone() bool {
+	if x != nil {
+		return x.SkipsTombstone
+	}
+	return false
 }
 
 // ResolveWrite returns the recorded outcome, or records an abort.
@@ -2623,6 +2632,8 @@ type LookupRequest struct {
 	AfterVersion uint64 `protobuf:"varint,6,opt,name=after_version,json=afterVersion,proto3" json:"after_version,omitempty"`
 	// If set, the response holds the parts of a multipart object.
 	IncludeParts bool `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
+	// Exempts the request from Recovery.has_unchecked_runs.
+	IsRunCheck bool `protobuf:"varint,260,opt,name=is_run_check,json=isRunCheck,proto3" json:"is_run_check,omitempty"`
 	// If set, the leader applies read_step to this reader's session of the key; see package readsession.
 	ReaderId uint64   `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	ReadStep ReadStep `protobuf:"varint,10,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
@@ -2729,6 +2740,13 @@ func (x *LookupRequest) GetAfterVersion() uint64 {
 func (x *LookupRequest) GetIncludeParts() bool {
 	if x != nil {
 		return x.IncludeParts
+	}
+	return false
+}
+
+func (x *LookupRequest) GetIsRunCheck() bool {
+	if x != nil {
+		return x.IsRunCheck
 	}
 	return false
 }
@@ -3025,10 +3043,11 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x12+\n" +
 	"\x11required_checksum\x18\x01 \x01(\fR\x10requiredChecksum\x12\x19\n" +
-	"\bis_equal\x18\x02 \x01(\bR\aisEqual\"`\n" +
+	"\bis_equal\x18\x02 \x01(\bR\aisEqual\"\x8a\x01\n" +
 	"\x06Delete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
-	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"N\n" +
+	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12(\n" +
+	"\x0fskips_tombstone\x18\xd2\x01 \x01(\bR\x0eskipsTombstone\"N\n" +
 	"\fResolveWrite\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x12\x18\n" +
 	"\areceipt\x18d \x01(\fR\areceipt\"7\n" +
@@ -3116,7 +3135,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\x97\x06\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xba\x06\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3124,7 +3143,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12#\n" +
 	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12#\n" +
-	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12\x1b\n" +
+	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12!\n" +
+	"\fis_run_check\x18\x84\x02 \x01(\bR\n" +
+	"isRunCheck\x12\x1b\n" +
 	"\treader_id\x18\t \x01(\x06R\breaderId\x12.\n" +
 	"\tread_step\x18\n" +
 	" \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12$\n" +

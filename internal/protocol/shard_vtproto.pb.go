@@ -503,6 +503,7 @@ func (m *Delete) CloneVT() *Delete {
 	r := new(Delete)
 	r.Write = m.Write.CloneVT()
 	r.Condition = m.Condition.CloneVT()
+	r.SkipsTombstone = m.SkipsTombstone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -985,6 +986,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.WaitMs = m.WaitMs
 	r.AfterVersion = m.AfterVersion
 	r.IncludeParts = m.IncludeParts
+	r.IsRunCheck = m.IsRunCheck
 	r.ReaderId = m.ReaderId
 	r.ReadStep = m.ReadStep
 	r.LeaderNodeId = m.LeaderNodeId
@@ -2065,6 +2067,9 @@ func (this *Delete) EqualVT(that *Delete) bool {
 	if !this.Condition.EqualVT(that.Condition) {
 		return false
 	}
+	if this.SkipsTombstone != that.SkipsTombstone {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2692,6 +2697,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.FallbackReaderId != that.FallbackReaderId {
+		return false
+	}
+	if this.IsRunCheck != that.IsRunCheck {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4086,6 +4094,18 @@ func (m *Delete) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsTombstone {
+		i--
+		if m.SkipsTombstone {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Condition != nil {
 		size, err := m.Condition.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5286,6 +5306,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRunCheck {
+		i--
+		if m.IsRunCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.FallbackReaderId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FallbackReaderId))
@@ -6158,6 +6190,9 @@ func (m *Delete) SizeVT() (n int) {
 		l = m.Condition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SkipsTombstone {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6645,6 +6680,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.FallbackReaderId != 0 {
 		n += 10
+	}
+	if m.IsRunCheck {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9664,6 +9702,26 @@ func (m *Delete) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsTombstone", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsTombstone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12923,6 +12981,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FallbackReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 260:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRunCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRunCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
