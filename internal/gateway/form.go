@@ -31,6 +31,9 @@ const (
 
 var credentialFields = []string{"x-amz-algorithm", "x-amz-credential", "x-amz-date", "x-amz-signature"}
 
+// senderHeaders describe the sender of a form, so no field sets them.
+var senderHeaders = []string{"User-Agent", "X-Forwarded-For"}
+
 // uploadForm is a form that has been read up to the content of its file.
 type uploadForm struct {
 	// fields has lowercase names, and includes the request's bucket.
@@ -105,7 +108,7 @@ func (c *call) acceptForm() error {
 	}
 	c.key = fields["key"]
 	header := http.Header{"X-Amz-Acl": {fields["acl"]}}
-	for _, name := range []string{"User-Agent", "X-Forwarded-For"} {
+	for _, name := range senderHeaders {
 		values, isSet := c.request.Header[name]
 		if isSet {
 			header[name] = values
@@ -115,7 +118,7 @@ func (c *call) acceptForm() error {
 		if !isToken(name) {
 			return apierror.InvalidArgument.Errorf("the field name %.64q is invalid", name)
 		}
-		if !slices.Contains(credentialFields, name) {
+		if !slices.Contains(credentialFields, name) && !slices.Contains(senderHeaders, http.CanonicalHeaderKey(name)) {
 			header.Set(name, value)
 		}
 	}
