@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -139,6 +140,9 @@ func (c *call) authorize(bucket string, permission clustermap.Permission, target
 // authorizeOperation checks operation.permission.
 func (c *call) authorizeOperation() error {
 	switch {
+	case c.authorization.IsVersion2URL() && slices.Contains(c.operation.parameters, "prefix"):
+		return apierror.AccessDenied.Errorf(
+			"a presigned URL for %s needs Signature Version 4, because Version 2 does not sign prefix", c.operation.name)
 	case c.operation.permission == 0:
 		return nil
 	case c.key == "":

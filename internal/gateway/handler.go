@@ -167,7 +167,8 @@ func (c *call) parseRequest() error {
 		return apierror.InvalidRequest.Errorf("the request has more than %d header lines", maxHeaderLines)
 	}
 	var err error
-	c.query, err = url.ParseQuery(rawQuery)
+	// RFC 3986 allows a literal semicolon, which ParseQuery refuses.
+	c.query, err = url.ParseQuery(strings.ReplaceAll(rawQuery, ";", "%3B"))
 	if err != nil {
 		return apierror.InvalidURI.Errorf("the query string is malformed")
 	}

@@ -118,6 +118,9 @@ func (a *Authorization) CheckTime(now time.Time) error {
 			a.SignedAt.UTC().Format(timestampLayout), now.UTC().Format(timestampLayout), MaxClockSkew)
 	case a.IsPresigned && now.After(a.expiresAt):
 		return apierror.AccessDenied.Errorf("the presigned URL has expired")
+	case a.IsVersion2URL() && (a.expiresAt.Sub(now) > MaxPresignedSeconds*time.Second+MaxClockSkew):
+		return apierror.AccessDenied.Errorf(
+			"Expires is %s, expected at most %d seconds after the server time", a.timestamp, MaxPresignedSeconds)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/mail"
 	"net/url"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,6 +27,14 @@ var subresources = []string{
 	"response-content-disposition", "response-content-encoding", "response-content-language", "response-content-type",
 	"response-expires", "restore", "select", "select-type", "tagging", "torrent", "uploadId", "uploads", "versionId",
 	"versioning", "versions", "website",
+}
+
+// subresourcePattern matches the start of a further subresource in the string to sign.
+var subresourcePattern = regexp.MustCompile("&(" + strings.Join(subresources, "|") + ")([=&]|$)")
+
+// IsVersion2URL reports whether the request is a presigned URL of Signature Version 2, and not a form.
+func (a *Authorization) IsVersion2URL() bool {
+	return a.isVersion2 && a.IsPresigned && (a.encodedPolicy == "")
 }
 
 // parseVersion2Header parses the KEY:SIGNATURE of an Authorization header.
@@ -93,6 +102,13 @@ func verifyVersion2(request *http.Request, query url.Values, authorization *Auth
 	// A newline in a parameter could pass for the boundary between two signed headers.
 	if slices.ContainsFunc(lines, func(line string) bool { return strings.Contains(line, "\n") }) {
 		return errSignatureMismatch
+	}
+	// Values are signed unescaped, so a signed subresource could be moved into the value before it.
+	for _, name := range subresources {
+		if slices.ContainsFunc(query[name], subresourcePattern.MatchString) {
+			return apierror.AccessDenied.Errorf(
+				`the value of %s contains "&" and the name of a signed parameter, which needs Signature Version 4`, name)
+		}
 	}
 	for _, path := range listVersion2Paths(request, authorization.HostBucket) {
 		text := strings.Join(lines, "\n") + "\n" + path + formatSubresources(query)
