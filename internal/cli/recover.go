@@ -27,6 +27,7 @@ type recoverFlags struct {
 	nodeAddresses            []string
 	isDryRun, isLossAccepted bool
 	allowsEmptyShards        bool
+	discardsDamagedReplicas  bool
 }
 
 func (a *application) newRecoverCommand() *cobra.Command {
@@ -47,6 +48,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		"confirm that the newest acknowledged writes may be lost")
 	command.Flags().BoolVar(&flags.allowsEmptyShards, "allow-empty-shards", false,
 		"give up all objects of each shard that has neither a replica nor a backup")
+	command.Flags().BoolVar(&flags.discardsDamagedReplicas, "discard-damaged-replicas", false,
+		"give up the log entries that only damaged or diverged replicas have")
 	command.Flags().StringArrayVar(&flags.nodeAddresses, "node", nil,
 		"`HOST:PORT` of a server that neither the configuration nor the backup lists; repeatable")
 	return command
@@ -68,7 +71,7 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 	}
 	options := recovery.Options{
 		Addresses:         slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses),
-		AllowsEmptyShards: flags.allowsEmptyShards,
+		AllowsEmptyShards: flags.allowsEmptyShards, DiscardsDamagedReplicas: flags.discardsDamagedReplicas,
 	}
 	if flags.backupDirectory != "" {
 		options.Backup, err = backup.Open(vfs.Default, flags.backupDirectory)

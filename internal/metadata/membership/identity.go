@@ -55,12 +55,20 @@ func (m *Member) admitReturnedStore(ctx context.Context) error {
 }
 
 // classifyReleasedStore makes a released store unusable, so that an empty one follows it, unless the name has
-// moved to another address.
+// moved to another address, or the store may be a better copy than the source of an unconfirmed recovery.
 func (m *Member) classifyReleasedStore(cause error) error {
-	registered := m.options.Router.View().NodeByName(m.self.Name)
+	view := m.options.Router.View()
+	registered := view.NodeByName(m.self.Name)
 	if (registered != nil) && (registered.Address != m.options.Node.Address) {
 		return fmt.Errorf("%w; %q now runs at %s; to move it to %s, stop it and empty this data directory",
 			cause, registered.Name, registered.Address, m.options.Node.Address)
+	}
+	for _, status := range m.host.ListGroups() {
+		if view.Group(status.GroupID).HasUnconfirmedRecovery() {
+			return fmt.Errorf("%w; it is kept until 'cpstore confirm-recovery', because it may have commits of group "+
+				"%d that the recovery lacks; to start %q earlier, move this data directory aside",
+				cause, status.GroupID, m.self.Name)
+		}
 	}
 	return fmt.Errorf("%w: %w", errUnusableStore, cause)
 }

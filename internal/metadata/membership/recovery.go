@@ -47,7 +47,7 @@ func (m *Member) handleGetReplicas(context.Context, *rpc.Call, *protocol.Empty) 
 	if response.AppliedEpoch == 0 {
 		return response, nil
 	}
-	response.Replicas, err = host.ReportReplicas()
+	response.Replicas, response.DamagedReplicas, err = host.ReportReplicas()
 	if err != nil {
 		return nil, err
 	}

@@ -35,12 +35,8 @@ func makeDamageKey(groupID protocol.GroupID) []byte {
 }
 
 func (g *group) hasDamageRecord(reader pebble.Reader) (bool, error) {
-	decoder, err := readComparisonRecord(reader, makeDamageKey(g.GroupID))
-	if (err != nil) || (decoder == nil) {
-		return false, err
-	}
-	replicaID := decoder.ReadUint()
-	return replicaID == g.ReplicaID, decoder.Err
+	replicaID, err := readReplicaRecord(reader, makeDamageKey(g.GroupID))
+	return replicaID == g.ReplicaID, err
 }
 
 func (g *group) getTruncatedIndex() uint64 {

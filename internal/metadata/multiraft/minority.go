@@ -40,14 +40,20 @@ func makeMinorityKey(groupID protocol.GroupID) []byte {
 	return append(makeGroupKey(groupID, keyTagAppliedState), 2)
 }
 
-func (g *group) loadMinorityRecord(reader pebble.Reader) error {
-	g.isInMinority.Store(false)
-	decoder, err := readComparisonRecord(reader, makeMinorityKey(g.GroupID))
+// readReplicaRecord returns the replica ID in the record at key, or 0 if there is none.
+func readReplicaRecord(reader pebble.Reader, key []byte) (uint64, error) {
+	decoder, err := readComparisonRecord(reader, key)
 	if (err != nil) || (decoder == nil) {
-		return err
+		return 0, err
 	}
-	g.isInMinority.Store(decoder.ReadUint() == g.ReplicaID)
-	return decoder.Err
+	replicaID := decoder.ReadUint()
+	return replicaID, decoder.Err
+}
+
+func (g *group) loadMinorityRecord(reader pebble.Reader) error {
+	replicaID, err := readReplicaRecord(reader, makeMinorityKey(g.GroupID))
+	g.isInMinority.Store(replicaID == g.ReplicaID)
+	return err
 }
 
 // saveMinorityRecord makes g.isInMinority durable, unless g has been removed or has installed a snapshot meanwhile.

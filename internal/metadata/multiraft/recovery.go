@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -22,12 +23,12 @@ func newPassiveConfiguration(replicaID uint64) *configuration {
 	return newConfiguration(&raftpb.ConfState{Voters: []uint64{replicaID ^ 1}}, 0, 0)
 }
 
-// ReportReplicas describes every initialized replica.
-func (h *Host) ReportReplicas() ([]*protocol.ReplicaReport, error) {
+// ReportReplicas describes every initialized replica, and every damaged one that has log entries.
+func (h *Host) ReportReplicas() (initialized, damaged []*protocol.ReplicaReport, err error) {
 	var reports []*protocol.ReplicaReport
-	err := h.runInLoop(func() error {
+	err = h.runInLoop(func() error {
 		for _, g := range *h.groups.Load() {
-			if !g.configuration.isInitialized() {
+			if !g.configuration.isInitialized() && (g.log.GetLastIndex() == g.getTruncatedIndex()) {
 				continue
 			}
 			lastIndex := g.log.GetLastIndex()
@@ -35,15 +36,36 @@ func (h *Host) ReportReplicas() ([]*protocol.ReplicaReport, error) {
 			reports = append(reports, &protocol.ReplicaReport{
 				GroupId: g.GroupID, ReplicaId: g.ReplicaID, LastTerm: lastTerm, LastIndex: lastIndex,
 				VoterIds: g.configuration.voters, OutgoingVoterIds: g.configuration.outgoingVoters,
-				HasLeader: g.leaderID != 0,
+				HasLeader: g.leaderID != 0, IsInMinority: g.isInMinority.Load(),
 			})
 		}
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return reports, nil
+	for _, report := range reports {
+		if len(report.VoterIds) == 0 {
+			damaged = append(damaged, report)
+			continue
+		}
+		initialized = append(initialized, report)
+		if slices.Equal(report.VoterIds, newPassiveConfiguration(report.ReplicaId).voters) {
+			err = errors.Join(err, h.describeFencedReplica(report))
+		}
+	}
+	return initialized, damaged, err
+}
+
+// describeFencedReplica completes the report of a passive replica from the records of the replica that was fenced.
+func (h *Host) describeFencedReplica(report *protocol.ReplicaReport) error {
+	if !h.beginTask() {
+		return errStopped
+	}
+	defer h.tasks.Done()
+	minorityID, err := readReplicaRecord(h.db, makeMinorityKey(report.GroupId))
+	report.IsInMinority = getNodeID(minorityID) == getNodeID(report.ReplicaId)
+	return err
 }
 
 // HasQuorum reports whether the counted replicas can elect a leader in the configuration of report.
@@ -76,7 +98,8 @@ func (h *Host) readUnappliedEntries(g *group) ([]*raftpb.Entry, error) {
 	var entries []*raftpb.Entry
 	err := h.runInLoop(func() (err error) {
 		appliedIndex := g.appliedIndex.Load()
-		if (h.getGroup(g.GroupID) == g) && (appliedIndex < g.log.GetLastIndex()) {
+		hasRows := (h.getGroup(g.GroupID) == g) && g.configuration.isInitialized()
+		if hasRows && (appliedIndex < g.log.GetLastIndex()) {
 			entries, err = g.log.Entries(appliedIndex+1, g.log.GetLastIndex()+1, replayBatchBytes)
 		}
 		return err
@@ -172,6 +195,10 @@ func (h *Host) ActivateGroup(
 			return nil
 		}
 		err := rewriteRows(h.db)
+		if err == nil {
+			// The other replicas will copy these rows.
+			err = h.db.Delete(makeMinorityKey(groupID), pebble.NoSync)
+		}
 		if err != nil {
 			return err
 		}

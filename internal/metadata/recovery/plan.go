@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
@@ -54,6 +55,8 @@ type GroupPlan struct {
 	surveyedIndex uint64
 	// replicaID is 0 unless the map already has this assignment.
 	replicaID uint64
+	// unusableServer, unless it is nil, has a damaged or diverged replica with a later log than the source.
+	unusableServer *server
 }
 
 // FormatName returns the group's name in messages.
@@ -89,7 +92,28 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 		}
 		c.isCopyDamaged[group.GroupID] = err != nil
 	}
-	return c.buildPlan(s)
+	plan, err = c.buildPlan(s)
+	if err != nil {
+		return nil, err
+	}
+	return plan, c.checkUnusableReplicas(plan)
+}
+
+// checkUnusableReplicas fails if the plan gives up entries that a server which answers has, unless that is allowed.
+func (c *coordinator) checkUnusableReplicas(plan *Plan) error {
+	var descriptions []string
+	for _, group := range plan.Groups {
+		if (group.unusableServer != nil) && !c.DiscardsDamagedReplicas {
+			description := fmt.Sprintf("%s has later entries on %q", group.FormatName(), group.unusableServer.name)
+			descriptions = append(descriptions, description)
+		}
+	}
+	if len(descriptions) == 0 {
+		return nil
+	}
+	return fmt.Errorf("no intact copy is as recent as a damaged or diverged replica: %s; wait while a peer restores "+
+		"it, start one of %q, pass a later --backup, or give up those entries with --discard-damaged-replicas",
+		strings.Join(descriptions, ", "), plan.SilentServers)
 }
 
 // buildPlan fails if a shard has no copy, unless that is allowed.
@@ -149,16 +173,14 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 	if group.Id == protocol.ControlGroupID {
 		plan.Source = SourceCachedMap
 	}
-	// An interrupted import leaves a replica with a part of the backup.
-	isPartial := func(copied replica) bool {
-		return (copied.LastIndex == multiraft.ImportIndex) && !slices.Contains(copied.VoterIds, copied.ReplicaId)
-	}
-	replicas := slices.DeleteFunc(slices.Clone(p.replicas[group.Id]), isPartial)
+	replicas, unusable := p.classifySurvivors(group)
 	var targets []*server
+	var sourceTerm uint64
 	for _, survivor := range replicas {
 		if compareLogs(survivor, replicas[0]) == 0 {
 			plan.Source = SourceReplica
 			plan.LastIndex = survivor.LastIndex
+			sourceTerm = survivor.LastTerm
 			targets = append(targets, survivor.server)
 		}
 	}
@@ -174,9 +196,17 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 		plan.Source = SourceBackup
 		plan.LastIndex = copied.Index
 		plan.BackupTime = copied.Time
+		sourceTerm = copied.Term
+	}
+	for _, other := range unusable {
+		// A backup of an earlier release has term 0.
+		source := &protocol.ReplicaReport{LastTerm: cmp.Or(sourceTerm, other.LastTerm), LastIndex: plan.LastIndex}
+		if compareLogs(other, replica{ReplicaReport: source}) > 0 {
+			plan.unusableServer = other.server
+		}
 	}
 	plan.surveyedIndex = max(plan.LastIndex, multiraft.ImportIndex)
-	for _, survivor := range replicas {
+	for _, survivor := range p.replicas[group.Id] {
 		plan.surveyedIndex = max(plan.surveyedIndex, survivor.LastIndex)
 	}
 	if plan.Source != SourceReplica {
@@ -195,6 +225,27 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 	plan.Server = plan.target.name
 	p.groupCounts[plan.target]++
 	return plan
+}
+
+// classifySurvivors returns the replicas from which group may continue, with the latest log first, and those whose rows
+// are missing or wrong. It accepts a replica in the minority only if no other has survived.
+func (s *survey) classifySurvivors(group *protocol.Group) (usable, unusable []replica) {
+	var diverged []replica
+	for _, survivor := range s.replicas[group.Id] {
+		isPassive := !slices.Contains(survivor.VoterIds, survivor.ReplicaId)
+		switch {
+		case isPassive && (survivor.LastIndex == multiraft.ImportIndex):
+			// An interrupted import has left a part of the backup.
+		case survivor.IsInMinority:
+			diverged = append(diverged, survivor)
+		default:
+			usable = append(usable, survivor)
+		}
+	}
+	if len(usable) == 0 {
+		return diverged, s.damagedReplicas[group.Id]
+	}
+	return usable, slices.Concat(diverged, s.damagedReplicas[group.Id])
 }
 
 // findAssignedReplica returns the ID of the replica on target that awaits its activation from plan's source, or 0.

@@ -51,6 +51,8 @@ type Options struct {
 	Backup *backup.Reader
 	// AllowsEmptyShards restarts a shard without any copy as an empty one.
 	AllowsEmptyShards bool
+	// DiscardsDamagedReplicas gives up the log entries that only damaged or diverged replicas have.
+	DiscardsDamagedReplicas bool
 	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.
 	OnGroupRecovered func(GroupPlan)
 }

@@ -61,6 +61,8 @@ type survey struct {
 	servers []*server
 	// replicas is by group ID, with the latest log first.
 	replicas map[protocol.GroupID][]replica
+	// damagedReplicas holds, by group ID, the replicas that have log entries but no rows.
+	damagedReplicas map[protocol.GroupID][]replica
 	// lastFailure is the error of a node that did not answer.
 	lastFailure error
 	// releaseError is nil or wraps errOldRelease.
@@ -220,14 +222,16 @@ func (s *survey) addAnswer(answer nodeAnswer, hasBackup bool) error {
 
 func (s *survey) indexReplicas() {
 	slices.SortFunc(s.servers, func(a, b *server) int { return cmp.Compare(a.name, b.name) })
+	s.damagedReplicas = map[protocol.GroupID][]replica{}
 	for _, holder := range s.servers {
 		if !s.hasJoined(holder) {
 			continue
 		}
 		for _, report := range holder.Replicas {
-			s.replicas[report.GroupId] = append(s.replicas[report.GroupId], replica{
-				ReplicaReport: report, server: holder,
-			})
+			s.replicas[report.GroupId] = append(s.replicas[report.GroupId], replica{report, holder})
+		}
+		for _, report := range holder.DamagedReplicas {
+			s.damagedReplicas[report.GroupId] = append(s.damagedReplicas[report.GroupId], replica{report, holder})
 		}
 	}
 	for _, replicas := range s.replicas {
@@ -272,10 +276,21 @@ func (s *survey) hasJoiningServer() bool {
 // hasMajority reports whether the replicas that have answered can elect a leader.
 func (s *survey) hasMajority(groupID protocol.GroupID) bool {
 	replicas := s.replicas[groupID]
-	hasAnswered := func(replicaID uint64) bool {
-		return slices.ContainsFunc(replicas, func(other replica) bool { return other.ReplicaId == replicaID })
+	voters := replicas
+	// A replica in the minority neither campaigns nor votes for a shorter log.
+	candidateIndex := slices.IndexFunc(replicas, func(other replica) bool { return !other.IsInMinority })
+	if candidateIndex < 0 {
+		return false
 	}
-	return (len(replicas) > 0) && multiraft.HasQuorum(replicas[0].ReplicaReport, hasAnswered)
+	if !slices.ContainsFunc(replicas, replica.GetHasLeader) {
+		voters = slices.DeleteFunc(slices.Clone(replicas), func(other replica) bool {
+			return compareLogs(other, replicas[candidateIndex]) > 0
+		})
+	}
+	isVoting := func(replicaID uint64) bool {
+		return slices.ContainsFunc(voters, func(other replica) bool { return other.ReplicaId == replicaID })
+	}
+	return multiraft.HasQuorum(replicas[0].ReplicaReport, isVoting)
 }
 
 // listWitnesses returns the nodes that a returning metadata server asks for their maps.
