@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -28,7 +30,7 @@ func (i Inventory) checkLabels() error {
 		for _, field := range [][2]string{{"name", node.Name}, {"machine", node.Machine}, {"rack", node.Rack}} {
 			kind := field[0]
 			label := field[1]
-			key := [2]string{kind, protocol.FoldLabel(label)}
+			key := [2]string{kind, removeSeparators(protocol.FoldLabel(label))}
 			first, isKnown := spellings[key]
 			if isKnown && first.label != label {
 				return fmt.Errorf("node %q has %s %q and node %q has %s %q, which differ only in case, spacing "+
@@ -41,8 +43,22 @@ func (i Inventory) checkLabels() error {
 	return nil
 }
 
+// removeSeparators keeps only those separators of a folded label that stand between two digits.
+func removeSeparators(label string) string {
+	joined := ""
+	for word := range strings.SplitSeq(label, "-") {
+		last, _ := utf8.DecodeLastRuneInString(joined)
+		first, _ := utf8.DecodeRuneInString(word)
+		if unicode.IsDigit(last) && unicode.IsDigit(first) {
+			joined += "-"
+		}
+		joined += word
+	}
+	return joined
+}
+
 func (i Inventory) checkRacks() error {
-	serversByMachine := map[string]config.Server{}
+	nodesByMachine := map[string]*protocol.Node{}
 	var withRack, withoutRack string
 	for _, server := range i.Servers {
 		if server.Role == config.RoleStorage && server.Rack == "" {
@@ -50,16 +66,13 @@ func (i Inventory) checkRacks() error {
 		} else if server.Role == config.RoleStorage {
 			withRack = server.Name
 		}
-		if server.Rack == "" {
-			continue
+		node := server.ToProto()
+		other, isKnown := nodesByMachine[node.Machine]
+		if isKnown && (other.Rack != node.Rack) {
+			return fmt.Errorf("nodes %q and %q are both on machine %q, but in racks %q and %q; give both the same rack",
+				other.Name, node.Name, node.Machine, other.Rack, node.Rack)
 		}
-		machine := server.ToProto().Machine
-		other, isKnown := serversByMachine[machine]
-		if isKnown && other.Rack != server.Rack {
-			return fmt.Errorf("nodes %q and %q are both on machine %q, but in racks %q and %q",
-				other.Name, server.Name, machine, other.Rack, server.Rack)
-		}
-		serversByMachine[machine] = server
+		nodesByMachine[node.Machine] = node
 	}
 	if i.Settings.MaxFragmentsPerRack > 0 && withRack != "" && withoutRack != "" {
 		return fmt.Errorf("storage server %q has a rack but %q has none, so it would count as a rack of its own",

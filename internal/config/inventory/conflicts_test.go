@@ -16,9 +16,11 @@ func TestConflictingServersAreRefused(t *testing.T) {
 		`rack "rack-1 ", which differ`:   func(s *config.Server) { s.Rack = "rack-1 " },
 		`rack "Rack-1", which differ`:    func(s *config.Server) { s.Rack = "Rack-1" },
 		`rack "rack_1\u200b", which`:     func(s *config.Server) { s.Rack = "rack_1\u200b" },
+		`rack "rack1", which differ`:     func(s *config.Server) { s.Rack = "rack1" },
 		`machine "NODE-1", which differ`: func(s *config.Server) { s.Machine = "NODE-1" },
 		`name "Node-1", which differ`:    func(s *config.Server) { s.Name = "Node-1" },
 		`but in racks "rack-1" and`:      func(s *config.Server) { s.Machine = "node-1" },
+		`"rack-0" and "node-0"`:          func(s *config.Server) { s.Role, s.Machine, s.Rack = "gateway", "node-0", "" },
 		`"node-3" has none`:              func(s *config.Server) { s.Rack = "" },
 		`the address host-1:7400`:        func(s *config.Server) { s.Address = "HOST-1.:07400" },
 		`the address host-1:7499`:        func(s *config.Server) { s.Address = "host-1:7401" },
@@ -44,4 +46,19 @@ func TestConflictingServersAreRefused(t *testing.T) {
 			require.ErrorContains(t, listed.Validate(), expected)
 		}
 	}
+}
+
+func TestSeparatorBetweenDigitsDistinguishesLabels(t *testing.T) {
+	listed := inventory.Inventory{Settings: config.NewDevSettings()}
+	listed.Settings.ReplicaCount = 1
+	listed.Settings.DataFragments = 1
+	listed.Settings.ParityFragments = 1
+	for index, rack := range []string{"rack-1-11", "rack-11-1", "rack-111"} {
+		listed.Servers = append(listed.Servers, config.Server{
+			Name: fmt.Sprint("node-", index), Role: "storage", Rack: rack, DataDirectory: "/data",
+			Address: fmt.Sprintf("host-%d:7400", index),
+		})
+	}
+	listed.Servers[0].Role = "metadata"
+	require.NoError(t, listed.Validate())
 }

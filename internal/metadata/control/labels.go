@@ -6,7 +6,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// checkLabels refuses a new spelling of another node's name, machine or rack. registered is nil for a new node.
+// checkLabels refuses a new spelling of another node's name, machine or rack, unless the node shares that label
+// and renames it. registered is nil for a new node.
 func (d *draft) checkLabels(registered, listed *protocol.Node) error {
 	getters := map[string]func(*protocol.Node) string{
 		"name":    (*protocol.Node).GetName,
@@ -15,9 +16,11 @@ func (d *draft) checkLabels(registered, listed *protocol.Node) error {
 	}
 	for kind, getLabel := range getters {
 		label := getLabel(listed)
-		isInUse := d.findLiveNode(func(other *protocol.Node) bool { return getLabel(other) == label }) != nil
+		if d.isLabelInUse(getLabel, label) || d.isNewSpelling(getLabel, registered, listed) {
+			continue
+		}
 		similar := d.findLiveNode(func(other *protocol.Node) bool {
-			return !isInUse && other != registered && protocol.FoldLabel(label) == protocol.FoldLabel(getLabel(other))
+			return other != registered && protocol.FoldLabel(label) == protocol.FoldLabel(getLabel(other))
 		})
 		if similar != nil {
 			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
@@ -26,6 +29,33 @@ func (d *draft) checkLabels(registered, listed *protocol.Node) error {
 		}
 	}
 	return nil
+}
+
+func (d *draft) isLabelInUse(getLabel func(*protocol.Node) string, label string) bool {
+	return d.findLiveNode(func(node *protocol.Node) bool { return getLabel(node) == label }) != nil
+}
+
+// isNewSpelling reports whether listed has an unused spelling of the label of registered, which may be nil.
+func (d *draft) isNewSpelling(getLabel func(*protocol.Node) string, registered, listed *protocol.Node) bool {
+	oldLabel := getLabel(registered)
+	isSimilar := (oldLabel != "") && (protocol.FoldLabel(oldLabel) == protocol.FoldLabel(getLabel(listed)))
+	return isSimilar && (d.Settings.Revision >= protocol.Revision3) && !d.isLabelInUse(getLabel, getLabel(listed))
+}
+
+// renameFailureDomains gives a new spelling to every node of the machine or rack, which thus stays one failure domain.
+func (d *draft) renameFailureDomains(node, listed *protocol.Node) {
+	oldMachine := node.Machine
+	oldRack := node.Rack
+	renamesMachine := (oldMachine != "") && d.isNewSpelling((*protocol.Node).GetMachineOrName, node, listed)
+	renamesRack := d.isNewSpelling((*protocol.Node).GetRack, node, listed)
+	for _, other := range d.Nodes {
+		if renamesMachine && (other.Machine == oldMachine) {
+			other.Machine = listed.GetMachineOrName()
+		}
+		if renamesRack && (other.Rack == oldRack) {
+			other.Rack = listed.Rack
+		}
+	}
 }
 
 // checkStorageAddress refuses to give a storage server the address of a node that is up. The server retries.
@@ -62,6 +92,7 @@ func (d *draft) checkRelabeling(node, listed *protocol.Node) error {
 }
 
 func (d *draft) setLabels(node, listed *protocol.Node) {
+	d.renameFailureDomains(node, listed)
 	if d.needsStripeScan(node, listed) {
 		node.RelabelEpoch = d.Epoch
 		node.IsRelabeling = true
