@@ -6,11 +6,16 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// maxLookupWait is how long a leader holds one request of Wait.
-const maxLookupWait = 20 * time.Second
+const (
+	// maxLookupWait is how long a leader holds one request of Wait.
+	maxLookupWait = 20 * time.Second
+	// A Wait that the leader does not hold backs off from minWaitBackoff until it costs about as much as a held one.
+	minWaitBackoff = 250 * time.Millisecond
+)
 
 // StatOptions are the options of StatWithOptions.
 type StatOptions struct {
@@ -93,7 +98,7 @@ func (c *Client) waitForVersion(ctx context.Context, t target, afterVersion uint
 		case err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrUnavailable):
 			return ObjectInfo{}, err
 		case time.Since(startedAt) < waitDuration/2:
-			sleepBeforeRetry(ctx, retryIndex)
+			_ = async.Sleep(ctx, async.ComputeBackoff(retryIndex, minWaitBackoff, waitDuration/2))
 			retryIndex++
 		default:
 			retryIndex = 0

@@ -44,6 +44,10 @@ func (set *waiterSet) park(l *lookup, changeCount uint64, timeout time.Duration)
 	if set.changeCount.Load() != changeCount {
 		return false, nil
 	}
+	err = l.call.BeginLongPoll()
+	if err != nil {
+		return false, err
+	}
 	if set.serverWaiterCount.Add(1) > maxWaiters {
 		set.serverWaiterCount.Add(-1)
 		return false, protocol.Errorf(protocol.Code_OVERLOADED, "%d lookups are waiting", maxWaiters)

@@ -175,6 +175,11 @@ func (q *watchQuery) waitForEvents(ctx context.Context) error {
 			subscription.Close()
 			return err
 		}
+		err = q.call.BeginLongPoll()
+		if err != nil {
+			subscription.Close()
+			return err
+		}
 		err = async.WaitForSignal(ctx, subscription.GetSignal(), time.Until(deadline))
 		endIndexes := subscription.Close()
 		if err != nil {

@@ -239,8 +239,7 @@ func (c *Call) finish() int64 {
 	c.payload.Release()
 	c.payload = nil
 	if c.budget != nil {
-		c.budget.Add(-c.costBytes)
-		c.connection.requestBytes.Add(-c.costBytes)
+		c.addCharge(-c.costBytes)
 	}
 	return c.connection.callCount.Add(-1)
 }

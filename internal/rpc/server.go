@@ -50,7 +50,7 @@ type ServerOptions struct {
 	MaxConnections int
 	// MaxHandshakes lowers the limit of 1024 handshakes in progress.
 	MaxHandshakes int
-	// MaxMemoryBytes limits each of: unanswered AccessNode requests, other unanswered requests,
+	// MaxMemoryBytes limits each of: unanswered AccessNode requests, long polls, other unanswered requests,
 	// and queued replies. One connection may use a quarter of it. The default is 512 MiB.
 	MaxMemoryBytes int64
 	Logger         *slog.Logger
@@ -64,6 +64,7 @@ type Server struct {
 	// AccessNode requests have their own budget, so that client load cannot starve Raft.
 	requestBytes     atomic.Int64
 	nodeRequestBytes atomic.Int64
+	longPollBytes    atomic.Int64
 	replyBytes       atomic.Int64
 
 	expiryCount           atomic.Int64

@@ -52,8 +52,9 @@ type serverConnection struct {
 	acceptsTiming   bool
 	clientGenesisID uint64
 
-	requestBytes atomic.Int64
-	callCount    atomic.Int64
+	requestBytes  atomic.Int64
+	longPollBytes atomic.Int64
+	callCount     atomic.Int64
 	// hasMadeCall is false for a connection that has sent only one-way requests.
 	hasMadeCall atomic.Bool
 	// drained wakes the read goroutine while isPaused.

@@ -18,7 +18,7 @@ func (s *Server) GetStats() ServerStats {
 		OverloadCount:         s.overloadCount.Load(),
 		ExpiryCount:           s.expiryCount.Load(),
 		HandshakeFailureCount: s.handshakeFailureCount.Load(),
-		RequestBytes:          s.requestBytes.Load() + s.nodeRequestBytes.Load(),
+		RequestBytes:          s.requestBytes.Load() + s.nodeRequestBytes.Load() + s.longPollBytes.Load(),
 		ReplyBytes:            s.replyBytes.Load(),
 		ConnectionCount:       int64(len(s.connections)),
 	}

@@ -27,6 +27,8 @@ const (
 //
 // STALE_MAP is retried too, unless the request (or its Command) names a bucket that the map shows as
 // deleted, which gives BUCKET_NOT_FOUND. A refusal speaks for the last try only: see MayHaveTakenEffect.
+//
+// OVERLOADED ends a long-poll (IsBackground): room for one may take long to appear, so its caller backs off.
 func (r *Router) CallGroup(ctx context.Context, groupID protocol.GroupID, request rpc.Request) error {
 	request.Deadline, _ = ctx.Deadline()
 	writes := findUnansweredWrites(ctx, request)
@@ -221,6 +223,9 @@ func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
 		}
 		c.cache.forget(address)
 	case protocol.Code_OVERLOADED:
+		if c.request.IsBackground {
+			return true
+		}
 		delay = c.computeBackoff(minOverloadBackoff)
 	case protocol.Code_STALE_MAP:
 		c.router.PromptRefresh()
