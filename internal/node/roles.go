@@ -16,9 +16,9 @@ import (
 func (n *Node) startStorage() error {
 	server, err := storage.Start(n.ctx, storage.Options{
 		Node: n.config.ToProto(), Disks: listDiskConfigs(n.config.Server),
-		MaxCachedFileCount: n.getDescriptorShares().cachedFileCount,
-		FS:                 n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
+		FS: n.environment.FS, ClusterID: n.config.ClusterID, Router: n.router, Server: n.server, Agent: n.agent,
 		WallClock: n.clock.ReadTime, Logger: n.environment.Logger, Registerer: n.registry,
+		MaxCachedFileCount: n.getDescriptorShares().cachedFileCount,
 	})
 	if err != nil {
 		return err
@@ -74,10 +74,10 @@ func (n *Node) startMetadata() error {
 		AdminKey: &protocol.AccessKey{
 			Id: genesis.AdminAccessKey, Secret: genesis.AdminSecretKey, Name: "admin", IsAdmin: true,
 		},
-		MaxCachedFileCount: n.getDescriptorShares().cachedFileCount,
-		AuditLogDirectory:  n.config.AuditLogDirectory, AuditLogBytes: int64(n.config.AuditLogSize),
+		AuditLogDirectory: n.config.AuditLogDirectory, AuditLogBytes: int64(n.config.AuditLogSize),
 		CacheBytes: int64(n.config.CacheSize), Router: n.router, Server: n.server, Agent: n.agent,
 		Clock: n.clock, Logger: n.environment.Logger, Registerer: n.registry,
+		MaxCachedFileCount: n.getDescriptorShares().cachedFileCount,
 	})
 	if err != nil {
 		return err

@@ -195,7 +195,8 @@ func (s *Server) admitConnection(c *serverConnection) error {
 	reservation, isAcquired := budget.TryAcquire(c.keyID, 1)
 	if !isAcquired {
 		return protocol.Errorf(protocol.Code_OVERLOADED,
-			"the server has reached its limit of %d connections; see its descriptor limit (ulimit -n)", budget.GetLimit())
+			"the server has reached its limit of %d connections; see its descriptor limit (ulimit -n)",
+			budget.GetLimit())
 	}
 	c.reservation = reservation
 	c.usage = cmp.Or(s.usageByKey[c.keyID], new(keyUsage))

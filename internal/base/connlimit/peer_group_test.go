@@ -63,8 +63,9 @@ func TestFloodDoesNotDisplaceNewRequest(t *testing.T) {
 		{"one address in the client's network", "fd00::2", "fd00::1", 5 * capacity},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			limits := connlimit.Limits{MaxAnonymousBytes: capacity * connlimit.ConnectionBytes, MaxAuthenticatedCount: 1}
-			accept := newAcceptor(t, limits)
+			accept := newAcceptor(t, connlimit.Limits{
+				MaxAnonymousBytes: capacity * connlimit.ConnectionBytes, MaxAuthenticatedCount: 1,
+			})
 			var client connectionPair
 			for index := range capacity + 1 + test.laterCount {
 				replacer := strings.NewReplacer("HIGH", strconv.Itoa(index/256), "LOW", strconv.Itoa(index%256))
