@@ -174,7 +174,8 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 			MemTableBytes: min(cacheBytes/8, multiraft.DefaultMemTableBytes),
 			SegmentBytes:  min(cacheBytes/128, maxSegmentBytes),
 		},
-		FS: s.options.FS, Directory: directory, ClusterID: s.options.ClusterID, Transport: s.transport,
+		FS:        s.auditLog.GuardFlushes(s.options.FS),
+		Directory: directory, ClusterID: s.options.ClusterID, Transport: s.transport,
 		NewStateMachine: func(groupID protocol.GroupID) multiraft.StateMachine {
 			return s.newStateMachine(groupID, getGenesis())
 		},

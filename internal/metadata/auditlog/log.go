@@ -3,6 +3,7 @@
 //
 // Each Stream has a bounded queue and one goroutine, which owns the stream's files. It takes the whole queue, encodes
 // it, and syncs once. Appenders share only the queue's mutex with it, and that is never held during I/O.
+// Only a flush of the database waits for records; see Log.GuardFlushes.
 // Package metadata decides what is recorded; docs/access.md gives the fields and the guarantee.
 package auditlog
 
@@ -82,12 +83,14 @@ func Open(options Options) (*Log, error) {
 	l := &Log{writers: map[Stream]*streamWriter{}, cancel: cancel}
 	for _, stream := range []Stream{Overwrites, Deletes, Administration} {
 		l.writers[stream] = &streamWriter{
-			files:        fileSeries{fs: options.FS, directory: options.Directory, stream: stream, maxBytes: maxBytes},
-			logger:       options.Logger,
-			failureLog:   rate.Sometimes{Interval: time.Minute},
-			droppedCount: droppedCounts.WithLabelValues(string(stream)),
-			wakeUp:       make(chan struct{}, 1),
-			done:         make(chan struct{}),
+			files:         fileSeries{fs: options.FS, directory: options.Directory, stream: stream, maxBytes: maxBytes},
+			stream:        stream,
+			logger:        options.Logger,
+			failureLog:    rate.Sometimes{Interval: time.Minute},
+			droppedCount:  droppedCounts.WithLabelValues(string(stream)),
+			wakeUp:        make(chan struct{}, 1),
+			syncRequested: make(chan struct{}, 1),
+			done:          make(chan struct{}),
 		}
 		go l.writers[stream].runWrites(ctx)
 	}
@@ -111,10 +114,13 @@ func (l *Log) Close() {
 }
 
 type streamWriter struct {
+	stream       Stream
 	logger       *slog.Logger
 	droppedCount prometheus.Counter
 	wakeUp       chan struct{}
-	done         chan struct{}
+	// syncRequested ends the pause between two batches.
+	syncRequested chan struct{}
+	done          chan struct{}
 
 	// These belong to runWrites.
 	files      fileSeries
@@ -124,6 +130,9 @@ type streamWriter struct {
 	mutex       sync.Mutex
 	queue       []*Record
 	queuedBytes int
+	// queuedBatch is nil while queue is empty. writtenBatch is its predecessor, which may be done.
+	// Only runWrites assigns writtenBatch, and reads it without mutex.
+	queuedBatch, writtenBatch *batch
 }
 
 func (w *streamWriter) enqueueRecord(record *Record) {
@@ -132,6 +141,9 @@ func (w *streamWriter) enqueueRecord(record *Record) {
 	if w.queuedBytes >= maxQueuedBytes {
 		w.droppedCount.Inc()
 		return
+	}
+	if w.queuedBatch == nil {
+		w.queuedBatch = &batch{startTime: time.Now(), done: make(chan struct{})}
 	}
 	w.queue = append(w.queue, record)
 	w.queuedBytes += recordBytes + len(record.Key) + len(record.Request)
@@ -144,6 +156,8 @@ func (w *streamWriter) takeRecords() []*Record {
 	records := w.queue
 	w.queue = nil
 	w.queuedBytes = 0
+	w.writtenBatch = w.queuedBatch
+	w.queuedBatch = nil
 	return records
 }
 
@@ -154,7 +168,11 @@ func (w *streamWriter) runWrites(ctx context.Context) {
 		select {
 		case <-w.wakeUp:
 			w.flushQueue()
-			_ = async.Sleep(ctx, syncInterval) // The next iteration handles a cancellation.
+			select {
+			case <-time.After(syncInterval):
+			case <-w.syncRequested:
+			case <-ctx.Done(): // The next iteration handles it.
+			}
 		case <-ctx.Done():
 			w.flushQueue()
 			return
@@ -168,6 +186,7 @@ func (w *streamWriter) flushQueue() {
 	if len(records) == 0 {
 		return
 	}
+	defer close(w.writtenBatch.done)
 	err := w.writeRecords(records)
 	if err != nil {
 		// The file may end within a line.
