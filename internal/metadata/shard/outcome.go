@@ -12,9 +12,14 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// keyDigestSize is the number of bytes of the object key's SHA-256 that end an outcome's row key from Revision3 on.
-// Keys with an equal scope can be constructed.
+// keyDigestSize is the number of bytes of the object key's SHA-256 that end the row key of an outcome or a closed
+// upload from Revision3 on. Keys with an equal scope can be constructed.
 const keyDigestSize = 16
+
+func (k rowKey) addKeyDigest(key string) rowKey {
+	digest := sha256.Sum256([]byte(key))
+	return k.addBytes(digest[:keyDigestSize])
+}
 
 // writeRecord locates the outcome row of one write ID.
 type writeRecord struct {
@@ -45,9 +50,8 @@ func (p keyspace) locateWriteAtRevision(
 		isV7: isV7,
 	}
 	if revision >= protocol.Revision3 {
-		digest := sha256.Sum256([]byte(key))
 		record.keyWithoutDigest = slices.Clip(record.key)
-		record.key = record.key.addBytes(digest[:keyDigestSize])
+		record.key = record.key.addKeyDigest(key)
 	}
 	return record
 }

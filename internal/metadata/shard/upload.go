@@ -50,7 +50,20 @@ func (t *transaction) renewUpload(upload *row.Upload) {
 }
 
 func (t *transaction) makeClosedUploadKey(bucketID protocol.BucketID, key string, uploadID []byte) rowKey {
-	return t.makeKey(tableClosedUploads).addBytes(uploadID).addScope(bucketID, key)
+	closedKey := t.makeKey(tableClosedUploads).addBytes(uploadID).addScope(bucketID, key)
+	if t.getRevision() < protocol.Revision3 {
+		return closedKey
+	}
+	return closedKey.addKeyDigest(key)
+}
+
+// readClosedUpload fills closed if an upload of the command's key was closed, at any revision.
+func (t *transaction) readClosedUpload(uploadID []byte, closed *row.ClosedUpload) (isClosed bool) {
+	closedKey := t.makeClosedUploadKey(t.command.BucketId, t.command.Key, uploadID)
+	if t.getRow(closedKey, closed) {
+		return true
+	}
+	return (t.getRevision() >= protocol.Revision3) && t.getRow(closedKey[:len(closedKey)-keyDigestSize], closed)
 }
 
 func (t *transaction) applyCreateUpload(request *protocol.Upload) *protocol.Error {
@@ -61,7 +74,7 @@ func (t *transaction) applyCreateUpload(request *protocol.Upload) *protocol.Erro
 	if err.GetCode() != protocol.Code_UPLOAD_NOT_FOUND {
 		return err
 	}
-	if issuedUnixMs < t.state.HorizonUnixMs || t.getRow(t.makeClosedUploadKey(bucketID, key, request.UploadId), nil) {
+	if (issuedUnixMs < t.state.HorizonUnixMs) || t.readClosedUpload(request.UploadId, &row.ClosedUpload{}) {
 		return newUploadNotFoundError(request.UploadId)
 	}
 	err = t.checkIssueTime("upload", request.UploadId, issuedUnixMs)
@@ -119,7 +132,7 @@ func (t *transaction) applyAbortUpload(abort *protocol.AbortUpload) *protocol.Er
 		return err
 	}
 	closed := &row.ClosedUpload{}
-	if !t.getRow(t.makeClosedUploadKey(bucketID, key, abort.UploadId), closed) &&
+	if !t.readClosedUpload(abort.UploadId, closed) &&
 		t.checkIssueTime("upload", abort.UploadId, decodeUnixMilli(abort.UploadId)) == nil {
 		t.closeUpload(bucketID, &protocol.Upload{Key: key, UploadId: abort.UploadId}, closed)
 	}
