@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/node/statuspage"
@@ -24,8 +23,8 @@ const (
 	httpMemoryBytes = 64 << 20
 )
 
-// serveHTTP serves the operator's endpoints. Metrics and health checks name no
-// key or bucket and need no credentials; everything else needs an admin key.
+// serveHTTP serves the operator's endpoints. /metrics and the health checks name no key or bucket and need no
+// credentials. /metrics/buckets needs an access key, and everything else an admin key.
 func (n *Node) serveHTTP() error {
 	if n.config.HTTPAddress == "" {
 		return nil
@@ -44,7 +43,8 @@ func (n *Node) serveHTTP() error {
 	adminRoutes.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 
 	routes := http.NewServeMux()
-	routes.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
+	routes.HandleFunc("GET /metrics", n.serveAnonymousMetrics)
+	routes.Handle("GET /metrics/buckets", statuspage.RequireKey(n.router, http.HandlerFunc(n.serveBucketMetrics)))
 	routes.Handle("GET /healthz", newCheckHandler(func() bool { return n.ctx.Err() == nil }))
 	routes.Handle("GET /readyz", newCheckHandler(n.IsReady))
 	routes.Handle("GET /debug/", statuspage.RequireAdmin(n.router, adminRoutes))

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -25,10 +26,13 @@ type usageResult struct {
 }
 
 func (d *deployment) waitForRetainedBytesMetric(expected float64) {
+	administrator, err := config.LoadClient(d.getClientPath())
+	require.NoError(d.t, err)
+	login := url.UserPassword(administrator.AccessKey, administrator.SecretKey).String() + "@"
 	d.waitUntil(func(t *assert.CollectT) {
 		sum := 0.0
 		for _, name := range d.listNames(config.RoleMetadata) {
-			_, body := d.fetchURL(d.getServer(name).HTTPAddress, "/metrics")
+			_, body := d.fetchURL(login+d.getServer(name).HTTPAddress, "/metrics/buckets")
 			for _, match := range retainedBytesPattern.FindAllStringSubmatch(body, -1) {
 				value, err := strconv.ParseFloat(match[1], 64)
 				require.NoError(t, err)

@@ -64,6 +64,19 @@ func setRefreshHeader(writer http.ResponseWriter, request *http.Request) {
 // RequireAdmin passes on the requests whose HTTP Basic credentials are an administrator's access key ID and
 // secret, according to the router's cached map. The node key is not accepted.
 func RequireAdmin(router *routing.Router, next http.Handler) http.Handler {
+	return requireLogin(router, true, next)
+}
+
+// RequireKey is RequireAdmin for any access key.
+func RequireKey(router *routing.Router, next http.Handler) http.Handler {
+	return requireLogin(router, false, next)
+}
+
+func requireLogin(router *routing.Router, needsAdmin bool, next http.Handler) http.Handler {
+	refusal := "log in with an access key ID and its secret"
+	if needsAdmin {
+		refusal = "log in with an administrator's access key ID and secret"
+	}
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		view := router.View()
 		if view == nil {
@@ -74,10 +87,10 @@ func RequireAdmin(router *routing.Router, next http.Handler) http.Handler {
 		keyID, secret, _ := request.BasicAuth()
 		key := view.Key(keyID)
 		isSecretEqual := subtle.ConstantTimeCompare([]byte(secret), []byte(key.GetSecret())) == 1
-		if (key.GetSecret() == "") || key.IsRevoked || !key.IsAdmin || !isSecretEqual {
+		if (key.GetSecret() == "") || key.IsRevoked || (needsAdmin && !key.IsAdmin) || !isSecretEqual {
 			// A browser prompts again only after 401. After 403 it would keep sending the same key.
 			writer.Header().Set("WWW-Authenticate", `Basic realm="cpstore", charset="UTF-8"`)
-			http.Error(writer, "log in with an administrator's access key ID and secret", http.StatusUnauthorized)
+			http.Error(writer, refusal, http.StatusUnauthorized)
 			return
 		}
 		next.ServeHTTP(writer, request)
