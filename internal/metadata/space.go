@@ -22,13 +22,22 @@ const (
 	spaceRetryInterval  = 100 * time.Millisecond
 )
 
-// checkSpace refuses a command that adds rows to a shard whose disks are full.
+// checkSpace refuses a command that adds rows to a shard whose disks are full. It delays deletes, which copy
+// their object to a garbage row, so that they cannot outrun the compactions.
 func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
-	if s.host.HasSpaceQuorum(request.ShardId) || s.mayUseReserve(request) {
+	if s.host.HasSpaceQuorum(request.ShardId) {
 		return nil
 	}
-	return protocol.Errorf(protocol.Code_DISK_FULL,
-		"the metadata disks of shard %d are full: delete objects or add metadata servers", request.ShardId)
+	if !s.mayUseReserve(request) {
+		return protocol.Errorf(protocol.Code_DISK_FULL,
+			"the metadata disks of shard %d are full: delete objects or add metadata servers", request.ShardId)
+	}
+	isDelete := (request.Command.GetDelete() != nil) || (request.Command.GetDeleteVersion() != nil)
+	if isDelete && s.host.IsWaitingForCompaction(request.ShardId) {
+		return protocol.Errorf(protocol.Code_OVERLOADED,
+			"the metadata disks of shard %d are full, and are compacting earlier deletes", request.ShardId)
+	}
+	return nil
 }
 
 // mayUseReserve reports whether a full shard accepts a command.

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// compactionPassInterval separates the passes of compactWhileFull.
+	// compactionPassInterval separates the passes of compactWhileFull, unless Space.needsCompaction is set.
 	compactionPassInterval = 10 * time.Second
 	// stepMemTableCount sizes a manual compaction. Pebble extends its input to whole tables, which the rest of
 	// compactionMemTableCount allows for.
@@ -39,16 +39,18 @@ func (h *Host) CompactRanges(ctx context.Context, ranges []pebble.KeyRange) {
 // compactWhileFull returns the space of deleted rows, until the host closes. Pebble would compact only after
 // further writes, which are being refused.
 func (h *Host) compactWhileFull() {
-	for async.Sleep(h.ctx, compactionPassInterval) == nil {
+	for h.ctx.Err() == nil {
+		_ = async.WaitForSignal(h.ctx, h.compactionRequests, compactionPassInterval)
 		h.compactInSteps(wholeKeySpace, func() bool {
 			space := h.GetSpace()
-			return space.IsFull() && space.canCompact
+			return (h.ctx.Err() == nil) && space.IsFull() && space.canCompact
 		})
 	}
 }
 
-// compactInSteps compacts ranges in half of the time, for as long as mayContinue holds. Pebble does not limit
-// a manual compaction, and keeps its input until it has written all of its output, so each step covers few tables.
+// compactInSteps compacts ranges for as long as mayContinue holds, in half of the time unless deletes wait for it.
+// Pebble does not limit a manual compaction, and keeps its input until it has written all of its output, so each step
+// covers few tables.
 func (h *Host) compactInSteps(ranges []pebble.KeyRange, mayContinue func() bool) {
 	if !mayContinue() {
 		return
@@ -66,8 +68,10 @@ func (h *Host) compactInSteps(ranges []pebble.KeyRange, mayContinue func() bool)
 		startTime := time.Now()
 		// An I/O error also reaches the event listener, which fails the host.
 		_ = h.db.Compact(h.ctx, step.Start, step.End, false)
-		err = async.Sleep(h.ctx, time.Since(startTime))
-		if (err != nil) || !mayContinue() {
+		if !h.GetSpace().needsCompaction {
+			_ = async.Sleep(h.ctx, time.Since(startTime))
+		}
+		if (h.ctx.Err() != nil) || !mayContinue() {
 			return
 		}
 	}

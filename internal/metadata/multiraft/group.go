@@ -39,6 +39,8 @@ type group struct {
 	comparison    groupComparison
 	// isInMinority is set once this replica has differed from an agreeing majority. It then must not lead.
 	isInMinority atomic.Bool
+	// refusedIndex is the applied index at the last refusal of a snapshot for lack of space, or nil.
+	refusedIndex atomic.Pointer[uint64]
 
 	// The event loop owns the remaining fields.
 	log           *raftlog.Group

@@ -46,8 +46,10 @@ type Host struct {
 
 	space     atomic.Pointer[Space]
 	logGrowth chan struct{} // wakes watchSpace
-	// fullNodeIDs is nil unless this host or a peer is full.
-	fullNodeIDs atomic.Pointer[map[protocol.NodeID]bool]
+	// compactionRequests wakes compactWhileFull.
+	compactionRequests chan struct{}
+	// spaceFlags holds the spaceFlagMask bits of each node. It is nil unless this host or a peer is full.
+	spaceFlags atomic.Pointer[map[protocol.NodeID]byte]
 
 	loop      *eventLoop
 	inbox     inbox
@@ -85,6 +87,7 @@ func Open(options Options) (*Host, error) {
 	h.groups.Store(&map[protocol.GroupID]*group{})
 	h.space.Store(&Space{})
 	h.logGrowth = make(chan struct{}, 1)
+	h.compactionRequests = make(chan struct{}, 1)
 	h.reads.initialize(h)
 	h.snapshots.initialize()
 	err := h.recoverStore()

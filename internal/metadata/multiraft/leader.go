@@ -123,6 +123,7 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 	if l.refusesLeadership() {
 		l.transferLeadership(g, g.configuration.isVoter)
 	}
+	l.handOverIfPaused(g)
 	l.advanceMembership(g)
 	l.proposeComparison(g)
 }
@@ -179,7 +180,7 @@ func (l *eventLoop) hasVotingQuorum(g *group) bool {
 		}
 		// A full disk syncs until its log's last block is used up, so its commits do not predict its vote.
 		contact := l.peers[getNodeID(replicaID)].contact
-		mayHang := contact.isFull && l.isLogHung()
+		mayHang := (contact.spaceFlags&flagIsFull != 0) && l.isLogHung()
 		return !contact.refusesLeadership && !mayHang
 	})
 }
@@ -221,11 +222,13 @@ func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint6
 }
 
 // TransferLeadership asks the local leader of a group to hand over to the voter on
-// nodeID. It never blocks, and does nothing unless that voter is healthy and its host is not catching up.
+// nodeID. It never blocks, and does nothing unless that voter is healthy, and its host is neither catching up nor
+// fuller than this one.
 func (h *Host) TransferLeadership(groupID protocol.GroupID, nodeID protocol.NodeID) {
 	h.postToGroup(groupID, func(g *group) {
 		h.loop.transferLeadership(g, func(replicaID uint64) bool {
-			return (getNodeID(replicaID) == nodeID) && !h.loop.peers[nodeID].contact.isCatchingUp
+			return (getNodeID(replicaID) == nodeID) && !h.loop.peers[nodeID].contact.isCatchingUp &&
+				!h.loop.isFullerThanHost(replicaID)
 		})
 	})
 }

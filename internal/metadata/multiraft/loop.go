@@ -151,6 +151,9 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 		g.noteLeaderIncarnation(m)
 	case raftpb.MsgApp:
 		g.noteLeaderIncarnation(m)
+		if l.dropsAppend(g, m) {
+			return
+		}
 		isBacklogged := l.log.UnsealedBytes() > maxUnsealedBytes ||
 			g.log.HardState().Commit > g.dispatchedIndex+maxUnappliedEntryCount
 		if isBacklogged && len(m.message.Entries) > 0 {

@@ -21,7 +21,7 @@ type contact struct {
 	heardTick, liveTick, sharedTick int64
 	refusesLeadership               bool
 	isCatchingUp                    bool
-	isFull                          bool
+	spaceFlags                      byte
 }
 
 // peerTable is updated by Receive, so a backlog in the inbox cannot make a peer look silent.
@@ -58,15 +58,15 @@ func (t *peerTable) recordBatch(header batchHeader, tick int64) (hasSpaceChanged
 	c.incarnation = header.incarnation
 	c.refusesLeadership = header.flags&flagRefusesLeadership != 0
 	c.isCatchingUp = header.flags&flagIsCatchingUp != 0
-	wasFull := c.isFull
-	c.isFull = header.flags&flagIsFull != 0
+	previousSpaceFlags := c.spaceFlags
+	c.spaceFlags = header.flags & spaceFlagMask
 	if header.flags&flagHasContact != 0 {
 		c.liveTick = tick
 	}
 	if header.flags&flagSharesGroup != 0 {
 		c.sharedTick = tick
 	}
-	return c.isFull != wasFull
+	return c.spaceFlags != previousSpaceFlags
 }
 
 // GetWitnessedCount returns the highest SyncCount that a batch from the store has
@@ -249,7 +249,7 @@ func (l *eventLoop) sendQueuedBatches() {
 }
 
 func (l *eventLoop) sendBatch(p *peer) {
-	var flags byte
+	flags := l.getSpaceFlags()
 	if l.tickCount-p.contact.heardTick <= peerTimeoutTicks {
 		flags |= flagHasContact
 	}
@@ -261,9 +261,6 @@ func (l *eventLoop) sendBatch(p *peer) {
 	}
 	if l.host.IsCatchingUp() {
 		flags |= flagIsCatchingUp
-	}
-	if l.host.GetSpace().IsFull() {
-		flags |= flagIsFull
 	}
 	l.host.options.Transport.Send(p.nodeID, l.host.finishBatch(p.batch, p.nodeID, kindMessages, flags))
 	p.batch = startBatch(p.batch)

@@ -38,6 +38,9 @@ type incomingSnapshot struct {
 	paths     []string
 	writer    *sstable.Writer
 	updatedAt time.Time
+	budget    snapshotBudget
+	// closedBytes is the estimated size of the finished tables.
+	closedBytes uint64
 }
 
 func (t *snapshotTransfers) initialize() {
@@ -142,7 +145,10 @@ func (h *Host) ReceiveSnapshotChunk(chunk []byte) error {
 		return err
 	}
 	isLast := batch.flags&flagLastChunk != 0
-	err = snapshot.writeRows(decoder)
+	err = h.checkSnapshotSpace(g, snapshot, isImport, uint64(len(chunk)))
+	if err == nil {
+		err = snapshot.writeRows(decoder)
+	}
 	if err == nil && isLast {
 		err = snapshot.closeTable()
 		if err == nil {
@@ -202,11 +208,19 @@ func (s *incomingSnapshot) writeRow(key, value []byte) error {
 	return s.closeTable()
 }
 
+func (s *incomingSnapshot) getWrittenBytes() uint64 {
+	if s.writer == nil {
+		return s.closedBytes
+	}
+	return s.closedBytes + s.writer.Raw().EstimatedSize()
+}
+
 // closeTable finishes and syncs the table that is being written.
 func (s *incomingSnapshot) closeTable() error {
 	if s.writer == nil {
 		return nil
 	}
+	s.closedBytes = s.getWrittenBytes()
 	writer := s.writer
 	s.writer = nil
 	return writer.Close()

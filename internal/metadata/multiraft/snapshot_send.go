@@ -77,9 +77,17 @@ func (l *eventLoop) startSnapshot(g *group, message *raftpb.Message) {
 	leader.snapshotBytes[replicaID] = sentBytes
 	l.snapshotAdmission.activeCount++
 	h.tasks.Go(func() {
+		startTime := time.Now()
 		err := h.sendSnapshot(g, leader.term, replicaID, newRandomID(), sentBytes)
+		isRefused := (err != nil) && (protocol.GetCode(err) == protocol.Code_DISK_FULL)
+		if isRefused {
+			h.inbox.addCommand(l.releaseSnapshotSlot)
+			h.waitAfterRefusal(time.Since(startTime))
+		}
 		h.inbox.addCommand(func() {
-			l.releaseSnapshotSlot()
+			if !isRefused {
+				l.releaseSnapshotSlot()
+			}
 			if g.leadership != leader {
 				return
 			}

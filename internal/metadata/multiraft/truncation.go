@@ -87,6 +87,9 @@ func (l *eventLoop) isReplicaCatchingUp(g *group, index uint64) (isCatchingUp bo
 	}
 	firstIndex, _ := g.log.FirstIndex()
 	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if (progress.State != tracker.StateSnapshot) && l.isFullerThanHost(replicaID) {
+			return // It may be paused. It learns of deletes only from a snapshot, which the retained log would prevent.
+		}
 		nextIndex := progress.Next
 		if progress.State == tracker.StateReplicate {
 			nextIndex = progress.Match + 1

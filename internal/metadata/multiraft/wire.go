@@ -36,6 +36,11 @@ const (
 	flagIsCatchingUp
 	// flagIsFull: only the reserve is left of the sender's disk.
 	flagIsFull
+	// flagIsExhausted and flagNeedsCompaction are those fields of the sender's Space. They need Revision3.
+	flagIsExhausted
+	flagNeedsCompaction
+
+	spaceFlagMask = flagIsFull | flagIsExhausted | flagNeedsCompaction
 )
 
 type batchHeader struct {
