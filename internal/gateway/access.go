@@ -142,7 +142,8 @@ func (c *call) authorizeOperation() error {
 	switch {
 	case c.authorization.IsVersion2URL() && slices.Contains(c.operation.parameters, "prefix"):
 		return apierror.AccessDenied.Errorf(
-			"a presigned URL for %s needs Signature Version 4, because Version 2 does not sign prefix", c.operation.name)
+			"a presigned URL for %s needs Signature Version 4, because Version 2 does not sign prefix",
+			c.operation.name)
 	case c.operation.permission == 0:
 		return nil
 	case c.key == "":

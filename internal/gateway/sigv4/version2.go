@@ -107,7 +107,8 @@ func verifyVersion2(request *http.Request, query url.Values, authorization *Auth
 	for _, name := range subresources {
 		if slices.ContainsFunc(query[name], subresourcePattern.MatchString) {
 			return apierror.AccessDenied.Errorf(
-				`the value of %s contains "&" and the name of a signed parameter, which needs Signature Version 4`, name)
+				`the value of %s contains "&" and the name of a signed parameter, which needs Signature Version 4`,
+				name)
 		}
 	}
 	for _, path := range listVersion2Paths(request, authorization.HostBucket) {
