@@ -12,4 +12,6 @@ the upgrade stay valid. Only those can still be shared, until `write_id_retentio
 
 **Cost.** 16 bytes per outcome row and expiry row, one SHA-256 per write, and a second read for an absent outcome that the filter of recent IDs does not exclude.
 
+Closed uploads [had the same fault](bug-key-hash-collision-closes-upload.md).
+
 **Tests.** `TestKeysWithEqualScopeHaveSeparateOutcomes`, `TestOutcomeFromBeforeRevision3IsReplayed`.
