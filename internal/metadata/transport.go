@@ -48,6 +48,10 @@ func (s *Server) isStoreListed(nodeID protocol.NodeID, storeID uint64) bool {
 }
 
 func (s *Server) handleRaftMessages(call *rpc.Call, probe *protocol.RoundTripProbe) {
+	if !s.member.AdmitBatch() {
+		sendReply(call, nil, nil)
+		return
+	}
 	batch := call.Payload().Bytes
 	err := s.host.Receive(batch)
 	if err == nil && probe.ClockNs != 0 {

@@ -63,6 +63,7 @@ type Member struct {
 	unformedError atomic.Pointer[protocol.Error]
 	// appliedEpoch is that of the map which the replicas follow, or 0 before Run.
 	appliedEpoch atomic.Uint64
+	gate         batchGate
 
 	// mutex guards the fields below against RPC handlers. Their only writer reads them without it.
 	mutex sync.Mutex
@@ -81,6 +82,7 @@ type Member struct {
 func Open(options Options) (*Member, error) {
 	m := &Member{options: options, refusalLog: rate.Sometimes{Interval: waitLogInterval}}
 	m.missingServerLog.Interval = waitLogInterval
+	m.gate.interrupted = make(chan struct{}, 1)
 	err := m.openStore()
 	if m.isSalvageable(err) {
 		err = m.salvageStore(err)
@@ -116,6 +118,7 @@ func (m *Member) Join(ctx context.Context) (*multiraft.Host, protocol.NodeID, er
 	if err != nil {
 		return nil, 0, err
 	}
+	m.gate.recordAdmission()
 	return m.host, m.self.Id, nil
 }
 

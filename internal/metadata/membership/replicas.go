@@ -26,8 +26,9 @@ const (
 func (m *Member) Run(ctx context.Context) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	workers.Go(func() { cancel(m.checkAfterInterruptions(ctx)) })
 	workers.Go(func() { m.updateRegistration(ctx) })
 	workers.Go(func() { m.pollForRecoveries(ctx) })
 	stopDiscovery := m.startAddressDiscovery(ctx)
@@ -59,7 +60,7 @@ func (m *Member) Run(ctx context.Context) error {
 		case <-m.host.Done():
 			return m.host.Err()
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 }

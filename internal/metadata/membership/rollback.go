@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -42,28 +43,37 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 			if answer.isFromRevision0 {
 				return false, protocol.NewRevision0Error(view.Node(nodeID).GetName())
 			}
-			if answer.witnessedCount > syncCount {
-				return false, fmt.Errorf("%w: it was rolled back to sync count %d, and node %d witnessed %d",
-					errUnusableStore, syncCount, nodeID, answer.witnessedCount)
-			}
 		}
-		err := m.checkStoreIsListed(view)
+		err := cmp.Or(checkWitnessedCounts(answers, syncCount), m.checkStoreIsListed(view))
 		if err != nil {
 			return false, err
 		}
-		silentNames := listSilentNames(view, m.self, answers)
-		// This node and those that answered must be a majority of it and its witnesses.
-		hasQuorum := 2*len(silentNames) < len(listWitnesses(view, m.self))+1
+		hasQuorum := hasWitnessQuorum(view, m.self, answers)
 		if !hasQuorum && time.Since(startTime) > waitLogInterval {
 			silenceLog.Do(func() {
 				m.options.Logger.Warn("half or more of the metadata and storage servers do not answer; start them",
-					"silent_nodes", silentNames)
+					"silent_nodes", listSilentNames(view, m.self, answers))
 			})
 		}
 		isWitnessed := hasAllCoVoters(view, m.self, answers) ||
 			((time.Since(startTime) >= coVoterGracePeriod) && hasQuorum)
 		return isWitnessed && m.closeOpenBallots(ctx, answers), nil
 	})
+}
+
+func checkWitnessedCounts(answers map[protocol.NodeID]witnessAnswer, syncCount uint64) error {
+	for nodeID, answer := range answers {
+		if answer.witnessedCount > syncCount {
+			return fmt.Errorf("%w: it was rolled back to sync count %d, and node %d witnessed %d",
+				errUnusableStore, syncCount, nodeID, answer.witnessedCount)
+		}
+	}
+	return nil
+}
+
+// hasWitnessQuorum reports whether this node and those that answered are a majority of it and its witnesses.
+func hasWitnessQuorum(view *clustermap.View, self *protocol.Node, answers map[protocol.NodeID]witnessAnswer) bool {
+	return 2*len(listSilentNames(view, self, answers)) < len(listWitnesses(view, self))+1
 }
 
 // collectAnswers asks each witness that has not yet answered.

@@ -1,0 +1,108 @@
+package metadata_test
+
+import (
+	"log/slog"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// movableAddress is a network and its listener, whose address the test can give to another host and take back.
+type movableAddress struct {
+	rpc.Network
+	net.Listener
+	address     string
+	connections chan net.Conn
+	closed      chan struct{}
+	closeOnce   sync.Once
+}
+
+func (a *movableAddress) Listen(address string) (net.Listener, error) {
+	a.address = address
+	return a, a.acquireAddress()
+}
+
+func (a *movableAddress) acquireAddress() error {
+	listener, err := a.Network.Listen(a.address)
+	if err != nil {
+		return err
+	}
+	a.Listener = listener
+	go func() {
+		for {
+			connection, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			select {
+			case a.connections <- connection:
+			case <-a.closed:
+				_ = connection.Close()
+			}
+		}
+	}()
+	return nil
+}
+
+func (a *movableAddress) Accept() (net.Conn, error) {
+	select {
+	case connection := <-a.connections:
+		return connection, nil
+	case <-a.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (a *movableAddress) Close() error {
+	a.closeOnce.Do(func() { close(a.closed) })
+	return a.Listener.Close()
+}
+
+// A copy of a partitioned server commits with one other server. The third is down, and so witnesses nothing.
+func TestOriginalDoesNotVoteAfterItsCopyHasRun(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		nodes := f.listMetadataNodes()
+		holder, copied, lagging := nodes[0], nodes[1], nodes[2]
+		copied.Kill()
+		disk := copied.GetFileSystem().Clone()
+		network := &movableAddress{
+			Network: f.Network.Host(otherHost), connections: make(chan net.Conn), closed: make(chan struct{}),
+		}
+		original, err := node.Start(copied.Config, node.Environment{
+			FS: disk, Network: network, WallClock: time.Now, Logger: slog.New(slog.DiscardHandler),
+		})
+		require.NoError(t, err)
+		defer original.Close()
+		time.Sleep(10 * time.Second)
+		lagging.PowerOff()
+		time.Sleep(5 * time.Second)
+
+		require.NoError(t, network.Listener.Close())
+		f.Network.Isolate(otherHost)
+		f.Network.ResetConnections(otherHost)
+		time.Sleep(5 * time.Second)
+		copied.ReplaceDisk(disk.Clone())
+		f.startNodes(copied)
+		f.putObjects()
+		time.Sleep(5 * time.Second)
+		holder.Kill()
+		copied.Kill()
+
+		require.NoError(t, network.acquireAddress())
+		f.Network.Heal()
+		f.startNodes(lagging)
+		_, err = f.readObject(f.newContext(30*time.Second), "key-0")
+		require.Error(t, err)
+		require.NotErrorIs(t, err, client.ErrNotFound)
+		require.ErrorContains(t, original.Err(), "rolled back")
+		f.startNodes(holder)
+		f.requireContents()
+	})
+}
