@@ -177,16 +177,7 @@ var mutants = []mutant{
 		faultKinds:       "empty-disk-failover",
 		simulatedFlags:   []string{"-duration=0s"},
 		expectedPromises: []history.Promise{history.Linearizability, history.ExactlyOnce, history.OneWinner},
-		substitutions: []substitution{
-			{
-				"internal/metadata/membership/member.go",
-				"if node.StoreId == m.host.StoreID() {", "if node.Name == m.options.Node.Name {",
-			},
-			{
-				"internal/metadata/multiraft/peers.go",
-				"if h.options.IsStoreListed(header.nodeID, header.storeID) {", "if header.nodeID != 0 {",
-			},
-		},
+		substitutions:    []substitution{ownStoreCheckRemoval, senderStoreCheckRemoval},
 	},
 	{
 		name:             "bucket-incarnations",
