@@ -15,4 +15,5 @@ none of another genesis. A receiver learns of a new store by `WATCH_MAP`, which 
 
 **Cost.** One map lookup per batch. A new store's first batches can be dropped until the map arrives. The batch format is unchanged.
 
-Tests: `TestServerOfEmptyClusterDoesNotVote`, `TestBatchFromUnlistedStoreIsRefused`. The mutant `empty-disk-rule` now disables this filter too.
+Tests: `TestServerOfEmptyClusterDoesNotVote`, `TestBatchFromUnlistedStoreIsRefused`. The mutant `empty-disk-rule` now disables this filter too,
+and `TestEachRedundantCheckHasAFailingTest` removes each of the two checks alone.

@@ -39,8 +39,5 @@ the error can still fail.
 
 ## Gaps that a second reader found
 
-A model read the argument against the code: Raft's safety holds, but `recover` was overlooked. These are not reproduced, and not fixed.
-
-1. The survey omits damaged replicas (`multiraft/recovery.go`). With two of them and a lagging third, `recover` chooses the third, and their logs are deleted.
-2. A damaged control replica with log entries fails `GET_REPLICAS`, which hides its server's intact shards.
-3. `isNeededByReplicas` retains no log for a damaged replica, so truncation can outrun the only intact peer, whose snapshot is then refused.
+A model read the argument against the code: Raft's safety holds, but `recover` and the retention of the log had been
+[overlooked](bug-recover-ignores-damaged-replicas.md).
