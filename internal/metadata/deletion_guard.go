@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/ballot"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -85,30 +85,17 @@ func (g *deletionGuard) schedulePoll() *guardPoll {
 func (g *deletionGuard) runPoll(poll *guardPoll, delay time.Duration) {
 	_ = async.Sleep(g.ctx, delay) // The calls fail if the server is closing.
 	view := g.router.View()
-	nodes := slices.DeleteFunc(view.ListWitnesses(), func(node *protocol.Node) bool {
-		return node.Role != protocol.Role_ROLE_STORAGE
-	})
+	nodes := ballot.ListWitnessesByRole(view, protocol.Role_ROLE_STORAGE)
 	g.mutex.Lock()
 	g.nextPoll = nil
 	g.nextPollTime = time.Now().Add(time.Duration(len(nodes)) * guardPollIntervalPerServer)
 	g.mutex.Unlock()
 
-	var calls sync.WaitGroup
-	defer calls.Wait()
 	ctx, cancel := context.WithTimeout(g.ctx, guardPollTimeout)
 	defer cancel()
-	results := make(chan bool, len(nodes))
-	for _, node := range nodes {
-		calls.Go(func() { results <- g.fetchChanges(ctx, node, view.Epoch()) })
-	}
-	answerCount := 0
-	for index := 0; (index < len(nodes)) && (2*answerCount < len(nodes)); index++ {
-		hasAnswered := <-results
-		if hasAnswered {
-			answerCount++
-		}
-	}
-	poll.hasQuorum = 2*answerCount >= len(nodes)
+	poll.hasQuorum = ballot.PollStorageServers(ctx, view, func(ctx context.Context, node *protocol.Node) bool {
+		return g.fetchChanges(ctx, node, view.Epoch())
+	})
 	close(poll.done)
 }
 

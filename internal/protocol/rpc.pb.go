@@ -73,7 +73,9 @@ const (
 	Method_PREPARE_BALLOT Method = 117 // Takes BallotRequest, as do the next two.
 	Method_ACCEPT_BALLOT  Method = 118
 	Method_DECIDE_BALLOT  Method = 119
-	Method_GET_HEARTBEAT  Method = 51 // Takes Empty; returns HeartbeatRequest.
+	// Takes GetWitnessRequest. Answers as GET_WITNESS does, once a map with at least known_epoch is durable.
+	Method_SAVE_MAP      Method = 210
+	Method_GET_HEARTBEAT Method = 51 // Takes Empty; returns HeartbeatRequest.
 	// The control group's leader.
 	Method_GET_MAP          Method = 60 // Linearizable; returns ClusterMap.
 	Method_REGISTER_NODE    Method = 61
@@ -140,6 +142,7 @@ var (
 		117: "PREPARE_BALLOT",
 		118: "ACCEPT_BALLOT",
 		119: "DECIDE_BALLOT",
+		210: "SAVE_MAP",
 		51:  "GET_HEARTBEAT",
 		60:  "GET_MAP",
 		61:  "REGISTER_NODE",
@@ -203,6 +206,7 @@ var (
 		"PREPARE_BALLOT":        117,
 		"ACCEPT_BALLOT":         118,
 		"DECIDE_BALLOT":         119,
+		"SAVE_MAP":              210,
 		"GET_HEARTBEAT":         51,
 		"GET_MAP":               60,
 		"REGISTER_NODE":         61,
@@ -869,7 +873,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\x9a\t\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xa9\t\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -914,7 +918,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\vINSTALL_MAP\x10r\x12\x12\n" +
 	"\x0ePREPARE_BALLOT\x10u\x12\x11\n" +
 	"\rACCEPT_BALLOT\x10v\x12\x11\n" +
-	"\rDECIDE_BALLOT\x10w\x12\x11\n" +
+	"\rDECIDE_BALLOT\x10w\x12\r\n" +
+	"\bSAVE_MAP\x10\xd2\x01\x12\x11\n" +
 	"\rGET_HEARTBEAT\x103\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +
 	"\rREGISTER_NODE\x10=\x12\r\n" +

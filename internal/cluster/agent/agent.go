@@ -103,6 +103,7 @@ func Open(options Options) (*Agent, error) {
 		rpc.Handle(options.Server, protocol.Method_GET_CACHED_MAP, rpc.AccessNode, a.handleGetCachedMap)
 		rpc.Handle(options.Server, protocol.Method_INSTALL_MAP, rpc.AccessNode, a.handleInstallMap)
 		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessAdmin, a.getHeartbeat)
+		rpc.Handle(options.Server, protocol.Method_SAVE_MAP, rpc.AccessNode, a.handleSaveMap)
 		a.registerBallotHandlers()
 	}
 	a.workers.Go(func() { a.followMap(a.closeRevokedConnections) })

@@ -20,6 +20,19 @@ func (a *Agent) handleGetCachedMap(context.Context, *rpc.Call, *protocol.Empty) 
 	return response, nil
 }
 
+func (a *Agent) handleSaveMap(
+	ctx context.Context, call *rpc.Call, request *protocol.GetWitnessRequest,
+) (rpc.Message, error) {
+	_, err := a.options.Router.WaitForView(ctx, request.KnownEpoch)
+	if err == nil {
+		err = a.saveMap()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a.handleGetWitness(ctx, call, request)
+}
+
 func checkMapIsComplete(clusterMap *protocol.ClusterMap) error {
 	if (clusterMap.GetEpoch() == 0) || (clusterMap.Settings == nil) || (clusterMap.BaseEpoch != 0) {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the cluster map is incomplete")

@@ -77,6 +77,10 @@ func handleChange[Request any, Pointer interface {
 				apply:   func(d *draft) error { return apply(d, request) },
 				audited: s.newAuditedChange(call, method, Pointer(request)),
 			})
+			// A recovery must not restore a lifecycle rule that was removed.
+			if (err == nil) && (method == protocol.Method_UPDATE_BUCKET) {
+				err = s.saveMapOnStorageServers(ctx, epoch)
+			}
 			return &protocol.MapChange{Epoch: epoch}, err
 		})
 }

@@ -1,0 +1,48 @@
+package metadata_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
+)
+
+func (f *fixture) updateLifecycleRules(rules ...client.LifecycleRule) error {
+	return f.store.UpdateBucket(f.newContext(20*time.Second), bucketName, client.BucketUpdate{LifecycleRules: &rules})
+}
+
+func TestRemovedLifecycleRuleSurvivesPowerLossAndRestore(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.updateLifecycleRules(client.LifecycleRule{ID: "old", ObjectAge: 24 * time.Hour}))
+		source := f.copyMetadata()
+		require.NoError(t, f.updateLifecycleRules())
+		storageNodes := f.ListNodes(config.RoleStorage)
+		powerOffNodes(storageNodes)
+		powerOffNodes(f.listMetadataNodes())
+		f.startNodes(storageNodes...)
+		f.restoreMetadata(source)
+		bucket, err := f.NewClient("other").GetBucket(t.Context(), bucketName)
+		require.NoError(t, err)
+		require.Empty(t, bucket.LifecycleRules)
+	})
+}
+
+func TestBucketUpdateIsNotAcknowledgedWhileMostStorageServersAreDown(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		rule := client.LifecycleRule{ID: "old", ObjectAge: 24 * time.Hour}
+		storageNodes := f.ListNodes(config.RoleStorage)
+		powerOffNodes(storageNodes[:3])
+		require.NoError(t, f.updateLifecycleRules(rule))
+		storageNodes[3].PowerOff()
+		for range 2 {
+			err := f.updateLifecycleRules()
+			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+			require.ErrorContains(t, err, "most storage servers have not saved it")
+		}
+		f.startNodes(storageNodes[3])
+		require.NoError(t, f.updateLifecycleRules())
+	})
+}
