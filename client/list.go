@@ -104,8 +104,8 @@ func newListRequest(
 		BucketId: bucket.bucketID, Prefix: options.Prefix, Delimiter: options.Delimiter,
 		Start: computeListStart(options), Limit: uint32(getPageSize(options.Limit)),
 		ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
-		OpensSmallObjects: access.OpensSmallObjects,
-		Caller:            protocol.GetCaller(ctx), RequiresAllKeys: options.requiresAllKeys,
+		OpensSmallObjects: access.OpensSmallObjects, IsRunCheck: protocol.IsRunCheck(ctx),
+		Caller: protocol.GetCaller(ctx), RequiresAllKeys: options.requiresAllKeys,
 	}, nil
 }
 

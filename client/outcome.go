@@ -19,8 +19,8 @@ type Condition struct {
 	IfNotETag string
 
 	// These are the conditions of package runfence. renewalIndex applies only with checksRenewal.
-	intentIndex, renewalIndex uint64
-	checksRenewal             bool
+	intentIndex, intentMapEpoch, renewalIndex uint64
+	checksRenewal                             bool
 	// keepsHistory fails a Delete or an Undelete that would destroy a version.
 	keepsHistory bool
 }
@@ -31,7 +31,7 @@ func (c Condition) encode() *protocol.Condition {
 	}
 	condition := &protocol.Condition{
 		IfAbsent: c.IfAbsent, IfVersion: c.IfVersion, IfExists: c.IfExists, IfEtag: c.IfETag, IfNotEtag: c.IfNotETag,
-		IfIntentIndex: c.intentIndex, IfHistoryKept: c.keepsHistory,
+		IfIntentIndex: c.intentIndex, IntentMapEpoch: c.intentMapEpoch, IfHistoryKept: c.keepsHistory,
 	}
 	if c.checksRenewal {
 		condition.IfRenewalIndex = new(c.renewalIndex)

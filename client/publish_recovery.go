@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -23,8 +24,8 @@ func (p *publication) getRecoveryView(ctx context.Context) *clustermap.View {
 }
 
 // mayPredateRecovery reports whether the content of info may have been committed before its shard's latest recovery.
-func (p *publication) mayPredateRecovery(ctx context.Context, info ObjectInfo) bool {
-	view := p.getRecoveryView(ctx)
+// view may be nil.
+func mayPredateRecovery(view *clustermap.View, info ObjectInfo) bool {
 	if (view == nil) || (view.BucketByName(info.Bucket) == nil) {
 		return true
 	}
@@ -41,14 +42,10 @@ func (p *publication) mayPredateRecovery(ctx context.Context, info ObjectInfo) b
 // isLostByRecovery reads an object that may predate a recovery, and reports whether that fails for lack of fragments.
 // It is false if the key no longer has the version of info.
 func (p *publication) isLostByRecovery(ctx context.Context, info ObjectInfo) (bool, error) {
-	if !p.mayPredateRecovery(ctx, info) {
+	if !mayPredateRecovery(p.getRecoveryView(ctx), info) {
 		return false, nil
 	}
-	reader, err := p.client.Get(ctx, info.Bucket, info.Key, GetOptions{IfVersion: info.Version})
-	if err == nil {
-		defer reader.Close()
-		_, err = reader.WriteTo(io.Discard)
-	}
+	err := p.client.readAndDiscard(ctx, info.Bucket, info.Key, GetOptions{IfVersion: info.Version})
 	switch {
 	case errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed):
 		return false, nil
@@ -56,4 +53,35 @@ func (p *publication) isLostByRecovery(ctx context.Context, info ObjectInfo) (bo
 		return true, nil
 	}
 	return false, err
+}
+
+func (c *Client) readAndDiscard(ctx context.Context, bucket, key string, options GetOptions) error {
+	reader, err := c.Get(ctx, bucket, key, options)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	_, err = reader.WriteTo(io.Discard)
+	return err
+}
+
+// checkRetainedVersion reads the version that an Undelete selects, if a recovery may have restored it without its
+// fragments. It leaves every other refusal to the shard.
+func (c *Client) checkRetainedVersion(ctx context.Context, t target, versionID VersionID) error {
+	if c.router.View().Group(c.getShardID(t)).GetRecovery() == nil {
+		return nil
+	}
+	for entry, err := range c.ListKeyVersions(ctx, t.bucket, t.key, MaxPageSize) {
+		if err != nil {
+			return fmt.Errorf("check the retained version after a recovery: %w", err)
+		}
+		if entry.IsDeleteMarker || ((versionID != 0) && (entry.VersionID != versionID)) {
+			continue
+		}
+		if entry.IsLatest || !mayPredateRecovery(c.router.View(), entry.ObjectInfo) {
+			return nil
+		}
+		return c.readAndDiscard(ctx, t.bucket, t.key, GetOptions{VersionID: entry.VersionID})
+	}
+	return nil
 }

@@ -54,10 +54,8 @@ func (c *Client) checkRunFenceSupport(ctx context.Context) error {
 func (c *Client) retryCommit(ctx context.Context, commit func() error) error {
 	err := commit()
 	for tryCount := 1; errors.Is(err, errCommitInterrupted) && (tryCount < maxIntentCount); tryCount++ {
-		if !c.supportsRunFence() {
-			// The shard may have refused unsupportedIntentIndex. Without a newer map, the next try fails too.
-			_, _, _ = c.getRecentView(ctx)
-		}
+		// The map may predate Revision3 or a recovery. Without a newer one, the next try fails too.
+		_, _, _ = c.getRecentView(ctx)
 		err = commit()
 	}
 	return err
@@ -103,7 +101,7 @@ func (c *Client) runWithIntent(
 			_, _ = c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
 		}
 	})
-	return use(Condition{intentIndex: result.IntentIndex})
+	return use(Condition{intentIndex: result.IntentIndex, intentMapEpoch: c.router.View().Epoch()})
 }
 
 // renewVersion makes the deletes fail whose senders have observed a current version before the call.

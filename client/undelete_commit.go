@@ -66,6 +66,7 @@ func (r *prefixRestoration) restoreManifest(
 			return err
 		}
 		condition.intentIndex = intent.intentIndex
+		condition.intentMapEpoch = intent.intentMapEpoch
 		_, err = r.client.Undelete(ctx, r.bucket, key, UndeleteOptions{Condition: condition, VersionID: versionID})
 		if errors.Is(err, ErrPreconditionFailed) && !isVersionReplaced(err, condition.IfVersion) {
 			return errCommitInterrupted

@@ -172,7 +172,8 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 		err = r.restoreVersion(ctx, plan, selected)
 	}
 	switch {
-	case errors.Is(err, ErrNotFound), errors.Is(err, ErrPreconditionFailed), errors.Is(err, errContentNotRetained):
+	case errors.Is(err, ErrNotFound), errors.Is(err, ErrPreconditionFailed), errors.Is(err, errContentNotRetained),
+		errors.Is(err, ErrUnreadable):
 		r.addProblem(plan.key, err)
 		plan.markRunsIncomplete()
 	case (err != nil) && (ctx.Err() != nil):

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -68,8 +69,15 @@ type UndeleteOptions struct {
 // commits at most once, assigns a new Version and ModifiedAt, and wakes Wait and Watch. No data is copied.
 //
 // It fails with ErrNotFound if no such version is retained, and with ErrPreconditionFailed if there is nothing to
-// undo or the key's content is immutable and differs.
+// undo or the key's content is immutable and differs. It first reads a version that predates a recovery of its shard,
+// and fails with ErrUnreadable if the fragments have been reclaimed.
 func (c *Client) Undelete(ctx context.Context, bucket, key string, options UndeleteOptions) (Outcome, error) {
+	err := c.runWithKey(ctx, "undelete", bucket, key, func(t target) error {
+		return c.checkRetainedVersion(ctx, t, options.VersionID)
+	})
+	if (err != nil) && !errors.Is(err, ErrNotFound) {
+		return Outcome{}, err
+	}
 	return c.runWrite(ctx, "undelete", bucket, key, options.Identity, func(write *protocol.Write) *protocol.Command {
 		request := &protocol.Undelete{Write: write, Condition: options.encode(), VersionId: uint64(options.VersionID)}
 		return &protocol.Command{Operation: &protocol.Command_Undelete{Undelete: request}}

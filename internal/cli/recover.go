@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -28,6 +30,7 @@ type recoverFlags struct {
 	isDryRun, isLossAccepted bool
 	allowsEmptyShards        bool
 	discardsDamagedReplicas  bool
+	skipsRunCheck            bool
 }
 
 func (a *application) newRecoverCommand() *cobra.Command {
@@ -50,6 +53,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		"give up all objects of each shard that has neither a replica nor a backup")
 	command.Flags().BoolVar(&flags.discardsDamagedReplicas, "discard-damaged-replicas", false,
 		"give up the log entries that only damaged or diverged replicas have")
+	command.Flags().BoolVar(&flags.skipsRunCheck, "skip-run-check", false,
+		"keep the manifests of runs that lack files, instead of renaming them")
 	command.Flags().StringArrayVar(&flags.nodeAddresses, "node", nil,
 		"`HOST:PORT` of a server that neither the configuration nor the backup lists; repeatable")
 	return command
@@ -72,6 +77,9 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 	options := recovery.Options{
 		Addresses:         slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses),
 		AllowsEmptyShards: flags.allowsEmptyShards, DiscardsDamagedReplicas: flags.discardsDamagedReplicas,
+	}
+	if !flags.skipsRunCheck {
+		options.CheckRuns = a.checkRecoveredRuns
 	}
 	if flags.backupDirectory != "" {
 		options.Backup, err = backup.Open(vfs.Default, flags.backupDirectory)
@@ -156,6 +164,27 @@ func (a *application) recoverGroups(ctx context.Context, options recovery.Option
 	return a.printResult(result, "recovered %d groups. %s\n"+
 		"Their fragments are kept until you run 'cpstore confirm-recovery'. See docs/operations.md.",
 		groupCount, recoveryWarning)
+}
+
+func (a *application) checkRecoveredRuns(ctx context.Context, router *routing.Router) error {
+	store, err := client.New(client.Config{}, client.WithRouter(router))
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	var outputMutex sync.Mutex
+	var outputError error
+	err = store.CheckRecoveredRuns(ctx, func(run client.RecoveredRun) {
+		action := "not checked"
+		if run.NewKey != "" {
+			action = "renamed to " + quoteText(run.NewKey)
+		}
+		outputMutex.Lock()
+		defer outputMutex.Unlock()
+		outputError = errors.Join(outputError,
+			a.printResult(run, "%s: %s: %s", quoteText(run.Bucket+"/"+run.ManifestKey), action, quoteText(run.Problem)))
+	})
+	return errors.Join(err, outputError)
 }
 
 func (a *application) newConfirmRecoveryCommand() *cobra.Command {

@@ -97,6 +97,9 @@ func (s *Server) serveListing(
 		return listObjects(reads, scope, openIterator, request, response, func() error { return slot.YieldIfDue(ctx) })
 	})
 	err = checkResults(reads, err)
+	if (err == nil) && !request.IsRunCheck {
+		err = checkListedManifests(s.options.Router.View(), response.Entries)
+	}
 	if err == nil && request.ReaderId != 0 {
 		err = s.recordListing(ctx, request, response.Entries)
 	}

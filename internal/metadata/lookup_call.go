@@ -195,6 +195,9 @@ func (c *lookupCall) sendResults() {
 // buildResult adds the shard's route. Exactly one result is nil.
 func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
 	err := l.err
+	if (err == nil) && !l.request.IsRunCheck {
+		err = checkManifestAccess(l.server.options.Router.View(), l.request.Key)
+	}
 	// The server that received a lookup from its client counts it.
 	if l.request.WaitMs == 0 && !l.isForwarded {
 		l.server.metrics.lookupLatency.Observe(time.Since(l.startTime).Seconds())

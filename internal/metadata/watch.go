@@ -55,6 +55,9 @@ func (s *Server) handleWatchObjects(
 		run = q.skipExisting
 	}
 	err = run(ctx)
+	if err == nil {
+		err = checkListedManifests(s.options.Router.View(), q.response.Events)
+	}
 	if err != nil {
 		return nil, err
 	}

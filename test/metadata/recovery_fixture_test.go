@@ -24,7 +24,9 @@ const operatorHost = "operator"
 // newRecoveryOptions returns the options of `cpstore recover`. source may be nil.
 func (f *fixture) newRecoveryOptions(source *backup.Reader) recovery.Options {
 	addresses := slices.Clone(f.listMetadataNodes()[0].Config.MetadataAddresses)
-	return recovery.Options{Router: f.NewNodeRouter(operatorHost), Addresses: addresses, Backup: source}
+	return recovery.Options{
+		Router: f.NewNodeRouter(operatorHost), Addresses: addresses, Backup: source, CheckRuns: f.checkRecoveredRuns,
+	}
 }
 
 func (f *fixture) recoverGroups(source *backup.Reader) error {

@@ -16,12 +16,14 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 const (
 	recoverySeedCount     = 6
 	lossesPerRecoverySeed = 3
+	runsPerLoss           = 3
 	loadWriterCount       = 3
 	loadInterval          = time.Second
 	loadRequestTimeout    = 10 * time.Second
@@ -135,9 +137,15 @@ func (f *fixture) runInterruptedRecoveries(random *rand.Rand, source *backup.Rea
 // and a storage server may miss its end.
 func (f *fixture) loseAndRecoverMajority(random *rand.Rand, prefix string) {
 	completeUpload := f.openUpload(prefix + "-upload")
-	// No write is in progress at the loss, so the recovery may lose none.
+	// No write is in progress at the loss, so the recovery may lose only the runs that half of the backup lacks.
 	time.Sleep(time.Second)
-	source := f.copyMetadata()
+	directory := f.createRunDirectory()
+	publishRuns := func() {
+		for index := range runsPerLoss {
+			f.requirePublish(directory, bucketName, fmt.Sprint(prefix, "-run-", index))
+		}
+	}
+	source := f.copySkewedMetadata(publishRuns, func(shardID protocol.ShardID) bool { return shardID%2 == 0 })
 	lostNodes := f.listMetadataNodes()
 	random.Shuffle(len(lostNodes), func(i, j int) { lostNodes[i], lostNodes[j] = lostNodes[j], lostNodes[i] })
 	lostNodes = lostNodes[random.IntN(2):]
@@ -180,6 +188,7 @@ func (f *fixture) loseAndRecoverMajority(random *rand.Rand, prefix string) {
 	}
 	maps.Copy(f.contents, load.contents)
 	f.requireContents()
+	f.requireOnlyCompleteRuns()
 	_, err := admin.ConfirmRecovery(f.newContext(time.Minute), f.router, false)
 	require.NoError(f.t, err)
 }

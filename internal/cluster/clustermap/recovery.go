@@ -16,6 +16,9 @@ func (v *View) MayBeRecoveredSince(epoch uint64) bool { return epoch+RecoveryEpo
 // GetRecoveryEpoch returns the epoch of the latest recovery of a shard, or 0.
 func (v *View) GetRecoveryEpoch() uint64 { return v.shardRecoveryEpoch }
 
+// HasUncheckedRuns reports whether a recovery of a shard may have left a manifest without its files.
+func (v *View) HasUncheckedRuns() bool { return v.hasUncheckedRuns }
+
 // HasRecoveryAfter reports whether any group was recovered after epoch.
 func (v *View) HasRecoveryAfter(epoch uint64) bool {
 	return max(v.shardRecoveryEpoch, v.Group(protocol.ControlGroupID).GetRecovery().GetEpoch()) > epoch

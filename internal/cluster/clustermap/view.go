@@ -28,6 +28,7 @@ type View struct {
 	genesisID      uint64
 
 	shardRecoveryEpoch uint64
+	hasUncheckedRuns   bool
 	provisionalDisks   map[protocol.DiskID]bool
 }
 
@@ -90,6 +91,10 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 		bucketIDs: indexNames(v.bucketIDs, delta.Buckets),
 	}
 	next.shardRecoveryEpoch = max(v.shardRecoveryEpoch, findShardRecoveryEpoch(delta.Groups))
+	next.hasUncheckedRuns = v.hasUncheckedRuns
+	if len(delta.Groups) > 0 {
+		next.hasUncheckedRuns = slices.ContainsFunc(next.Groups(), (*protocol.Group).HasUncheckedRuns)
+	}
 	next.provisionalDisks = v.provisionalDisks
 	if len(delta.Disks) > 0 {
 		next.provisionalDisks = findProvisionalDisks(next.Disks())

@@ -98,6 +98,8 @@ type groupCall struct {
 	authenticationFailureCount int
 	mayHaveTakenEffect         bool
 	lastError                  error
+	// lastErrorAddress is the server that returned lastError.
+	lastErrorAddress string
 }
 
 func (c *groupCall) run(ctx context.Context) error {
@@ -197,7 +199,7 @@ func (c *groupCall) expectsAnnouncement() bool {
 
 // recordFailure updates the leader cache and the backoff, and reports whether err ends the call.
 func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
-	c.lastError = err
+	c.recordError(address, err)
 	var delay time.Duration
 	switch protocol.GetCode(err) {
 	case protocol.Code_NOT_LEADER:
@@ -253,6 +255,17 @@ func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
 	}
 	c.retryTimes[address] = time.Now().Add(cmp.Or(delay, computeRetryInterval(c.startTime)))
 	return false
+}
+
+// recordError keeps the error of a leader when a follower merely redirects to it, since that error has the cause.
+func (c *groupCall) recordError(address string, err error) {
+	refusal, _ := errors.AsType[*protocol.Error](err)
+	isRedirect := (protocol.GetCode(err) == protocol.Code_NOT_LEADER) && (address != c.lastErrorAddress)
+	if isRedirect && (c.lastError != nil) && c.router.isNodeAt(refusal.LeaderNodeId, c.lastErrorAddress) {
+		return
+	}
+	c.lastError = err
+	c.lastErrorAddress = address
 }
 
 func (c *groupCall) computeBackoff(minBackoff time.Duration) time.Duration {

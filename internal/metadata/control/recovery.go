@@ -105,7 +105,7 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 	previousIndex := max(assignment.LastIndex, group.Recovery.GetFirstIndex())
 	group.Recovery = &protocol.Recovery{
 		Epoch: d.Epoch, ReplicaSequence: replicaSequence, ImportId: assignment.ImportId,
-		SurveyedIndex: assignment.LastIndex,
+		SurveyedIndex: assignment.LastIndex, HasUncheckedRuns: group.Id != protocol.ControlGroupID,
 		// The clock matters only if every node has lost the map with the previous recovery.
 		FirstIndex: max(previousIndex+recoveryIndexGap, uint64(max(now.Unix(), 0))*maxEntriesPerSecond),
 	}
@@ -146,6 +146,11 @@ func (d *draft) recoverGroups(request *protocol.RecoverGroupsRequest, now time.T
 	for _, bucketID := range request.UnlistedBucketIds {
 		d.restoreBucket(bucketID, request.KnownEpoch)
 	}
+	for _, group := range d.Groups {
+		if request.EndsRunCheck && group.HasUncheckedRuns() && (group.Recovery.Epoch <= request.KnownEpoch) {
+			group.Recovery.HasUncheckedRuns = false
+		}
+	}
 	return nil
 }
 
@@ -172,6 +177,10 @@ func (d *draft) mayLackRegistrations() bool {
 }
 
 func (d *draft) confirmRecovery(request *protocol.ConfirmRecoveryRequest) error {
+	if slices.ContainsFunc(d.Groups, (*protocol.Group).HasUncheckedRuns) {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"'cpstore recover' has not finished its check of the runs; wait for it, or repeat it")
+	}
 	for _, group := range d.Groups {
 		if group.HasUnconfirmedRecovery() && group.Recovery.Epoch <= request.KnownEpoch {
 			group.Recovery.IsConfirmed = true

@@ -55,6 +55,9 @@ type Options struct {
 	DiscardsDamagedReplicas bool
 	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.
 	OnGroupRecovered func(GroupPlan)
+	// CheckRuns is called with Router once every group serves, and removes the manifests that lack files.
+	// If it is nil, the manifests are served unchecked.
+	CheckRuns func(context.Context, *routing.Router) error
 }
 
 // coordinator is the state of one run.
@@ -121,10 +124,13 @@ func RecoverGroups(ctx context.Context, options Options) error {
 			preemptionCount++
 		}
 	}
+	if err == nil {
+		err = c.restoreUnlistedBuckets(ctx)
+	}
 	if err != nil {
 		return err
 	}
-	return c.restoreUnlistedBuckets(ctx)
+	return c.checkRuns(ctx)
 }
 
 func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {

@@ -1,0 +1,43 @@
+package metadata
+
+import (
+	"math"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// These are a server's parts in the check of the runs after a recovery. See docs/recovery.md.
+
+// checkManifestAccess refuses to reveal the existing key of a manifest that may lack its files.
+func checkManifestAccess(view *clustermap.View, key string) error {
+	if !view.HasUncheckedRuns() || !runfence.IsManifestKey(key) {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code_UNAVAILABLE, "manifest %q may lack files after a recovery, "+
+		"and is unavailable until 'cpstore recover' has checked the runs; repeat that if it was interrupted", key)
+}
+
+// checkListedManifests is checkManifestAccess for the entries of a listing or a watch.
+func checkListedManifests[Entry interface{ GetKey() string }](view *clustermap.View, entries []Entry) error {
+	for _, entry := range entries {
+		err := checkManifestAccess(view, entry.GetKey())
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// voidOutdatedIntent makes a manifest's commit fail if a recovery may have lost one of its files. It is no refusal,
+// since a retry must reach its recorded outcome.
+func voidOutdatedIntent(view *clustermap.View, command *protocol.Command) {
+	for _, condition := range [...]*protocol.Condition{
+		command.GetCommit().GetCondition(), command.GetUndelete().GetCondition(),
+	} {
+		if (condition.GetIntentMapEpoch() != 0) && (condition.IntentMapEpoch < view.GetRecoveryEpoch()) {
+			condition.IfIntentIndex = math.MaxUint64
+		}
+	}
+}

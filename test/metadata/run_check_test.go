@@ -1,0 +1,215 @@
+package metadata_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+func (f *fixture) checkRecoveredRuns(ctx context.Context, router *routing.Router) error {
+	store, err := client.New(client.Config{}, client.WithRouter(router))
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return store.CheckRecoveredRuns(ctx, func(run client.RecoveredRun) { f.t.Logf("the run check reports %+v", run) })
+}
+
+// createRunDirectory returns a directory with enough files to cover every shard.
+func (f *fixture) createRunDirectory() string {
+	directory := f.t.TempDir()
+	for index := range 24 {
+		path := filepath.Join(directory, fmt.Sprint(index, ".bam"))
+		require.NoError(f.t, os.WriteFile(path, testutil.GenerateBytes(100), 0o600))
+	}
+	return directory
+}
+
+func (f *fixture) requirePublish(directory, bucket, prefix string) {
+	f.t.Helper()
+	_, err := f.store.Publish(f.t.Context(), directory, bucket, prefix, client.PublishOptions{})
+	require.NoError(f.t, err)
+}
+
+func (f *fixture) requireCompleteRun(bucket, prefix string) {
+	f.t.Helper()
+	_, err := f.store.Verify(f.t.Context(), bucket, prefix, client.VerifyOptions{})
+	require.NoError(f.t, err)
+}
+
+// copySkewedMetadata returns a backup whose shards have the state before change if isEarlier selects them,
+// and otherwise the state after it.
+func (f *fixture) copySkewedMetadata(change func(), isEarlier func(protocol.ShardID) bool) *backup.Reader {
+	earlierFS := filesystem.NewMemory()
+	earlier := f.updateBackup(earlierFS)
+	change()
+	laterFS := filesystem.NewMemory()
+	skewed := f.updateBackup(laterFS)
+	for shardID := range protocol.ShardID(f.router.View().Settings().ShardCount) {
+		if !isEarlier(shardID) {
+			continue
+		}
+		copied := earlier.Groups[shardID]
+		for _, file := range []backup.File{copied.Snapshot, copied.Log} {
+			path := "/backup/" + file.Name
+			if file.Name != "" {
+				require.NoError(f.t, vfs.CopyAcrossFS(earlierFS, path, laterFS, path))
+			}
+		}
+		skewed.Groups[shardID] = copied
+	}
+	return skewed
+}
+
+// requireOnlyCompleteRuns verifies every run in the default bucket that has a manifest.
+func (f *fixture) requireOnlyCompleteRuns() {
+	for entry, err := range f.store.List(f.t.Context(), bucketName, client.ListOptions{}) {
+		require.NoError(f.t, err)
+		prefix, isManifest := strings.CutSuffix(entry.Key, "/"+client.ManifestName)
+		if isManifest {
+			f.requireCompleteRun(bucketName, prefix)
+		}
+	}
+}
+
+func TestRecoveryServesNoManifestWithoutItsFiles(t *testing.T) {
+	const bucket, key = "once", "new/manifest.json"
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(t.Context(), bucket, client.BucketOptions{IsWriteOnce: true}))
+		directory := f.createRunDirectory()
+		f.requirePublish(directory, bucket, "old")
+		view := f.refreshView()
+		manifestShardID := protocol.ComputeShardID(view.BucketByName(bucket).Id, key, view.Settings().ShardCount)
+		source := f.copySkewedMetadata(
+			func() { f.requirePublish(directory, bucket, "new") },
+			func(shardID protocol.ShardID) bool { return shardID != manifestShardID },
+		)
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(time.Second)
+		options := f.newRecoveryOptions(source)
+		options.CheckRuns = func(context.Context, *routing.Router) error { return context.Canceled }
+		require.ErrorIs(t, recovery.RecoverGroups(t.Context(), options), context.Canceled)
+		f.WaitUntilReady()
+
+		_, err := f.store.Stat(f.newContext(3*time.Second), bucket, key)
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.ErrorContains(t, err, "has checked the runs")
+		_, err = f.store.ListPage(f.newContext(3*time.Second), bucket, client.ListOptions{Prefix: "new/"})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		watcher, err := f.store.Watch(t.Context(), bucket, client.WatchOptions{Prefix: key})
+		require.NoError(t, err)
+		defer watcher.Close()
+		objects, err := watcher.ReadObjects(f.newContext(3 * time.Second))
+		require.Error(t, err)
+		require.Empty(t, objects)
+		_, err = f.store.Stat(t.Context(), bucket, "old/0.bam")
+		require.NoError(t, err)
+		_, err = admin.ConfirmRecovery(t.Context(), f.router, true)
+		require.ErrorContains(t, err, "check of the runs")
+
+		require.NoError(t, f.recoverGroups(nil))
+		f.requireCompleteRun(bucket, "old")
+		page, err := f.store.ListPage(t.Context(), bucket, client.ListOptions{Prefix: key})
+		require.NoError(t, err)
+		require.Len(t, page.Entries, 1)
+		require.True(t, strings.HasPrefix(page.Entries[0].Key, key+".incomplete-"), page.Entries[0].Key)
+		reader, err := f.store.Get(t.Context(), bucket, page.Entries[0].Key, client.GetOptions{})
+		require.NoError(t, err)
+		content, err := io.ReadAll(reader)
+		require.NoError(t, errors.Join(err, reader.Close()))
+		require.Contains(t, string(content), "23.bam")
+
+		f.requirePublish(directory, bucket, "new")
+		f.requireCompleteRun(bucket, "new")
+	})
+}
+
+func TestRecoveryRevivesNoManifestOfRemovedRun(t *testing.T) {
+	const key = "42/manifest.json"
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.requirePublish(f.createRunDirectory(), bucketName, "42")
+		removeRun := func() {
+			_, err := f.store.DeletePrefix(t.Context(), bucketName, "42/", client.DeletePrefixOptions{})
+			require.NoError(t, err)
+		}
+		isManifestShard := func(shardID protocol.ShardID) bool { return shardID == f.computeShardID(key) }
+		f.restoreMetadata(f.copySkewedMetadata(removeRun, isManifestShard))
+		_, err := f.store.Stat(t.Context(), bucketName, key)
+		require.ErrorIs(t, err, client.ErrNotFound)
+	})
+}
+
+// The intent is open in the new generation, as it would be in a shard that the recovery has not touched.
+func TestManifestCommitFailsIfItsFilesPredateRecovery(t *testing.T) {
+	const key = "42/manifest.json"
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		earlierEpoch := f.refreshView().Epoch()
+		f.restoreMetadata(f.copyMetadata())
+		f.WaitUntilReady()
+		propose := func(command *protocol.Command) *protocol.CommandResult {
+			command.BucketId = f.bucketID
+			command.Key = key
+			result, err := f.proposeCommand(f.router, command)
+			require.NoError(t, err)
+			return result
+		}
+		intent := propose(&protocol.Command{Operation: &protocol.Command_OpenIntent{OpenIntent: &protocol.OpenIntent{}}})
+		commit := func(mapEpoch uint64) protocol.OutcomeKind {
+			writeID := f.store.NewWriteID()
+			return propose(&protocol.Command{Operation: &protocol.Command_Commit{Commit: &protocol.Commit{
+				Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Checksum: make([]byte, 16)},
+				Condition: &protocol.Condition{IfIntentIndex: intent.IntentIndex, IntentMapEpoch: mapEpoch},
+			}}}).Outcome.Kind
+		}
+		require.Equal(t, protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED, commit(earlierEpoch))
+		require.Equal(t, protocol.OutcomeKind_OUTCOME_KIND_COMMITTED, commit(f.refreshView().Epoch()))
+	})
+}
+
+func TestUndeleteRefusesVersionThatRecoveryLeftUnreadable(t *testing.T) {
+	const bucket = "versioned"
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		ctx := t.Context()
+		require.NoError(t, f.store.CreateBucket(ctx, bucket, client.BucketOptions{Versioning: client.VersioningEnabled}))
+		var versionIDs []client.VersionID
+		for range 3 {
+			source := strings.NewReader(string(testutil.GenerateBytes(stripedSize)))
+			info, err := f.store.Put(ctx, bucket, "key", source, client.PutOptions{})
+			require.NoError(t, err)
+			versionIDs = append(versionIDs, info.VersionID)
+		}
+		source := f.copyMetadata()
+		_, err := f.store.DeleteVersion(ctx, bucket, "key", versionIDs[0], client.DeleteVersionOptions{})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		f.restoreMetadata(source)
+		f.WaitUntilReady()
+		time.Sleep(5 * time.Second)
+
+		_, err = f.store.Undelete(ctx, bucket, "key", client.UndeleteOptions{VersionID: versionIDs[0]})
+		require.ErrorIs(t, err, client.ErrUnreadable)
+		info, err := f.store.Stat(ctx, bucket, "key")
+		require.NoError(t, err)
+		require.Equal(t, versionIDs[2], info.VersionID)
+		_, err = f.store.Undelete(ctx, bucket, "key", client.UndeleteOptions{VersionID: versionIDs[1]})
+		require.NoError(t, err)
+	})
+}
