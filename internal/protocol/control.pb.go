@@ -444,8 +444,12 @@ type MetadataSpace struct {
 	CapacityBytes uint64                 `protobuf:"varint,1,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	// What is free beyond the reserve. At 0 the server is full.
 	AvailableBytes uint64 `protobuf:"varint,2,opt,name=available_bytes,json=availableBytes,proto3" json:"available_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The mean size of the server's replicas.
+	ReplicaBytes uint64 `protobuf:"varint,3,opt,name=replica_bytes,json=replicaBytes,proto3" json:"replica_bytes,omitempty"`
+	// The groups whose replica waits for a snapshot that did not fit.
+	RefusedGroupIds []GroupID `protobuf:"varint,4,rep,packed,name=refused_group_ids,json=refusedGroupIds,proto3" json:"refused_group_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MetadataSpace) Reset() {
@@ -490,6 +494,20 @@ func (x *MetadataSpace) GetAvailableBytes() uint64 {
 		return x.AvailableBytes
 	}
 	return 0
+}
+
+func (x *MetadataSpace) GetReplicaBytes() uint64 {
+	if x != nil {
+		return x.ReplicaBytes
+	}
+	return 0
+}
+
+func (x *MetadataSpace) GetRefusedGroupIds() []GroupID {
+	if x != nil {
+		return x.RefusedGroupIds
+	}
+	return nil
 }
 
 // Divergence reports that the node's replica of a group has other state than the replica on another node.
@@ -2531,10 +2549,12 @@ const file_control_proto_rawDesc = "" +
 	"mountPoint\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
 	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
-	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\"_\n" +
+	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\"\xb0\x01\n" +
 	"\rMetadataSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
-	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\"K\n" +
+	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
+	"\rreplica_bytes\x18\x03 \x01(\x04R\freplicaBytes\x12*\n" +
+	"\x11refused_group_ids\x18\x04 \x03(\rR\x0frefusedGroupIds\"K\n" +
 	"\n" +
 	"Divergence\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +

@@ -170,6 +170,12 @@ func (m *MetadataSpace) CloneVT() *MetadataSpace {
 	r := new(MetadataSpace)
 	r.CapacityBytes = m.CapacityBytes
 	r.AvailableBytes = m.AvailableBytes
+	r.ReplicaBytes = m.ReplicaBytes
+	if rhs := m.RefusedGroupIds; rhs != nil {
+		tmpContainer := make([]GroupID, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RefusedGroupIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1035,6 +1041,18 @@ func (this *MetadataSpace) EqualVT(that *MetadataSpace) bool {
 	}
 	if this.AvailableBytes != that.AvailableBytes {
 		return false
+	}
+	if this.ReplicaBytes != that.ReplicaBytes {
+		return false
+	}
+	if len(this.RefusedGroupIds) != len(that.RefusedGroupIds) {
+		return false
+	}
+	for i, vx := range this.RefusedGroupIds {
+		vy := that.RefusedGroupIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2390,6 +2408,31 @@ func (m *MetadataSpace) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RefusedGroupIds) > 0 {
+		var pksize2 int
+		for _, num := range m.RefusedGroupIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.RefusedGroupIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x22
+	}
+	if m.ReplicaBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaBytes))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.AvailableBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AvailableBytes))
@@ -4403,6 +4446,16 @@ func (m *MetadataSpace) SizeVT() (n int) {
 	if m.AvailableBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AvailableBytes))
 	}
+	if m.ReplicaBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaBytes))
+	}
+	if len(m.RefusedGroupIds) > 0 {
+		l = 0
+		for _, e := range m.RefusedGroupIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6147,6 +6200,101 @@ func (m *MetadataSpace) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplicaBytes", wireType)
+			}
+			m.ReplicaBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplicaBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType == 0 {
+				var v GroupID
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= GroupID(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.RefusedGroupIds = append(m.RefusedGroupIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.RefusedGroupIds) == 0 {
+					m.RefusedGroupIds = make([]GroupID, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v GroupID
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= GroupID(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.RefusedGroupIds = append(m.RefusedGroupIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedGroupIds", wireType)
 			}
 		default:
 			iNdEx = preIndex
