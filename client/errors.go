@@ -12,9 +12,10 @@ import (
 // Errors for errors.Is, classified by the caller's next action.
 var (
 	// ErrUnavailable means that the call definitely committed nothing, and may be repeated.
+	// For a call on many keys, such as Publish or DeletePrefix, that holds for the key on which it failed.
 	ErrUnavailable = errors.New("unavailable")
-	// ErrOverloaded is an ErrUnavailable for a call that sent nothing, because the program has kept starting
-	// operations faster than the cluster completes them. A fixed number of concurrent callers does not cause it.
+	// ErrOverloaded is an ErrUnavailable for a call that staged no fragment, because the program's concurrency has
+	// kept growing on a saturated or stalled cluster. A constant number of concurrent callers does not cause it.
 	ErrOverloaded = fmt.Errorf("%w: overloaded", ErrUnavailable)
 	// ErrOutcomeUnknown means that the write may be committed. Resolve decides Error.WriteID.
 	ErrOutcomeUnknown = errors.New("outcome unknown")

@@ -44,8 +44,8 @@ type WatchOptions struct {
 // Watcher reports the commits of a bucket's keys. Its methods must not be called concurrently.
 //
 // It reports only committed versions, each at most once, and those of one key in order. It reports every version that
-// stays current, but may omit one that has been replaced or deleted. Different keys have no order, and deletes are not
-// reported. A Watcher that is not read holds a bounded amount of memory, and none on the servers.
+// stays current, but once it is behind, omits those that have been replaced or deleted. Different keys have no order,
+// and deletes are not reported. A Watcher that is not read holds a bounded amount of memory, and none on the servers.
 type Watcher struct {
 	client     *Client
 	cursorFile string
