@@ -636,7 +636,9 @@ type Node struct {
 	// As Disk.drain_epoch.
 	DrainEpoch uint64 `protobuf:"varint,72,opt,name=drain_epoch,json=drainEpoch,proto3" json:"drain_epoch,omitempty"`
 	// Gateways: the endpoint for presigned URLs. A control leader of v0.2.0 drops it from a registration.
-	PublicUrl     string `protobuf:"bytes,85,opt,name=public_url,json=publicUrl,proto3" json:"public_url,omitempty"`
+	PublicUrl string `protobuf:"bytes,85,opt,name=public_url,json=publicUrl,proto3" json:"public_url,omitempty"`
+	// From Revision3: a lower bound on how long control leaders have observed its present silence.
+	OutageMs      uint64 `protobuf:"varint,90,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -825,6 +827,13 @@ func (x *Node) GetPublicUrl() string {
 	return ""
 }
 
+func (x *Node) GetOutageMs() uint64 {
+	if x != nil {
+		return x.OutageMs
+	}
+	return 0
+}
+
 type Disk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -858,6 +867,8 @@ type Disk struct {
 	IsReturned bool `protobuf:"varint,15,opt,name=is_returned,json=isReturned,proto3" json:"is_returned,omitempty"`
 	// From Revision3: is_returned has been set at some time, so an operator has chosen this store over another.
 	HasReturned bool `protobuf:"varint,17,opt,name=has_returned,json=hasReturned,proto3" json:"has_returned,omitempty"`
+	// From Revision3: a lower bound on how long control leaders have observed that it is unusable.
+	OutageMs uint64 `protobuf:"varint,90,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
 	// From Revision2: the epoch at which a drain was last started or cancelled.
 	DrainEpoch uint64 `protobuf:"varint,72,opt,name=drain_epoch,json=drainEpoch,proto3" json:"drain_epoch,omitempty"`
 	// From the latest heartbeat that reported the disk online or, at Revision1, its registration.
@@ -1013,6 +1024,13 @@ func (x *Disk) GetHasReturned() bool {
 		return x.HasReturned
 	}
 	return false
+}
+
+func (x *Disk) GetOutageMs() uint64 {
+	if x != nil {
+		return x.OutageMs
+	}
+	return 0
 }
 
 func (x *Disk) GetDrainEpoch() uint64 {
@@ -2182,7 +2200,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\rR\brevision\x122\n" +
-	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\"\xa6\x05\n" +
+	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\"\xc3\x05\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2210,7 +2228,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
 	"drainEpoch\x12\x1d\n" +
 	"\n" +
-	"public_url\x18U \x01(\tR\tpublicUrl\"\xdb\x04\n" +
+	"public_url\x18U \x01(\tR\tpublicUrl\x12\x1b\n" +
+	"\toutage_ms\x18Z \x01(\x04R\boutageMs\"\xf8\x04\n" +
 	"\x04Disk\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x17\n" +
@@ -2235,7 +2254,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\fis_unmounted\x18\x0e \x01(\bR\visUnmounted\x12\x1f\n" +
 	"\vis_returned\x18\x0f \x01(\bR\n" +
 	"isReturned\x12!\n" +
-	"\fhas_returned\x18\x11 \x01(\bR\vhasReturned\x12\x1f\n" +
+	"\fhas_returned\x18\x11 \x01(\bR\vhasReturned\x12\x1b\n" +
+	"\toutage_ms\x18Z \x01(\x04R\boutageMs\x12\x1f\n" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
 	"drainEpoch\x12(\n" +
 	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xf3\x01\n" +

@@ -171,6 +171,7 @@ func (m *Node) CloneVT() *Node {
 	r.MaintenanceEpoch = m.MaintenanceEpoch
 	r.DrainEpoch = m.DrainEpoch
 	r.PublicUrl = m.PublicUrl
+	r.OutageMs = m.OutageMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -204,6 +205,7 @@ func (m *Disk) CloneVT() *Disk {
 	r.IsUnmounted = m.IsUnmounted
 	r.IsReturned = m.IsReturned
 	r.HasReturned = m.HasReturned
+	r.OutageMs = m.OutageMs
 	r.DrainEpoch = m.DrainEpoch
 	r.Class = m.Class
 	if len(m.unknownFields) > 0 {
@@ -877,6 +879,9 @@ func (this *Node) EqualVT(that *Node) bool {
 	if this.PublicUrl != that.PublicUrl {
 		return false
 	}
+	if this.OutageMs != that.OutageMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -948,6 +953,9 @@ func (this *Disk) EqualVT(that *Disk) bool {
 		return false
 	}
 	if this.DrainEpoch != that.DrainEpoch {
+		return false
+	}
+	if this.OutageMs != that.OutageMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1875,6 +1883,13 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.PublicUrl) > 0 {
 		i -= len(m.PublicUrl)
 		copy(dAtA[i:], m.PublicUrl)
@@ -2070,6 +2085,13 @@ func (m *Disk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutageMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.DrainEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DrainEpoch))
@@ -3470,6 +3492,9 @@ func (m *Node) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.OutageMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3538,6 +3563,9 @@ func (m *Disk) SizeVT() (n int) {
 	}
 	if m.DrainEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DrainEpoch))
+	}
+	if m.OutageMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5445,6 +5473,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PublicUrl = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5875,6 +5922,25 @@ func (m *Disk) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DrainEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutageMs", wireType)
+			}
+			m.OutageMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutageMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
