@@ -163,7 +163,7 @@ func (l *leader) auditDisks(disks diskSet, firstUnixMs int64, limiter *rate.Limi
 
 // handleDamage repairs a few damaged stripes at once. If there are many, or one
 // stays damaged, it leaves their disks to a round, which orders and retries the repairs.
-func (l *leader) handleDamage(ctx context.Context, inspections []inspection) {
+func (l *leader) handleDamage(ctx context.Context, inspections []inspection) (hasRemainingDamage bool) {
 	inspections = slices.DeleteFunc(inspections, inspection.isUndamaged)
 	if len(inspections) <= maxDirectRepairs {
 		inspections = l.repairDirectly(ctx, inspections)
@@ -171,6 +171,7 @@ func (l *leader) handleDamage(ctx context.Context, inspections []inspection) {
 	if len(inspections) > 0 {
 		l.recordDamage(inspections)
 	}
+	return len(inspections) > 0
 }
 
 // repairDirectly returns the inspections of the stripes that it could not repair.

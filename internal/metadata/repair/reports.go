@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"time"
+
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -8,6 +10,9 @@ import (
 
 // maxQueuedReports bounds the hints that wait for verification. The audit finds what a dropped one named.
 const maxQueuedReports = 1024
+
+// reverifyInterval is how often the reports of a fragment that stays damaged are verified. Rounds retry its repair.
+const reverifyInterval = time.Minute
 
 type fragmentReport struct {
 	leader     *leader
@@ -66,12 +71,23 @@ func (l *leader) queueReport(diskID protocol.DiskID, fragmentID protocol.Fragmen
 }
 
 func (s *Service) runReports() {
+	ticker := time.NewTicker(reverifyInterval)
+	defer ticker.Stop()
+	unrepairedReports := map[fragmentReport]bool{}
 	for {
 		select {
 		case <-s.ctx.Done():
 			return
+		case <-ticker.C:
+			clear(unrepairedReports)
 		case report := <-s.reports:
-			err := report.leader.verifyReport(report)
+			if unrepairedReports[report] {
+				continue
+			}
+			isUnrepaired, err := report.leader.verifyReport(report)
+			if isUnrepaired {
+				unrepairedReports[report] = true
+			}
 			if err != nil {
 				report.leader.logger.Debug(
 					"cannot verify a reported fragment", "fragment", report.fragmentID, "error", err,
@@ -82,18 +98,18 @@ func (s *Service) runReports() {
 }
 
 // verifyReport repairs a fragment only if the shard references it and its own server finds it damaged.
-func (l *leader) verifyReport(report fragmentReport) error {
+func (l *leader) verifyReport(report fragmentReport) (isUnrepaired bool, err error) {
 	stripe, err := l.machine.FindStripe(l.options.Host.DB(), report.fragmentID.AttemptID())
 	fragmentIndex := report.fragmentID.Index()
 	if fragmentIndex >= len(stripe.GetDiskIds()) || stripe.DiskIds[fragmentIndex] != report.diskID ||
 		stripe.FragmentID(fragmentIndex) != report.fragmentID {
-		return err
+		return false, err
 	}
 	inspections, err := l.inspectStripes(
 		l.ctx, []*protocol.Stripe{stripe}, checkScope{disks: diskSet{report.diskID: true}, verifyData: true},
 	)
-	if err == nil {
-		l.handleDamage(l.ctx, inspections)
+	if err != nil {
+		return false, err
 	}
-	return err
+	return l.handleDamage(l.ctx, inspections), nil
 }
