@@ -124,6 +124,7 @@ func (d *disk) runProbes(ctx context.Context) {
 			d.refuse(errDrained)
 		}
 		d.measuredStats.Store(new(d.store.GetStats()))
+		d.store.SetBackground(d.getBackgroundLimiter())
 		d.store.StartIndexMove()
 		syncCount := d.monitor.GetSyncCount()
 		if (syncCount == previousSyncCount) && !d.monitor.HasPendingWrite() {

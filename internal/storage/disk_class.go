@@ -15,18 +15,30 @@ var classesByMedium = map[filesystem.Medium]protocol.DiskClass{
 }
 
 // detectClass precedes each opening of the store, since another device may have been mounted at the path.
-func (s *diskSlot) detectClass() { s.class.Store(int32(s.readClass())) }
+func (s *diskSlot) detectClass() {
+	s.detectedClass.Store(int32(classesByMedium[s.fileSystem.DetectMedium(s.config.Path)]))
+	s.endClassDetection()
+}
 
-func (s *diskSlot) readClass() protocol.DiskClass {
-	if s.config.HasClass {
-		return s.config.Class
+// declareClass applies the class in config, or its absence. An open store follows within probeInterval.
+func (s *diskSlot) declareClass(config DiskConfig) {
+	if config.HasClass {
+		s.declaredClass.Store(&config.Class)
+		s.endClassDetection()
+	} else {
+		s.declaredClass.Store(nil)
 	}
-	return classesByMedium[s.options.FS.DetectMedium(s.config.Path)]
 }
 
 func (s *diskSlot) isHardDisk() bool { return s.getClass() == protocol.DiskClass_DISK_CLASS_HDD }
 
-func (s *diskSlot) getClass() protocol.DiskClass { return protocol.DiskClass(s.class.Load()) }
+func (s *diskSlot) getClass() protocol.DiskClass {
+	declared := s.declaredClass.Load()
+	if declared != nil {
+		return *declared
+	}
+	return protocol.DiskClass(s.detectedClass.Load())
+}
 
 // getBackgroundLimiter returns nil, which sets no limit, unless the disk is a hard disk.
 func (s *diskSlot) getBackgroundLimiter() *admission.TimeLimiter {

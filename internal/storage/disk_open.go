@@ -68,6 +68,7 @@ func (s *diskSlot) inspectDirectory() directoryState {
 // superviseDisks opens the slot's store, again after each failure, until ctx ends. It returns the error of closing it.
 func (s *diskSlot) superviseDisks(ctx context.Context) error {
 	endFirstAttempt := sync.OnceFunc(func() { close(s.firstAttemptDone) })
+	s.mount.Store(s.findMount(""))
 	reopenDelay := minReopenDelay
 	var loggedReason string
 	for ctx.Err() == nil {
@@ -83,6 +84,7 @@ func (s *diskSlot) superviseDisks(ctx context.Context) error {
 			s.reindexedDiskID.Store(0)
 			s.setClosedReason(failure)
 		}
+		s.endClassDetection()
 		endFirstAttempt()
 		// A slow attempt that fails may use half of the disk's time.
 		delay := max(minReopenDelay, time.Since(startTime))
@@ -93,6 +95,11 @@ func (s *diskSlot) superviseDisks(ctx context.Context) error {
 			failure, closeErr = d.runUntilFailure(ctx)
 			if failure == nil {
 				return closeErr
+			}
+			if errors.Is(failure, segment.ErrIndexDeviceFailed) && (closeErr == nil) {
+				s.logger.Warn("reopening the disk to rebuild its index", "error", failure)
+				s.flashBackoff.recordFailure()
+				continue
 			}
 			failure = errors.Join(failure, closeErr)
 			state.storeID = d.store.ID()
@@ -139,6 +146,7 @@ func (s *diskSlot) waitForDirectoryChange(ctx context.Context, previous director
 // openDisk makes the store in the slot's directory its current disk.
 func (s *diskSlot) openDisk(ctx context.Context, state directoryState) (*disk, error) {
 	s.latestMountPoint.Store(&state.mountPoint)
+	s.mount.Store(s.findMount(state.mountPoint))
 	err := s.checkDirectory(state)
 	if err != nil {
 		s.readableStoreID.Store(0)

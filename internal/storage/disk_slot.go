@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,12 +43,22 @@ type DiskConfig struct {
 	HasClass bool
 }
 
+// slotConfig is the part of a DiskConfig that cannot change while its slot runs.
+type slotConfig struct {
+	Path      string
+	IsMounted bool
+}
+
+func (c DiskConfig) getSlotConfig() slotConfig {
+	return slotConfig{Path: c.Path, IsMounted: c.IsMounted}
+}
+
 // diskSlot is a configured directory. It holds one disk after another, and none while it opens or waits to retry.
 type diskSlot struct {
 	server  *Server
 	options *Options
 	logger  *slog.Logger
-	config  DiskConfig
+	config  slotConfig
 	// cancel makes the slot close its disk and stop.
 	cancel context.CancelFunc
 	// firstAttemptDone is closed once the first attempt to open a store has ended.
@@ -59,6 +70,8 @@ type diskSlot struct {
 	closedReason atomic.Pointer[error]
 	// latestMountPoint is that of the path at the latest attempt to open it, or "" if it is unknown.
 	latestMountPoint atomic.Pointer[string]
+	// mount is that of the latest attempt to open the path, or nil. See disk_mount.go.
+	mount atomic.Pointer[mountIdentity]
 
 	// See read_only.go for these.
 	rebuilding       atomic.Pointer[disk]
@@ -67,6 +80,7 @@ type diskSlot struct {
 	// reindexedDiskID is the disk whose store is being reopened because the flash with its index has failed, or 0.
 	// It is reported as online, since its fragments are intact and must not be rebuilt elsewhere.
 	reindexedDiskID atomic.Uint32
+	flashBackoff    flashBackoff
 
 	// fileSystem reports to monitor, from which runWatchdog sets the gates.
 	fileSystem          filesystem.FS
@@ -76,9 +90,13 @@ type diskSlot struct {
 	latencies *latencyMetrics
 
 	reads *admission.Queue
-	// class holds a protocol.DiskClass. See disk_class.go for both fields.
-	class           atomic.Int32
-	hardDiskLimiter *admission.TimeLimiter
+	// See disk_class.go for these. detectedClass holds a protocol.DiskClass, which applies if declaredClass is nil.
+	detectedClass atomic.Int32
+	declaredClass atomic.Pointer[protocol.DiskClass]
+	// endClassDetection closes classDetectionDone, once the slot has a class or its first attempt has ended.
+	classDetectionDone chan struct{}
+	endClassDetection  func()
+	hardDiskLimiter    *admission.TimeLimiter
 
 	metrics prometheus.Collector
 	// backlog is the collector's latest summary.
@@ -90,7 +108,11 @@ type diskSlot struct {
 
 func newDiskSlot(server *Server, config DiskConfig) *diskSlot {
 	options := &server.options
-	s := &diskSlot{server: server, options: options, logger: options.Logger.With("disk", config.Path), config: config}
+	s := &diskSlot{server: server, options: options, logger: options.Logger.With("disk", config.Path)}
+	s.config = config.getSlotConfig()
+	s.classDetectionDone = make(chan struct{})
+	s.endClassDetection = sync.OnceFunc(func() { close(s.classDetectionDone) })
+	s.declareClass(config)
 	s.firstAttemptDone = make(chan struct{})
 	s.readOnlyRequests = make(chan chan *disk)
 	s.closedReason.Store(&errOpening)

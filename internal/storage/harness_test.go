@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -241,6 +242,8 @@ type testNode struct {
 	server   *Server
 	stop     func()
 	pools    map[string]*rpc.Pool
+	// diskFS, unless nil, wraps memory for the disks.
+	diskFS filesystem.FS
 }
 
 func (c *testCluster) startNode(name string, diskCount int) *testNode {
@@ -278,9 +281,10 @@ func (n *testNode) start() error {
 	n.router = router
 	n.registry = prometheus.NewRegistry()
 	server, err := Start(t.Context(), Options{
-		Node:  &protocol.Node{Name: n.name, Address: n.name, Machine: n.name, Role: protocol.Role_ROLE_STORAGE},
-		Disks: n.disks,
-		FS:    n.memory, ClusterID: testClusterID, Router: router, Server: rpcServer, Agent: nodeAgent,
+		Node:      &protocol.Node{Name: n.name, Address: n.name, Machine: n.name, Role: protocol.Role_ROLE_STORAGE},
+		Disks:     n.disks,
+		FS:        cmp.Or[filesystem.FS](n.diskFS, n.memory),
+		ClusterID: testClusterID, Router: router, Server: rpcServer, Agent: nodeAgent,
 		Registerer: n.registry,
 	})
 	n.server, n.stop = server, sync.OnceFunc(func() {

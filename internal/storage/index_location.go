@@ -6,6 +6,7 @@ import (
 	"errors"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -27,16 +28,41 @@ const (
 	indexCleanupInterval = 10 * time.Second
 )
 
+// waitForFlash makes no system call, since any other disk may be hung.
 func (s *diskSlot) waitForFlash(ctx context.Context) {
 	if !s.isHardDisk() {
 		return
 	}
 	deadline := time.Now().Add(flashOpenTimeout)
 	for _, slot := range s.server.listStartedSlots() {
-		if slot.readClass() == protocol.DiskClass_DISK_CLASS_FLASH {
+		_ = async.WaitForSignal(ctx, slot.classDetectionDone, time.Until(deadline))
+		if slot.getClass() == protocol.DiskClass_DISK_CLASS_FLASH {
 			_ = async.WaitForSignal(ctx, slot.firstAttemptDone, time.Until(deadline))
 		}
 	}
+}
+
+// flashBackoff keeps a hard disk's index off flash that has repeatedly lost it, since each loss costs a rebuild.
+// Its delays are those of a failing disk, except that the first is 0.
+type flashBackoff struct {
+	// endTime is nil before the first failure.
+	endTime atomic.Pointer[time.Time]
+	// Only recordFailure uses delay.
+	delay time.Duration
+}
+
+func (b *flashBackoff) recordFailure() {
+	endTime := b.endTime.Load()
+	b.delay = min(2*b.delay+minReopenDelay, maxReopenDelay)
+	if (endTime == nil) || (time.Since(*endTime) > maxReopenDelay) {
+		b.delay = 0
+	}
+	b.endTime.Store(new(time.Now().Add(b.delay)))
+}
+
+func (b *flashBackoff) isActive() bool {
+	endTime := b.endTime.Load()
+	return (endTime != nil) && time.Now().Before(*endTime)
 }
 
 // listIndexParents returns the other disks of a hard disk's server, in an order that spreads the indexes.
@@ -56,6 +82,7 @@ func (s *diskSlot) listIndexParents(capacityBytes uint64) []segment.IndexParent 
 		case errors.Is(err, errOpening) || errors.Is(err, errStopping):
 		case (err != nil) || (slot.getClass() != protocol.DiskClass_DISK_CLASS_FLASH) || flash.isDraining():
 			parent.MustEvacuate = true
+		case s.flashBackoff.isActive():
 		case flash.measuredStats.Load().CapacityBytes >= capacityBytes/maxCapacityRatio:
 			parent.FreeBytes = flash.measuredStats.Load().FreeBytes
 		}

@@ -44,9 +44,9 @@ func (n *testNode) interceptChanges(directory string, hook func() error) {
 	})
 }
 
-func (n *testNode) setDiskState(diskID int, state protocol.State) {
+func (n *testNode) setFlashState(state protocol.State) {
 	n.cluster.inspect(func() {
-		n.cluster.clusterMap.Disks[diskID-1].State = state
+		n.cluster.clusterMap.Disks[flashDiskID-1].State = state
 		n.cluster.publishMapLocked()
 	})
 }
@@ -79,8 +79,8 @@ func TestIndexLeavesFlashAndReturnsOnline(t *testing.T) {
 		},
 		"frozen": func(_ *testing.T, n *testNode) func() { return n.freezeFlash() },
 		"draining": func(_ *testing.T, n *testNode) func() {
-			n.setDiskState(flashDiskID, protocol.State_STATE_DRAINING)
-			return func() { n.setDiskState(flashDiskID, protocol.State_STATE_ACTIVE) }
+			n.setFlashState(protocol.State_STATE_DRAINING)
+			return func() { n.setFlashState(protocol.State_STATE_ACTIVE) }
 		},
 		"unconfigured": func(t *testing.T, n *testNode) func() {
 			require.NoError(t, n.server.SetDisks(n.disks[:1]))
@@ -119,7 +119,7 @@ func TestHardDiskRestartsWhileFlashIsFrozen(t *testing.T) {
 
 		// The index that could not be removed during the hang is abandoned.
 		require.Positive(t, n.memory.GetAllocatedBytes(flashIndexesPath))
-		n.setDiskState(flashDiskID, protocol.State_STATE_DRAINING)
+		n.setFlashState(protocol.State_STATE_DRAINING)
 		time.Sleep(time.Second)
 		thaw()
 		time.Sleep(pickupDelay + indexCleanupInterval)

@@ -69,8 +69,9 @@ type Server struct {
 	// diskChanges wakes the registrar.
 	diskChanges chan struct{}
 
-	// mutex serializes the changes of slots and of their disks, and guards closeErr.
-	mutex sync.Mutex
+	// mutex serializes the changes of slots and of their disks, and guards configs and closeErr.
+	mutex   sync.Mutex
+	configs []DiskConfig
 	// slots points to an immutable slice.
 	slots    atomic.Pointer[[]*diskSlot]
 	closeErr error
@@ -132,7 +133,7 @@ func (s *Server) listStartedSlots() []*diskSlot {
 }
 
 // SetDisks replaces the server's directories. It does not wait for any of them to open or close,
-// and does not interrupt those whose configuration is unchanged.
+// and does not interrupt those of which at most the class has changed.
 func (s *Server) SetDisks(configs []DiskConfig) error {
 	var paths []string
 	for _, config := range configs {
@@ -146,25 +147,34 @@ func (s *Server) SetDisks(configs []DiskConfig) error {
 	if s.ctx.Err() != nil {
 		return errStopping
 	}
-	keptSlots := map[DiskConfig]*diskSlot{}
+	s.configs = slices.Clone(configs)
+	s.updateSlotsLocked(nil)
+	return nil
+}
+
+// updateSlotsLocked gives each of configs a running slot. abandoned, which may be nil, is not kept.
+func (s *Server) updateSlotsLocked(abandoned *diskSlot) {
+	keptSlots := map[slotConfig]*diskSlot{}
 	for _, slot := range s.getSlots() {
-		if slices.Contains(configs, slot.config) {
+		isMatch := func(config DiskConfig) bool { return config.getSlotConfig() == slot.config }
+		if (slot != abandoned) && slices.ContainsFunc(s.configs, isMatch) {
 			keptSlots[slot.config] = slot
 		} else {
 			slot.cancel()
 			s.options.Registerer.Unregister(slot.metrics)
 		}
 	}
-	slots := make([]*diskSlot, len(configs))
-	for index, config := range configs {
-		slots[index] = keptSlots[config]
+	slots := make([]*diskSlot, len(s.configs))
+	for index, config := range s.configs {
+		slots[index] = keptSlots[config.getSlotConfig()]
 		if slots[index] == nil {
 			slots[index] = s.startSlot(config)
+		} else {
+			slots[index].declareClass(config)
 		}
 	}
 	s.slots.Store(&slots)
 	async.Notify(s.diskChanges)
-	return nil
 }
 
 func (s *Server) startSlot(config DiskConfig) *diskSlot {

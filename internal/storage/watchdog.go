@@ -39,7 +39,13 @@ func (s *diskSlot) runWatchdog(ctx context.Context, stopped <-chan error) error 
 		reads.recordPoll(stalls.ReadPollCount, timeout)
 		writes.recordPoll(stalls.WritePollCount, timeout)
 		s.setGates(reads.isHung, writes.isHung)
-		if (ctx.Err() != nil) && (reads.isHung || writes.isHung) {
+		if !reads.isHung && !writes.isHung {
+			continue
+		}
+		if s.hasMountChanged() {
+			s.server.restartSlot(s)
+		}
+		if ctx.Err() != nil {
 			s.logger.Warn("leaving a hung disk open; its next opening recovers it as after a crash")
 			return nil
 		}

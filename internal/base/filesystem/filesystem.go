@@ -21,12 +21,17 @@ type FS interface {
 	CreateDataFile(name string) (DataFile, error)
 	// OpenDataFile opens an existing file for reading and writing. If it is write-protected, only the changes fail.
 	OpenDataFile(name string) (DataFile, error)
+	// OpenReadOnlyDataFile is OpenDataFile for reads and syncs only. It does not wait for a frozen file system.
+	OpenReadOnlyDataFile(name string) (DataFile, error)
 	// ReadUncachedAt fills data from the device, whatever the page cache holds. offset is a multiple of PageSize.
 	ReadUncachedAt(name string, data []byte, offset int64) error
 	// CanFreePages reports whether a hole of one page frees that page, in the file system of a directory.
 	CanFreePages(directory string) (bool, error)
 	// FindMountPoint returns where the file system of an absolute path is mounted. The path need not exist.
 	FindMountPoint(path string) (string, error)
+	// FindMountID identifies the mount that contains an absolute path. It follows no symbolic link, so it waits for no
+	// device. An ID is not reused while a descriptor or a system call uses its mount, even after a lazy unmount.
+	FindMountID(path string) (int, error)
 	// DetectMedium returns the kind of device that holds an absolute path. The path need not exist.
 	DetectMedium(path string) Medium
 }

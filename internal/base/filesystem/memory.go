@@ -45,11 +45,12 @@ type Memory struct {
 	// mutex guards the fields below and every inode.
 	mutex          sync.RWMutex
 	root           *inode
-	lockedPaths    map[string]bool
+	lockedFiles    map[*inode]bool
 	capacityBytes  int64
 	allocatedBytes int64
 	blockBytes     int64
 	mountPoint     string
+	mountID        int
 }
 
 var _ FS = (*Memory)(nil)
@@ -57,7 +58,7 @@ var _ FS = (*Memory)(nil)
 // NewMemory returns an empty file system.
 func NewMemory() *Memory {
 	return &Memory{
-		root: newDirectory(), lockedPaths: map[string]bool{}, capacityBytes: defaultCapacityBytes, blockBytes: PageSize,
+		root: newDirectory(), lockedFiles: map[*inode]bool{}, capacityBytes: defaultCapacityBytes, blockBytes: PageSize,
 	}
 }
 
@@ -87,6 +88,7 @@ func (m *Memory) SetMountPoint(mountPoint string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.mountPoint = mountPoint
+	m.mountID++
 }
 
 // DetectMedium implements FS.
@@ -100,6 +102,16 @@ func (m *Memory) FindMountPoint(name string) (string, error) {
 		return m.mountPoint, nil
 	}
 	return "/", nil
+}
+
+// FindMountID implements FS. Each call of SetMountPoint is another mount.
+func (m *Memory) FindMountID(name string) (int, error) {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	if m.mountPoint != "" && isWithin(name, m.mountPoint) {
+		return m.mountID, nil
+	}
+	return 0, nil
 }
 
 // SetFaultHook installs hook; nil removes it. Clones do not inherit it.
@@ -237,6 +249,16 @@ func (m *Memory) OpenDataFile(name string) (DataFile, error) {
 	return convertFile[DataFile](m.openFile(name))
 }
 
+// OpenReadOnlyDataFile implements FS.
+func (m *Memory) OpenReadOnlyDataFile(name string) (DataFile, error) {
+	file, err := m.openFile(name)
+	if err != nil {
+		return nil, err
+	}
+	file.isReadOnly = true
+	return file, nil
+}
+
 // Create implements vfs.FS.
 func (m *Memory) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	return convertFile[vfs.File](m.createFile(name, false))
@@ -354,29 +376,29 @@ func (m *Memory) MkdirAll(name string, _ os.FileMode) error {
 
 // Lock implements vfs.FS.
 func (m *Memory) Lock(name string) (io.Closer, error) {
-	_, err := m.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
+	file, err := m.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
-	lock := memoryLock{m, path.Clean("/" + name)}
+	lock := memoryLock{m, file.(*memoryFile).node}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.lockedPaths[lock.path] {
+	if m.lockedFiles[lock.node] {
 		return nil, syscall.EAGAIN
 	}
-	m.lockedPaths[lock.path] = true
+	m.lockedFiles[lock.node] = true
 	return lock, nil
 }
 
 type memoryLock struct {
 	memory *Memory
-	path   string
+	node   *inode
 }
 
 func (l memoryLock) Close() error {
 	l.memory.mutex.Lock()
 	defer l.memory.mutex.Unlock()
-	delete(l.memory.lockedPaths, l.path)
+	delete(l.memory.lockedFiles, l.node)
 	return nil
 }
 

@@ -20,6 +20,7 @@ type memoryFile struct {
 	isClosed atomic.Bool
 	// bypassesCache is set for ReadUncachedAt.
 	bypassesCache bool
+	isReadOnly    bool
 }
 
 func (f *memoryFile) run(operation Operation, action func() error) error {
@@ -29,6 +30,9 @@ func (f *memoryFile) run(operation Operation, action func() error) error {
 		}
 		if f.node.isDirectory() && operation != OperationSync {
 			return syscall.EISDIR
+		}
+		if f.isReadOnly && (operation != OperationRead) && (operation != OperationSync) {
+			return syscall.EBADF
 		}
 		return action()
 	})

@@ -54,9 +54,15 @@ func (f *monitoredFS) CreateDataFile(name string) (DataFile, error) {
 	return f.wrapDataFile(f.FS.CreateDataFile(name))
 }
 
+// OpenDataFile counts as a write, because Linux blocks it on a frozen file system unless the name is cached.
 func (f *monitoredFS) OpenDataFile(name string) (DataFile, error) {
-	defer f.monitor.reads.beginCall().Add(-1)
+	defer f.monitor.writes.beginCall().Add(-1)
 	return f.wrapDataFile(f.FS.OpenDataFile(name))
+}
+
+func (f *monitoredFS) OpenReadOnlyDataFile(name string) (DataFile, error) {
+	defer f.monitor.reads.beginCall().Add(-1)
+	return f.wrapDataFile(f.FS.OpenReadOnlyDataFile(name))
 }
 
 func (f *monitoredFS) ReadUncachedAt(name string, data []byte, offset int64) error {
@@ -113,6 +119,11 @@ func (f *monitoredFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 func (f *monitoredFS) FindMountPoint(path string) (string, error) {
 	defer f.monitor.reads.beginCall().Add(-1)
 	return f.FS.FindMountPoint(path)
+}
+
+func (f *monitoredFS) DetectMedium(path string) Medium {
+	defer f.monitor.reads.beginCall().Add(-1)
+	return f.FS.DetectMedium(path)
 }
 
 type monitoredFile struct {

@@ -38,6 +38,8 @@ func (osFS) OpenDataFile(name string) (DataFile, error) {
 	return file, err
 }
 
+func (osFS) OpenReadOnlyDataFile(name string) (DataFile, error) { return openOSFile(name, os.O_RDONLY) }
+
 type osFile struct {
 	*os.File
 	descriptor int

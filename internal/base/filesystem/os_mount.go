@@ -25,6 +25,22 @@ func (o osFS) FindMountPoint(path string) (string, error) {
 	return selectMountPoint(mounts, resolvedPath), nil
 }
 
+func (osFS) FindMountID(path string) (int, error) {
+	mounts, err := mountinfo.GetMounts(nil)
+	return selectMountID(mounts, path), err
+}
+
+// selectMountID returns the ID of the last mount at the deepest mount point that contains path, or 0.
+func selectMountID(mounts []*mountinfo.Info, path string) int {
+	selected := &mountinfo.Info{}
+	for _, mount := range mounts {
+		if isWithin(path, mount.Mountpoint) && (len(mount.Mountpoint) >= len(selected.Mountpoint)) {
+			selected = mount
+		}
+	}
+	return selected.ID
+}
+
 // selectMountPoint returns the deepest mount point that changes which directory path names. A directory that is
 // bound onto itself, as systemd does with a StateDirectory, hides nothing and is skipped. It reorders mounts.
 func selectMountPoint(mounts []*mountinfo.Info, path string) string {

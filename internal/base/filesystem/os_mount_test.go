@@ -36,3 +36,11 @@ func TestFindMountPointResolvesLinksAndAbsentPaths(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "/proc", mountPoint)
 }
+
+func TestMountIDIsThatOfTheVisibleMount(t *testing.T) {
+	mounts := []*mountinfo.Info{
+		{ID: 2, Mountpoint: "/srv/disk-1"}, {ID: 3, Mountpoint: "/srv/disk-1"}, {ID: 1, Mountpoint: "/"},
+	}
+	require.Equal(t, 3, selectMountID(mounts, "/srv/disk-1/cpstore"))
+	require.Equal(t, 1, selectMountID(mounts, "/srv/disk-10/cpstore"))
+}

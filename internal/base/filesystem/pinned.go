@@ -109,6 +109,11 @@ func (p *PinnedFS) OpenDataFile(name string) (DataFile, error) {
 	return openPinned(p, func() (DataFile, error) { return p.FS.OpenDataFile(name) })
 }
 
+// OpenReadOnlyDataFile implements FS.
+func (p *PinnedFS) OpenReadOnlyDataFile(name string) (DataFile, error) {
+	return openPinned(p, func() (DataFile, error) { return p.FS.OpenReadOnlyDataFile(name) })
+}
+
 // Remove implements FS.
 func (p *PinnedFS) Remove(name string) error {
 	return p.runChange(func() error { return p.FS.Remove(name) })

@@ -48,7 +48,7 @@ func (s *Store) salvageSyncedFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := s.options.FS.OpenDataFile(path)
+	file, err := s.options.FS.OpenReadOnlyDataFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -29,12 +29,17 @@ func newCommitLoop(store *Store) *commitLoop {
 	l.idleCommitter <- newCommitter(store)
 	l.small.limitBytes = maxSmallQueueBytes
 	l.large.limitBytes = maxLargeQueueBytes
+	return l
+}
+
+func (l *commitLoop) updateCommitLimit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	l.small.commitLimitBytes = maxCommitBytes
-	if store.isHardDisk() {
+	if l.store.isHardDisk() {
 		l.small.commitLimitBytes = maxHardDiskCommitBytes
 	}
 	l.large.commitLimitBytes = l.small.commitLimitBytes
-	return l
 }
 
 // run returns once the store is closing or has failed, and every queued request has been answered.

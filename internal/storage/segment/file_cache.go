@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"fmt"
 	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
@@ -12,7 +13,7 @@ const (
 	maxCachedFileCount = maxOpenSegmentCount * 3 / 2
 )
 
-// segmentFile is a shared open segment. It closes with its last reference.
+// segmentFile is a shared read-only descriptor of a segment. It closes with its last reference.
 type segmentFile struct {
 	filesystem.DataFile
 	cache *fileCache
@@ -55,7 +56,7 @@ func (c *fileCache) acquire(segmentID uint32) (*segmentFile, error) {
 	c.mutex.Lock()
 	dropCount := c.dropCount
 	c.mutex.Unlock()
-	opened, err := c.store.options.FS.OpenDataFile(c.store.getFilePath(segmentsDirectory, segmentID))
+	opened, err := c.store.options.FS.OpenReadOnlyDataFile(c.store.getFilePath(segmentsDirectory, segmentID))
 	if err != nil {
 		return nil, err
 	}
@@ -122,4 +123,20 @@ func (c *fileCache) use(segmentID uint32, action func(file filesystem.DataFile) 
 	}
 	defer file.release()
 	return action(file.DataFile)
+}
+
+// useWritable runs action on a writable descriptor of the file that use would pass to it.
+func (c *fileCache) useWritable(segmentID uint32, action func(file filesystem.DataFile) error) error {
+	return c.use(segmentID, func(cached filesystem.DataFile) error {
+		path := c.store.getFilePath(segmentsDirectory, segmentID)
+		file, err := c.store.options.FS.OpenDataFile(path)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if file.GetID() != cached.GetID() {
+			return fmt.Errorf("segment %s: %w", path, filesystem.ErrReplaced)
+		}
+		return action(file)
+	})
 }

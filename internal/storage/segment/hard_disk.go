@@ -3,6 +3,7 @@ package segment
 import (
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -18,7 +19,13 @@ const (
 	overdueDeadSpaceAge = 4 * time.Minute
 )
 
-func (s *Store) isHardDisk() bool { return s.options.Background != nil }
+// SetBackground replaces Options.Background, and with it the schedule of the store's I/O. Calls must not overlap.
+func (s *Store) SetBackground(limiter *admission.TimeLimiter) {
+	s.background.Store(limiter)
+	s.commits.updateCommitLimit()
+}
+
+func (s *Store) isHardDisk() bool { return s.background.Load() != nil }
 
 // IsSyncing reports whether a read would queue behind a commit, a batch of deletes or a checkpoint.
 func (s *Store) IsSyncing() bool { return s.activeSyncCount.Load() > 0 }
@@ -26,7 +33,7 @@ func (s *Store) IsSyncing() bool { return s.activeSyncCount.Load() > 0 }
 // runInBackground runs and charges a step of the maintainer. If the disk's share of background time is
 // used up and no dead space is overdue, it sets the step's timer instead.
 func (m *maintainer) runInBackground(timer *<-chan time.Time, step func() error) {
-	limiter := m.store.options.Background
+	limiter := m.store.background.Load()
 	if limiter.IsExhausted() && (m.store.GetDeadSpaceAge() < overdueDeadSpaceAge) {
 		*timer = time.After(reclaimDelay)
 		return

@@ -18,8 +18,8 @@ type allocatedFS struct{ filesystem.FS }
 
 type allocatedFile struct{ filesystem.DataFile }
 
-func (f allocatedFS) OpenDataFile(name string) (filesystem.DataFile, error) {
-	file, err := f.FS.OpenDataFile(name)
+func (f allocatedFS) OpenReadOnlyDataFile(name string) (filesystem.DataFile, error) {
+	file, err := f.FS.OpenReadOnlyDataFile(name)
 	return allocatedFile{file}, err
 }
 

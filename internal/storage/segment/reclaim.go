@@ -149,7 +149,7 @@ func (m *maintainer) punchHoles(segmentID uint32, holes []pageRange) error {
 	}
 	m.punchedSegments[segmentID] = struct{}{}
 	m.store.index.retainSpace(segmentID, 0)
-	return m.store.files.use(segmentID, func(file filesystem.DataFile) error {
+	return m.store.files.useWritable(segmentID, func(file filesystem.DataFile) error {
 		for _, hole := range holes {
 			err := file.PunchHole(getOffset(hole.start), getOffset(hole.end-hole.start))
 			if err != nil {

@@ -77,6 +77,8 @@ type Store struct {
 	parentFailures     *parentFailures
 	// wasOpenedByEarlierRelease is set if v0.1.0 or v0.2.0 has opened the directory since the last recovery.
 	wasOpenedByEarlierRelease bool
+	// background starts as Options.Background.
+	background atomic.Pointer[admission.TimeLimiter]
 	// isRecovered is set once the index lists every fragment.
 	isRecovered atomic.Bool
 	// readAheadMutex keeps the device requests of two fragments from interleaving.
@@ -142,6 +144,7 @@ func openStore(options Options, failures *parentFailures, mustRebuild bool) (*St
 	s := &Store{options: options, parentFailures: failures, tasks: make(chan task), isClosing: make(chan struct{})}
 	s.checkpointRequests = make(chan struct{}, 1)
 	s.commits = newCommitLoop(s)
+	s.SetBackground(options.Background)
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	s.files = newFileCache(s)
 	s.summarizer = newSummarizer(s)

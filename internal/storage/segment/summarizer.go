@@ -168,5 +168,5 @@ func (z *summarizer) runStep(ctx context.Context, step func() error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	return z.store.options.Background.Run(ctx, step)
+	return z.store.background.Load().Run(ctx, step)
 }

@@ -195,7 +195,7 @@ func (s *Store) removeStaleSummaries(segmentIDs []uint32) error {
 // ScrubSummaries reads every summary from the device, and has the damaged ones written again.
 func (s *Store) ScrubSummaries(ctx context.Context) error {
 	for _, segmentID := range s.index.listSealedSegments() {
-		err := s.options.Background.Run(ctx, func() error {
+		err := s.background.Load().Run(ctx, func() error {
 			_, _, err := s.loadSummary(segmentID)
 			return cmp.Or(err, ctx.Err())
 		})

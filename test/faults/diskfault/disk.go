@@ -162,6 +162,10 @@ func (f *faultyFS) OpenDataFile(path string) (filesystem.DataFile, error) {
 	return f.wrapDataFile(path, f.FS.OpenDataFile)
 }
 
+func (f *faultyFS) OpenReadOnlyDataFile(path string) (filesystem.DataFile, error) {
+	return f.wrapDataFile(path, f.FS.OpenReadOnlyDataFile)
+}
+
 func (f *faultyFS) Rename(oldPath, newPath string) error {
 	rename := f.disk.guardChange("rename", oldPath, func() error { return f.FS.Rename(oldPath, newPath) })
 	return f.journal.renamePath(oldPath, newPath, rename)
