@@ -158,6 +158,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [An administrator's completion got the 403 of another key](bug-create-grant-refusal-replayed-to-admin.md)
 - [CRLF line ends accumulated in certificates](bug-crlf-breaks-certificates.md)
 - [One damaged bit in the control group's copy made the whole backup unusable](bug-damaged-control-copy.md)
+- [Small gets of an unreadable stripe read gigabytes](bug-damaged-stripe-verified-endlessly.md)
 - [A replica that differed from all others kept leading](bug-diverged-leader-keeps-serving.md)
 - [A download that was killed during its moves could not be repeated on another host](bug-download-cannot-restart-after-marker.md)
 - [A download could not be repeated after two kills on different hosts](bug-download-cannot-restart-after-two-kills.md)
@@ -174,12 +175,15 @@ Start with [the commit protocol](commit-protocol.md).
 - [A failed `recover` with a fast clock destroyed the recovered cluster](bug-failed-recover-with-fast-clock.md)
 - [A start on the wrong machine destroyed a healthy metadata store](bug-failed-start-takes-over-name.md)
 - [With --follow-links, a run lacked a file whose target was inaccessible](bug-follow-links-omits-inaccessible-target.md)
+- [A frozen disk stopped serving reads at the first uncached segment](bug-frozen-disk-cold-segment.md)
 - [Disks whose writes hung counted as unreadable](bug-frozen-disks-fsck.md)
 - [A backup's own leftover files kept it from resuming](bug-full-disk-blocks-resumption.md)
 - [One full rack refused every put and stopped all repair](bug-full-rack.md)
 - [A gateway read from and wrote to an empty cluster](bug-gateway-uses-empty-cluster.md)
 - [A get dropped the user attributes of a read-only file with an ACL](bug-get-drops-user-attributes.md)
 - [A class in a glob matched the separator](bug-glob-class-matches-separator.md)
+- [One hung disk kept its server's hard disks from opening](bug-hung-disk-blocks-start.md)
+- [A hung disk could not be replaced](bug-hung-disk-replacement.md)
 - [Forms and links committed a body that failed its digest](bug-ignored-upload-checksums.md)
 - [Conditions of S3 writes were ignored](bug-ignored-write-conditions.md)
 - [One flipped bit in an index's MANIFEST made a storage server panic at every start](bug-index-manifest-crash-loop.md)
@@ -233,6 +237,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The range guard forgot readers](bug-range-guard-lost-pairs.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
+- [A reload of `disk_classes` took the disk offline for 10 s](bug-reload-takes-disk-offline.md)
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
 - [A repeated `publish` succeeded without a manifest](bug-repeated-publish-succeeds-without-manifest.md)
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
@@ -244,6 +249,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
+- [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
 - [A short rollback loses commits that one replica still has](bug-short-rollback-loses-commits.md)
 - [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
 - [s3cmd could not copy in parts](bug-s3cmd-multipart-copy-refused.md)
