@@ -35,6 +35,7 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 	request.MetadataSpace = &protocol.MetadataSpace{
 		CapacityBytes: space.CapacityBytes, AvailableBytes: space.AvailableBytes,
 	}
+	request.DiskHangMs = uint64(s.host.GetDiskHangDuration().Milliseconds())
 	request.MountPoint = s.options.Node.MountPoint
 	s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetTailRoundTripTime())
 	request.ReplicationDelayUs = s.delays.medianMicroseconds.Load()

@@ -279,7 +279,8 @@ func trackHandler[Request any](
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(s.ctx, cancel)()
-		return handle(ctx, call, request)
+		response, err := handle(ctx, call, request)
+		return response, multiraft.ConvertReadError(err)
 	}
 }
 

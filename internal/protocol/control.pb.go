@@ -306,6 +306,8 @@ type HeartbeatRequest struct {
 	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
 	// The node refuses each key that was revoked up to this epoch, also after a restart. 0 before v0.4.0.
 	EnforcedEpoch uint64 `protobuf:"varint,90,opt,name=enforced_epoch,json=enforcedEpoch,proto3" json:"enforced_epoch,omitempty"`
+	// Metadata servers: for how long the disk has been hung, or 0.
+	DiskHangMs    uint64 `protobuf:"varint,95,opt,name=disk_hang_ms,json=diskHangMs,proto3" json:"disk_hang_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *HeartbeatRequest) GetMetadataSpace() *MetadataSpace {
 func (x *HeartbeatRequest) GetEnforcedEpoch() uint64 {
 	if x != nil {
 		return x.EnforcedEpoch
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetDiskHangMs() uint64 {
+	if x != nil {
+		return x.DiskHangMs
 	}
 	return 0
 }
@@ -2531,7 +2540,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe1\x04\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x83\x05\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -2549,7 +2558,9 @@ const file_control_proto_rawDesc = "" +
 	"mountPoint\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
 	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
-	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\"\xb0\x01\n" +
+	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12 \n" +
+	"\fdisk_hang_ms\x18_ \x01(\x04R\n" +
+	"diskHangMs\"\xb0\x01\n" +
 	"\rMetadataSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +

@@ -126,6 +126,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Version = m.Version
 	r.MetadataSpace = m.MetadataSpace.CloneVT()
 	r.EnforcedEpoch = m.EnforcedEpoch
+	r.DiskHangMs = m.DiskHangMs
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -1018,6 +1019,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.EnforcedEpoch != that.EnforcedEpoch {
+		return false
+	}
+	if this.DiskHangMs != that.DiskHangMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2249,6 +2253,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskHangMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskHangMs))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.EnforcedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedEpoch))
@@ -4430,6 +4441,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.EnforcedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EnforcedEpoch))
 	}
+	if m.DiskHangMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskHangMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6108,6 +6122,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EnforcedEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskHangMs", wireType)
+			}
+			m.DiskHangMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskHangMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -33,6 +33,12 @@ func (m *Monitor) PollStalls() Stalls {
 	return Stalls{ReadPollCount: m.reads.pollAge(), WritePollCount: m.writes.pollAge(), IdlePollCount: m.idlePollCount}
 }
 
+// BeginRead tracks a read that does not pass through Wrap. The caller decrements the counter when it has returned.
+func (m *Monitor) BeginRead() *atomic.Int64 { return m.reads.beginCall() }
+
+// BeginWrite is BeginRead for a write.
+func (m *Monitor) BeginWrite() *atomic.Int64 { return m.writes.beginCall() }
+
 // GetSyncCount returns the number of syncs that have returned.
 func (m *Monitor) GetSyncCount() uint64 { return m.syncCount.Load() }
 

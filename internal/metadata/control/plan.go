@@ -12,6 +12,8 @@ import (
 const (
 	// downTimeout is the silence after which a node is marked down.
 	downTimeout = 4 * time.Second
+	// diskHangTimeout is the duration from which the hang of a metadata server's disk counts as silence.
+	diskHangTimeout = 10 * time.Second
 	// reportLifetime is how long a heartbeat counts as evidence of a node's state.
 	reportLifetime = 2500 * time.Millisecond
 )
@@ -66,7 +68,7 @@ func (d *draft) plan(observed *observation) {
 			node.Revision = heartbeat.Revision
 			node.MountPoint = cmp.Or(node.MountPoint, heartbeat.MountPoint)
 		}
-		if node.Role == protocol.Role_ROLE_METADATA && node.State == stateActive &&
+		if node.Role == protocol.Role_ROLE_METADATA && node.State == stateActive && !node.IsDown &&
 			observed.nodes[node.Id].heartbeat != nil {
 			candidates = append(candidates, node)
 		}
@@ -105,6 +107,10 @@ func (d *draft) isMostStorageSilent(observed *observation) bool {
 
 // updateNodeLiveness needs a heartbeat to mark a node up: a grace period is not evidence that it returned.
 func updateNodeLiveness(node *protocol.Node, observed nodeObservation, lostTimeout time.Duration) {
+	hangDuration := time.Duration(observed.heartbeat.GetDiskHangMs()) * time.Millisecond
+	if hangDuration >= diskHangTimeout {
+		observed = nodeObservation{silence: hangDuration}
+	}
 	switch {
 	case node.State == stateRemoved:
 	case observed.heartbeat != nil:

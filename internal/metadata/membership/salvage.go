@@ -11,7 +11,8 @@ import (
 
 // isSalvageable reports whether cause is only a damaged table, and peers can restore any replica that it affects.
 func (m *Member) isSalvageable(cause error) bool {
-	if !errors.Is(cause, multiraft.ErrDamagedTable) || errors.Is(cause, errUnusableStore) {
+	isTableError := errors.Is(cause, multiraft.ErrDamagedTable) || errors.Is(cause, multiraft.ErrUnreadableTable)
+	if !isTableError || errors.Is(cause, errUnusableStore) {
 		return false
 	}
 	clusterMap := m.record.GetMap()

@@ -220,6 +220,7 @@ func (a *applier) commitTasks(tasks []*applyTask) error {
 			return err
 		}
 	}
+	defer a.host.databaseMonitor.BeginWrite().Add(-1) // Pebble blocks commits while its flushes hang.
 	err := batch.Commit(pebble.NoSync)
 	if err != nil {
 		return fmt.Errorf("commit applied entries: %w", err)

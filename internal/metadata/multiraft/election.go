@@ -16,6 +16,12 @@ const (
 	// campaignRetryTicks is the least time that an election gets to complete. It doubles with each attempt.
 	campaignRetryTicks  = 4
 	maxCampaignDoubling = 3
+	// writesPerVote covers a voter's log write in progress, the write of its vote, and a slower disk than this host's.
+	writesPerVote = 3
+	// quickTermCount consecutive terms without a leader are attributed to split votes and lost messages. After more,
+	// a voter's disk may be slow, and the wait for the votes doubles with each term, up to 51 s.
+	quickTermCount      = 2
+	maxVoteWaitDoubling = 8
 )
 
 // electionState schedules the campaigns of a replica that knows no leader. Raft's
@@ -25,6 +31,10 @@ type electionState struct {
 	delayTicks, elapsedTicks int
 	attemptCount             int
 	formerLeaderID           uint64
+	// termCount is the number of terms entered since a leader was last known.
+	termCount int
+	// voteWaitTicks must pass after the replica's own vote is synced, before any election timer runs.
+	voteWaitTicks int
 	// isPreferred skips the stagger.
 	isPreferred bool
 }
@@ -73,6 +83,7 @@ func (l *eventLoop) updateRole(g *group) {
 			// An election is under way, which a campaign would interrupt.
 			g.election.elapsedTicks = 0
 			g.election.delayTicks = max(g.election.delayTicks, campaignRetryTicks)
+			l.startVoteWait(g)
 			l.holdRedirects(g, campaignRetryTicks)
 		}
 	}
@@ -87,6 +98,38 @@ func (l *eventLoop) updateRole(g *group) {
 	}
 }
 
+// startVoteWait gives the voters of a new term the time to sync their votes.
+func (l *eventLoop) startVoteWait(g *group) {
+	election := &g.election
+	election.termCount++
+	election.voteWaitTicks = writesPerVote * l.estimateWriteTicks()
+	if election.termCount > quickTermCount {
+		election.voteWaitTicks += campaignRetryTicks << min(election.termCount-quickTermCount, maxVoteWaitDoubling)
+	}
+}
+
+// tickVoteWait ends the wait early if a replica has failed or returned, since the election may then need a new start.
+func (l *eventLoop) tickVoteWait(g *group) {
+	hasChanged := func(replicaID uint64) bool {
+		p := l.peers[getNodeID(replicaID)]
+		return (p != nil) && p.hasChanged
+	}
+	if slices.ContainsFunc(g.configuration.replicaIDs, hasChanged) {
+		g.election.voteWaitTicks = 0
+	} else if !l.hasUnsyncedRecords(g) {
+		g.election.voteWaitTicks = max(g.election.voteWaitTicks-1, 0)
+	}
+}
+
+func (l *eventLoop) hasUnsyncedRecords(g *group) bool {
+	return g.log.RequiredCount() > l.log.SyncCount()
+}
+
+// isAwaitingVotes reports whether a campaign of g would interrupt an election that only waits for disks.
+func (l *eventLoop) isAwaitingVotes(g *group) bool {
+	return (g.leaderID == raft.None) && (l.hasUnsyncedRecords(g) || (g.election.voteWaitTicks > 0))
+}
+
 func (l *eventLoop) tickFollower(g *group) {
 	if g.leaderID != raft.None {
 		if !l.hasLeaderFailed(g) {
@@ -94,8 +137,8 @@ func (l *eventLoop) tickFollower(g *group) {
 		}
 		l.forgetLeader(g)
 	}
-	isWaitingForDisk := g.log.RequiredCount() > l.log.SyncCount()
-	if !g.configuration.isVoter(g.ReplicaID) || isWaitingForDisk || !l.hasLiveQuorum(g) || l.refusesLeadership() {
+	l.tickVoteWait(g)
+	if !g.configuration.isVoter(g.ReplicaID) || l.isAwaitingVotes(g) || !l.hasLiveQuorum(g) || l.refusesLeadership() {
 		return
 	}
 	g.election.elapsedTicks++

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/base/invariants"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -40,6 +41,11 @@ type Host struct {
 	// syncNanoseconds is a moving average over the log writes.
 	syncNanoseconds atomic.Int64
 	groups          atomic.Pointer[map[protocol.GroupID]*group] // copy-on-write, replaced by the event loop
+
+	// databaseMonitor tracks the reads of tables and the appliers' commits.
+	databaseMonitor filesystem.Monitor
+	// hangTickCount is reset by each tick of the event loop at which the disk works.
+	hangTickCount atomic.Int64
 
 	pendingProposalCount, pendingProposalBytes atomic.Int64
 	heldRedirectCount                          atomic.Int64
@@ -108,6 +114,7 @@ func Open(options Options) (*Host, error) {
 	h.tasks.Go(h.loop.writeFrames)
 	h.tasks.Go(h.loop.run)
 	h.tasks.Go(h.watchSpace)
+	h.tasks.Go(h.countHangTicks)
 	h.tasks.Go(h.compactWhileFull)
 	return h, nil
 }

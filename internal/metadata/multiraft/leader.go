@@ -159,13 +159,9 @@ func (l *eventLoop) updateHealth(g *group) bool {
 	return !slices.Equal(previous, g.leadership.healthyVoterIDs)
 }
 
-func (l *eventLoop) isLogHung() bool {
-	return l.isWriting && (l.tickCount-l.writeStartTick > diskTimeoutTicks)
-}
-
-// refusesLeadership reports whether the log's disk hangs or HandOverAll is in effect.
+// refusesLeadership reports whether the disk hangs or HandOverAll is in effect.
 func (l *eventLoop) refusesLeadership() bool {
-	return l.isLogHung() || (l.tickCount < l.handOverEndTick)
+	return l.isLogHung() || l.isDatabaseStalled() || (l.tickCount < l.handOverEndTick)
 }
 
 // hasVotingQuorum reports whether a quorum is expected to sync its votes. Without one, a transfer would depose
@@ -173,7 +169,7 @@ func (l *eventLoop) refusesLeadership() bool {
 func (l *eventLoop) hasVotingQuorum(g *group) bool {
 	return g.configuration.hasQuorum(func(replicaID uint64) bool {
 		if replicaID == g.ReplicaID {
-			return !l.isLogHung()
+			return !l.isLogSlow()
 		}
 		if !l.isReplicaLive(g, replicaID) {
 			return false

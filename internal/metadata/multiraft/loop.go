@@ -30,6 +30,7 @@ type eventLoop struct {
 	frames         chan *raftlog.Frame
 	isWriting      bool
 	writeStartTick int64
+	stalls         diskStalls
 	// writingWaiters wait for the frame in flight, unsealedWaiters for the next one.
 	writingWaiters, unsealedWaiters []syncWaiter
 
@@ -374,6 +375,7 @@ func (l *eventLoop) finishWrite(frame *raftlog.Frame) {
 	l.log.Finish(frame)
 	l.host.syncCount.Store(l.log.SyncCount())
 	l.isWriting = false
+	l.recordWriteDuration()
 	l.reportLogGrowth()
 	for _, waiter := range l.writingWaiters {
 		l.releaseWaiter(waiter)
@@ -396,6 +398,7 @@ func (l *eventLoop) tick() {
 	}
 	l.tickCount++
 	l.host.tickCount.Store(l.tickCount)
+	l.detectDiskStalls()
 	havePeersChanged := l.tickPeers()
 	l.publishFullNodes()
 	for _, g := range *l.host.groups.Load() {
@@ -403,7 +406,9 @@ func (l *eventLoop) tick() {
 			continue
 		}
 		if l.tickCount%ticksPerRaftTick == 0 {
-			g.node.Tick()
+			if !l.isAwaitingVotes(g) {
+				g.node.Tick()
+			}
 			l.markDirty(g)
 			l.expireProposals(g)
 		}

@@ -253,7 +253,7 @@ func (l *eventLoop) sendBatch(p *peer) {
 	if l.tickCount-p.contact.heardTick <= peerTimeoutTicks {
 		flags |= flagHasContact
 	}
-	if l.refusesLeadership() {
+	if l.refusesLeadership() || l.isLogSlow() {
 		flags |= flagRefusesLeadership
 	}
 	if p.sharesGroup {

@@ -108,7 +108,8 @@ func (h *Host) copyReplica(source *pebble.DB, replica raftlog.Replica) error {
 		}
 	}
 	readErr := iterator.Close()
-	if pebble.IsCorruptionError(readErr) || pebble.IsCorruptionError(err) {
+	isUnreadable := errors.Is(errors.Join(err, readErr), ErrUnreadableTable)
+	if isUnreadable || pebble.IsCorruptionError(readErr) || pebble.IsCorruptionError(err) {
 		h.options.Logger.Error("discarding the rows of a damaged replica", "group_id", replica.GroupID,
 			"error", errors.Join(err, readErr))
 		record := codec.AppendUints(nil, comparisonVersion, replica.ReplicaID)

@@ -97,7 +97,7 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 	sizes := h.options.Sizes
 	options := &pebble.Options{
 		// Pebble removes tables by their paths, so it must not record that in a manifest that a restart would not find.
-		FS: filesystem.GuardManifest(filesystem.ReachableFS{FS: h.options.FS}, h.fail),
+		FS: filesystem.GuardManifest(filesystem.ReachableFS{FS: tableFS{h.options.FS, h}}, h.fail),
 		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true, // The Raft log is replayed from the flushed applied indexes.

@@ -1,0 +1,77 @@
+package multiraft
+
+// A disk that hangs or is slow affects who leads and who is replaced, never safety.
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+)
+
+// stallRetentionTicks is how long a slow call counts after it has returned. Without it, a disk on which each call
+// takes 2 s would appear healthy during the first diskTimeoutTicks of each.
+const stallRetentionTicks = 100
+
+// diskStalls is the event loop's record of slow calls.
+type diskStalls struct {
+	// lastWriteTicks and previousWriteTicks are the durations of the last two log writes.
+	lastWriteTicks, previousWriteTicks int64
+	writeEndTick                       int64
+	// databaseStallEndTick ends isDatabaseStalled.
+	databaseStallEndTick int64
+}
+
+func (l *eventLoop) recordWriteDuration() {
+	l.stalls.previousWriteTicks = l.stalls.lastWriteTicks
+	l.stalls.lastWriteTicks = l.tickCount - l.writeStartTick
+	l.stalls.writeEndTick = l.tickCount
+}
+
+// estimateWriteTicks returns the expected duration of a log write. One write that hung does not raise it.
+func (l *eventLoop) estimateWriteTicks() int {
+	return int(min(l.stalls.lastWriteTicks, l.stalls.previousWriteTicks))
+}
+
+func (l *eventLoop) isLogHung() bool {
+	return l.isWriting && (l.tickCount-l.writeStartTick > diskTimeoutTicks)
+}
+
+// isLogSlow reports whether the present or the last log write has exceeded diskTimeoutTicks.
+func (l *eventLoop) isLogSlow() bool {
+	isRecent := l.tickCount-l.stalls.writeEndTick < stallRetentionTicks
+	return l.isLogHung() || (isRecent && (l.stalls.lastWriteTicks > diskTimeoutTicks))
+}
+
+// isDatabaseStalled reports whether a table read or an applier's commit has recently exceeded diskTimeoutTicks.
+func (l *eventLoop) isDatabaseStalled() bool { return l.tickCount < l.stalls.databaseStallEndTick }
+
+// detectDiskStalls is called once per tick.
+func (l *eventLoop) detectDiskStalls() {
+	stalls := l.host.databaseMonitor.PollStalls()
+	isDatabaseHung := max(stalls.ReadPollCount, stalls.WritePollCount) > diskTimeoutTicks
+	if isDatabaseHung {
+		l.stalls.databaseStallEndTick = l.tickCount + stallRetentionTicks
+	}
+	if l.isDatabaseStalled() {
+		l.host.catchUpEndTick.Store(l.tickCount + catchUpRetentionTicks)
+	}
+	// A write that waits for free space is reported as a full disk.
+	if (!isDatabaseHung && !l.isLogHung()) || l.host.GetSpace().isExhausted {
+		l.host.hangTickCount.Store(0)
+	}
+}
+
+// countHangTicks has its own goroutine, because a hung disk also blocks the event loop when that reads the log.
+func (h *Host) countHangTicks() {
+	for async.Sleep(h.ctx, ticksPerRaftTick*tickInterval) == nil {
+		if h.nodeID.Load() != 0 {
+			h.hangTickCount.Add(ticksPerRaftTick)
+		}
+	}
+}
+
+// GetDiskHangDuration returns for how long the log, the database or the event loop has been blocked, in whole seconds.
+// A pause of the process does not count.
+func (h *Host) GetDiskHangDuration() time.Duration {
+	return (time.Duration(h.hangTickCount.Load()) * tickInterval).Truncate(time.Second)
+}

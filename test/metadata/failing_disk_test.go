@@ -1,0 +1,87 @@
+package metadata_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+// damageTableSectors makes content unreadable in each table of a stopped server.
+func damageTableSectors(t *testing.T, node *simcluster.Node, content []byte) {
+	const directory = simcluster.DataDirectory + "/store/raft/state/"
+	names, err := node.GetFileSystem().List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		table, err := filesystem.ReadFile(node.GetFileSystem(), directory+name)
+		require.NoError(t, err)
+		offset := bytes.Index(table, content)
+		if strings.HasSuffix(name, ".sst") && (offset >= 0) {
+			require.NoError(t, node.GetFileSystem().DamageSector(directory+name, int64(offset)))
+		}
+	}
+}
+
+func TestUnreadableSectorFailsNoGetAndIsSalvaged(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		const key = "inline-50"
+		for index := range 100 {
+			f.putObject(fmt.Sprint("inline-", index), 1000+index)
+		}
+		f.waitForPreferredLeaders()
+		node := f.GetLeader(f.computeShardID(key))
+		require.NoError(t, node.Shutdown())
+		damageTableSectors(t, node, f.contents[key])
+		f.startNodes(node)
+		exitCount := 0
+		for range 120 {
+			time.Sleep(500 * time.Millisecond)
+			content, err := f.readObject(t.Context(), key)
+			require.NoError(t, err)
+			require.Equal(t, f.contents[key], content)
+			err = node.GetRunning().Err()
+			if err != nil {
+				require.ErrorIs(t, err, multiraft.ErrUnreadableTable)
+				exitCount++
+				time.Sleep(2 * time.Second)
+				node.Kill()
+				f.startNodes(node)
+			}
+		}
+		require.LessOrEqual(t, exitCount, 1)
+		require.False(t, hasQuarantine(node))
+	})
+}
+
+func TestServerWithHungDiskIsReplaced(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.MetadataCount = 4 }, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		nodes := f.listMetadataNodes()
+		ctx, resume := context.WithCancel(t.Context())
+		defer resume()
+		nodes[0].GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if (operation == filesystem.OperationSync) && strings.Contains(path, "/raft/log/") {
+				<-ctx.Done()
+			}
+			return nil
+		})
+		time.Sleep(f.refreshView().Settings().RepairDelay() + time.Minute)
+		require.Equal(t, protocol.State_STATE_LOST, f.refreshView().NodeByName(nodes[0].Config.Name).State)
+		nodes[1].PowerOff()
+		f.requireContents()
+		f.putObjects()
+
+		resume()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, protocol.State_STATE_ACTIVE, f.refreshView().NodeByName(nodes[0].Config.Name).State)
+	})
+}
