@@ -2201,8 +2201,10 @@ type Tick struct {
 	StageTimeoutMs     uint64 `protobuf:"varint,4,opt,name=stage_timeout_ms,json=stageTimeoutMs,proto3" json:"stage_timeout_ms,omitempty"`
 	MultipartTimeoutMs uint64 `protobuf:"varint,5,opt,name=multipart_timeout_ms,json=multipartTimeoutMs,proto3" json:"multipart_timeout_ms,omitempty"`
 	WriteIdRetentionMs uint64 `protobuf:"varint,6,opt,name=write_id_retention_ms,json=writeIdRetentionMs,proto3" json:"write_id_retention_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From Revision3: time between the proposal and the application of the previous tick, which elapsed_ms omits.
+	CommitMs      uint64 `protobuf:"varint,7,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tick) Reset() {
@@ -2273,6 +2275,13 @@ func (x *Tick) GetMultipartTimeoutMs() uint64 {
 func (x *Tick) GetWriteIdRetentionMs() uint64 {
 	if x != nil {
 		return x.WriteIdRetentionMs
+	}
+	return 0
+}
+
+func (x *Tick) GetCommitMs() uint64 {
+	if x != nil {
+		return x.CommitMs
 	}
 	return 0
 }
@@ -3105,7 +3114,7 @@ const file_shard_proto_rawDesc = "" +
 	"\fUnsealBucket\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xff\x01\n" +
+	"generation\"\x9c\x02\n" +
 	"\x04Tick\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x12\x1d\n" +
 	"\n" +
@@ -3113,7 +3122,8 @@ const file_shard_proto_rawDesc = "" +
 	"\rread_lease_ms\x18\x03 \x01(\x04R\vreadLeaseMs\x12(\n" +
 	"\x10stage_timeout_ms\x18\x04 \x01(\x04R\x0estageTimeoutMs\x120\n" +
 	"\x14multipart_timeout_ms\x18\x05 \x01(\x04R\x12multipartTimeoutMs\x121\n" +
-	"\x15write_id_retention_ms\x18\x06 \x01(\x04R\x12writeIdRetentionMs\"\xbe\x01\n" +
+	"\x15write_id_retention_ms\x18\x06 \x01(\x04R\x12writeIdRetentionMs\x12\x1b\n" +
+	"\tcommit_ms\x18\a \x01(\x04R\bcommitMs\"\xbe\x01\n" +
 	"\n" +
 	"FenceDisks\x12*\n" +
 	"\x11draining_disk_ids\x18\x01 \x03(\rR\x0fdrainingDiskIds\x12(\n" +

@@ -819,6 +819,7 @@ func (m *Tick) CloneVT() *Tick {
 	r.StageTimeoutMs = m.StageTimeoutMs
 	r.MultipartTimeoutMs = m.MultipartTimeoutMs
 	r.WriteIdRetentionMs = m.WriteIdRetentionMs
+	r.CommitMs = m.CommitMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2427,6 +2428,9 @@ func (this *Tick) EqualVT(that *Tick) bool {
 		return false
 	}
 	if this.WriteIdRetentionMs != that.WriteIdRetentionMs {
+		return false
+	}
+	if this.CommitMs != that.CommitMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4863,6 +4867,11 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.WriteIdRetentionMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteIdRetentionMs))
 		i--
@@ -6475,6 +6484,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.WriteIdRetentionMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteIdRetentionMs))
+	}
+	if m.CommitMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11541,6 +11553,25 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WriteIdRetentionMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitMs", wireType)
+			}
+			m.CommitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

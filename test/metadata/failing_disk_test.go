@@ -85,3 +85,22 @@ func TestServerWithHungDiskIsReplaced(t *testing.T) {
 		require.Equal(t, protocol.State_STATE_ACTIVE, f.refreshView().NodeByName(nodes[0].Config.Name).State)
 	})
 }
+
+func TestSlowCommitsNeitherShortenNorStopReadLease(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObject("key", stripedSize)
+		for _, node := range f.listMetadataNodes() {
+			node.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+				if (operation == filesystem.OperationSync) && strings.Contains(path, "/raft/log/") {
+					time.Sleep(1200 * time.Millisecond)
+				}
+				return nil
+			})
+		}
+		f.putObject("key", stripedSize)
+		time.Sleep(readLease)
+		require.Zero(t, f.sumMetric(deletedMetric)+f.sumMetric(queuedMetric), "the read lease has not passed")
+		time.Sleep(time.Minute)
+		require.Positive(t, f.sumMetric(deletedMetric))
+	})
+}

@@ -66,7 +66,7 @@ func (t *transaction) checkMinAge() *protocol.Error {
 	}
 	ageMs, isFound := t.findTargetAgeMs()
 	// The first tick after a stamp may claim time from before it.
-	ageMs -= min(ageMs, MaxTickElapsedMs)
+	ageMs -= min(ageMs, MaxTickElapsedMs+t.state.CommitMarginMs)
 	if isFound && (ageMs < t.command.MinAgeMs) {
 		return protocol.Errorf(protocol.Code_NOT_FOUND,
 			"the target has an age of %d ms in shard time, expected at least %d ms", ageMs, t.command.MinAgeMs)

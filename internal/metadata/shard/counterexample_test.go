@@ -83,6 +83,24 @@ func TestSupersededVersionOutlivesReadLease(t *testing.T) {
 	require.Equal(t, listCopies(stripe), r.drainDeletes())
 }
 
+func TestClaimedCommitTimeShortensNoReadLease(t *testing.T) {
+	r := newReplica(t)
+	stripe, _ := r.putObject("key")
+	r.putObject("key")
+	// Both latencies may have passed before the overwrite was applied.
+	for range 2 {
+		tick := r.newTick(0)
+		tick.GetTick().CommitMs = testLeaseMs
+		r.nowUnixMs += testLeaseMs
+		r.requireSuccess(tick)
+	}
+	require.GreaterOrEqual(t, r.shard.GetStats().ShardTimeMs, uint64(2*testLeaseMs))
+	r.advanceTime(MaxTickElapsedMs + testLeaseMs)
+	r.requireVerdict(verdictKeep, stripe)
+	r.advanceTime(pastLeaseMs - testLeaseMs)
+	r.requireVerdict(verdictDead, stripe)
+}
+
 func TestExtendReadReturnsPresentLocations(t *testing.T) {
 	r := newReplica(t)
 	stripe, version := r.putObject("key")

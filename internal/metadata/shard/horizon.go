@@ -153,7 +153,7 @@ func (t *transaction) advanceHorizon() {
 	if (window == nil) || (newestUnixMs == 0) {
 		return
 	}
-	slowestUnixMs := int64(state.ShardTimeMs) + min(window.MinOffsetMs, window.PreviousMinOffsetMs)
+	slowestUnixMs := int64(t.subtractFromShardTime(0)) + min(window.MinOffsetMs, window.PreviousMinOffsetMs)
 	t.raiseHorizon(min(slowestUnixMs-int64(state.WriteIdRetentionMs), newestUnixMs+1))
 }
 

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// MaxTickElapsedMs is the most by which one tick advances shard time.
+	// MaxTickElapsedMs caps Tick.elapsed_ms.
 	MaxTickElapsedMs = 1000
 	// maxRowsPerQueue bounds the rows of each queue that one tick processes.
 	maxRowsPerQueue = 1024
@@ -38,7 +38,7 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	if tick.PreviousIndex != state.TickIndex {
 		return
 	}
-	elapsedMs := min(tick.ElapsedMs, MaxTickElapsedMs)
+	elapsedMs := min(tick.ElapsedMs, MaxTickElapsedMs) + t.claimCommitTime(tick)
 	state.ShardTimeMs += elapsedMs
 	// The lease is fixed at cluster creation; changing it would change the garbage slots.
 	if state.TickIndex == 0 {
@@ -65,8 +65,21 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	t.saveState()
 }
 
+// claimCommitTime returns the commit latency that tick adds to shard time. An entry becomes visible with the next tick
+// at the latest, so the latencies that the next two ticks claim may precede that. CommitMarginMs covers them.
+// It grows by no more than the result, so subtractFromShardTime never moves back.
+func (t *transaction) claimCommitTime(tick *protocol.Tick) (commitMs uint64) {
+	if t.getRevision() < protocol.Revision3 {
+		return 0
+	}
+	t.state.CommitMarginMs = max(t.state.CommitMarginMs, t.state.LastCommitMs+tick.CommitMs)
+	t.state.LastCommitMs = tick.CommitMs
+	return tick.CommitMs
+}
+
+// subtractFromShardTime returns the stamp of a row that has the age durationMs, up to MaxTickElapsedMs.
 func (t *transaction) subtractFromShardTime(durationMs uint64) uint64 {
-	return t.state.ShardTimeMs - min(durationMs, t.state.ShardTimeMs)
+	return t.state.ShardTimeMs - min(durationMs+t.state.CommitMarginMs, t.state.ShardTimeMs)
 }
 
 // processQueue passes each unprocessed row below end to process. Positions and

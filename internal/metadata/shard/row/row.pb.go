@@ -68,9 +68,12 @@ type State struct {
 	// From Revision3, the highest modified_unix_ms or other_content_unix_ms of a current version that was removed.
 	MaxRemovedUnixMs int64 `protobuf:"varint,210,opt,name=max_removed_unix_ms,json=maxRemovedUnixMs,proto3" json:"max_removed_unix_ms,omitempty"`
 	// Set once, by the first tick at Revision3 with a confirmed clock.
-	AgeOrigin     *AgeOrigin `protobuf:"bytes,230,opt,name=age_origin,json=ageOrigin,proto3" json:"age_origin,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgeOrigin *AgeOrigin `protobuf:"bytes,230,opt,name=age_origin,json=ageOrigin,proto3" json:"age_origin,omitempty"`
+	// The last Tick.commit_ms, and the highest sum of two consecutive ones. Every timer is extended by the latter.
+	LastCommitMs   uint64 `protobuf:"varint,250,opt,name=last_commit_ms,json=lastCommitMs,proto3" json:"last_commit_ms,omitempty"`
+	CommitMarginMs uint64 `protobuf:"varint,251,opt,name=commit_margin_ms,json=commitMarginMs,proto3" json:"commit_margin_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -276,6 +279,20 @@ func (x *State) GetAgeOrigin() *AgeOrigin {
 		return x.AgeOrigin
 	}
 	return nil
+}
+
+func (x *State) GetLastCommitMs() uint64 {
+	if x != nil {
+		return x.LastCommitMs
+	}
+	return 0
+}
+
+func (x *State) GetCommitMarginMs() uint64 {
+	if x != nil {
+		return x.CommitMarginMs
+	}
+	return 0
 }
 
 // AgeOrigin converts the wall-clock times of the rows that have no shard time.
@@ -1614,7 +1631,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xcf\b\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xa1\t\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1643,7 +1660,9 @@ const file_row_proto_rawDesc = "" +
 	"\x18recovery_horizon_unix_ms\x18= \x01(\x03R\x15recoveryHorizonUnixMs\x12.\n" +
 	"\x13max_removed_unix_ms\x18\xd2\x01 \x01(\x03R\x10maxRemovedUnixMs\x126\n" +
 	"\n" +
-	"age_origin\x18\xe6\x01 \x01(\v2\x16.cpstore.row.AgeOriginR\tageOrigin\"H\n" +
+	"age_origin\x18\xe6\x01 \x01(\v2\x16.cpstore.row.AgeOriginR\tageOrigin\x12%\n" +
+	"\x0elast_commit_ms\x18\xfa\x01 \x01(\x04R\flastCommitMs\x12)\n" +
+	"\x10commit_margin_ms\x18\xfb\x01 \x01(\x04R\x0ecommitMarginMs\"H\n" +
 	"\tAgeOrigin\x12\"\n" +
 	"\rshard_time_ms\x18\x01 \x01(\x04R\vshardTimeMs\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"Q\n" +

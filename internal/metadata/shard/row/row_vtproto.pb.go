@@ -46,6 +46,8 @@ func (m *State) CloneVT() *State {
 	r.RecoveryHorizonUnixMs = m.RecoveryHorizonUnixMs
 	r.MaxRemovedUnixMs = m.MaxRemovedUnixMs
 	r.AgeOrigin = m.AgeOrigin.CloneVT()
+	r.LastCommitMs = m.LastCommitMs
+	r.CommitMarginMs = m.CommitMarginMs
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -670,6 +672,12 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if !this.AgeOrigin.EqualVT(that.AgeOrigin) {
+		return false
+	}
+	if this.LastCommitMs != that.LastCommitMs {
+		return false
+	}
+	if this.CommitMarginMs != that.CommitMarginMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1300,6 +1308,20 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommitMarginMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitMarginMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.LastCommitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastCommitMs))
+		i--
+		dAtA[i] = 0xf
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.AgeOrigin != nil {
 		size, err := m.AgeOrigin.MarshalToSizedBufferVT(dAtA[:i])
@@ -2793,6 +2815,12 @@ func (m *State) SizeVT() (n int) {
 		l = m.AgeOrigin.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastCommitMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastCommitMs))
+	}
+	if m.CommitMarginMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitMarginMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3894,6 +3922,44 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 250:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastCommitMs", wireType)
+			}
+			m.LastCommitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastCommitMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 251:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitMarginMs", wireType)
+			}
+			m.CommitMarginMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitMarginMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
