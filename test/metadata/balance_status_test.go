@@ -19,10 +19,10 @@ func TestHealthWaitsForDrainButNotForBalance(t *testing.T) {
 		for !added.GetRunning().IsReady() {
 			time.Sleep(time.Millisecond)
 		}
-		// While its log is stalled, its replicas remain learners.
+		// While its snapshots are stalled, its replicas remain learners.
 		stallEndTime := time.Now().Add(30 * time.Second)
 		added.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
-			if operation == filesystem.OperationSync && strings.Contains(path, "/raft/log/") {
+			if operation == filesystem.OperationSync && strings.Contains(path, "/raft/snapshots/") {
 				time.Sleep(time.Until(stallEndTime))
 			}
 			return nil

@@ -23,9 +23,9 @@ func TestLeadersStayWhileAllSyncsAreSlow(t *testing.T) {
 			c.delayLogWrites(nodeID, 2450*time.Millisecond-time.Duration(nodeID)*150*time.Millisecond)
 			c.commitEntries(1, 10)
 		}
-		expectedTerms := c.sumTerms(1)
+		expectedTerms := c.sumTerms(2)
 		c.commitEntries(4, 10)
-		require.Equal(t, expectedTerms, c.sumTerms(1))
+		require.Equal(t, expectedTerms, c.sumTerms(2))
 		require.NoError(t, c.read(c.getHost(1), 0))
 	})
 }
