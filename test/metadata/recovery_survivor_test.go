@@ -166,3 +166,18 @@ func TestReplacedStoreIsKeptUntilRecoveryIsConfirmed(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+func TestMaintenanceDoesNotCountDivergedReplica(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		nodes := f.listMetadataNodes()
+		f.divergeServer(nodes[0], f.computeShardID("key-0"))
+
+		selector := admin.NodeSelector{Kind: "node", Label: nodes[1].Config.Name}
+		_, err := admin.SetMaintenance(t.Context(), f.router, selector, time.Hour, false)
+		require.ErrorContains(t, err, "would lose their majority")
+		selector.Label = nodes[0].Config.Name
+		_, err = admin.SetMaintenance(t.Context(), f.router, selector, time.Hour, false)
+		require.NoError(t, err)
+	})
+}

@@ -29,7 +29,7 @@ func (d *draft) checkAvailabilityDuring(request *protocol.SetMaintenanceRequest,
 	hasStoppingNode := func(replica *protocol.Replica) bool { return isStopping[replica.NodeID()] }
 	for _, group := range d.Groups {
 		isAffected := slices.ContainsFunc(group.Replicas, hasStoppingNode)
-		if isAffected && !hasMajorityOn(group, observed.groupReports[group.Id], isRemaining) {
+		if isAffected && !hasMajorityOn(group, observed, isRemaining) {
 			lostGroupCount++
 		}
 	}
@@ -101,13 +101,17 @@ func (d *draft) countStoredFragments(disks []*protocol.Disk) uint32 {
 
 // hasMajorityOn reports whether the remaining nodes hold a majority of the group, both of its caught-up voters and
 // of the replicas that it has after an unfinished move. Without a report, every replica counts as caught up.
-func hasMajorityOn(group *protocol.Group, report *protocol.GroupReport, isRemaining map[protocol.NodeID]bool) bool {
+// A diverged replica does not count, because it may be unable to lead.
+func hasMajorityOn(group *protocol.Group, observed *observation, isRemaining map[protocol.NodeID]bool) bool {
+	report := observed.groupReports[group.Id]
+	isInGroup := func(divergence *protocol.Divergence) bool { return divergence.GroupId == group.Id }
 	var finalCount, remainingFinalCount, remainingVoterCount int
 	for _, replica := range group.Replicas {
 		if !replica.IsLeaving {
 			finalCount++
 		}
-		if !isRemaining[replica.NodeID()] {
+		divergences := observed.nodes[replica.NodeID()].heartbeat.GetDivergences()
+		if !isRemaining[replica.NodeID()] || slices.ContainsFunc(divergences, isInGroup) {
 			continue
 		}
 		if !replica.IsLeaving {
