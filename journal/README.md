@@ -202,6 +202,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
 - [A checksum type in lower case was refused](bug-lowercase-checksum-type-refused.md)
 - [`maintenance start` ignored a lost server after a control failover](bug-maintenance-after-control-failover.md)
+- [`maintenance start` counted a diverged replica as usable](bug-maintenance-counts-diverged-replica.md)
 - [`maintenance start` accepted a rack that was being relabeled](bug-maintenance-during-relabeling.md)
 - [A maintenance raised `CpstoreDeletesStalled`](bug-maintenance-raises-alert.md)
 - [`maintenance start` ignored fragments that an online disk lacked](bug-maintenance-with-degraded-stripes.md)
@@ -236,6 +237,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A pyarrow dataset truncated a small file](bug-pyarrow-small-file-truncated.md)
 - [The range guard forgot readers](bug-range-guard-lost-pairs.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
+- [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
 - [A reload of `disk_classes` took the disk offline for 10 s](bug-reload-takes-disk-offline.md)
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
@@ -243,6 +245,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest can lack files (open)](bug-restored-manifest-lacks-files.md)
+- [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)
 - [A retry after a cut body mixed two versions](bug-retried-get-mixes-versions.md)
 - [Replaced disks that returned together hid acknowledged puts](bug-returned-disks-hide-puts.md)
 - [Lost metadata disks were quarantined when they returned](bug-returned-disks-quarantined.md)
