@@ -147,6 +147,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The health check passed before a restored disk was audited](bug-check-passes-on-old-disk.md)
 - [A step of a client's clock made its next writes fail](bug-client-clock-step-refuses-writes.md)
 - [Wrong clocks expired new objects for good](bug-clock-jump-expires-objects.md)
+- [Clocks that are ahead together leave shards read-only (open)](bug-clock-jump-makes-shards-read-only.md)
 - [One slow put cut a client's conditional writes to a tenth for good](bug-commit-window-never-regrows.md)
 - [Overlapping changes of one bucket got 412](bug-concurrent-bucket-changes-get-412.md)
 - [A run of `recover` acted on an outdated survey](bug-concurrent-recover-deletes-shards.md)
@@ -184,6 +185,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [A class in a glob matched the separator](bug-glob-class-matches-separator.md)
 - [One hung disk kept its server's hard disks from opening](bug-hung-disk-blocks-start.md)
 - [A hung disk could not be replaced](bug-hung-disk-replacement.md)
+- [A metadata server with a hung disk was never replaced](bug-hung-metadata-disk-is-never-replaced.md)
+- [A leader whose disk reads hung kept its shards](bug-hung-reads-keep-leadership.md)
 - [Forms and links committed a body that failed its digest](bug-ignored-upload-checksums.md)
 - [Conditions of S3 writes were ignored](bug-ignored-write-conditions.md)
 - [One flipped bit in an index's MANIFEST made a storage server panic at every start](bug-index-manifest-crash-loop.md)
@@ -264,7 +267,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [Clock skew reversed the times of a key's versions](bug-skewed-leader-reverses-version-times.md)
 - [--skip-existing omitted a run that was published after the command had started](bug-skip-existing-omits-later-run.md)
 - [--skip-existing reported old runs after a restart](bug-skip-existing-reports-old-runs.md)
+- [Slow commits nearly stopped shard time](bug-slow-commits-stop-shard-time.md)
 - [On a slow link, a put that got 503 still replaced a later put](bug-slow-link-put-replaces-later-put.md)
+- [With slow syncs, leaders handed over and no election completed](bug-slow-syncs-leave-no-leader.md)
 - [If-Modified-Since got 304 for changed content](bug-stale-not-modified.md)
 - [SIGHUP to `cpstore start` killed every node of the machine](bug-start-sighup.md)
 - [A status page whose URL had a fragment never reloaded](bug-status-page-never-reloads.md)
@@ -284,6 +289,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A follower released fragments that its durable copy needed](bug-unfinished-snapshot-releases-hold.md)
 - [A server that only sent heartbeats counted as up](bug-unreachable-server-counts-as-up.md)
 - [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
+- [One unreadable sector failed gets, and stopped its server after every start](bug-unreadable-metadata-sector.md)
 - [Removals of other directories made `publish` fail](bug-unrelated-rm-fails-publish.md)
 - [Verify succeeded for a directory that had changed during the call](bug-verify-misses-late-changes.md)
 - [Verify missed a write through a mapping during the call](bug-verify-misses-mapped-change.md)
