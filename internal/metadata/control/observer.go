@@ -14,8 +14,9 @@ const maxObservationGap = 2 * planInterval
 // observer holds the leader's heartbeats in memory.
 type observer struct {
 	mutex sync.Mutex
-	// graceStart is when this leader was elected or resumed. Earlier silence is not counted.
+	// graceStart is when this leader was elected or resumed. Earlier silence counts only through inherited.
 	graceStart   time.Time
+	inherited    inheritedOutages
 	term         uint64
 	observedAt   time.Time
 	nodes        map[protocol.NodeID]*nodeRecord
@@ -94,6 +95,7 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 	now := time.Now()
 	if term != o.term || now.Sub(o.observedAt) > maxObservationGap {
 		o.graceStart = now
+		o.inherited = readOutages(view)
 		o.load = newLoadTracker(now)
 	}
 	o.term = term
@@ -103,6 +105,9 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 	o.updateClocksLocked(view, now)
 	observed := newObservation()
 	observed.clockSkewsMs = o.clocks.skewsMs
+	o.inherited = o.inherited.dropEnded(view)
+	observed.inherited = o.inherited
+	observed.checkpointAge = computeCheckpointAge(graceAge)
 	for _, node := range view.Nodes() {
 		state := nodeObservation{silence: graceAge}
 		record := o.nodes[node.Id]
@@ -114,6 +119,7 @@ func (o *observer) observe(view *clustermap.View, term uint64) *observation {
 			state.silence = min(age, graceAge)
 			if age < reportLifetime {
 				state.heartbeat = record.heartbeat
+				state.isReachable = (node.Role != protocol.Role_ROLE_STORAGE) || record.probes.hasAnswered
 			}
 		}
 		observed.nodes[node.Id] = state

@@ -26,6 +26,9 @@ type observation struct {
 	clusterTime time.Time
 	// diskOutages holds the time since each disk was last reported usable.
 	diskOutages map[protocol.DiskID]time.Duration
+	// See outages.go for these.
+	inherited     inheritedOutages
+	checkpointAge time.Duration
 	// diskReports and groupReports hold the reports of fresh heartbeats only.
 	diskReports  map[protocol.DiskID]*protocol.DiskReport
 	groupReports map[protocol.GroupID]*protocol.GroupReport
@@ -45,24 +48,27 @@ type nodeObservation struct {
 	silence time.Duration
 	// heartbeat is nil unless one arrived within reportLifetime.
 	heartbeat *protocol.HeartbeatRequest
+	// isReachable means that there is a heartbeat and, for a storage server, that its latest probe was answered.
+	isReachable bool
 }
 
 // plan makes the automatic changes that an observation calls for. It reads neither buckets nor keys.
 func (d *draft) plan(observed *observation) {
 	lostTimeout := max(d.Settings.RepairDelay(), downTimeout)
-	if d.isMostStorageSilent(observed) {
+	isSuspended := d.isMostStorageSilent(observed)
+	if isSuspended {
 		lostTimeout = math.MaxInt64
 	}
 	d.expireMaintenance(observed.clusterTime)
-	getLostTimeout := func(nodeID protocol.NodeID) time.Duration {
+	getLostTimeout := func(nodeID protocol.NodeID, inheritedOutage time.Duration) time.Duration {
 		if getRecord(d.Nodes, nodeID).IsInMaintenance() {
 			return math.MaxInt64
 		}
-		return lostTimeout
+		return max(lostTimeout-inheritedOutage, downTimeout)
 	}
 	var candidates []*protocol.Node
 	for _, node := range d.Nodes {
-		updateNodeLiveness(node, observed.nodes[node.Id], getLostTimeout(node.Id))
+		updateNodeLiveness(node, observed.nodes[node.Id], getLostTimeout(node.Id, observed.inherited.nodes[node.Id]))
 		heartbeat := observed.nodes[node.Id].heartbeat
 		if heartbeat != nil {
 			node.Revision = heartbeat.Revision
@@ -75,9 +81,10 @@ func (d *draft) plan(observed *observation) {
 	}
 	for _, disk := range d.Disks {
 		if disk.State != stateRemoved {
-			updateDisk(disk, observed, getLostTimeout(disk.NodeId))
+			updateDisk(disk, observed, getLostTimeout(disk.NodeId, observed.inherited.disks[disk.Id]))
 		}
 	}
+	d.recordOutages(observed, !isSuspended)
 	d.markSlowNodes(observed.slowNodeIDs, len(candidates))
 	candidates = slices.DeleteFunc(candidates, func(node *protocol.Node) bool {
 		return observed.nodes[node.Id].heartbeat.MetadataSpace.IsFull()

@@ -83,9 +83,9 @@ func TestElectedOrResumedLeaderGrantsGracePeriod(t *testing.T) {
 		f.term++
 		f.run(time.Second, nil)
 		f.requireState(true, stateActive)
-		f.run(58*time.Second, nil)
+		f.run(27*time.Second, nil) // The previous term has recorded 32 s.
 		f.requireState(true, stateActive)
-		f.run(2*time.Second, nil)
+		f.run(time.Second, nil)
 		f.requireState(true, stateLost)
 	})
 }

@@ -60,6 +60,8 @@ type probeState struct {
 	// failureStartTime is the start of the first of the consecutive failed probes, or zero.
 	failureStartTime time.Time
 	isUnreachable    bool
+	// hasAnswered is the result of the latest probe.
+	hasAnswered bool
 }
 
 func (o *observer) hasRecentHeartbeat(nodeID protocol.NodeID) bool {
@@ -77,9 +79,10 @@ func (o *observer) recordProbe(
 	defer o.mutex.Unlock()
 	state := &o.nodes[nodeID].probes
 	if hasAnswered {
-		*state = probeState{seriesStartTime: state.seriesStartTime}
+		*state = probeState{seriesStartTime: state.seriesStartTime, hasAnswered: true}
 		return false
 	}
+	state.hasAnswered = false
 	// The server, or this process, may have been paused or cut off during the probe.
 	isInterrupted := startTime.Before(state.seriesStartTime) || (time.Since(o.nodes[nodeID].heardAt) >= downTimeout)
 	if state.isUnreachable || isInterrupted {
