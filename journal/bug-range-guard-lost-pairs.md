@@ -16,7 +16,7 @@ without a session was always served.
 **Safety.** A reader that has seen the reply to an open of version V is held by a majority at V or higher. Any later leader's
 majority contains one such replica. The shortcut is safe because no session is above the current version. Only an open raises a session
 to other content, so a continuation in other content is refused. If that replica has evicted the session, it reports the time.
-The key then existed at that time, and a later overwrite has set `first_version_unix_ms`, so the last rule refuses. The row is read and
+The key then existed at that time, and a later overwrite has set `content_changed_unix_ms`, so the last rule refuses. The row is read and
 confirmed as before, and the exchange only delays or refuses the reply, so linearizability is unaffected. The new fields of
 a row depend only on the log, from revision 3.
 
@@ -38,8 +38,15 @@ the overwrite.
 
 ## Gaps that a second reader found
 
-A model read the argument against the code. These are not reproduced, and not fixed. Each needs a lost session.
+A model read the argument against the code. Each gap needs a lost session.
 
 1. A rewrite with equal content resets `FirstVersionUnixMs` (`shard/succession.go`), so a third, different version is served.
 2. So does `promoteRetained`, after the newest version is deleted by its ID.
 3. A reported eviction counts only if the leader has no session (`read_session_lookup.go`), not if it has a listing's session of version 0.
+
+**Fix.** `first_version_unix_ms` served both as the key's age and as the mark of an overwrite. Now it never rises while
+the key exists, and `content_changed_unix_ms` is the mark. That costs 8 bytes in the row of an overwritten key. A session
+of version 0 is treated like none, for evictions and overwrites after its listing. Where the table evicts, that also
+refuses the first range of a reader that listed before an overwrite. Both changes only add refusals.
+
+**Tests.** `TestLostSessionIsRefusedAfterSeveralChanges`, `TestStaleListingSessionDoesNotHideEviction`.

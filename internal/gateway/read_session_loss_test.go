@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,16 @@ import (
 
 func (f *fixture) overwriteSmallKey(fill byte) {
 	f.withUserAgent("writer").put("/runs/key", append(make([]byte, 999), fill))
+}
+
+func (f *fixture) restartMetadataServers() {
+	for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+		node.Kill()
+	}
+	for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+		require.NoError(f, node.Start())
+	}
+	f.cluster.WaitUntilReady()
 }
 
 func TestReadSessionSurvivesCrashRightAfterOpen(t *testing.T) {
@@ -58,15 +69,7 @@ func TestRangeIsRefusedIfSessionMayBeLost(t *testing.T) {
 				f.withUserAgent(fmt.Sprint(index)).send("HEAD /runs/key", nil)
 			}
 		},
-		"restart of all servers": func(f *fixture) {
-			for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
-				node.Kill()
-			}
-			for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
-				require.NoError(f, node.Start())
-			}
-			f.cluster.WaitUntilReady()
-		},
+		"restart of all servers": (*fixture).restartMetadataServers,
 	}
 	for name, injectFault := range faults {
 		t.Run(name, func(t *testing.T) {
@@ -95,5 +98,56 @@ func TestRollingRestartRefusesNoUnknownReader(t *testing.T) {
 			f.cluster.WaitUntilReady()
 		}
 		f.requireContinuation(f.overwriteKey())
+	})
+}
+
+func TestLostSessionIsRefusedAfterSeveralChanges(t *testing.T) {
+	changes := map[string]func(*fixture){
+		"rewrite with equal content": func(f *fixture) {
+			f.overwriteSmallKey(1)
+			f.overwriteSmallKey(2)
+		},
+		"promotion": func(f *fixture) {
+			f.overwriteSmallKey(2)
+			writer := f.withUserAgent("writer")
+			versionID := writer.send("PUT /runs/key", nil).requireOK().header.Get("x-amz-version-id")
+			time.Sleep(time.Second)
+			writer.deletePath("/runs/key?versionId=" + versionID)
+		},
+	}
+	for name, changeKey := range changes {
+		t.Run(name, func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				f.setVersioning("Enabled").requireOK()
+				f.overwriteSmallKey(1)
+				f.send("HEAD /runs/key", nil).requireOK()
+				f.restartMetadataServers()
+				time.Sleep(2 * time.Second)
+				changeKey(f)
+				f.requireRefusal(laterRange)
+			})
+		})
+	}
+}
+
+func TestStaleListingSessionDoesNotHideEviction(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		content := f.overwriteKey()
+		f.sendListing()
+		time.Sleep(time.Second)
+		leader := f.getLeader("key")
+		nodes := f.cluster.ListNodes(config.RoleMetadata)
+		follower := nodes[(slices.Index(nodes, leader)+1)%len(nodes)]
+		f.cluster.Network.Block(leader.Config.Name, follower.Config.Name)
+		f.requireContinuation(content)
+		// Continued sessions evict each other, and leave the follower's session of the listing.
+		for index := range 10_000 {
+			reader := f.withUserAgent(fmt.Sprint(index))
+			reader.send("HEAD /runs/key", nil)
+			reader.send("GET /runs/key", nil, laterRange)
+		}
+		leader.PowerOff()
+		f.overwriteSmallKey(2)
+		f.requireRefusal(laterRange)
 	})
 }

@@ -127,8 +127,8 @@ func (l sessionLookup) updateSession(evictedUnixMs int64) (readsession.Session, 
 			return readsession.Session{}, errForwardedReopen
 		}
 	}
-	if !l.rule.MayChangeContent && (stored.ID == 0) {
-		err := l.restoreSession(evictedUnixMs)
+	if !l.rule.MayChangeContent && (stored.Version == 0) {
+		err := l.restoreSession(stored, evictedUnixMs)
 		if err != nil {
 			return readsession.Session{}, err
 		}
@@ -142,13 +142,13 @@ func (l sessionLookup) updateSession(evictedUnixMs int64) (readsession.Session, 
 	return stored, nil
 }
 
-// restoreSession handles a continuation without a session. If the session may have been lost,
-// it fails for a recently overwritten key, and otherwise starts the session again.
-func (l sessionLookup) restoreSession(evictedUnixMs int64) error {
+// restoreSession handles a continuation whose stored session is absent or has no version. If a session with a
+// version may have been lost, it fails for a recently overwritten key, and otherwise starts the session again.
+func (l sessionLookup) restoreSession(stored readsession.Session, evictedUnixMs int64) error {
 	s := l.server
 	table := s.readSessions.getTable()
 	fallback := table.FindSession(l.fallbackID)
-	if fallback.ID != 0 {
+	if (stored.ID == 0) && (fallback.ID != 0) {
 		fallback.ID = l.session.ID
 		fallback.IsReplicated = false
 		table.Update(fallback, openRule)
@@ -157,10 +157,15 @@ func (l sessionLookup) restoreSession(evictedUnixMs int64) error {
 	object := l.response.Object
 	lostUnixMs := max(evictedUnixMs, s.getEvictionUnixMs(l.session.ID), s.getHistoryStartUnixMs())
 	oldestUnixMs := s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli()
+	if stored.ID != 0 {
+		// The reader has opened no version before its listing.
+		remainingSeconds := int64(stored.ExpirySeconds) - int64(table.GetSeconds())
+		oldestUnixMs += (remainingSeconds - 1) * 1000
+	}
 	if (lostUnixMs < oldestUnixMs) || (lostUnixMs < cmp.Or(object.FirstVersionUnixMs, object.ModifiedUnixMs)) {
 		return nil
 	}
-	if (object.FirstVersionUnixMs != 0) && (max(object.ModifiedUnixMs, object.OtherContentUnixMs) > oldestUnixMs) {
+	if object.ContentChangedUnixMs > oldestUnixMs {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the key was overwritten within the last hour, and an eviction or a restart of the metadata servers "+
 				"may have lost which version this reader opened; %s", restartAdvice)

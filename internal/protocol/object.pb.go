@@ -255,12 +255,14 @@ type Object struct {
 	RenewalIndex uint64 `protobuf:"varint,150,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
 	// Only in Outcome.required_content and, from Revision3, in the tombstone of a write-once key.
 	PartSizes []uint64 `protobuf:"varint,100,rep,packed,name=part_sizes,json=partSizes,proto3" json:"part_sizes,omitempty"`
-	// From Revision3, if the key has had other content since it was last absent: the time of its first version.
+	// From Revision3, if the key has had another version since it was last absent: the time of the earliest one.
 	FirstVersionUnixMs int64 `protobuf:"varint,210,opt,name=first_version_unix_ms,json=firstVersionUnixMs,proto3" json:"first_version_unix_ms,omitempty"`
 	// From Revision3, an upper bound of the modification times that readers may hold for other contents of the key.
 	OtherContentUnixMs int64 `protobuf:"varint,211,opt,name=other_content_unix_ms,json=otherContentUnixMs,proto3" json:"other_content_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// From Revision3, when the key last changed from one content to another, or 0.
+	ContentChangedUnixMs int64 `protobuf:"varint,212,opt,name=content_changed_unix_ms,json=contentChangedUnixMs,proto3" json:"content_changed_unix_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -408,6 +410,13 @@ func (x *Object) GetFirstVersionUnixMs() int64 {
 func (x *Object) GetOtherContentUnixMs() int64 {
 	if x != nil {
 		return x.OtherContentUnixMs
+	}
+	return 0
+}
+
+func (x *Object) GetContentChangedUnixMs() int64 {
+	if x != nil {
+		return x.ContentChangedUnixMs
 	}
 	return 0
 }
@@ -1093,7 +1102,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xad\x04\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xe5\x04\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1117,7 +1126,8 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"part_sizes\x18d \x03(\x04R\tpartSizes\x122\n" +
 	"\x15first_version_unix_ms\x18\xd2\x01 \x01(\x03R\x12firstVersionUnixMs\x122\n" +
-	"\x15other_content_unix_ms\x18\xd3\x01 \x01(\x03R\x12otherContentUnixMs\"\xae\x02\n" +
+	"\x15other_content_unix_ms\x18\xd3\x01 \x01(\x03R\x12otherContentUnixMs\x126\n" +
+	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +

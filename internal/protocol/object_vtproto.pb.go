@@ -100,6 +100,7 @@ func (m *Object) CloneVT() *Object {
 	r.RenewalIndex = m.RenewalIndex
 	r.FirstVersionUnixMs = m.FirstVersionUnixMs
 	r.OtherContentUnixMs = m.OtherContentUnixMs
+	r.ContentChangedUnixMs = m.ContentChangedUnixMs
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -510,6 +511,9 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.OtherContentUnixMs != that.OtherContentUnixMs {
+		return false
+	}
+	if this.ContentChangedUnixMs != that.ContentChangedUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -982,6 +986,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ContentChangedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentChangedUnixMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.OtherContentUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherContentUnixMs))
@@ -1852,6 +1863,9 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.OtherContentUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OtherContentUnixMs))
+	}
+	if m.ContentChangedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContentChangedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2974,6 +2988,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OtherContentUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentChangedUnixMs", wireType)
+			}
+			m.ContentChangedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContentChangedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -22,20 +22,27 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 		return
 	}
 	nowUnixMs := t.getEventUnixMs()
-	next.FirstVersionUnixMs = previous.GetFirstVersionUnixMs()
+	firstUnixMs := getFirstVersionUnixMs(previous)
+	next.ContentChangedUnixMs = previous.GetContentChangedUnixMs()
 	switch {
 	case next.ModifiedUnixMs < nowUnixMs:
 		// A retained version has become current with its original time.
-		next.FirstVersionUnixMs = next.ModifiedUnixMs
+		firstUnixMs = min(cmp.Or(firstUnixMs, nowUnixMs), getFirstVersionUnixMs(next))
+		next.ContentChangedUnixMs = nowUnixMs
 		otherUnixMs = max(nowUnixMs, t.state.MaxRemovedUnixMs)
 	case previous == nil:
 		otherUnixMs = t.state.MaxRemovedUnixMs
 	case !bytes.Equal(previous.Checksum, next.Checksum):
-		next.FirstVersionUnixMs = cmp.Or(previous.FirstVersionUnixMs, previous.ModifiedUnixMs)
+		next.ContentChangedUnixMs = nowUnixMs
 	}
+	next.FirstVersionUnixMs = firstUnixMs
 	next.OtherContentUnixMs = 0
 	// HTTP dates have whole seconds.
 	if otherUnixMs/1000 >= next.ModifiedUnixMs/1000 {
 		next.OtherContentUnixMs = otherUnixMs
 	}
+}
+
+func getFirstVersionUnixMs(object *protocol.Object) int64 {
+	return cmp.Or(object.GetFirstVersionUnixMs(), object.GetModifiedUnixMs())
 }
