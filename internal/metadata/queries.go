@@ -13,11 +13,16 @@ import (
 )
 
 // authorizeBucket checks a key's grant on a bucket that the map lists. The shard refuses a deleted bucket itself,
-// since a retried write must still reach its recorded outcome.
+// since a retried write must still reach its recorded outcome. Every client request for a shard passes here,
+// so it also checks the generation lease.
 func (s *Server) authorizeBucket(
 	view *clustermap.View, keyID string, bucketID protocol.BucketID,
 	permission clustermap.Permission, target clustermap.Target,
 ) (clustermap.Scope, error) {
+	err := s.checkGenerationLease()
+	if err != nil {
+		return clustermap.Scope{}, err
+	}
 	scope, err := s.options.Router.Authorize(keyID, bucketID, permission, target)
 	if (err == nil) && (view.Bucket(bucketID) == nil) {
 		return clustermap.Scope{}, protocol.Errorf(protocol.Code_STALE_MAP,
@@ -69,7 +74,12 @@ func (s *Server) handleGetOutcome(
 	ctx context.Context, call *rpc.Call, request *protocol.GetOutcomeRequest,
 ) (rpc.Message, error) {
 	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
-		return machine.GetOutcome(s.host.DB(), request)
+		outcome, err := machine.GetOutcome(s.host.DB(), request)
+		shardID := s.computeShardID(request.BucketId, request.Key)
+		if (err == nil) && s.needsTermStarts(shardID, outcome) {
+			err = s.saveTermStarts(shardID)
+		}
+		return outcome, err
 	})
 }
 

@@ -110,6 +110,8 @@ type Server struct {
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
 	deletionGuard   *deletionGuard
+	generationLease generationLease
+	abortTerms      abortTerms
 	deletingDiskIDs sync.Map
 	tombstones      shard.TombstoneRanges
 	delays          delayHistory
@@ -205,7 +207,8 @@ func (s *Server) run() error {
 	controlService := control.Start(control.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
 		ReadRecentTime: s.options.Clock.ReadRecentTime, RefreshExpiredClock: s.options.Agent.RefreshExpiredClock,
-		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
+		CheckGenerationLease: s.checkGenerationLease,
+		WallClock:            s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer controlService.Close()
 	s.repair = repair.Start(repair.Options{
@@ -221,6 +224,7 @@ func (s *Server) run() error {
 	s.workers.Go(s.runListingCompactions)
 	s.workers.Go(s.runSessionReplication)
 	s.startLookupForwarding()
+	s.startLeaseRenewals(nodeID)
 	s.registerHandlers()
 	s.registerBackupHandlers(nodeID)
 	s.workers.Go(func() { s.announcer.runAnnouncements(s.ctx, s.options.Server) })

@@ -1151,8 +1151,10 @@ type Recovery struct {
 	SurveyedIndex uint64 `protobuf:"varint,7,opt,name=surveyed_index,json=surveyedIndex,proto3" json:"surveyed_index,omitempty"`
 	// Shards only: a manifest of any shard may lack its files, so none is served until recover has cleared this.
 	HasUncheckedRuns bool `protobuf:"varint,8,opt,name=has_unchecked_runs,json=hasUncheckedRuns,proto3" json:"has_unchecked_runs,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Shards only: a replica that is fenced skips the entries that these exclude. The confirmation clears the field.
+	TermStarts    []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -1234,6 +1236,83 @@ func (x *Recovery) GetHasUncheckedRuns() bool {
 	return false
 }
 
+func (x *Recovery) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+// TermStart is the earliest known committed entry of a Raft term.
+type TermStart struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Term    uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index   uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The term of the committed entry at index - 1, or 0 if it is unknown.
+	PreviousTerm  uint64 `protobuf:"varint,4,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_cluster_map_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TermStart) GetGroupId() GroupID {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TermStart) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
+}
+
 type Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft ID: the node ID in the upper 32 bits. Never reused within a group: the lower
@@ -1249,7 +1328,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_cluster_map_proto_msgTypes[7]
+	mi := &file_cluster_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1340,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[7]
+	mi := &file_cluster_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1353,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{7}
+	return file_cluster_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -1336,7 +1415,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1427,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1440,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{8}
+	return file_cluster_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Bucket) GetEpoch() uint64 {
@@ -1502,7 +1581,7 @@ type BucketChange struct {
 
 func (x *BucketChange) Reset() {
 	*x = BucketChange{}
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1593,7 @@ func (x *BucketChange) String() string {
 func (*BucketChange) ProtoMessage() {}
 
 func (x *BucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1606,7 @@ func (x *BucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
 func (*BucketChange) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+	return file_cluster_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BucketChange) GetId() uint64 {
@@ -1553,7 +1632,7 @@ type LifecycleConfiguration struct {
 
 func (x *LifecycleConfiguration) Reset() {
 	*x = LifecycleConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1644,7 @@ func (x *LifecycleConfiguration) String() string {
 func (*LifecycleConfiguration) ProtoMessage() {}
 
 func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1657,7 @@ func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleConfiguration.ProtoReflect.Descriptor instead.
 func (*LifecycleConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{10}
+	return file_cluster_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LifecycleConfiguration) GetRules() []*LifecycleRule {
@@ -1604,7 +1683,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1695,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1708,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{11}
+	return file_cluster_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -1690,7 +1769,7 @@ type CorsConfiguration struct {
 
 func (x *CorsConfiguration) Reset() {
 	*x = CorsConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1702,7 +1781,7 @@ func (x *CorsConfiguration) String() string {
 func (*CorsConfiguration) ProtoMessage() {}
 
 func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1715,7 +1794,7 @@ func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsConfiguration.ProtoReflect.Descriptor instead.
 func (*CorsConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+	return file_cluster_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CorsConfiguration) GetRules() []*CorsRule {
@@ -1740,7 +1819,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +1831,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +1844,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{13}
+	return file_cluster_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CorsRule) GetId() string {
@@ -1826,7 +1905,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1917,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1930,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{14}
+	return file_cluster_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccessKey) GetEpoch() uint64 {
@@ -1925,7 +2004,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2016,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2029,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{15}
+	return file_cluster_map_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grant) GetBucket() string {
@@ -1996,7 +2075,7 @@ type PrefixGrant struct {
 
 func (x *PrefixGrant) Reset() {
 	*x = PrefixGrant{}
-	mi := &file_cluster_map_proto_msgTypes[16]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2087,7 @@ func (x *PrefixGrant) String() string {
 func (*PrefixGrant) ProtoMessage() {}
 
 func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[16]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2100,7 @@ func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixGrant.ProtoReflect.Descriptor instead.
 func (*PrefixGrant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{16}
+	return file_cluster_map_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PrefixGrant) GetPrefix() string {
@@ -2064,7 +2143,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[17]
+	mi := &file_cluster_map_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2155,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[17]
+	mi := &file_cluster_map_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2168,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{17}
+	return file_cluster_map_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -2115,7 +2194,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[18]
+	mi := &file_cluster_map_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2127,7 +2206,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[18]
+	mi := &file_cluster_map_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2140,7 +2219,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{18}
+	return file_cluster_map_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -2266,7 +2345,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
-	" \x03(\rR\x11shardRequestRates\"\x87\x02\n" +
+	" \x03(\rR\x11shardRequestRates\"\xbc\x02\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2275,7 +2354,14 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x10replica_sequence\x18\x05 \x01(\rR\x0freplicaSequence\x12\x1b\n" +
 	"\timport_id\x18\x06 \x01(\x06R\bimportId\x12%\n" +
 	"\x0esurveyed_index\x18\a \x01(\x04R\rsurveyedIndex\x12,\n" +
-	"\x12has_unchecked_runs\x18\b \x01(\bR\x10hasUncheckedRunsJ\x04\b\x02\x10\x03\"S\n" +
+	"\x12has_unchecked_runs\x18\b \x01(\bR\x10hasUncheckedRuns\x123\n" +
+	"\vterm_starts\x18\x14 \x03(\v2\x12.cpstore.TermStartR\n" +
+	"termStartsJ\x04\b\x02\x10\x03\"u\n" +
+	"\tTermStart\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12#\n" +
+	"\rprevious_term\x18\x04 \x01(\x04R\fpreviousTerm\"S\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
@@ -2385,7 +2471,7 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),                      // 0: cpstore.Role
 	(State)(0),                     // 1: cpstore.State
@@ -2397,49 +2483,51 @@ var file_cluster_map_proto_goTypes = []any{
 	(*Disk)(nil),                   // 7: cpstore.Disk
 	(*Group)(nil),                  // 8: cpstore.Group
 	(*Recovery)(nil),               // 9: cpstore.Recovery
-	(*Replica)(nil),                // 10: cpstore.Replica
-	(*Bucket)(nil),                 // 11: cpstore.Bucket
-	(*BucketChange)(nil),           // 12: cpstore.BucketChange
-	(*LifecycleConfiguration)(nil), // 13: cpstore.LifecycleConfiguration
-	(*LifecycleRule)(nil),          // 14: cpstore.LifecycleRule
-	(*CorsConfiguration)(nil),      // 15: cpstore.CorsConfiguration
-	(*CorsRule)(nil),               // 16: cpstore.CorsRule
-	(*AccessKey)(nil),              // 17: cpstore.AccessKey
-	(*Grant)(nil),                  // 18: cpstore.Grant
-	(*PrefixGrant)(nil),            // 19: cpstore.PrefixGrant
-	(*WatchMapRequest)(nil),        // 20: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),          // 21: cpstore.GetMapRequest
-	(*Caller)(nil),                 // 22: cpstore.Caller
-	(*RetentionPolicy)(nil),        // 23: cpstore.RetentionPolicy
+	(*TermStart)(nil),              // 10: cpstore.TermStart
+	(*Replica)(nil),                // 11: cpstore.Replica
+	(*Bucket)(nil),                 // 12: cpstore.Bucket
+	(*BucketChange)(nil),           // 13: cpstore.BucketChange
+	(*LifecycleConfiguration)(nil), // 14: cpstore.LifecycleConfiguration
+	(*LifecycleRule)(nil),          // 15: cpstore.LifecycleRule
+	(*CorsConfiguration)(nil),      // 16: cpstore.CorsConfiguration
+	(*CorsRule)(nil),               // 17: cpstore.CorsRule
+	(*AccessKey)(nil),              // 18: cpstore.AccessKey
+	(*Grant)(nil),                  // 19: cpstore.Grant
+	(*PrefixGrant)(nil),            // 20: cpstore.PrefixGrant
+	(*WatchMapRequest)(nil),        // 21: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),          // 22: cpstore.GetMapRequest
+	(*Caller)(nil),                 // 23: cpstore.Caller
+	(*RetentionPolicy)(nil),        // 24: cpstore.RetentionPolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
 	6,  // 1: cpstore.ClusterMap.nodes:type_name -> cpstore.Node
 	7,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
 	8,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
-	11, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	17, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	12, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
+	18, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	4,  // 6: cpstore.ClusterMap.audited_changes:type_name -> cpstore.AuditedChange
-	22, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
+	23, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
 	0,  // 8: cpstore.Node.role:type_name -> cpstore.Role
 	1,  // 9: cpstore.Node.state:type_name -> cpstore.State
 	1,  // 10: cpstore.Disk.state:type_name -> cpstore.State
 	2,  // 11: cpstore.Disk.class:type_name -> cpstore.DiskClass
-	10, // 12: cpstore.Group.replicas:type_name -> cpstore.Replica
+	11, // 12: cpstore.Group.replicas:type_name -> cpstore.Replica
 	9,  // 13: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	15, // 14: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	23, // 15: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	13, // 16: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	12, // 17: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
-	14, // 18: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
-	16, // 19: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	18, // 20: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	19, // 21: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	10, // 14: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
+	16, // 15: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	24, // 16: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	14, // 17: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	13, // 18: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
+	15, // 19: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
+	17, // 20: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	19, // 21: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	20, // 22: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2455,7 +2543,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

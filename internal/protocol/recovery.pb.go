@@ -293,6 +293,59 @@ func (x *BallotResponse) GetAcceptedMap() *ClusterMap {
 	return nil
 }
 
+// TermStarts describes the logs of the leaders that have reported a write as not committed.
+type TermStarts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Starts        []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
+	GenesisId     uint64                 `protobuf:"fixed64,2,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStarts) Reset() {
+	*x = TermStarts{}
+	mi := &file_recovery_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStarts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStarts) ProtoMessage() {}
+
+func (x *TermStarts) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStarts.ProtoReflect.Descriptor instead.
+func (*TermStarts) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TermStarts) GetStarts() []*TermStart {
+	if x != nil {
+		return x.Starts
+	}
+	return nil
+}
+
+func (x *TermStarts) GetGenesisId() uint64 {
+	if x != nil {
+		return x.GenesisId
+	}
+	return 0
+}
+
 // InstallMapRequest makes a node cache a map durably, unless it has a later one.
 type InstallMapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -305,7 +358,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -317,7 +370,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -330,7 +383,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *InstallMapRequest) GetMap() *ClusterMap {
@@ -368,7 +421,7 @@ type GetReplicasResponse struct {
 
 func (x *GetReplicasResponse) Reset() {
 	*x = GetReplicasResponse{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +433,7 @@ func (x *GetReplicasResponse) String() string {
 func (*GetReplicasResponse) ProtoMessage() {}
 
 func (x *GetReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +446,7 @@ func (x *GetReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicasResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetReplicasResponse) GetNode() *Node {
@@ -459,7 +512,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +524,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +537,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicaReport) GetGroupId() GroupID {
@@ -566,7 +619,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +631,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +644,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoverGroupsRequest) GetKnownEpoch() uint64 {
@@ -630,14 +683,16 @@ type GroupAssignment struct {
 	// The highest log index of the copies that the coordinator has compared.
 	LastIndex uint64 `protobuf:"varint,3,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// As Recovery.import_id.
-	ImportId      uint64 `protobuf:"fixed64,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	ImportId uint64 `protobuf:"fixed64,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	// As in Recovery.
+	TermStarts    []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupAssignment) Reset() {
 	*x = GroupAssignment{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +704,7 @@ func (x *GroupAssignment) String() string {
 func (*GroupAssignment) ProtoMessage() {}
 
 func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +717,7 @@ func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignment.ProtoReflect.Descriptor instead.
 func (*GroupAssignment) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GroupAssignment) GetGroupId() GroupID {
@@ -693,6 +748,13 @@ func (x *GroupAssignment) GetImportId() uint64 {
 	return 0
 }
 
+func (x *GroupAssignment) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
 // ReplicaRequest names the first replica of a generation.
 type ReplicaRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -706,7 +768,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +780,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +793,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaRequest) GetGroupId() GroupID {
@@ -764,7 +826,7 @@ type ListNonemptyBucketsRequest struct {
 
 func (x *ListNonemptyBucketsRequest) Reset() {
 	*x = ListNonemptyBucketsRequest{}
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +838,7 @@ func (x *ListNonemptyBucketsRequest) String() string {
 func (*ListNonemptyBucketsRequest) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +851,7 @@ func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{10}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListNonemptyBucketsRequest) GetShardId() ShardID {
@@ -808,7 +870,7 @@ type ListNonemptyBucketsResponse struct {
 
 func (x *ListNonemptyBucketsResponse) Reset() {
 	*x = ListNonemptyBucketsResponse{}
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +882,7 @@ func (x *ListNonemptyBucketsResponse) String() string {
 func (*ListNonemptyBucketsResponse) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +895,7 @@ func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{11}
+	return file_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListNonemptyBucketsResponse) GetBucketIds() []BucketID {
@@ -868,7 +930,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12-\n" +
 	"\x12conflicting_ballot\x18\x02 \x01(\x04R\x11conflictingBallot\x12'\n" +
 	"\x0faccepted_ballot\x18\x03 \x01(\x04R\x0eacceptedBallot\x126\n" +
-	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\"e\n" +
+	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\"W\n" +
+	"\n" +
+	"TermStarts\x12*\n" +
+	"\x06starts\x18\x01 \x03(\v2\x12.cpstore.TermStartR\x06starts\x12\x1d\n" +
+	"\n" +
+	"genesis_id\x18\x02 \x01(\x06R\tgenesisId\"e\n" +
 	"\x11InstallMapRequest\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
 	"\x10replaces_genesis\x18\x02 \x01(\bR\x0freplacesGenesis\"\xb5\x02\n" +
@@ -898,13 +965,15 @@ const file_recovery_proto_rawDesc = "" +
 	"knownEpoch\x12:\n" +
 	"\vassignments\x18\x02 \x03(\v2\x18.cpstore.GroupAssignmentR\vassignments\x12.\n" +
 	"\x13unlisted_bucket_ids\x18\x03 \x03(\rR\x11unlistedBucketIds\x12$\n" +
-	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\x83\x01\n" +
+	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\xb8\x01\n" +
 	"\x0fGroupAssignment\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
-	"\timport_id\x18\x04 \x01(\x06R\bimportId\"r\n" +
+	"\timport_id\x18\x04 \x01(\x06R\bimportId\x123\n" +
+	"\vterm_starts\x18\x14 \x03(\v2\x12.cpstore.TermStartR\n" +
+	"termStarts\"r\n" +
 	"\x0eReplicaRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -928,39 +997,43 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_recovery_proto_goTypes = []any{
 	(*GetCachedMapResponse)(nil),        // 0: cpstore.GetCachedMapResponse
 	(*BallotState)(nil),                 // 1: cpstore.BallotState
 	(*BallotRequest)(nil),               // 2: cpstore.BallotRequest
 	(*BallotResponse)(nil),              // 3: cpstore.BallotResponse
-	(*InstallMapRequest)(nil),           // 4: cpstore.InstallMapRequest
-	(*GetReplicasResponse)(nil),         // 5: cpstore.GetReplicasResponse
-	(*ReplicaReport)(nil),               // 6: cpstore.ReplicaReport
-	(*RecoverGroupsRequest)(nil),        // 7: cpstore.RecoverGroupsRequest
-	(*GroupAssignment)(nil),             // 8: cpstore.GroupAssignment
-	(*ReplicaRequest)(nil),              // 9: cpstore.ReplicaRequest
-	(*ListNonemptyBucketsRequest)(nil),  // 10: cpstore.ListNonemptyBucketsRequest
-	(*ListNonemptyBucketsResponse)(nil), // 11: cpstore.ListNonemptyBucketsResponse
-	(*ClusterMap)(nil),                  // 12: cpstore.ClusterMap
-	(*Node)(nil),                        // 13: cpstore.Node
+	(*TermStarts)(nil),                  // 4: cpstore.TermStarts
+	(*InstallMapRequest)(nil),           // 5: cpstore.InstallMapRequest
+	(*GetReplicasResponse)(nil),         // 6: cpstore.GetReplicasResponse
+	(*ReplicaReport)(nil),               // 7: cpstore.ReplicaReport
+	(*RecoverGroupsRequest)(nil),        // 8: cpstore.RecoverGroupsRequest
+	(*GroupAssignment)(nil),             // 9: cpstore.GroupAssignment
+	(*ReplicaRequest)(nil),              // 10: cpstore.ReplicaRequest
+	(*ListNonemptyBucketsRequest)(nil),  // 11: cpstore.ListNonemptyBucketsRequest
+	(*ListNonemptyBucketsResponse)(nil), // 12: cpstore.ListNonemptyBucketsResponse
+	(*ClusterMap)(nil),                  // 13: cpstore.ClusterMap
+	(*TermStart)(nil),                   // 14: cpstore.TermStart
+	(*Node)(nil),                        // 15: cpstore.Node
 }
 var file_recovery_proto_depIdxs = []int32{
-	12, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
-	12, // 1: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
-	12, // 2: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
-	12, // 3: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
-	12, // 4: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
-	13, // 5: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
-	6,  // 6: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
-	12, // 7: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
-	6,  // 8: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
-	8,  // 9: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
+	13, // 1: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
+	13, // 2: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
+	13, // 3: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
+	14, // 4: cpstore.TermStarts.starts:type_name -> cpstore.TermStart
+	13, // 5: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
+	15, // 6: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
+	7,  // 7: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
+	13, // 8: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
+	7,  // 9: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
+	9,  // 10: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
+	14, // 11: cpstore.GroupAssignment.term_starts:type_name -> cpstore.TermStart
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -975,7 +1048,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -74,8 +74,9 @@ const (
 	Method_ACCEPT_BALLOT  Method = 118
 	Method_DECIDE_BALLOT  Method = 119
 	// Takes GetWitnessRequest. Answers as GET_WITNESS does, once a map with at least known_epoch is durable.
-	Method_SAVE_MAP      Method = 210
-	Method_GET_HEARTBEAT Method = 51 // Takes Empty; returns HeartbeatRequest.
+	Method_SAVE_MAP          Method = 210
+	Method_MERGE_TERM_STARTS Method = 211 // Saves the request's TermStarts or, if it has none, returns the saved ones.
+	Method_GET_HEARTBEAT     Method = 51  // Takes Empty; returns HeartbeatRequest.
 	// The control group's leader.
 	Method_GET_MAP          Method = 60 // Linearizable; returns ClusterMap.
 	Method_REGISTER_NODE    Method = 61
@@ -143,6 +144,7 @@ var (
 		118: "ACCEPT_BALLOT",
 		119: "DECIDE_BALLOT",
 		210: "SAVE_MAP",
+		211: "MERGE_TERM_STARTS",
 		51:  "GET_HEARTBEAT",
 		60:  "GET_MAP",
 		61:  "REGISTER_NODE",
@@ -207,6 +209,7 @@ var (
 		"ACCEPT_BALLOT":         118,
 		"DECIDE_BALLOT":         119,
 		"SAVE_MAP":              210,
+		"MERGE_TERM_STARTS":     211,
 		"GET_HEARTBEAT":         51,
 		"GET_MAP":               60,
 		"REGISTER_NODE":         61,
@@ -873,7 +876,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xa9\t\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xc1\t\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -919,7 +922,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0ePREPARE_BALLOT\x10u\x12\x11\n" +
 	"\rACCEPT_BALLOT\x10v\x12\x11\n" +
 	"\rDECIDE_BALLOT\x10w\x12\r\n" +
-	"\bSAVE_MAP\x10\xd2\x01\x12\x11\n" +
+	"\bSAVE_MAP\x10\xd2\x01\x12\x16\n" +
+	"\x11MERGE_TERM_STARTS\x10\xd3\x01\x12\x11\n" +
 	"\rGET_HEARTBEAT\x103\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +
 	"\rREGISTER_NODE\x10=\x12\r\n" +

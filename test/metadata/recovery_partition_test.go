@@ -2,10 +2,12 @@ package metadata_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -28,11 +30,8 @@ func TestIsolatedGenerationDeletesNothingOnItsOwnStorageServers(t *testing.T) {
 			slices.Concat(metadataNames[:2], storageNames[:3], []string{"stale"}),
 			slices.Concat(metadataNames[2:], storageNames[3:], []string{operatorHost, "client"}),
 		)
+		f.deleteContentsConcurrently(staleStore)
 		require.NoError(t, f.recoverGroups(nil))
-		for key := range f.contents {
-			_, err := staleStore.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
-			require.NoError(t, err)
-		}
 		time.Sleep(time.Minute)
 		// The audit of a restarted storage server asks for verdicts.
 		for _, name := range storageNames[:3] {
@@ -45,4 +44,66 @@ func TestIsolatedGenerationDeletesNothingOnItsOwnStorageServers(t *testing.T) {
 		f.waitForHealthyStatus()
 		f.requireContents()
 	})
+}
+
+// A client that reaches only the replaced majority has the same answers as one that finds it first after the partition.
+func TestReplacedGenerationAnswersNoClient(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 1)
+		metadataNames := listHostNames(f.listMetadataNodes()...)
+		storageNames := listHostNames(f.ListNodes(config.RoleStorage)...)
+		time.Sleep(time.Second)
+		f.separateHosts(
+			slices.Concat(metadataNames[:2], []string{"stale"}),
+			slices.Concat(metadataNames[2:], storageNames, []string{operatorHost, "client"}),
+		)
+		require.NoError(t, f.recoverGroups(nil))
+		_, err := f.store.Put(t.Context(), bucketName, "new", strings.NewReader("new"), client.PutOptions{})
+		require.NoError(t, err)
+
+		staleStore := f.NewClient("stale")
+		_, err = staleStore.Stat(f.newContext(5*time.Second), bucketName, "new")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		_, err = staleStore.ListPage(f.newContext(5*time.Second), bucketName, client.ListOptions{})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		source := strings.NewReader("lost")
+		_, err = staleStore.Put(f.newContext(5*time.Second), bucketName, "lost", source, client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		err = staleStore.CreateBucket(f.newContext(5*time.Second), "lost", client.BucketOptions{})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+
+		f.Network.Heal()
+		_, err = staleStore.Stat(f.newContext(time.Minute), bucketName, "new")
+		require.NoError(t, err)
+	})
+}
+
+func TestMetadataServersServeWithEitherAllPeersOrHalfOfTheStorageServers(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		requireListings := func() {
+			for range 15 {
+				time.Sleep(time.Second)
+				_, err := f.store.ListPage(f.newContext(3*time.Second), bucketName, client.ListOptions{})
+				require.NoError(t, err)
+			}
+		}
+		storageNodes := f.ListNodes(config.RoleStorage)
+		powerOffNodes(storageNodes)
+		requireListings()
+		f.startNodes(storageNodes[:3]...)
+		f.listMetadataNodes()[0].PowerOff()
+		requireListings()
+	})
+}
+
+// deleteContentsConcurrently deletes every key before the generation lease of an isolated majority ends.
+func (f *fixture) deleteContentsConcurrently(store *client.Client) {
+	var deletes errgroup.Group
+	for key := range f.contents {
+		deletes.Go(func() error {
+			_, err := store.Delete(f.t.Context(), bucketName, key, client.DeleteOptions{})
+			return err
+		})
+	}
+	require.NoError(f.t, deletes.Wait())
 }

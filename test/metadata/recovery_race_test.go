@@ -99,11 +99,8 @@ func TestPartitionedMajorityDeletesNothingAfterRecovery(t *testing.T) {
 		staleHosts := append(listHostNames(nodes[:2]...), "stale")
 		currentHosts := []string{nodes[2].Config.Name, operatorHost, "client"}
 		f.separateHosts(staleHosts, slices.Concat(currentHosts, listHostNames(f.ListNodes(config.RoleStorage)...)))
+		f.deleteContentsConcurrently(staleStore)
 		require.NoError(t, f.recoverGroups(nil))
-		for key := range f.contents {
-			_, err := staleStore.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
-			require.NoError(t, err)
-		}
 		time.Sleep(30 * time.Second)
 
 		f.Network.Heal()

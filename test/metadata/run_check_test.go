@@ -171,7 +171,8 @@ func TestManifestCommitFailsIfItsFilesPredateRecovery(t *testing.T) {
 			require.NoError(t, err)
 			return result
 		}
-		intent := propose(&protocol.Command{Operation: &protocol.Command_OpenIntent{OpenIntent: &protocol.OpenIntent{}}})
+		openIntent := &protocol.Command_OpenIntent{OpenIntent: &protocol.OpenIntent{}}
+		intent := propose(&protocol.Command{Operation: openIntent})
 		commit := func(mapEpoch uint64) protocol.OutcomeKind {
 			writeID := f.store.NewWriteID()
 			return propose(&protocol.Command{Operation: &protocol.Command_Commit{Commit: &protocol.Commit{
@@ -188,7 +189,8 @@ func TestUndeleteRefusesVersionThatRecoveryLeftUnreadable(t *testing.T) {
 	const bucket = "versioned"
 	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
 		ctx := t.Context()
-		require.NoError(t, f.store.CreateBucket(ctx, bucket, client.BucketOptions{Versioning: client.VersioningEnabled}))
+		bucketOptions := client.BucketOptions{Versioning: client.VersioningEnabled}
+		require.NoError(t, f.store.CreateBucket(ctx, bucket, bucketOptions))
 		var versionIDs []client.VersionID
 		for range 3 {
 			source := strings.NewReader(string(testutil.GenerateBytes(stripedSize)))

@@ -79,6 +79,9 @@ type Agent struct {
 	// durableEpoch is that of the map that loadState has read or saveMap has written.
 	durableEpoch atomic.Uint64
 
+	// termStartsMutex guards the file of the term starts.
+	termStartsMutex sync.Mutex
+
 	// saveMutex serializes the file writes and guards the fields below.
 	saveMutex            sync.Mutex
 	savedEpoch           uint64
@@ -104,6 +107,7 @@ func Open(options Options) (*Agent, error) {
 		rpc.Handle(options.Server, protocol.Method_INSTALL_MAP, rpc.AccessNode, a.handleInstallMap)
 		rpc.Handle(options.Server, protocol.Method_GET_HEARTBEAT, rpc.AccessAdmin, a.getHeartbeat)
 		rpc.Handle(options.Server, protocol.Method_SAVE_MAP, rpc.AccessNode, a.handleSaveMap)
+		rpc.Handle(options.Server, protocol.Method_MERGE_TERM_STARTS, rpc.AccessNode, a.handleMergeTermStarts)
 		a.registerBallotHandlers()
 	}
 	a.workers.Go(func() { a.followMap(a.closeRevokedConnections) })

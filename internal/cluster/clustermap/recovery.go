@@ -2,6 +2,8 @@ package clustermap
 
 import (
 	"slices"
+	"strings"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -9,6 +11,25 @@ import (
 // RecoveryEpochGap is the least by which a recovery of the control group raises the epoch.
 // A process may have cached records that the recovery lost, so a Delta that may span one is the complete map.
 const RecoveryEpochGap = 1 << 21
+
+const (
+	minGenerationLease = 5 * time.Second
+	// generationLeasePerNode covers the rate limit on the polls of the storage servers. Tombstones count too,
+	// so that no later map has a shorter lease.
+	generationLeasePerNode = 5 * time.Millisecond
+)
+
+// GetGenerationLease returns how long a metadata server serves after its witnesses last knew of no later recovery.
+func (v *View) GetGenerationLease() time.Duration {
+	lease := minGenerationLease
+	for _, node := range v.Nodes() {
+		// The names with "#" belong to the IDs that a recovery has skipped.
+		if (node.GetRole() == protocol.Role_ROLE_STORAGE) && !strings.HasPrefix(node.Name, "#") {
+			lease += generationLeasePerNode
+		}
+	}
+	return lease
+}
 
 // MayBeRecoveredSince reports whether a recovery of the control group may lie between epoch and v.
 func (v *View) MayBeRecoveredSince(epoch uint64) bool { return epoch+RecoveryEpochGap/2 <= v.Epoch() }

@@ -81,6 +81,9 @@ func (s *Service) deleteBucket(
 	ctx context.Context, call *rpc.Call, request *protocol.DeleteBucketRequest,
 ) (rpc.Message, error) {
 	err := s.authorizeChange(call.KeyID())
+	if err == nil {
+		err = s.options.CheckGenerationLease()
+	}
 	if err != nil {
 		return nil, err
 	}

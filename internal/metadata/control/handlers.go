@@ -69,6 +69,10 @@ func handleChange[Request any, Pointer interface {
 	rpc.Handle[Request, Pointer](s.options.Server, method, access,
 		func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
 			err := s.authorizeChange(call.KeyID())
+			// The other changes must remain possible while most servers are lost.
+			if (err == nil) && ((access == rpc.AccessKey) || (method == protocol.Method_CREATE_KEY)) {
+				err = s.options.CheckGenerationLease()
+			}
 			if err != nil {
 				return nil, err
 			}

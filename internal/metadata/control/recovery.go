@@ -106,6 +106,7 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 	group.Recovery = &protocol.Recovery{
 		Epoch: d.Epoch, ReplicaSequence: replicaSequence, ImportId: assignment.ImportId,
 		SurveyedIndex: assignment.LastIndex, HasUncheckedRuns: group.Id != protocol.ControlGroupID,
+		TermStarts: assignment.TermStarts,
 		// The clock matters only if every node has lost the map with the previous recovery.
 		FirstIndex: max(previousIndex+recoveryIndexGap, uint64(max(now.Unix(), 0))*maxEntriesPerSecond),
 	}
@@ -184,6 +185,7 @@ func (d *draft) confirmRecovery(request *protocol.ConfirmRecoveryRequest) error 
 	for _, group := range d.Groups {
 		if group.HasUnconfirmedRecovery() && group.Recovery.Epoch <= request.KnownEpoch {
 			group.Recovery.IsConfirmed = true
+			group.Recovery.TermStarts = nil
 		}
 	}
 	return nil

@@ -34,8 +34,10 @@ type Options struct {
 	ReadRecentTime func() (now time.Time, isRecent bool)
 	// RefreshExpiredClock is required with ReadRecentTime. It blocks for one attempt to make that succeed.
 	RefreshExpiredClock func()
-	Logger              *slog.Logger
-	Registerer          prometheus.Registerer
+	// CheckGenerationLease fails while a recovery may have replaced this server's replicas.
+	CheckGenerationLease func() error
+	Logger               *slog.Logger
+	Registerer           prometheus.Registerer
 }
 
 // Service runs on every metadata server. It serves WATCH_MAP and, while the server leads the control group, all other

@@ -103,7 +103,7 @@ func (m *Member) applyGroup(group *protocol.Group) (err error) {
 	replicaID := findReplica(group, m.self).GetId()
 	passiveID := m.findPassiveID(group, status)
 	if passiveID != 0 {
-		err = m.host.FenceGroup(group.Id, passiveID)
+		err = m.host.FenceGroup(group.Id, passiveID, group.Recovery.TermStarts...)
 	} else if replicaID != status.ReplicaID {
 		err = m.replaceReplica(group.Id, replicaID)
 	}

@@ -112,8 +112,8 @@ func (h *Host) readUnappliedEntries(g *group) ([]*raftpb.Entry, error) {
 
 // FenceGroup durably replaces the group's initialized replica by the passive replica passiveID, with the same state.
 // It first applies the whole log, since other replicas may have committed entries that this one holds as uncommitted.
-// So after a crash during the call, the caller must repeat it before Start.
-func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64) error {
+// So after a crash during the call, the caller must repeat it before Start. It skips the entries that starts exclude.
+func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64, starts ...*protocol.TermStart) error {
 	return h.changeLifecycle(func() error {
 		fenced := h.getGroup(groupID)
 		if (fenced == nil) || (fenced.ReplicaID == passiveID) {
@@ -131,7 +131,7 @@ func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64) error {
 		}
 		fenced.applying.Wait()
 		h.reads.abandonGroup(fenced)
-		err = h.replayLog(fenced, state.configuration)
+		err = h.replayLog(fenced, state.configuration, starts)
 		if err != nil {
 			h.fail(fmt.Errorf("replay the log of group %d: %w", groupID, err))
 			return err
@@ -145,7 +145,7 @@ func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64) error {
 }
 
 // replayLog applies the remaining entries of a stopped replica.
-func (h *Host) replayLog(g *group, members *configuration) error {
+func (h *Host) replayLog(g *group, members *configuration, starts []*protocol.TermStart) error {
 	for {
 		entries, err := h.readUnappliedEntries(g)
 		if (err != nil) || (len(entries) == 0) {
@@ -156,7 +156,7 @@ func (h *Host) replayLog(g *group, members *configuration) error {
 		batch := h.db.NewIndexedBatch()
 		err = batch.Set(g.appliedStateKey, state.appendTo(nil), nil)
 		if err == nil {
-			err = commitEntries(batch, g.stateMachine, entries)
+			err = commitEntries(batch, g.stateMachine, removeExcludedEntries(entries, starts))
 		}
 		err = errors.Join(err, batch.Close())
 		if err != nil {

@@ -53,6 +53,8 @@ type GroupPlan struct {
 	hasSurvivor bool
 	// surveyedIndex is the highest log index of any copy.
 	surveyedIndex uint64
+	// sourceTerm is the term of the source's last entry, or 0 if it is unknown.
+	sourceTerm uint64
 	// replicaID is 0 unless the map already has this assignment.
 	replicaID uint64
 	// unusableServer, unless it is nil, has a damaged or diverged replica with a later log than the source.
@@ -175,12 +177,11 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 	}
 	replicas, unusable := p.classifySurvivors(group)
 	var targets []*server
-	var sourceTerm uint64
 	for _, survivor := range replicas {
 		if compareLogs(survivor, replicas[0]) == 0 {
 			plan.Source = SourceReplica
 			plan.LastIndex = survivor.LastIndex
-			sourceTerm = survivor.LastTerm
+			plan.sourceTerm = survivor.LastTerm
 			targets = append(targets, survivor.server)
 		}
 	}
@@ -196,11 +197,11 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 		plan.Source = SourceBackup
 		plan.LastIndex = copied.Index
 		plan.BackupTime = copied.Time
-		sourceTerm = copied.Term
+		plan.sourceTerm = copied.Term
 	}
 	for _, other := range unusable {
 		// A backup of an earlier release has term 0.
-		source := &protocol.ReplicaReport{LastTerm: cmp.Or(sourceTerm, other.LastTerm), LastIndex: plan.LastIndex}
+		source := &protocol.ReplicaReport{LastTerm: cmp.Or(plan.sourceTerm, other.LastTerm), LastIndex: plan.LastIndex}
 		if compareLogs(other, replica{ReplicaReport: source}) > 0 {
 			plan.unusableServer = other.server
 		}

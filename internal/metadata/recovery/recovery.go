@@ -67,6 +67,8 @@ type coordinator struct {
 	view *clustermap.View
 	// installedEpoch is that of the latest map that this run has made durable on a majority.
 	installedEpoch uint64
+	// fencedAt is zero until a survey shows that every metadata server that answers has applied that map.
+	fencedAt time.Time
 	// preparedRound is nil, or the round in which the next step may recover the control group.
 	preparedRound *ballot.Round
 	importID      uint64
@@ -156,7 +158,13 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 		groups = groups[:1]
 	}
 	unassigned := slices.DeleteFunc(slices.Clone(groups), func(group GroupPlan) bool { return group.replicaID != 0 })
+	if c.fencedAt.IsZero() {
+		c.fencedAt = time.Now()
+	}
+	leaseDelay := c.computeLeaseDelay(s)
 	switch {
+	case (len(unassigned) == 0) && (leaseDelay > 0):
+		return false, async.Sleep(ctx, leaseDelay)
 	case len(unassigned) == 0:
 		return false, c.activateGroups(ctx, groups)
 	case unassigned[0].GroupID != protocol.ControlGroupID:
@@ -207,10 +215,19 @@ func (c *coordinator) assignControlGroup(ctx context.Context, round *ballot.Roun
 
 func (c *coordinator) assignShards(ctx context.Context, s *survey, groups []GroupPlan) error {
 	request := &protocol.RecoverGroupsRequest{KnownEpoch: s.startEpoch}
-	for _, group := range groups {
-		request.Assignments = append(request.Assignments, c.newAssignment(group))
+	termStarts, err := c.readTermStarts(ctx, s)
+	if err != nil {
+		return fmt.Errorf("read the term starts: %w", err)
 	}
-	err := c.callGroup(ctx, protocol.ControlGroupID, protocol.Method_RECOVER_GROUPS, request, new(protocol.MapChange))
+	for _, group := range groups {
+		assignment := c.newAssignment(group)
+		// Only the terms that the source has missed are recorded, which keeps the map small.
+		assignment.TermStarts = slices.DeleteFunc(termStarts[group.GroupID], func(start *protocol.TermStart) bool {
+			return start.Term <= group.sourceTerm
+		})
+		request.Assignments = append(request.Assignments, assignment)
+	}
+	err = c.callGroup(ctx, protocol.ControlGroupID, protocol.Method_RECOVER_GROUPS, request, new(protocol.MapChange))
 	if err == nil {
 		err = c.refreshView(ctx)
 	}

@@ -23,6 +23,8 @@ const (
 	entryBatchBytes = 4 << 20
 	// replicaCallTimeout covers an activation that empties a large bucket.
 	replicaCallTimeout = 30 * time.Minute
+	// leaseMarginDivisor allows for clocks that run at different rates.
+	leaseMarginDivisor = 10
 )
 
 // prepareRound starts a ballot among the servers that have answered s.
@@ -46,7 +48,21 @@ func (c *coordinator) decideMap(ctx context.Context, round *ballot.Round, propos
 	}
 	c.view = clustermap.New(decidedMap)
 	c.installedEpoch = decidedMap.Epoch
+	c.fencedAt = time.Time{}
 	return nil
+}
+
+// computeLeaseDelay returns how long a metadata server that missed the installed map may still answer clients.
+func (c *coordinator) computeLeaseDelay(s *survey) time.Duration {
+	isSilent := func(node *protocol.Node) bool {
+		isNode := func(answered *server) bool { return answered.address == node.Address }
+		return !slices.ContainsFunc(s.servers, isNode)
+	}
+	if !slices.ContainsFunc(ballot.ListWitnessesByRole(c.view, protocol.Role_ROLE_METADATA), isSilent) {
+		return 0
+	}
+	lease := c.view.GetGenerationLease()
+	return lease + lease/leaseMarginDivisor - time.Since(c.fencedAt)
 }
 
 // installMap is decideMap for the present map, in a new round.

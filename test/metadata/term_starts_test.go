@@ -1,0 +1,72 @@
+package metadata_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+// Only the former leader has logged the put, and it alone survives.
+func TestRecoveryCommitsNoWriteThatWasReportedAsNotCommitted(t *testing.T) {
+	const key = "key"
+	putContent := func(f *fixture, writeID client.WriteID, content string) error {
+		options := client.PutOptions{
+			Identity: client.Identity{WriteID: writeID}, Condition: client.Condition{IfAbsent: true},
+		}
+		_, err := f.store.Put(f.newContext(3*time.Second), bucketName, key, strings.NewReader(content), options)
+		return err
+	}
+	abortWrite := func(f *fixture, writeID client.WriteID) {
+		outcome, err := f.store.Resolve(f.t.Context(), bucketName, key, writeID)
+		require.NoError(f.t, err)
+		require.Equal(f.t, client.OutcomeAborted, outcome.Kind)
+	}
+	for name, decideWrite := range map[string]func(*fixture, client.WriteID){
+		"abort": abortWrite,
+		"abort by a later leader": func(f *fixture, writeID client.WriteID) {
+			leader := f.GetLeader(f.computeShardID(key))
+			leader.PowerOff()
+			f.startNodes(leader)
+			time.Sleep(10 * time.Second)
+			abortWrite(f, writeID)
+		},
+		"failed condition": func(f *fixture, writeID client.WriteID) {
+			require.NoError(f.t, putContent(f, f.store.NewWriteID(), "other"))
+			require.ErrorIs(f.t, putContent(f, writeID, "first"), client.ErrPreconditionFailed)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				time.Sleep(10 * time.Second)
+				f.putFullStripes("key-", 20)
+				shardID := f.computeShardID(key)
+				leader := f.GetLeader(shardID)
+				others := slices.DeleteFunc(f.listMetadataNodes(), func(node *simcluster.Node) bool {
+					return node == leader
+				})
+				time.Sleep(time.Second)
+				powerOffNodes(others)
+				writeID := f.store.NewWriteID()
+				require.ErrorIs(t, putContent(f, writeID, "first"), client.ErrOutcomeUnknown)
+				leader.PowerOff()
+				f.startNodes(others...)
+				time.Sleep(10 * time.Second)
+				decideWrite(f, writeID)
+
+				f.emptyNodes(others...)
+				f.startNodes(leader)
+				time.Sleep(5 * time.Second)
+				require.NoError(t, f.recoverGroups(nil))
+				_, err := f.store.Stat(t.Context(), bucketName, key)
+				require.ErrorIs(t, err, client.ErrNotFound)
+				f.requireContents()
+			})
+		})
+	}
+}
