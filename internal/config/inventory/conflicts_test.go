@@ -20,13 +20,15 @@ func TestConflictingServersAreRefused(t *testing.T) {
 		`machine "NODE-1", which differ`: func(s *config.Server) { s.Machine = "NODE-1" },
 		`name "Node-1", which differ`:    func(s *config.Server) { s.Name = "Node-1" },
 		`but in racks "rack-1" and`:      func(s *config.Server) { s.Machine = "node-1" },
-		`"rack-0" and "node-0"`:          func(s *config.Server) { s.Role, s.Machine, s.Rack = "gateway", "node-0", "" },
-		`"node-3" has none`:              func(s *config.Server) { s.Rack = "" },
-		`the address host-1:7400`:        func(s *config.Server) { s.Address = "HOST-1.:07400" },
-		`the address host-1:7499`:        func(s *config.Server) { s.Address = "host-1:7401" },
-		`the address host-3:7400`:        func(s *config.Server) { s.HTTPAddress = "0.0.0.0:7400" },
-		`/a/b of node "node-3" is`:       func(s *config.Server) { s.Disks = []string{"/a/b", "/a/"} },
-		`/data of node "node-3" is`:      func(s *config.Server) { s.Disks = []string{"/"} },
+		`"rack-0" and "node-0"`: func(s *config.Server) {
+			s.Role, s.Machine, s.Rack = "gateway", "node-0", ""
+		},
+		`"node-3" has none`:         func(s *config.Server) { s.Rack = "" },
+		`the address host-1:7400`:   func(s *config.Server) { s.Address = "HOST-1.:07400" },
+		`the address host-1:7499`:   func(s *config.Server) { s.Address = "host-1:7401" },
+		`the address host-3:7400`:   func(s *config.Server) { s.HTTPAddress = "0.0.0.0:7400" },
+		`/a/b of node "node-3" is`:  func(s *config.Server) { s.Disks = []string{"/a/b", "/a/"} },
+		`/data of node "node-3" is`: func(s *config.Server) { s.Disks = []string{"/"} },
 	} {
 		listed := inventory.Inventory{Settings: config.NewDevSettings()}
 		listed.Settings.ReplicaCount = 1
