@@ -140,8 +140,11 @@ Start with [the commit protocol](commit-protocol.md).
 
 - [An abandoned request reopened a key in mid-read](bug-abandoned-open-reopens-key.md)
 - [The map of a failed `recover` later replaced the live map](bug-abandoned-recover-reverts-map.md)
+- [An aborted write appeared after a recovery](bug-aborted-write-appears.md)
+- [A crash lost the audit records of acknowledged deletes](bug-audit-log-loses-deletes.md)
 - [`aws s3 cp` succeeded without downloading](bug-aws-crt-download-skipped.md)
 - [`aws s3 cp --no-overwrite` exited with 0 and stored nothing](bug-aws-no-overwrite-silent-refusal.md)
+- [Behind a TCP load balancer, one client closed the connections of others](bug-balancer-shares-anonymous-budget.md)
 - [An SDK's retry undid a later change of a bucket](bug-bucket-retry-applied-twice.md)
 - [Commands exited with 130 although their change took effect](bug-bucket-update-commits-with-exit-130.md)
 - [The health check passed before a restored disk was audited](bug-check-passes-on-old-disk.md)
@@ -152,7 +155,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [Overlapping changes of one bucket got 412](bug-concurrent-bucket-changes-get-412.md)
 - [A run of `recover` acted on an outdated survey](bug-concurrent-recover-deletes-shards.md)
 - [Two runs of `recover` left the cluster down for good](bug-concurrent-recover-splits-map.md)
+- [Idle clients crashed all metadata servers at the descriptor limit](bug-connections-crash-metadata-servers.md)
 - [Conditional writers of one small object stalled when they shared a client](bug-contended-small-object-stalls.md)
+- [Control failovers postponed repair](bug-control-failovers-postpone-repair.md)
 - [A copy's retry got another refusal than its first try](bug-copy-retry-other-result.md)
 - [Other bytes with the same CRC replaced immutable content](bug-crc-collision-replaces-immutable.md)
 - [A create grant changed another key's upload](bug-create-grant-alters-foreign-upload.md)
@@ -176,6 +181,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A failed `recover` with a fast clock destroyed the recovered cluster](bug-failed-recover-with-fast-clock.md)
 - [A start on the wrong machine destroyed a healthy metadata store](bug-failed-start-takes-over-name.md)
 - [With --follow-links, a run lacked a file whose target was inaccessible](bug-follow-links-omits-inaccessible-target.md)
+- [A form's field forged the audited address](bug-form-field-forges-audit-address.md)
 - [A frozen disk stopped serving reads at the first uncached segment](bug-frozen-disk-cold-segment.md)
 - [Disks whose writes hung counted as unreadable](bug-frozen-disks-fsck.md)
 - [A backup's own leftover files kept it from resuming](bug-full-disk-blocks-resumption.md)
@@ -183,20 +189,25 @@ Start with [the commit protocol](commit-protocol.md).
 - [A gateway read from and wrote to an empty cluster](bug-gateway-uses-empty-cluster.md)
 - [A get dropped the user attributes of a read-only file with an ACL](bug-get-drops-user-attributes.md)
 - [A class in a glob matched the separator](bug-glob-class-matches-separator.md)
+- [A replaced generation served after a partition healed](bug-healed-partition-serves-old-generation.md)
 - [One hung disk kept its server's hard disks from opening](bug-hung-disk-blocks-start.md)
 - [A hung disk could not be replaced](bug-hung-disk-replacement.md)
 - [A metadata server with a hung disk was never replaced](bug-hung-metadata-disk-is-never-replaced.md)
 - [A leader whose disk reads hung kept its shards](bug-hung-reads-keep-leadership.md)
+- [Idle connections took all descriptors of a gateway](bug-idle-connections-exhaust-descriptors.md)
 - [Forms and links committed a body that failed its digest](bug-ignored-upload-checksums.md)
 - [Conditions of S3 writes were ignored](bug-ignored-write-conditions.md)
 - [One flipped bit in an index's MANIFEST made a storage server panic at every start](bug-index-manifest-crash-loop.md)
 - [One flipped bit in an index's MANIFEST destroyed live fragments](bug-index-manifest-loses-data.md)
+- [`init` accepts labels that it promises to refuse](bug-init-accepts-conflicting-labels.md)
 - [`init` discarded the only admin key](bug-init-discards-admin-key.md)
 - [`init` replaced a cluster's files with those of a new cluster](bug-init-without-secrets.md)
 - [Lowering `inline_limit` failed valid puts](bug-inline-limit-change-aborts-put.md)
 - [The manifest of an interrupted `publish` committed after the cleanup](bug-interrupted-publish-commits-later.md)
 - [An interrupted `undelete --recursive` restored manifests after a removal](bug-interrupted-undelete-restores-manifest-late.md)
+- [One IPv6 host made a gateway close every new connection](bug-ipv6-host-locks-out-gateway.md)
 - [A replaced generation deleted fragments behind a partition](bug-isolated-generation-deletes-fragments.md)
+- [Keys with one XXH3-64 shared their closed uploads](bug-key-hash-collision-closes-upload.md)
 - [Keys with one XXH3-64 shared their write outcomes](bug-key-hash-collision-drops-delete.md)
 - [A key's history was empty after a leader change](bug-key-history-empty-after-leader-change.md)
 - [Late deletes of a removal damaged a later run](bug-late-deletes-damage-republished-run.md)
@@ -217,6 +228,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The health check passed with a metadata majority in one rack](bug-metadata-majority-in-one-rack.md)
 - [One flipped bit in a metadata server's MANIFEST returned older versions](bug-metadata-manifest-stale-reads.md)
 - [A truncated table kept a metadata server down](bug-metadata-table-not-quarantined.md)
+- [`/metrics` named buckets and their sizes without a login](bug-metrics-name-buckets.md)
 - [A recovery trusted a minority of the clocks](bug-minority-clocks-block-puts-after-recovery.md)
 - [Two wrong clocks among 11 machines expired new objects](bug-minority-clocks-expire-objects.md)
 - [Admin commands were silently weaker under leaders of v0.2.0](bug-mixed-release-admin-commands.md)
@@ -227,7 +239,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A download by part number continued in other parts](bug-part-number-download-corrupt.md)
 - [A paused server expired objects under a removed rule](bug-paused-expiry-outlives-rule.md)
 - [A piped put committed a killed producer's partial output](bug-pipe-commits-truncated-output.md)
-- [polars and the Ruby SDK truncated an object that had grown](bug-polars-and-ruby-truncated-download.md)
+- [polars and the Ruby SDK truncated an object that had grown (open for Ruby)](bug-polars-and-ruby-truncated-download.md)
 - [A presigned download mixed versions across a gateway's upgrade](bug-presigned-read-across-upgrade.md)
 - [`publish` advised deleting the files of another run](bug-publish-advises-deleting-published-files.md)
 - [`publish` committed a manifest after a removal had deleted its files](bug-publish-commits-manifest-after-rm.md)
@@ -246,24 +258,29 @@ Start with [the commit protocol](commit-protocol.md).
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
 - [A repeated `publish` succeeded without a manifest](bug-repeated-publish-succeeds-without-manifest.md)
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
+- [The spelling of a rack or machine cannot be corrected](bug-respelled-rack-is-refused.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
-- [A restored manifest can lack files (open)](bug-restored-manifest-lacks-files.md)
+- [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
 - [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)
-- [A retry after a cut body mixed two versions](bug-retried-get-mixes-versions.md)
+- [A retry after a cut body mixed two versions (open for s5cmd)](bug-retried-get-mixes-versions.md)
 - [Replaced disks that returned together hid acknowledged puts](bug-returned-disks-hide-puts.md)
 - [Lost metadata disks were quarantined when they returned](bug-returned-disks-quarantined.md)
+- [A revoked key and a removed rule returned after a restore](bug-revoked-key-and-rule-return.md)
+- [`key revoke` succeeded while nodes still accepted the key](bug-revoked-key-on-partitioned-gateway.md)
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
-- [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
-- [A short rollback loses commits that one replica still has](bug-short-rollback-loses-commits.md)
 - [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
 - [s3cmd could not copy in parts](bug-s3cmd-multipart-copy-refused.md)
 - [s3fs-fuse read a truncated new version](bug-s3fs-fuse-truncated-read.md)
 - [s3fs for Python mixed or truncated a download](bug-s3fs-truncated-download.md)
 - [Under sustained writes, the scrubber never returned to old data](bug-scrub-never-wraps.md)
+- [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
 - [A self-copy reverted acknowledged tags](bug-self-copy-reverts-tags.md)
+- [A literal semicolon in a query got 400](bug-semicolon-in-presigned-url.md)
 - [Acknowledged tags were lost beside an overwrite](bug-set-tags-lost-to-overwrite.md)
+- [The shard's model test fails for rare seeds](bug-shard-model-fails-for-rare-seeds.md)
+- [A short rollback loses commits that one replica still has](bug-short-rollback-loses-commits.md)
 - [Clock skew reversed the times of a key's versions](bug-skewed-leader-reverses-version-times.md)
 - [--skip-existing omitted a run that was published after the command had started](bug-skip-existing-omits-later-run.md)
 - [--skip-existing reported old runs after a restart](bug-skip-existing-reports-old-runs.md)
@@ -275,6 +292,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A status page whose URL had a fragment never reloaded](bug-status-page-never-reloads.md)
 - [A suffix range of an empty object got 416](bug-suffix-of-empty-object-refused.md)
 - [A retry of PutObjectTagging tagged a later version](bug-tagging-retry-applied-twice.md)
+- [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
 - [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
 - [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
 - [`undelete --recursive` destroyed the null version that it should restore](bug-undelete-destroys-null-version.md)
@@ -288,6 +306,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [`undelete --recursive --version-id` left neither run published](bug-undelete-version-unpublishes-both-runs.md)
 - [A follower released fragments that its durable copy needed](bug-unfinished-snapshot-releases-hold.md)
 - [A server that only sent heartbeats counted as up](bug-unreachable-server-counts-as-up.md)
+- [Unread downloads make a gateway hold twice its transfer budget (open)](bug-unread-downloads-fill-gateway.md)
 - [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
 - [One unreadable sector failed gets, and stopped its server after every start](bug-unreadable-metadata-sector.md)
 - [Removals of other directories made `publish` fail](bug-unrelated-rm-fails-publish.md)
@@ -299,9 +318,12 @@ Start with [the commit protocol](commit-protocol.md).
 - [A paged listing omitted a version that was undeleted between two pages](bug-version-listing-omits-undeleted.md)
 - [A purge of versions made deleted runs current](bug-version-purge-reports-deleted-runs.md)
 - [Acknowledged tags of a named version were lost beside an undelete](bug-version-tags-lost-to-undelete.md)
+- [A Version 2 link to one version returned another](bug-version2-link-drops-version-id.md)
+- [A Version 2 link lasted ten years, and listed other prefixes](bug-version2-link-exceeds-scope.md)
 - [A change of versioning ended the retention that a recovery had kept](bug-versioning-drops-kept-retention.md)
 - [A virtual-host listing was empty](bug-virtual-host-listing-is-empty.md)
 - [A write reached another bucket than its host named](bug-virtual-host-write-reaches-other-bucket.md)
+- [The open `Wait` calls of a client made its puts fail](bug-waits-block-puts.md)
 - [A watch that started during an outage exited, and wait reported a timeout that was never set](bug-watch-exits-when-started-in-outage.md)
 - [A watch ignored SIGTERM while its pipe was full, and then repeated lines](bug-watch-ignores-sigterm-on-full-pipe.md)
 - [A watch lost lines at a power failure](bug-watch-loses-lines-at-power-loss.md)
