@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"io"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -58,5 +60,26 @@ func TestVerifyReportsOutageInsteadOfDifferences(t *testing.T) {
 		_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
 		require.NotErrorIs(t, err, client.ErrVerificationFailed)
 		require.ErrorIs(t, err, client.ErrUnreadable)
+	})
+}
+
+func TestDeadlineDuringRetryReportsUnreadableStripe(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.putData("key", make([]byte, stagedSize))
+		for _, node := range f.listStorageNodes() {
+			node.Kill()
+		}
+		// The deadlines fall into the reads, the delays and the lookups of the retries.
+		f.Network.SetDefaultDelay(20 * time.Millisecond)
+		for timeout := 15 * time.Second; timeout < 17*time.Second; timeout += 130 * time.Millisecond {
+			ctx, cancel := context.WithTimeout(f.ctx, timeout)
+			reader, err := f.store.Get(ctx, bucket, "key", client.GetOptions{})
+			require.NoError(t, err)
+			_, err = reader.WriteTo(io.Discard)
+			require.ErrorIs(t, err, client.ErrUnreadable)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+			require.NoError(t, reader.Close())
+			cancel()
+		}
 	})
 }

@@ -319,7 +319,7 @@ func (r *Reader) wrapError(err error) error {
 	}
 	if errors.Is(context.Cause(r.ctx), ErrClosed) {
 		err = ErrClosed
-	} else if r.ctx.Err() != nil {
+	} else if (r.ctx.Err() != nil) && !isUnreadableAtDeadline(r.ctx, err) {
 		err = convertError(r.ctx, r.ctx.Err(), ErrUnavailable)
 	}
 	err = r.locations.target.wrapError("get", err)

@@ -197,9 +197,12 @@ func planStripeRead(stripe *protocol.Stripe, offset, end int64) plannedRead {
 // After a failure it fetches the descriptor again, since repair may have moved the fragments.
 func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffer.Buffer, error) {
 	startedAt := time.Now()
+	var previousErr error
 	for retryIndex := 0; ; retryIndex++ {
 		hasRead := l.hasRead.Swap(true)
-		pieces, err := l.client.readExtent(ctx, read, !hasRead)
+		pieces, err := runInWindow(ctx, read.extent.Length, func() ([]*buffer.Buffer, error) {
+			return l.client.readExtent(ctx, read, !hasRead)
+		})
 		if err == nil {
 			l.recordRead(read.extent.Length, time.Since(startedAt), !hasRead)
 		}
@@ -208,16 +211,27 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 			return pieces, err
 		}
 		hasTimedOut := (retryIndex > 0) && (time.Since(startedAt) >= l.client.timeout)
-		if hasTimedOut {
-			return nil, err
+		if hasTimedOut || !sleepBeforeRetry(ctx, retryIndex) {
+			return nil, selectReadError(ctx, err, previousErr)
 		}
-		hasSlept := sleepBeforeRetry(ctx, retryIndex)
-		if !hasSlept {
-			return nil, err
-		}
+		previousErr = err
 		read.stripe, err = l.fetchStripe(ctx, read.offset)
 		if err != nil {
-			return nil, err
+			return nil, selectReadError(ctx, err, previousErr)
 		}
 	}
+}
+
+func isUnreadableAtDeadline(ctx context.Context, err error) bool {
+	return errors.Is(err, ErrUnreadable) && errors.Is(ctx.Err(), context.DeadlineExceeded)
+}
+
+// selectReadError keeps the ErrUnreadable of the last complete try, if the deadline of ctx has ended the retries.
+func selectReadError(ctx context.Context, err, previousErr error) error {
+	for _, candidate := range []error{err, previousErr} {
+		if isUnreadableAtDeadline(ctx, candidate) {
+			return fmt.Errorf("%w: %w", candidate, ctx.Err())
+		}
+	}
+	return err
 }

@@ -199,7 +199,9 @@ func (p *partPipeline) renewPart(ctx context.Context) error {
 }
 
 func (c *Client) stageStripe(ctx context.Context, t target, data []byte) (*protocol.Stripe, error) {
-	stripe, err := c.transfer.Stage(ctx, c.newAttemptID(t), data)
+	stripe, err := runInWindow(ctx, len(data), func() (*protocol.Stripe, error) {
+		return c.transfer.Stage(ctx, c.newAttemptID(t), data)
+	})
 	if err == nil {
 		c.addWrittenBytes(len(data))
 	}

@@ -105,7 +105,7 @@ func forEachFile(
 	}
 	budget := semaphore.NewWeighted(inFlightBytes)
 	var takenCount atomic.Int64
-	group, ctx := errgroup.WithContext(parent)
+	group, ctx := errgroup.WithContext(withTransferWindow(parent))
 	group.SetLimit(concurrency)
 	var runWorker func() error
 	runWorker = func() error {

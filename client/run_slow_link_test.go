@@ -35,24 +35,30 @@ func (c slowConnection) Write(data []byte) (totalCount int, err error) {
 	return totalCount, nil
 }
 
+func (f *fixture) publishOverSlowLink(t *testing.T, fileCount, fileSize int, bytesPerSecond rate.Limit) {
+	run := fstest.MapFS{}
+	file := &fstest.MapFile{Data: testutil.GenerateBytes(fileSize)}
+	for index := range fileCount {
+		run[strconv.Itoa(index)] = file
+	}
+	uplink := rate.NewLimiter(bytesPerSecond, slowLinkPacketBytes)
+	config := f.NewClientConfig("instrument")
+	dial := config.Dial
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address)
+		return slowConnection{conn, uplink}, err
+	}
+	store, err := client.New(config)
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Publish(f.ctx, writeRun(t, run), bucket, "run", client.PublishOptions{})
+	require.NoError(t, err)
+}
+
 func TestPublishOfManyFilesSucceedsOnASlowLink(t *testing.T) {
-	runSlowInCluster(t, func(t *testing.T, f *fixture) {
-		run := fstest.MapFS{}
-		for index := range 500 {
-			run[strconv.Itoa(index)] = &fstest.MapFile{Data: testutil.GenerateBytes(smallSize)}
-		}
-		const bytesPerSecond = 1 << 20
-		uplink := rate.NewLimiter(bytesPerSecond, slowLinkPacketBytes)
-		config := f.NewClientConfig("instrument")
-		dial := config.Dial
-		config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
-			conn, err := dial(ctx, address)
-			return slowConnection{conn, uplink}, err
-		}
-		store, err := client.New(config)
-		require.NoError(t, err)
-		defer store.Close()
-		_, err = store.Publish(f.ctx, writeRun(t, run), bucket, "run", client.PublishOptions{})
-		require.NoError(t, err)
-	})
+	runSlowInCluster(t, func(t *testing.T, f *fixture) { f.publishOverSlowLink(t, 500, smallSize, 1<<20) })
+}
+
+func TestPublishOfLargeFilesSucceedsOnASlowLink(t *testing.T) {
+	runSlowInCluster(t, func(t *testing.T, f *fixture) { f.publishOverSlowLink(t, 4, 48<<20, 5_500_000) })
 }

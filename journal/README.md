@@ -165,6 +165,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [CRLF line ends accumulated in certificates](bug-crlf-breaks-certificates.md)
 - [One damaged bit in the control group's copy made the whole backup unusable](bug-damaged-control-copy.md)
 - [Small gets of an unreadable stripe read gigabytes](bug-damaged-stripe-verified-endlessly.md)
+- [A get's deadline hid `ErrUnreadable`](bug-deadline-hides-unreadable.md)
 - [A replica that differed from all others kept leading](bug-diverged-leader-keeps-serving.md)
 - [A download that was killed during its moves could not be repeated on another host](bug-download-cannot-restart-after-marker.md)
 - [A download could not be repeated after two kills on different hosts](bug-download-cannot-restart-after-two-kills.md)
@@ -239,7 +240,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A download by part number continued in other parts](bug-part-number-download-corrupt.md)
 - [A paused server expired objects under a removed rule](bug-paused-expiry-outlives-rule.md)
 - [A piped put committed a killed producer's partial output](bug-pipe-commits-truncated-output.md)
-- [polars and the Ruby SDK truncated an object that had grown (open for Ruby)](bug-polars-and-ruby-truncated-download.md)
+- [polars and the Ruby SDK truncated an object that had grown](bug-polars-and-ruby-truncated-download.md)
 - [A presigned download mixed versions across a gateway's upgrade](bug-presigned-read-across-upgrade.md)
 - [`publish` advised deleting the files of another run](bug-publish-advises-deleting-published-files.md)
 - [`publish` committed a manifest after a removal had deleted its files](bug-publish-commits-manifest-after-rm.md)
@@ -247,6 +248,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Publishing a run again left its unreadable files unreadable](bug-publish-keeps-unreadable-files.md)
 - [After a restore, an upload committed parts whose fragments were gone](bug-publish-resumes-reclaimed-upload.md)
 - [Publish stored the remains of an unfinished download below the top level](bug-publish-stores-unfinished-download.md)
+- [`publish` timed out on a link of 7 MB/s](bug-publish-times-out-on-slow-link.md)
 - [PutCommand did not end with its context](bug-put-command-outlives-context.md)
 - [put --exec left its command running after the put had failed](bug-put-exec-keeps-command-after-failure.md)
 - [A pyarrow dataset truncated a small file](bug-pyarrow-small-file-truncated.md)
@@ -262,7 +264,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
 - [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)
-- [A retry after a cut body mixed two versions (open for s5cmd)](bug-retried-get-mixes-versions.md)
+- [A retry after a cut body mixed two versions](bug-retried-get-mixes-versions.md)
 - [Replaced disks that returned together hid acknowledged puts](bug-returned-disks-hide-puts.md)
 - [Lost metadata disks were quarantined when they returned](bug-returned-disks-quarantined.md)
 - [A revoked key and a removed rule returned after a restore](bug-revoked-key-and-rule-return.md)
@@ -306,7 +308,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [`undelete --recursive --version-id` left neither run published](bug-undelete-version-unpublishes-both-runs.md)
 - [A follower released fragments that its durable copy needed](bug-unfinished-snapshot-releases-hold.md)
 - [A server that only sent heartbeats counted as up](bug-unreachable-server-counts-as-up.md)
-- [Unread downloads make a gateway hold twice its transfer budget (open)](bug-unread-downloads-fill-gateway.md)
+- [Unread downloads make a gateway hold twice its transfer budget](bug-unread-downloads-fill-gateway.md)
 - [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
 - [One unreadable sector failed gets, and stopped its server after every start](bug-unreadable-metadata-sector.md)
 - [Removals of other directories made `publish` fail](bug-unrelated-rm-fails-publish.md)
