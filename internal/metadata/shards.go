@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/control"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
@@ -22,6 +23,8 @@ type shardState struct {
 	lookups               shardLookups
 	clock                 shardClock
 	deletes               deleteProgress
+	// fullSinceTime is when a command first found the shard full, or nil if the latest one found space.
+	fullSinceTime atomic.Pointer[time.Time]
 }
 
 func (state *shardState) isLeader() bool { return state.leadershipChangeCount.Load()%2 == 1 }

@@ -20,15 +20,29 @@ const (
 	minReserveFileBytes = 256 << 10
 	maxReserveFileBytes = 16 << 20
 	spaceRetryInterval  = 100 * time.Millisecond
+	// retryGracePeriod is how long a shard that has become full accepts retries even if its slack is low.
+	retryGracePeriod = 10 * time.Second
 )
 
 // checkSpace refuses a command that adds rows to a shard whose disks are full. It delays deletes, which copy
 // their object to a garbage row, so that they cannot outrun the compactions.
 func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
+	fullSinceTime := &s.shards[request.ShardId].fullSinceTime
+	startTime := fullSinceTime.Load()
 	if s.host.HasSpaceQuorum(request.ShardId) {
+		if startTime != nil {
+			fullSinceTime.Store(nil)
+		}
 		return nil
 	}
-	if !s.mayUseReserve(request) {
+	if startTime == nil {
+		startTime = new(time.Now())
+		fullSinceTime.Store(startTime)
+	}
+	// A refusal would leave the outcome of the earlier try unknown. Only the writes in progress have such retries.
+	isAcceptedRetry := request.FollowsUnansweredTry &&
+		(!s.host.GetSpace().IsSlackLow || (time.Since(*startTime) < retryGracePeriod))
+	if !isAcceptedRetry && !s.mayUseReserve(request) {
 		return protocol.Errorf(protocol.Code_DISK_FULL,
 			"the metadata disks of shard %d are full: delete objects or add metadata servers", request.ShardId)
 	}

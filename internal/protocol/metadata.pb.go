@@ -83,6 +83,8 @@ type ProposeRequest struct {
 	// If set, the command enters the log only before the receiver's clock has this reading.
 	// A reading of another clock, or an empty one, is refused with Error.clock_reading.
 	Deadline *ClockReading `protobuf:"bytes,190,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	// An earlier try of this request may have taken effect, so only the log can give its outcome.
+	FollowsUnansweredTry bool `protobuf:"varint,191,opt,name=follows_unanswered_try,json=followsUnansweredTry,proto3" json:"follows_unanswered_try,omitempty"`
 	// The access key on whose behalf a gateway sends the request. It selects a queue, and grants nothing.
 	ClientKeyId   string  `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
 	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -146,6 +148,13 @@ func (x *ProposeRequest) GetDeadline() *ClockReading {
 		return x.Deadline
 	}
 	return nil
+}
+
+func (x *ProposeRequest) GetFollowsUnansweredTry() bool {
+	if x != nil {
+		return x.FollowsUnansweredTry
+	}
+	return false
 }
 
 func (x *ProposeRequest) GetClientKeyId() string {
@@ -1939,12 +1948,13 @@ var File_metadata_proto protoreflect.FileDescriptor
 
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"\xf5\x01\n" +
+	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"\xac\x02\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
 	"\treader_id\x18\x03 \x01(\x06R\breaderId\x122\n" +
-	"\bdeadline\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\x12\"\n" +
+	"\bdeadline\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\x125\n" +
+	"\x16follows_unanswered_try\x18\xbf\x01 \x01(\bR\x14followsUnansweredTry\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xcb\x02\n" +
 	"\vReadSession\x12\x0e\n" +

@@ -29,6 +29,7 @@ func (m *ProposeRequest) CloneVT() *ProposeRequest {
 	r.Command = m.Command.CloneVT()
 	r.ReaderId = m.ReaderId
 	r.Deadline = m.Deadline.CloneVT()
+	r.FollowsUnansweredTry = m.FollowsUnansweredTry
 	r.ClientKeyId = m.ClientKeyId
 	r.Caller = m.Caller.CloneVT()
 	if len(m.unknownFields) > 0 {
@@ -710,6 +711,9 @@ func (this *ProposeRequest) EqualVT(that *ProposeRequest) bool {
 		return false
 	}
 	if !this.Deadline.EqualVT(that.Deadline) {
+		return false
+	}
+	if this.FollowsUnansweredTry != that.FollowsUnansweredTry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1687,6 +1691,18 @@ func (m *ProposeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FollowsUnansweredTry {
+		i--
+		if m.FollowsUnansweredTry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Deadline != nil {
 		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
@@ -3459,6 +3475,9 @@ func (m *ProposeRequest) SizeVT() (n int) {
 		l = m.Deadline.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FollowsUnansweredTry {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4296,6 +4315,26 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 191:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsUnansweredTry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsUnansweredTry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

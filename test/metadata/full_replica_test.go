@@ -80,3 +80,22 @@ func TestSnapshotsLeaveTheReserveFree(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+func TestFullShardDecidesRetryOfUnansweredPut(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putInlineObjects(100)
+		for _, node := range f.listMetadataNodes() {
+			f.Network.Block(node.Config.Name, "client")
+		}
+		result := make(chan error, 1)
+		go func() { result <- f.putInlineObject() }()
+		time.Sleep(100 * time.Millisecond)
+		f.setFreeBytes(1<<20, f.listMetadataNodes()...)
+		time.Sleep(3 * time.Second)
+		f.Network.ResetConnections("client")
+		f.Network.Heal()
+		require.NoError(t, <-result)
+		require.ErrorContains(t, f.putInlineObject(), "metadata disks")
+		f.requireContents()
+	})
+}

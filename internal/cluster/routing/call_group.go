@@ -125,6 +125,7 @@ func (c *groupCall) run(ctx context.Context) error {
 		if address != "" {
 			c.handoverTime = time.Time{}
 			c.router.setProposalDeadline(address, c.request)
+			c.markRepeatedProposal()
 			c.tries.start(address, c.request)
 			continue
 		}
@@ -139,6 +140,14 @@ func (c *groupCall) run(ctx context.Context) error {
 		case <-ctx.Done():
 		case <-c.router.ctx.Done():
 		}
+	}
+}
+
+// markRepeatedProposal sets FollowsUnansweredTry of a proposal if one of its tries may have taken effect.
+func (c *groupCall) markRepeatedProposal() {
+	proposal, isProposal := c.request.Message.(*protocol.ProposeRequest)
+	if isProposal && (c.mayHaveTakenEffect || (len(c.tries.open) > 0)) {
+		proposal.FollowsUnansweredTry = true
 	}
 }
 
