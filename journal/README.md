@@ -334,3 +334,5 @@ Start with [the commit protocol](commit-protocol.md).
 - [A watch that started in an outage outlived its reader](bug-watch-outlives-reader-at-start.md)
 - [watch --runs reported a run's own manifest.json](bug-watch-reports-nested-manifest.md)
 - [watch --runs reported a saved copy of another run's manifest](bug-watch-reports-saved-manifest.md)
+- [Metadata disks filled to their last byte, and stayed full](bug-metadata-disks-fill-for-good.md)
+- [A shard that had just become full left puts with an unknown outcome](bug-full-shard-refuses-retry.md)

@@ -47,7 +47,7 @@ func (f *fixture) deleteContents() {
 }
 
 func TestSmallestMetadataDiskRecoversAfterDeletes(t *testing.T) {
-	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+	runSimulation(t, configureShortTimers, func(_ *testing.T, f *fixture) {
 		nodes := f.listMetadataNodes()
 		f.setFreeBytes(12<<20, nodes[0])
 		f.putInlineObjects(3500)
@@ -63,7 +63,7 @@ func TestSmallestMetadataDiskRecoversAfterDeletes(t *testing.T) {
 }
 
 func TestSnapshotsLeaveTheReserveFree(t *testing.T) {
-	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+	runSimulation(t, configureShortTimers, func(_ *testing.T, f *fixture) {
 		f.putInlineObjects(2000)
 		nodes := f.listMetadataNodes()
 		nodes[0].PowerOff()
