@@ -63,7 +63,7 @@ func (h *Host) checkSnapshotSpace(g *group, snapshot *incomingSnapshot, isImport
 		usage.storeBytes += sizeBytes - snapshot.budget.replacedBytes
 	}
 	takesReserve := growsStore && usage.computeSpace().IsFull()
-	if isAboveFloor && !(snapshot.budget.isOptional && takesReserve) {
+	if isAboveFloor && (!snapshot.budget.isOptional || !takesReserve) {
 		return nil
 	}
 	g.refusedIndex.Store(new(g.appliedIndex.Load()))
