@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 
@@ -173,12 +172,13 @@ func (d *prefixDeletion) checkEnclosingRun(ctx context.Context, manifest runfenc
 	if ignoredVersion == manifest.Version {
 		return nil
 	}
-	files, err := d.client.readListedFiles(ctx, d.bucket, manifest.Key)
+	isListed, err := d.client.HasListedKey(ctx, d.bucket, manifest.Key, func(key string) bool {
+		return strings.HasPrefix(key, d.prefix)
+	})
 	if err != nil {
 		return fmt.Errorf("the prefix may hold files of the run of %q: %w", manifest.Key, err)
 	}
-	subdirectory := d.prefix[len(getManifestDirectory(manifest.Key)):]
-	if slices.ContainsFunc(files, func(file ManifestFile) bool { return strings.HasPrefix(file.Path, subdirectory) }) {
+	if isListed {
 		return fmt.Errorf("%w: the prefix holds files of the published run of %q; "+
 			"remove the whole run, or delete that manifest first", ErrPreconditionFailed, manifest.Key)
 	}

@@ -158,6 +158,19 @@ func (c *Client) readListedFiles(ctx context.Context, bucket, key string) ([]Man
 	return run.Manifest.Files, err
 }
 
+// HasListedKey reports whether the manifest at manifestKey lists a file whose key satisfies match.
+// An absent key, or another program's file of that name, lists none. It fails for the manifest of a later release.
+func (c *Client) HasListedKey(
+	ctx context.Context, bucket, manifestKey string, match func(key string) bool,
+) (bool, error) {
+	if !runfence.IsManifestKey(manifestKey) {
+		return false, fmt.Errorf("%w: manifestKey %q does not name a %s", ErrInvalidArgument, manifestKey, ManifestName)
+	}
+	files, err := c.readListedFiles(ctx, bucket, manifestKey)
+	directory := getManifestDirectory(manifestKey)
+	return slices.ContainsFunc(files, func(file ManifestFile) bool { return match(directory + file.Path) }), err
+}
+
 // readCurrentRun is readListedFiles for the whole run, which is zero if key holds no manifest.
 func (c *Client) readCurrentRun(ctx context.Context, bucket, key string) (RunInfo, error) {
 	run, err := c.readManifestVersion(ctx, bucket, key, 0)

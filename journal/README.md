@@ -311,6 +311,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Unread downloads make a gateway hold twice its transfer budget](bug-unread-downloads-fill-gateway.md)
 - [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
 - [One unreadable sector failed gets, and stopped its server after every start](bug-unreadable-metadata-sector.md)
+- [An unrelated `manifest.json` stopped expiry for good](bug-unrelated-manifest-stops-expiry.md)
 - [Removals of other directories made `publish` fail](bug-unrelated-rm-fails-publish.md)
 - [Verify succeeded for a directory that had changed during the call](bug-verify-misses-late-changes.md)
 - [Verify missed a write through a mapping during the call](bug-verify-misses-mapped-change.md)

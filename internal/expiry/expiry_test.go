@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/fstest"
 	"testing/synctest"
 	"time"
 
@@ -128,12 +129,8 @@ func TestFilesWaitForEveryEnclosingManifest(t *testing.T) {
 		f.setRules(
 			client.LifecycleRule{Prefix: "due/", ObjectAge: time.Hour},
 			client.LifecycleRule{Prefix: "young/", ObjectAge: 3 * time.Hour},
-			client.LifecycleRule{Prefix: "young/a/", ObjectAge: time.Hour},
-			client.LifecycleRule{Prefix: "uncovered/a/", ObjectAge: time.Hour})
-		expectedKeys := []string{
-			"uncovered/a/file", "uncovered/manifest.json", "young/a/file", "young/a/manifest.json",
-			"young/manifest.json",
-		}
+			client.LifecycleRule{Prefix: "young/a/", ObjectAge: time.Hour})
+		expectedKeys := []string{"young/a/file", "young/a/manifest.json", "young/manifest.json"}
 		expectedOrder := []string{"due/manifest.json", "due/a/manifest.json", "due/a/file"}
 		f.putKeys(expectedKeys...)
 		f.putKeys(expectedOrder...)
@@ -146,6 +143,31 @@ func TestFilesWaitForEveryEnclosingManifest(t *testing.T) {
 		for index, key := range expectedOrder[1:] {
 			require.Greater(f, deletionTimes[key], deletionTimes[expectedOrder[index]], key)
 		}
+	})
+}
+
+func TestUncoveredManifestKeepsFilesOnlyIfItMayListOne(t *testing.T) {
+	runWithBucket(t, client.BucketOptions{}, func(f *fixture) {
+		for prefix, path := range map[string]string{"listing": "tmp/file", "unrelated": "data/file"} {
+			directory := f.TempDir()
+			require.NoError(f, os.CopyFS(directory, fstest.MapFS{path: {}}))
+			_, err := f.store.Publish(f.Context(), directory, bucket, prefix, client.PublishOptions{})
+			require.NoError(f, err)
+		}
+		laterManifest := strings.NewReader(`{"format_version": 99, "files": []}`)
+		_, err := f.store.Put(f.Context(), bucket, "later/manifest.json", laterManifest, client.PutOptions{})
+		require.NoError(f, err)
+		f.putKeys("manifest.json", "later/tmp/file", "listing/tmp/unlisted", "tmp/file", "unrelated/tmp/file")
+		var rules []client.LifecycleRule
+		for _, prefix := range []string{"later/tmp/", "listing/tmp/", "tmp/", "unrelated/tmp/"} {
+			rules = append(rules, client.LifecycleRule{Prefix: prefix, ObjectAge: age})
+		}
+		f.setRules(rules...)
+		time.Sleep(age + 2*passTimeout)
+		require.Equal(f, []string{
+			"later/manifest.json", "later/tmp/file", "listing/manifest.json", "listing/tmp/file",
+			"listing/tmp/unlisted", "manifest.json", "unrelated/data/file", "unrelated/manifest.json",
+		}, f.listKeys())
 	})
 }
 

@@ -8,6 +8,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+type manifestVersion struct {
+	key     string
+	version uint64
+}
+
 // expireObjects deletes the due current versions under prefix.
 func (p *pass) expireObjects(ctx context.Context, prefix string) error {
 	options := client.ListOptions{Prefix: prefix}
@@ -62,11 +67,35 @@ func (p *pass) fenceManifest(ctx context.Context, key string) (*protocol.FenceRe
 	return result.GetFence(), err
 }
 
-func (p *pass) selectAction(_ context.Context, manifest runfence.Object) (runfence.Action, error) {
+func (p *pass) selectAction(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
 	if p.isDue(manifest.Key, manifest.ModifiedAt, getObjectAgeMs) {
 		return runfence.DeleteManifest, nil
 	}
-	return runfence.KeepRun, nil
+	if p.isCovered(manifest.Key) || !p.isUnrelated(ctx, manifest) {
+		return runfence.KeepRun, nil
+	}
+	return runfence.IgnoreManifest, nil
+}
+
+// isCovered reports whether a rule expires key at some age.
+func (p *pass) isCovered(key string) bool {
+	rule, _ := p.bucket.Lifecycle.FindRule(key, getObjectAgeMs)
+	return rule != nil
+}
+
+// isUnrelated reports whether manifest is known to list no covered key. It reads each version once per pass.
+func (p *pass) isUnrelated(ctx context.Context, manifest runfence.Object) bool {
+	version := manifestVersion{manifest.Key, manifest.Version}
+	isUnrelated, isCached := p.unrelatedManifests.Load(version)
+	if !isCached {
+		isListed, err := p.Client.HasListedKey(ctx, p.bucket.Name, manifest.Key, p.isCovered)
+		if err != nil {
+			p.Logger.Warn("a manifest cannot be read, so nothing below it expires in this pass", "error", err)
+		}
+		isUnrelated = (err == nil) && !isListed
+		p.unrelatedManifests.Store(version, isUnrelated)
+	}
+	return isUnrelated == true
 }
 
 func (p *pass) deleteObject(ctx context.Context, object runfence.Object) (isAbsent bool, err error) {

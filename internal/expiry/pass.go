@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,8 @@ type pass struct {
 	// keptCount counts the due objects that a manifest has protected. keptManifestKey is one such manifest.
 	keptCount       atomic.Int64
 	keptManifestKey atomic.Pointer[string]
+	// unrelatedManifests maps a manifestVersion to the result of isUnrelated.
+	unrelatedManifests sync.Map
 }
 
 func (p *pass) applyRules(ctx context.Context) error {
