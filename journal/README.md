@@ -187,6 +187,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Disks whose writes hung counted as unreadable](bug-frozen-disks-fsck.md)
 - [A backup's own leftover files kept it from resuming](bug-full-disk-blocks-resumption.md)
 - [One full rack refused every put and stopped all repair](bug-full-rack.md)
+- [A shard that had just become full left puts with an unknown outcome](bug-full-shard-refuses-retry.md)
 - [A gateway read from and wrote to an empty cluster](bug-gateway-uses-empty-cluster.md)
 - [A get dropped the user attributes of a read-only file with an ACL](bug-get-drops-user-attributes.md)
 - [A class in a glob matched the separator](bug-glob-class-matches-separator.md)
@@ -226,6 +227,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A file that was written through a mapping was stored as a mixture, on overlayfs and tmpfs](bug-mapped-write-stores-mixed-file.md)
 - [`mc cp --attr K K` restored old content over a concurrent put](bug-mc-self-copy-lost-write.md)
 - [`mc cp` and `mc mirror` truncate an object that has grown (open)](bug-mc-truncated-download.md)
+- [Metadata disks filled to their last byte, and stayed full](bug-metadata-disks-fill-for-good.md)
 - [The health check passed with a metadata majority in one rack](bug-metadata-majority-in-one-rack.md)
 - [One flipped bit in a metadata server's MANIFEST returned older versions](bug-metadata-manifest-stale-reads.md)
 - [A truncated table kept a metadata server down](bug-metadata-table-not-quarantined.md)
@@ -237,6 +239,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A self-copy in parts restored old content](bug-multipart-self-copy-lost-write.md)
 - [A self-copy of the null version lost a concurrent put](bug-null-version-self-copy-lost-write.md)
 - [A gateway of v0.2.0 read and deleted the wrong version](bug-old-gateway-ignores-version-id.md)
+- [The first backlog of an overload waited for half a minute](bug-overload-backlog-waits.md)
 - [A download by part number continued in other parts](bug-part-number-download-corrupt.md)
 - [A paused server expired objects under a removed rule](bug-paused-expiry-outlives-rule.md)
 - [A piped put committed a killed producer's partial output](bug-pipe-commits-truncated-output.md)
@@ -335,5 +338,3 @@ Start with [the commit protocol](commit-protocol.md).
 - [A watch that started in an outage outlived its reader](bug-watch-outlives-reader-at-start.md)
 - [watch --runs reported a run's own manifest.json](bug-watch-reports-nested-manifest.md)
 - [watch --runs reported a saved copy of another run's manifest](bug-watch-reports-saved-manifest.md)
-- [Metadata disks filled to their last byte, and stayed full](bug-metadata-disks-fill-for-good.md)
-- [A shard that had just become full left puts with an unknown outcome](bug-full-shard-refuses-retry.md)

@@ -38,7 +38,6 @@ type model struct {
 // totals describes the operations that have ended.
 type totals struct {
 	successCount, refusalCount, errorCount int
-	successLatencySum                      time.Duration
 	maxLatency, maxRefusalLatency          time.Duration
 }
 
@@ -71,7 +70,6 @@ func (m *model) runOperation(ctx context.Context, limiter *Limiter) error {
 	switch {
 	case err == nil:
 		m.totals.successCount++
-		m.totals.successLatencySum += time.Since(startTime)
 	case errors.Is(err, ErrOverloaded):
 		m.totals.refusalCount++
 		m.totals.maxRefusalLatency = max(m.totals.maxRefusalLatency, time.Since(startTime))
@@ -137,15 +135,17 @@ func TestManySlowClientsRecoverFromOverload(t *testing.T) {
 }
 
 func TestLastingOverloadBoundsWaitOfSlowClients(t *testing.T) {
-	runModel(t, func(t *testing.T, m *model) {
-		m.server.SetLimit(serverCapacity / 10)
-		limiters := newLimiters(100)
-		m.runOpenLoop(t.Context(), limiters, 0.05, 10*time.Second)
-		m.runOpenLoop(t.Context(), limiters, 0.25, 40*time.Second)
-		during := m.runOpenLoop(t.Context(), limiters, 0.25, 10*time.Second)
-		require.Positive(t, during.refusalCount)
-		require.Less(t, during.successLatencySum/time.Duration(during.successCount), 1500*time.Millisecond)
-	})
+	for _, lightLoadDuration := range []time.Duration{0, 10 * time.Second} {
+		runModel(t, func(t *testing.T, m *model) {
+			m.server.SetLimit(serverCapacity / 10)
+			limiters := newLimiters(100)
+			m.runOpenLoop(t.Context(), limiters, 0.05, lightLoadDuration)
+			m.runOpenLoop(t.Context(), limiters, 0.25, 40*time.Second)
+			during := m.runOpenLoop(t.Context(), limiters, 0.25, 10*time.Second)
+			require.Positive(t, during.refusalCount)
+			require.Less(t, during.maxLatency, 2*time.Second)
+		})
+	}
 }
 
 func TestOperationIsNotRefusedAtNextWindowAfterLongWait(t *testing.T) {

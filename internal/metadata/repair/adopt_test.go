@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -14,11 +15,26 @@ import (
 )
 
 func TestRecoveryAdoptsFragmentsThatMovedToHardDisks(t *testing.T) {
+	for _, isPaused := range []bool{true, false} {
+		t.Run(fmt.Sprint("is_rebalancing_paused=", isPaused), func(t *testing.T) { requireAdoption(t, isPaused) })
+	}
+}
+
+func requireAdoption(t *testing.T, isRebalancingPaused bool) {
+	if testing.Short() && !isRebalancingPaused {
+		t.Skip("simulates 20 minutes")
+	}
 	var servers tieredServers
 	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {
-		// A rebalanced fragment would be counted twice for one read lease.
+		requireFragmentCount := func() {
+			// A rebalanced fragment is counted twice for one read lease.
+			if !isRebalancingPaused {
+				time.Sleep(15 * time.Minute)
+			}
+			require.EqualValues(t, 6*objectCount, f.checkCluster(false).FragmentCount)
+		}
 		_, err := admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) {
-			settings.IsRebalancingPaused = true
+			settings.IsRebalancingPaused = isRebalancingPaused
 		})
 		require.NoError(t, err)
 		time.Sleep(time.Second)
@@ -27,7 +43,9 @@ func TestRecoveryAdoptsFragmentsThatMovedToHardDisks(t *testing.T) {
 		nodes[0].Kill()
 		servers.isFull[placement.Flash].Store(true)
 		time.Sleep(4 * time.Minute)
-		require.EqualValues(t, 6*objectCount, f.checkCluster(false).FragmentCount)
+		if isRebalancingPaused {
+			requireFragmentCount()
+		}
 		f.requireClass("object-0", placement.HardDisk)
 
 		nodes[1].Kill()
@@ -37,6 +55,6 @@ func TestRecoveryAdoptsFragmentsThatMovedToHardDisks(t *testing.T) {
 		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
 		f.waitUntilRepaired(time.Minute)
 		f.requireReadable()
-		require.EqualValues(t, 6*objectCount, f.checkCluster(false).FragmentCount, "adoption must copy no fragment")
+		requireFragmentCount() // Adoption must leave no copy.
 	})
 }
