@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	publishedAdvice = "the prefix is already published, so use a new one"
-	otherRunAdvice  = "it %s to the published run of %q, so use a new prefix"
+	publishedAdvice  = "the prefix is already published, so use a new one"
+	otherRunAdvice   = "it %s to the published run of %q, so use a new prefix"
+	openIntentAdvice = "it may belong to the unfinished run of %q, so use a new prefix"
 )
 
 // errRunWasRemoved is final, because a second manifest would list other versions than the deleted one.
@@ -108,10 +109,6 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 	if !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	err = p.checkOtherRuns(ctx)
-	if err != nil {
-		return err
-	}
 	bucket, err := p.client.GetBucket(ctx, p.bucket)
 	if err != nil {
 		return err
@@ -119,6 +116,10 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 	if bucket.IsWriteOnce {
 		const advice = "a write-once bucket never accepts other content under the key, so use a new prefix"
 		return p.newConflictError(p.conflicts[0], advice)
+	}
+	err = p.checkOtherRuns(ctx)
+	if err != nil {
+		return err
 	}
 	conflict := &PublishConflictError{}
 	for _, stored := range p.conflicts {
@@ -129,7 +130,22 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 	return &Error{Operation: "publish", Bucket: p.bucket, Key: first.Key, CurrentVersion: first.Version, Err: conflict}
 }
 
-// checkOtherRuns fails if a conflicting object is, or may be, a part of a run above or below the prefix.
+// fenceAndReadRun aborts the intent of a manifest key before it reads the run, so that
+// the delayed commit of an earlier Publish cannot follow the advised delete of stored.
+func (p *publication) fenceAndReadRun(ctx context.Context, manifestKey string, stored ManifestFile) (RunInfo, error) {
+	if p.client.supportsRunFence() {
+		fence, err := p.client.fenceManifest(ctx, p.bucket, manifestKey, joinKey(p.prefix, ""))
+		if err != nil {
+			return RunInfo{}, err
+		}
+		if fence.HasIntent {
+			return RunInfo{}, p.newConflictError(stored, fmt.Sprintf(openIntentAdvice, manifestKey))
+		}
+	}
+	return p.client.readRunIfPresent(ctx, p.bucket, manifestKey)
+}
+
+// checkOtherRuns fails if a conflicting object is, or may be, a part of a run at, above or below the prefix.
 func (p *publication) checkOtherRuns(ctx context.Context) error {
 	filesByDirectory := map[string][]ManifestFile{}
 	for _, stored := range p.conflicts {
@@ -140,7 +156,7 @@ func (p *publication) checkOtherRuns(ctx context.Context) error {
 			var err error
 			if !isRead {
 				var run RunInfo
-				run, err = p.client.readRunIfPresent(ctx, p.bucket, manifestKey)
+				run, err = p.fenceAndReadRun(ctx, manifestKey, stored)
 				files = run.Manifest.Files
 				filesByDirectory[directory] = files
 			}

@@ -7,13 +7,13 @@ import (
 )
 
 // authorizeFence is authorizeCommand for a FenceManifest. A caller that may store objects below the manifest's
-// directory learns whether a run encloses them, but needs a write grant on the manifest to abort its intent.
+// directory learns whether a run encloses them, but needs a create grant on the manifest to abort its intent.
 func (s *Server) authorizeFence(view *clustermap.View, keyID string, command *protocol.Command) error {
 	if !runfence.IsManifestKey(command.Key) {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"a fence has the key %.200q, expected one named %s", command.Key, runfence.ManifestName)
 	}
-	_, err := s.authorizeBucket(view, keyID, command.BucketId, clustermap.Write, clustermap.RequireKey(command.Key))
+	_, err := s.authorizeBucket(view, keyID, command.BucketId, clustermap.Create, clustermap.RequireKey(command.Key))
 	if (err == nil) || (protocol.GetCode(err) != protocol.Code_PERMISSION_DENIED) {
 		return err
 	}

@@ -850,7 +850,7 @@ func (x *RenewVersion) GetMakesImmutable() bool {
 // FenceManifest aborts the intent of the key, which is a run's manifest, and describes the key. Needs Revision3.
 type FenceManifest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The intent is only reported. The leader sets it unless the caller has a write grant on the key.
+	// The intent is only reported. The leader sets it unless the caller has a create grant on the key.
 	KeepsIntent bool `protobuf:"varint,1,opt,name=keeps_intent,json=keepsIntent,proto3" json:"keeps_intent,omitempty"`
 	// Empty, or a path relative to the manifest's directory that ends with a slash. The sender removes
 	// only objects below it, so an intent that has no file there is neither aborted nor reported.
