@@ -219,7 +219,7 @@ func (c *Client) getRecentView(ctx context.Context) (view *clustermap.View, isCu
 // from the cached map, but it never reports ErrBucketNotFound from there.
 func (c *Client) GetBucket(ctx context.Context, name string) (BucketInfo, error) {
 	view, isCurrent, err := c.getRecentView(ctx)
-	if err == nil && !isCurrent && view.BucketByName(name) == nil {
+	if (err == nil) && !isCurrent && ((view.BucketByName(name) == nil) || protocol.RequiresCurrentMap(ctx)) {
 		view, err = c.refreshView(ctx)
 	}
 	var bucket *protocol.Bucket

@@ -178,6 +178,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Versions outlived the acknowledged end of a retention](bug-ended-retention-keeps-versions.md)
 - [A new lifecycle rule deleted the files of a successful `publish`](bug-expiry-breaks-published-run.md)
 - [A pass deleted the files of a restored run](bug-expiry-breaks-undeleted-run.md)
+- [A failed change of a bucket applied after a later one](bug-failed-bucket-change-follows-later-one.md)
 - [A put that got 503 replaced a later acknowledged put](bug-failed-put-replaces-later-put.md)
 - [A failed `recover` with a fast clock destroyed the recovered cluster](bug-failed-recover-with-fast-clock.md)
 - [A start on the wrong machine destroyed a healthy metadata store](bug-failed-start-takes-over-name.md)
@@ -212,7 +213,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [Keys with one XXH3-64 shared their closed uploads](bug-key-hash-collision-closes-upload.md)
 - [Keys with one XXH3-64 shared their write outcomes](bug-key-hash-collision-drops-delete.md)
 - [A key's history was empty after a leader change](bug-key-history-empty-after-leader-change.md)
+- [A delayed change undid a confirmed bucket setting](bug-late-change-undoes-confirmed-setting.md)
 - [Late deletes of a removal damaged a later run](bug-late-deletes-damage-republished-run.md)
+- [A delayed manifest followed the delete that `publish` had advised](bug-late-manifest-follows-advised-delete.md)
 - [A leader's crash let downloads mix versions](bug-leader-crash-mixes-ranges.md)
 - [A server that missed `recover` answered "bucket not found"](bug-leftover-server-serves-empty-map.md)
 - [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
@@ -241,6 +244,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A gateway of v0.2.0 read and deleted the wrong version](bug-old-gateway-ignores-version-id.md)
 - [The first backlog of an overload waited for half a minute](bug-overload-backlog-waits.md)
 - [A download by part number continued in other parts](bug-part-number-download-corrupt.md)
+- [A partitioned gateway acknowledged a deleted bucket](bug-partitioned-gateway-acknowledges-bucket.md)
 - [A paused server expired objects under a removed rule](bug-paused-expiry-outlives-rule.md)
 - [A piped put committed a killed producer's partial output](bug-pipe-commits-truncated-output.md)
 - [polars and the Ruby SDK truncated an object that had grown](bug-polars-and-ruby-truncated-download.md)
@@ -284,6 +288,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A self-copy reverted acknowledged tags](bug-self-copy-reverts-tags.md)
 - [A literal semicolon in a query got 400](bug-semicolon-in-presigned-url.md)
 - [Acknowledged tags were lost beside an overwrite](bug-set-tags-lost-to-overwrite.md)
+- [The retry of a settings change undid a later change](bug-settings-retry-undoes-later-change.md)
 - [The shard's model test fails for rare seeds](bug-shard-model-fails-for-rare-seeds.md)
 - [A short rollback loses commits that one replica still has](bug-short-rollback-loses-commits.md)
 - [Clock skew reversed the times of a key's versions](bug-skewed-leader-reverses-version-times.md)

@@ -25,7 +25,7 @@ func (a *application) newSettingsCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, _ []string) error {
 			var flagErr error
-			_, err := admin.UpdateSettings(ctx, router, func(current *protocol.Settings) {
+			applyFlags := func(current *protocol.Settings) {
 				flagErr = loadUnderFlags(flags, func() error {
 					settings = config.NewSettingsFromProto(current)
 					return nil
@@ -33,7 +33,8 @@ func (a *application) newSettingsCommand() *cobra.Command {
 				if flagErr == nil {
 					settings.CopyTo(current)
 				}
-			})
+			}
+			err := readOrUpdateSettings(ctx, router, flags, applyFlags)
 			if err != nil || flagErr != nil {
 				return errors.Join(err, flagErr)
 			}
@@ -46,6 +47,24 @@ func (a *application) newSettingsCommand() *cobra.Command {
 	}
 	command.Flags().AddFlagSet(flags)
 	return command
+}
+
+// readOrUpdateSettings passes a copy of the settings to applyFlags, and stores the result if any of flags is given.
+func readOrUpdateSettings(
+	ctx context.Context, router *routing.Router, flags *pflag.FlagSet, applyFlags func(*protocol.Settings),
+) error {
+	isUpdate := false
+	flags.VisitAll(func(flag *pflag.Flag) { isUpdate = isUpdate || flag.Changed })
+	if isUpdate {
+		_, err := admin.UpdateSettings(ctx, router, applyFlags)
+		return err
+	}
+	view, err := router.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	applyFlags(view.Settings().CloneVT())
+	return nil
 }
 
 // addSettingsFlags adds a flag for each setting that can change on a running cluster.

@@ -6,9 +6,11 @@ import (
 	"encoding/binary"
 	"encoding/xml"
 	"errors"
+	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
@@ -18,6 +20,10 @@ import (
 const (
 	regionHeader       = "X-Amz-Bucket-Region"
 	maxBucketsPerReply = 10_000
+	// bucketQueryTimeout is how long confirmBucketExists waits for the control group before it queries a shard.
+	bucketQueryTimeout = 2 * time.Second
+	// bucketProbeKey selects that shard. The key need not exist.
+	bucketProbeKey = "probe"
 )
 
 // nonHostNamePattern matches the native bucket names that S3 forbids, because they cannot begin a host name.
@@ -74,7 +80,7 @@ func (c *call) createBucket() error {
 	if err != nil {
 		return err
 	}
-	_, err = c.Client.GetBucket(c.ctx, c.bucket)
+	err = c.confirmBucketIsKept()
 	if errors.Is(err, client.ErrBucketNotFound) {
 		authorizeErr := c.authorizeBucketChange()
 		if authorizeErr != nil {
@@ -88,7 +94,7 @@ func (c *call) createBucket() error {
 		err = c.Client.CreateBucket(c.newBucketChangeContext(), c.bucket, client.BucketOptions{})
 		if errors.Is(err, client.ErrBucketExists) {
 			// Either a concurrent call created it, or the name belongs to a deleted write-once bucket.
-			_, getErr := c.Client.GetBucket(c.ctx, c.bucket)
+			getErr := c.confirmBucketIsKept()
 			if !errors.Is(getErr, client.ErrBucketNotFound) {
 				err = getErr
 			}
@@ -100,6 +106,36 @@ func (c *call) createBucket() error {
 	c.setHeader("Location", "/"+c.bucket)
 	c.writeHeader(http.StatusOK)
 	return nil
+}
+
+// confirmBucketIsKept is confirmBucketExists, but fails during a deletion. The deletion's
+// request may have failed already, and must not take effect after a confirmed creation.
+func (c *call) confirmBucketIsKept() error {
+	err := c.confirmBucketExists()
+	if err != nil {
+		return err
+	}
+	bucket := c.Router.View().BucketByName(c.bucket)
+	if (bucket == nil) || bucket.IsSealing {
+		return fmt.Errorf("%w: a deletion of bucket %q is in progress", client.ErrUnavailable, c.bucket)
+	}
+	return nil
+}
+
+// confirmBucketExists never relies on the cached map alone. While the control group is unavailable it queries a
+// shard, which reports no absent key of a bucket that a deletion has sealed.
+func (c *call) confirmBucketExists() error {
+	ctx, cancel := context.WithTimeout(protocol.WithCurrentMap(c.ctx), bucketQueryTimeout)
+	defer cancel()
+	_, err := c.Client.GetBucket(ctx, c.bucket)
+	if !errors.Is(err, client.ErrUnavailable) {
+		return err
+	}
+	_, err = c.Client.Stat(c.ctx, c.bucket, bucketProbeKey)
+	if errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBucketNotFound) {
+		return nil
+	}
+	return err
 }
 
 func (c *call) checkBucketConfiguration() error {
@@ -153,17 +189,20 @@ func (c *call) deleteBucket() error {
 
 // requireBucket checks that the bucket exists and that the caller has some grant on it.
 func (c *call) requireBucket() error {
-	_, err := c.getAuthorizedBucket()
-	return err
+	err := c.authorizeAny(c.bucket)
+	if err != nil {
+		return err
+	}
+	return c.confirmBucketExists()
 }
 
-// getAuthorizedBucket describes the bucket to a caller with any grant on it.
+// getAuthorizedBucket returns the bucket's current configuration to a caller with any grant on it.
 func (c *call) getAuthorizedBucket() (client.BucketInfo, error) {
 	err := c.authorizeAny(c.bucket)
 	if err != nil {
 		return client.BucketInfo{}, err
 	}
-	return c.Client.GetBucket(c.ctx, c.bucket)
+	return c.Client.GetBucket(protocol.WithCurrentMap(c.ctx), c.bucket)
 }
 
 func (c *call) headBucket() error {

@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"net/http"
 	"sync"
 	"testing"
@@ -64,5 +65,56 @@ func TestConcurrentBucketUpdatesAreAllApplied(t *testing.T) {
 		require.NoError(f, err)
 		require.Equal(f, client.VersioningEnabled, info.Versioning)
 		require.Len(f, info.CORSRules, 1)
+	})
+}
+
+func TestPartitionedGatewayConfirmsNoCachedBucketState(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.send("PUT /scratch", nil).requireOK()
+		gatewayName := f.cluster.ListNodes(config.RoleGateway)[0].Config.Name
+		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			f.cluster.Network.Partition([]string{gatewayName}, []string{node.Config.Name})
+		}
+		f.viaGateway(1).send("DELETE /scratch", nil).requireStatus(http.StatusNoContent)
+		requests := []string{
+			"PUT /scratch", "HEAD /scratch", "GET /runs?lifecycle", "GET /runs?cors", "GET /runs?versioning",
+		}
+		for _, request := range requests {
+			f.send(request, nil).requireStatus(http.StatusServiceUnavailable)
+		}
+	})
+}
+
+func TestFailedDeletionOnSlowLinkLeavesLaterCreation(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		const bucketCount = 100
+		formatPath := func(index int) string { return fmt.Sprintf("/scratch-%d", index) }
+		for index := range bucketCount {
+			f.send("PUT "+formatPath(index), nil).requireOK()
+		}
+		gatewayName := f.cluster.ListNodes(config.RoleGateway)[0].Config.Name
+		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			f.cluster.Network.SetDelay(node.Config.Name, gatewayName, 100*time.Millisecond)
+		}
+		statuses := make([]int, bucketCount)
+		var senders sync.WaitGroup
+		for index := range bucketCount {
+			senders.Go(func() {
+				statuses[index] = f.send("DELETE "+formatPath(index), nil).status
+				f.viaGateway(1).send("PUT "+formatPath(index), nil).requireOK()
+			})
+		}
+		// The gateway has requested the map, but has sent no deletion yet.
+		time.Sleep(50 * time.Millisecond)
+		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			f.cluster.Network.SetBandwidth(gatewayName, node.Config.Name, 200)
+		}
+		senders.Wait()
+		require.Contains(f, statuses, http.StatusServiceUnavailable)
+
+		time.Sleep(5 * time.Minute)
+		for index := range bucketCount {
+			f.viaGateway(1).send("HEAD "+formatPath(index), nil).requireOK()
+		}
 	})
 }

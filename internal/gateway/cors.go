@@ -36,7 +36,7 @@ type corsRule struct {
 }
 
 func (c *call) getCORS() error {
-	info, err := c.Client.GetBucket(c.ctx, c.bucket)
+	info, err := c.Client.GetBucket(protocol.WithCurrentMap(c.ctx), c.bucket)
 	if err != nil {
 		return err
 	}

@@ -1086,7 +1086,9 @@ type CreateBucketRequest struct {
 	RetentionMs          uint64     `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	Versioning           Versioning `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning" json:"versioning,omitempty"`
 	// For the audit log. The gateway has checked the grant.
-	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// As in ProposeRequest.
+	Deadline      *ClockReading `protobuf:"bytes,191,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1177,6 +1179,13 @@ func (x *CreateBucketRequest) GetCaller() *Caller {
 	return nil
 }
 
+func (x *CreateBucketRequest) GetDeadline() *ClockReading {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 // UpdateBucketRequest changes the settings that are present.
 type UpdateBucketRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1195,7 +1204,9 @@ type UpdateBucketRequest struct {
 	// If not 0, it is equal in every retry of the request.
 	ChangeId uint64 `protobuf:"fixed64,190,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// One without rules removes them.
-	Lifecycle     *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Lifecycle *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	// As in ProposeRequest.
+	Deadline      *ClockReading `protobuf:"bytes,191,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1300,6 +1311,13 @@ func (x *UpdateBucketRequest) GetLifecycle() *LifecycleConfiguration {
 	return nil
 }
 
+func (x *UpdateBucketRequest) GetDeadline() *ClockReading {
+	if x != nil {
+		return x.Deadline
+	}
+	return nil
+}
+
 type DeleteBucketRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1308,7 +1326,9 @@ type DeleteBucketRequest struct {
 	// As in UpdateBucketRequest.
 	ChangeId uint64 `protobuf:"fixed64,190,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// For the audit log. The gateway has checked the grant.
-	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// As in ProposeRequest.
+	Deadline      *ClockReading `protobuf:"bytes,191,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1367,6 +1387,13 @@ func (x *DeleteBucketRequest) GetChangeId() uint64 {
 func (x *DeleteBucketRequest) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
+	}
+	return nil
+}
+
+func (x *DeleteBucketRequest) GetDeadline() *ClockReading {
+	if x != nil {
+		return x.Deadline
 	}
 	return nil
 }
@@ -2626,7 +2653,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
 	"\x11GetLatenciesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc5\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf9\x02\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\ris_write_once\x18\x02 \x01(\bR\visWriteOnce\x12\x1d\n" +
@@ -2639,7 +2666,8 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
 	"versioning\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\x97\x04\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
+	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xcb\x04\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2653,16 +2681,18 @@ const file_control_proto_rawDesc = "" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
 	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetention\x12\x1c\n" +
 	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12=\n" +
-	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycleB\x1a\n" +
+	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x122\n" +
+	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadlineB\x1a\n" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
-	"\v_versioning\"\x9a\x01\n" +
+	"\v_versioning\"\xce\x01\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
 	"knownEpoch\x12\x1c\n" +
 	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"Y\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
+	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"Y\n" +
 	"\x10CreateKeyRequest\x12$\n" +
 	"\x03key\x18\x01 \x01(\v2\x12.cpstore.AccessKeyR\x03key\x12\x1f\n" +
 	"\vknown_epoch\x18F \x01(\x04R\n" +
@@ -2816,11 +2846,12 @@ var file_control_proto_goTypes = []any{
 	(*RepairReport)(nil),           // 36: cpstore.RepairReport
 	(Versioning)(0),                // 37: cpstore.Versioning
 	(*Caller)(nil),                 // 38: cpstore.Caller
-	(*CorsConfiguration)(nil),      // 39: cpstore.CorsConfiguration
-	(*LifecycleConfiguration)(nil), // 40: cpstore.LifecycleConfiguration
-	(*AccessKey)(nil),              // 41: cpstore.AccessKey
-	(*Settings)(nil),               // 42: cpstore.Settings
-	(*ClusterMap)(nil),             // 43: cpstore.ClusterMap
+	(*ClockReading)(nil),           // 39: cpstore.ClockReading
+	(*CorsConfiguration)(nil),      // 40: cpstore.CorsConfiguration
+	(*LifecycleConfiguration)(nil), // 41: cpstore.LifecycleConfiguration
+	(*AccessKey)(nil),              // 42: cpstore.AccessKey
+	(*Settings)(nil),               // 43: cpstore.Settings
+	(*ClusterMap)(nil),             // 44: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
 	33, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
@@ -2838,29 +2869,32 @@ var file_control_proto_depIdxs = []int32{
 	32, // 12: cpstore.ReportActivityRequest.get_latencies:type_name -> cpstore.ReportActivityRequest.GetLatenciesEntry
 	37, // 13: cpstore.CreateBucketRequest.versioning:type_name -> cpstore.Versioning
 	38, // 14: cpstore.CreateBucketRequest.caller:type_name -> cpstore.Caller
-	39, // 15: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
-	37, // 16: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
-	38, // 17: cpstore.UpdateBucketRequest.caller:type_name -> cpstore.Caller
-	40, // 18: cpstore.UpdateBucketRequest.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	38, // 19: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
-	41, // 20: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	42, // 21: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	43, // 22: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	27, // 23: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	28, // 24: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	25, // 25: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	26, // 26: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
-	8,  // 27: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	10, // 28: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	6,  // 29: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	5,  // 30: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
-	9,  // 31: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	43, // 32: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	39, // 15: cpstore.CreateBucketRequest.deadline:type_name -> cpstore.ClockReading
+	40, // 16: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
+	37, // 17: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
+	38, // 18: cpstore.UpdateBucketRequest.caller:type_name -> cpstore.Caller
+	41, // 19: cpstore.UpdateBucketRequest.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	39, // 20: cpstore.UpdateBucketRequest.deadline:type_name -> cpstore.ClockReading
+	38, // 21: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
+	39, // 22: cpstore.DeleteBucketRequest.deadline:type_name -> cpstore.ClockReading
+	42, // 23: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	43, // 24: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	44, // 25: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	27, // 26: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	28, // 27: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	25, // 28: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	26, // 29: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
+	8,  // 30: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	10, // 31: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	6,  // 32: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	5,  // 33: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	9,  // 34: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	44, // 35: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

@@ -370,6 +370,7 @@ func (m *CreateBucketRequest) CloneVT() *CreateBucketRequest {
 	r.RetentionMs = m.RetentionMs
 	r.Versioning = m.Versioning
 	r.Caller = m.Caller.CloneVT()
+	r.Deadline = m.Deadline.CloneVT()
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -398,6 +399,7 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	r.MayShortenRetention = m.MayShortenRetention
 	r.ChangeId = m.ChangeId
 	r.Lifecycle = m.Lifecycle.CloneVT()
+	r.Deadline = m.Deadline.CloneVT()
 	if rhs := m.IsRangeGuardDisabled; rhs != nil {
 		tmpVal := *rhs
 		r.IsRangeGuardDisabled = &tmpVal
@@ -430,6 +432,7 @@ func (m *DeleteBucketRequest) CloneVT() *DeleteBucketRequest {
 	r.KnownEpoch = m.KnownEpoch
 	r.ChangeId = m.ChangeId
 	r.Caller = m.Caller.CloneVT()
+	r.Deadline = m.Deadline.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1370,6 +1373,9 @@ func (this *CreateBucketRequest) EqualVT(that *CreateBucketRequest) bool {
 	if !this.Caller.EqualVT(that.Caller) {
 		return false
 	}
+	if !this.Deadline.EqualVT(that.Deadline) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1416,6 +1422,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 	if this.ChangeId != that.ChangeId {
 		return false
 	}
+	if !this.Deadline.EqualVT(that.Deadline) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1442,6 +1451,9 @@ func (this *DeleteBucketRequest) EqualVT(that *DeleteBucketRequest) bool {
 		return false
 	}
 	if this.ChangeId != that.ChangeId {
+		return false
+	}
+	if !this.Deadline.EqualVT(that.Deadline) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3009,6 +3021,18 @@ func (m *CreateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Deadline != nil {
+		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xfa
+	}
 	if m.Caller != nil {
 		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3106,6 +3130,18 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Deadline != nil {
+		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.ChangeId != 0 {
 		i -= 8
@@ -3229,6 +3265,18 @@ func (m *DeleteBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Deadline != nil {
+		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.ChangeId != 0 {
 		i -= 8
@@ -4719,6 +4767,10 @@ func (m *CreateBucketRequest) SizeVT() (n int) {
 		l = m.Caller.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Deadline != nil {
+		l = m.Deadline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4762,6 +4814,10 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	if m.ChangeId != 0 {
 		n += 10
 	}
+	if m.Deadline != nil {
+		l = m.Deadline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4784,6 +4840,10 @@ func (m *DeleteBucketRequest) SizeVT() (n int) {
 	}
 	if m.ChangeId != 0 {
 		n += 10
+	}
+	if m.Deadline != nil {
+		l = m.Deadline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8094,6 +8154,42 @@ func (m *CreateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 191:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Deadline == nil {
+				m.Deadline = &ClockReading{}
+			}
+			if err := m.Deadline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8382,6 +8478,42 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 191:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Deadline == nil {
+				m.Deadline = &ClockReading{}
+			}
+			if err := m.Deadline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8517,6 +8649,42 @@ func (m *DeleteBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ChangeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 191:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Deadline", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Deadline == nil {
+				m.Deadline = &ClockReading{}
+			}
+			if err := m.Deadline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

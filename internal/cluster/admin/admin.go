@@ -123,7 +123,7 @@ func RevokeKey(ctx context.Context, router *routing.Router, id string) error {
 	return err
 }
 
-// UpdateSettings passes a copy of the present settings to modify, stores the result if it differs, and returns it.
+// UpdateSettings passes a copy of the present settings to modify, stores the result even if equal, and returns it.
 // If another update comes in between, it calls modify again, which must therefore set only what it means to change.
 func UpdateSettings(
 	ctx context.Context, router *routing.Router, modify func(*protocol.Settings),
@@ -143,18 +143,13 @@ func UpdateSettings(
 		settings := current.CloneVT()
 		modify(settings)
 		settings.Epoch = current.Epoch
-		if settings.EqualVT(current) {
-			return settings, nil
-		}
 		request := &protocol.UpdateSettingsRequest{Settings: settings}
 		_, err = changeMap(ctx, router, protocol.Method_UPDATE_SETTINGS, request)
 		if err == nil {
 			return settings, nil
 		}
-		if errors.Is(refusal, ErrOutcomeUnknown) {
-			err = errors.Join(err, ErrOutcomeUnknown)
-		}
-		if protocol.GetCode(err) != protocol.Code_PRECONDITION_FAILED {
+		// An unanswered try may have been applied, and its repetition would undo the other update.
+		if errors.Is(err, ErrOutcomeUnknown) || (protocol.GetCode(err) != protocol.Code_PRECONDITION_FAILED) {
 			return nil, err
 		}
 		refusal = err

@@ -35,7 +35,7 @@ func (r *Router) CallGroup(ctx context.Context, groupID protocol.GroupID, reques
 	if writes == nil {
 		return r.callLeader(ctx, groupID, request)
 	}
-	request.Message.(*protocol.ProposeRequest).Deadline = &protocol.ClockReading{}
+	*findDeadlineField(request.Message) = &protocol.ClockReading{}
 	err := r.callLeader(ctx, groupID, request)
 	if (err != nil) && MayHaveTakenEffect(err) {
 		writes.addDeadline(request.Deadline)

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -63,7 +64,7 @@ func (m *monotonicClocks) recordReading(address string, err error) bool {
 	return reading != nil
 }
 
-// DecodeProposalDeadline converts the ProposeRequest.Deadline of a request to this process. For nil it returns
+// DecodeProposalDeadline converts the proposal deadline of a request to this process. For nil it returns
 // the zero time. The error implies no effect.
 func (r *Router) DecodeProposalDeadline(encoded *protocol.ClockReading) (time.Time, error) {
 	if encoded == nil {
@@ -116,21 +117,43 @@ func (w *UnansweredWrites) addDeadline(deadline time.Time) {
 
 // findUnansweredWrites returns nil unless request needs a proposal deadline.
 func findUnansweredWrites(ctx context.Context, request rpc.Request) *UnansweredWrites {
-	proposal, _ := request.Message.(*protocol.ProposeRequest)
-	command := proposal.GetCommand()
-	mayReplaceData := (command.GetWrite() != nil) || (command.GetFinishPart() != nil) || (command.GetSetTags() != nil)
-	// A late ResolveWrite replaces nothing.
-	if !mayReplaceData || (command.GetResolveWrite() != nil) || request.Deadline.IsZero() {
+	if (findDeadlineField(request.Message) == nil) || request.Deadline.IsZero() {
 		return nil
 	}
 	writes, _ := ctx.Value(unansweredWritesKey{}).(*UnansweredWrites)
+	proposal, isShardCommand := request.Message.(*protocol.ProposeRequest)
+	if !isShardCommand {
+		// No caller can resolve a change of a bucket, so each has a deadline.
+		return cmp.Or(writes, &UnansweredWrites{})
+	}
+	command := proposal.GetCommand()
+	mayReplaceData := (command.GetWrite() != nil) || (command.GetFinishPart() != nil) || (command.GetSetTags() != nil)
+	// A late ResolveWrite replaces nothing.
+	if !mayReplaceData || (command.GetResolveWrite() != nil) {
+		return nil
+	}
 	return writes
+}
+
+// findDeadlineField returns nil if message has no field for a proposal deadline.
+func findDeadlineField(message rpc.Message) **protocol.ClockReading {
+	switch message := message.(type) {
+	case *protocol.ProposeRequest:
+		return &message.Deadline
+	case *protocol.CreateBucketRequest:
+		return &message.Deadline
+	case *protocol.UpdateBucketRequest:
+		return &message.Deadline
+	case *protocol.DeleteBucketRequest:
+		return &message.Deadline
+	}
+	return nil
 }
 
 // setProposalDeadline prepares request for a try at address, if it has a proposal deadline.
 func (r *Router) setProposalDeadline(address string, request rpc.Request) {
-	proposal, _ := request.Message.(*protocol.ProposeRequest)
-	if proposal.GetDeadline() != nil {
-		proposal.Deadline = r.monotonicClocks.computeDeadline(address, request.Deadline)
+	field := findDeadlineField(request.Message)
+	if (field != nil) && (*field != nil) {
+		*field = r.monotonicClocks.computeDeadline(address, request.Deadline)
 	}
 }

@@ -36,6 +36,10 @@ func (s *Service) newAuditedChange(
 		message := redacted.ProtoReflect()
 		message.Clear(message.Descriptor().Fields().ByName("caller"))
 	}
+	if getProposalDeadline(request) != nil {
+		message := redacted.ProtoReflect()
+		message.Clear(message.Descriptor().Fields().ByName("deadline"))
+	}
 	bucketRequest, ok := request.(interface{ GetBucketId() protocol.BucketID })
 	if ok {
 		audited.BucketId = bucketRequest.GetBucketId()

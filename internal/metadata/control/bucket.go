@@ -214,15 +214,21 @@ func (d *draft) changeBucketSettings(request *protocol.UpdateBucketRequest) erro
 		return err
 	}
 	switch {
-	case updated.EqualVT(bucket):
+	case bucket.IsSealing:
+		// The deletion's request may have failed already, and must not take effect after a confirmed update.
+		return protocol.Errorf(protocol.Code_UNAVAILABLE, "a deletion of bucket %q is in progress", bucket.Name)
+	case updated.EqualVT(bucket) && (bucket.Epoch > request.KnownEpoch):
 		return nil
 	case bucket.Epoch > request.KnownEpoch:
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"bucket %q changed at epoch %d, after known_epoch %d; repeat the update",
 			bucket.Name, bucket.Epoch, request.KnownEpoch)
 	}
+	isLarger := updated.SizeVT() > bucket.SizeVT()
+	// The epoch advances even if no setting changes, so that a delayed earlier update is refused.
+	updated.Epoch = d.Epoch
 	d.Buckets[index] = updated
-	if updated.SizeVT() <= bucket.SizeVT() {
+	if !isLarger {
 		return nil
 	}
 	err = d.checkAccessCapacity(nil)

@@ -89,10 +89,11 @@ func (s *Service) deleteBucket(
 	}
 	var generation, knownEpoch uint64
 	audited := s.newAuditedChange(call, protocol.Method_DELETE_BUCKET, request)
-	epoch, err := s.commit(ctx, &change{audited: audited, apply: func(d *draft) (err error) {
+	apply := func(d *draft) (err error) {
 		generation, knownEpoch, err = d.beginRequestedDeletion(request)
 		return err
-	}})
+	}
+	epoch, err := s.commit(ctx, &change{apply: apply, audited: audited, deadline: request.Deadline})
 	if err != nil {
 		return nil, err
 	}

@@ -12,6 +12,7 @@ func (d *draft) drainNode(request *protocol.DrainNodeRequest, observed *observat
 		return protocol.Errorf(protocol.Code_NOT_FOUND, "node %.80q does not exist", request.Name)
 	}
 	if !isInService(node.State) {
+		d.confirmNodeDrainState(node, request.KnownEpoch)
 		return nil
 	}
 	err := checkDrainEpoch(node.DrainEpoch, request.KnownEpoch)
@@ -38,6 +39,7 @@ func (d *draft) drainDisk(request *protocol.DrainDiskRequest, observed *observat
 		return protocol.Errorf(protocol.Code_NOT_FOUND, "disk %d does not exist", request.DiskId)
 	}
 	if !isInService(disk.State) {
+		d.confirmDiskDrainState(disk, request.KnownEpoch)
 		return nil
 	}
 	err := checkDrainEpoch(disk.DrainEpoch, request.KnownEpoch)
@@ -90,6 +92,7 @@ func (d *draft) cancelDrain(request *protocol.CancelDrainRequest) error {
 	node := getRecord(d.Nodes, disk.NodeId)
 	switch {
 	case isInService(disk.State):
+		d.confirmDiskDrainState(disk, request.KnownEpoch)
 		return nil
 	case disk.IsReplaced:
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
@@ -115,6 +118,7 @@ func (d *draft) cancelNodeDrain(request *protocol.CancelDrainRequest) error {
 	case node == nil:
 		return protocol.Errorf(protocol.Code_NOT_FOUND, "node %.80q does not exist", request.NodeName)
 	case isInService(node.State):
+		d.confirmNodeDrainState(node, request.KnownEpoch)
 		return nil
 	case node.State == stateRemoved:
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the drain of node %q has finished; "+
@@ -125,14 +129,46 @@ func (d *draft) cancelNodeDrain(request *protocol.CancelDrainRequest) error {
 		return err
 	}
 	for _, disk := range d.listDisks(node.Id) {
-		hasOwnDrain := disk.IsReplaced || ((disk.DrainEpoch != 0) && (disk.DrainEpoch < node.DrainEpoch))
-		if (disk.State == stateDraining) && !hasOwnDrain {
+		if (disk.State == stateDraining) && !hasOwnDrain(disk, node) {
 			d.setDrainState(disk, stateActive)
 		}
 	}
 	node.State = stateActive
 	node.DrainEpoch = d.getDrainEpoch()
 	return nil
+}
+
+// hasOwnDrain reports whether the drain of disk is independent of that of its draining node.
+func hasOwnDrain(disk *protocol.Disk, node *protocol.Node) bool {
+	return disk.IsReplaced || ((disk.DrainEpoch != 0) && (disk.DrainEpoch < node.DrainEpoch))
+}
+
+// needsDrainConfirmation reports whether a request that is older than one with knownEpoch could still change state.
+func needsDrainConfirmation(state protocol.State, drainEpoch, knownEpoch uint64) bool {
+	return (state != stateRemoved) && (knownEpoch != 0) && (drainEpoch <= knownEpoch)
+}
+
+// confirmNodeDrainState handles a request for the state that node has, so that a delayed earlier one is refused.
+func (d *draft) confirmNodeDrainState(node *protocol.Node, knownEpoch uint64) {
+	if !needsDrainConfirmation(node.State, node.DrainEpoch, knownEpoch) {
+		return
+	}
+	for _, disk := range d.listDisks(node.Id) {
+		// This preserves the result of hasOwnDrain.
+		if (node.State == stateDraining) && (disk.State == stateDraining) && !hasOwnDrain(disk, node) {
+			disk.DrainEpoch = d.getDrainEpoch()
+		}
+	}
+	node.DrainEpoch = d.getDrainEpoch()
+}
+
+// confirmDiskDrainState is confirmNodeDrainState for a disk. It skips a disk of a draining node,
+// whose drain cannot be cancelled separately and whose DrainEpoch determines hasOwnDrain.
+func (d *draft) confirmDiskDrainState(disk *protocol.Disk, knownEpoch uint64) {
+	isNodeDraining := getRecord(d.Nodes, disk.NodeId).State == stateDraining
+	if !isNodeDraining && needsDrainConfirmation(disk.State, disk.DrainEpoch, knownEpoch) {
+		disk.DrainEpoch = d.getDrainEpoch()
+	}
 }
 
 // setDrainState starts or cancels the drain of a disk.

@@ -78,8 +78,9 @@ func handleChange[Request any, Pointer interface {
 			}
 			s.restrictRetentionChange(call, request)
 			epoch, err := s.commit(ctx, &change{
-				apply:   func(d *draft) error { return apply(d, request) },
-				audited: s.newAuditedChange(call, method, Pointer(request)),
+				apply:    func(d *draft) error { return apply(d, request) },
+				audited:  s.newAuditedChange(call, method, Pointer(request)),
+				deadline: getProposalDeadline(request),
 			})
 			// A recovery must not restore a lifecycle rule that was removed.
 			if (err == nil) && (method == protocol.Method_UPDATE_BUCKET) {

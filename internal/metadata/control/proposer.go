@@ -21,6 +21,8 @@ type change struct {
 	// apply runs on the proposer's goroutine. If it fails, it has left the draft unchanged.
 	apply          func(*draft) error
 	isRegistration bool
+	// deadline, if set, is the request's proposal deadline.
+	deadline *protocol.ClockReading
 	// audited is nil for a change that the cluster makes by itself.
 	audited *protocol.AuditedChange
 	// epoch and err are set before done is closed.
@@ -96,9 +98,7 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 	}
 	d := newDraft(view.Delta(0))
 	d.rows = s.options.Host.DB()
-	for _, queued := range batch {
-		queued.err = queued.apply(d)
-	}
+	deadline := s.applyChanges(d, batch)
 	delta := d.computeDelta()
 	if delta == nil {
 		return view.Epoch(), false, nil
@@ -108,7 +108,7 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 	if err != nil {
 		return 0, false, err
 	}
-	result, err := s.options.Host.ProposeAndWait(ctx, protocol.ControlGroupID, entry)
+	result, err := s.options.Host.ProposeBeforeAndWait(ctx, protocol.ControlGroupID, entry, deadline)
 	if err != nil {
 		return 0, false, err
 	}
@@ -121,6 +121,30 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 	}
 	logDelta(s.options.Logger, view, delta)
 	return delta.Epoch, true, nil
+}
+
+// applyChanges returns the earliest proposal deadline of the accepted changes, or the zero time.
+func (s *Service) applyChanges(d *draft, batch []*change) (earliest time.Time) {
+	for _, queued := range batch {
+		deadline, err := s.options.Router.DecodeProposalDeadline(queued.deadline)
+		if err == nil {
+			err = queued.apply(d)
+		}
+		queued.err = err
+		if (err == nil) && !deadline.IsZero() && (earliest.IsZero() || deadline.Before(earliest)) {
+			earliest = deadline
+		}
+	}
+	return earliest
+}
+
+// getProposalDeadline returns nil if request has none.
+func getProposalDeadline(request any) *protocol.ClockReading {
+	limited, hasField := request.(interface{ GetDeadline() *protocol.ClockReading })
+	if !hasField {
+		return nil
+	}
+	return limited.GetDeadline()
 }
 
 // readView returns the map after a linearizable read.

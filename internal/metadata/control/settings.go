@@ -3,6 +3,7 @@ package control
 import "github.com/curlew-genomics/cpstore/internal/protocol"
 
 // updateSettings replaces the settings that had the epoch settings.Epoch.
+// Their epoch advances even if no value changes, so that a delayed earlier update is refused.
 func (d *draft) updateSettings(settings *protocol.Settings) error {
 	err := settings.Validate()
 	if err != nil {
@@ -32,7 +33,7 @@ func (d *draft) updateSettings(settings *protocol.Settings) error {
 	}
 	updated.Epoch = current.Epoch
 	updated.Revision = current.Revision
-	if updated.EqualVT(current) {
+	if updated.EqualVT(current) && (settings.Epoch != current.Epoch) {
 		return nil
 	}
 	if settings.Epoch != current.Epoch {

@@ -84,9 +84,16 @@ func (h *Host) redirectProposal(groupID protocol.GroupID, p proposal) {
 // ProposeAndWait is the blocking form of Propose. If ctx ends first it returns
 // OUTCOME_UNKNOWN, and data must never be modified.
 func (h *Host) ProposeAndWait(ctx context.Context, groupID protocol.GroupID, data []byte) (any, error) {
+	return h.ProposeBeforeAndWait(ctx, groupID, data, time.Time{})
+}
+
+// ProposeBeforeAndWait is ProposeAndWait with the deadline of ProposeBefore.
+func (h *Host) ProposeBeforeAndWait(
+	ctx context.Context, groupID protocol.GroupID, data []byte, deadline time.Time,
+) (any, error) {
 	var result any
 	completed := make(chan error, 1)
-	h.Propose(groupID, data, func(applied any, err error) {
+	h.ProposeBefore(groupID, data, deadline, func(applied any, err error) {
 		result = applied
 		completed <- err
 	})
