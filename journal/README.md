@@ -115,6 +115,7 @@ Start with [the commit protocol](commit-protocol.md).
 ## Testing
 
 - [Fault testing](fault-testing.md)
+- [How strict the recovery tests are](recovery-tests.md)
 - [What the workload of the fault harness missed](fault-workload.md)
 - [Faults during replica moves](faults-during-moves.md)
 - [Checking watches and lost files in the fault harness](harness-files-and-watches.md)

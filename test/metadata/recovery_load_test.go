@@ -133,12 +133,13 @@ func (f *fixture) runInterruptedRecoveries(random *rand.Rand, source *backup.Rea
 	runs.Wait()
 }
 
-// loseAndRecoverMajority loses two or all metadata servers. Their disks may return in the middle of the recovery,
-// and a storage server may miss its end.
+// loseAndRecoverMajority loses two or all metadata servers under load. Their disks may return in the middle of the
+// recovery, and a storage server may miss its end.
 func (f *fixture) loseAndRecoverMajority(random *rand.Rand, prefix string) {
 	completeUpload := f.openUpload(prefix + "-upload")
-	// No write is in progress at the loss, so the recovery may lose only the runs that half of the backup lacks.
+	history := f.startPutHistory(random, prefix+"-history")
 	time.Sleep(time.Second)
+	copyTime := time.Now()
 	directory := f.createRunDirectory()
 	publishRuns := func() {
 		for index := range runsPerLoss {
@@ -153,8 +154,16 @@ func (f *fixture) loseAndRecoverMajority(random *rand.Rand, prefix string) {
 	isolatedName := fmt.Sprint("storage-", 1+random.IntN(7))
 	f.t.Logf("%s: losing %v, keepsDisks=%t, isolating %s",
 		prefix, listHostNames(lostNodes...), keepsDisks, isolatedName)
+	f.Network.SetDefaultDelay(historyLinkDelay)
+	time.Sleep(time.Second)
+	lossTime := time.Now()
 	for _, lost := range lostNodes {
 		lost.Kill()
+	}
+	history.stopWriters()
+	f.Network.SetDefaultDelay(0)
+	if len(lostNodes) < len(f.listMetadataNodes()) {
+		copyTime = lossTime.Add(-maxReplicationDelay)
 	}
 	if !keepsDisks {
 		f.emptyNodes(lostNodes...)
@@ -186,6 +195,7 @@ func (f *fixture) loseAndRecoverMajority(random *rand.Rand, prefix string) {
 	for _, name := range load.bucketNames {
 		require.NotNil(f.t, view.BucketByName(name), name)
 	}
+	f.checkPutHistory(history, copyTime, lossTime)
 	maps.Copy(f.contents, load.contents)
 	f.requireContents()
 	f.requireOnlyCompleteRuns()
@@ -194,7 +204,11 @@ func (f *fixture) loseAndRecoverMajority(random *rand.Rand, prefix string) {
 }
 
 func TestConcurrentAndInterruptedRecoveriesUnderLoad(t *testing.T) {
-	for seed := range uint64(recoverySeedCount) {
+	seedCount := uint64(recoverySeedCount)
+	if testing.Short() {
+		seedCount = 2
+	}
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runSimulation(t, configureSpareStorage, func(_ *testing.T, f *fixture) {
 				random := rand.New(rand.NewPCG(seed, 0))

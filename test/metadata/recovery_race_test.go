@@ -3,7 +3,9 @@ package metadata_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -27,50 +28,51 @@ func (f *fixture) delayOperator() {
 	}
 }
 
-// recoverWithInterruptions gives each run more time than the last, and calls afterInterruption between them.
-func (f *fixture) recoverWithInterruptions(source *backup.Reader, afterInterruption func()) {
-	f.delayOperator()
-	interruptionCount := 0
-	for timeout := operatorDelay; ; timeout += max(operatorDelay, timeout/8) {
-		err := f.recoverGroupsWithin(timeout, source)
-		if err == nil {
-			break
-		}
-		require.Less(f.t, timeout, time.Minute, "%v", err)
-		interruptionCount++
-		afterInterruption()
+func TestInterruptedRestoreIsRepeatable(t *testing.T) {
+	// Three empty servers form a new cluster, which the restore must dissolve. Two do not.
+	for _, emptiedCount := range []int{2, 3} {
+		t.Run(fmt.Sprint("emptiedCount=", emptiedCount), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				backupDisk := filesystem.NewMemory()
+				f.putObjects()
+				f.updateBackup(backupDisk)
+				// These versions are only in the backup's logs, so a replica with a part of the backup lacks them.
+				f.putObjects()
+				source := f.updateBackup(backupDisk)
+				nodes := f.listMetadataNodes()
+				nodes[2].Kill()
+				f.emptyNodes(nodes[:emptiedCount]...)
+				hasPartialImport := false
+				f.recoverWithInterruptions(source, func(err error) {
+					hasPartialImport = hasPartialImport || strings.Contains(err.Error(), "recover shard")
+					time.Sleep(time.Second)
+					f.requireNoSurvivor(emptiedCount == len(nodes))
+				})
+				require.True(t, hasPartialImport, "no run was interrupted in the import of a shard")
+				f.requireContents()
+				f.emptyNodes(nodes[emptiedCount:]...)
+				f.WaitUntilReady()
+				f.waitForHealthyStatus()
+			})
+		})
 	}
-	require.Greater(f.t, interruptionCount, 10)
 }
 
-func TestInterruptedRestoreIsRepeatable(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		backupDisk := filesystem.NewMemory()
-		f.putObjects()
-		f.updateBackup(backupDisk)
-		// These versions are only in the backup's logs, so a replica with a part of the backup lacks them.
-		f.putObjects()
-		source := f.updateBackup(backupDisk)
-		// Without the third server, they form no new cluster.
-		f.listMetadataNodes()[2].Kill()
-		f.emptyNodes(f.listMetadataNodes()[:2]...)
-		f.recoverWithInterruptions(source, func() {
-			time.Sleep(time.Second)
-			// A run without the backup must not take a partly imported shard for a survivor.
-			options := f.newRecoveryOptions(nil)
-			options.Addresses = append(options.Addresses, f.GetNode("storage-1").Config.Address)
-			options.AllowsEmptyShards = true
-			plan, err := recovery.PlanRecovery(t.Context(), options)
-			require.NoError(t, err)
-			for _, group := range plan.Groups {
-				require.NotEqual(t, recovery.SourceReplica, group.Source, group.FormatName())
-			}
-		})
-		f.requireContents()
-		f.emptyNodes(f.listMetadataNodes()[2])
-		f.WaitUntilReady()
-		f.waitForHealthyStatus()
-	})
+// requireNoSurvivor fails if a run without the backup takes a partly imported shard for a survivor.
+func (f *fixture) requireNoSurvivor(mayHaveNewCluster bool) {
+	options := f.newRecoveryOptions(nil)
+	defer options.Router.Close()
+	options.Addresses = append(options.Addresses, f.GetNode("storage-1").Config.Address)
+	options.AllowsEmptyShards = true
+	plan, err := recovery.PlanRecovery(f.t.Context(), options)
+	if mayHaveNewCluster && (err != nil) {
+		require.ErrorContains(f.t, err, "formed a new cluster; pass --backup")
+		return
+	}
+	require.NoError(f.t, err)
+	for _, group := range plan.Groups {
+		require.NotEqual(f.t, recovery.SourceReplica, group.Source, group.FormatName())
+	}
 }
 
 func TestRecoverySurvivesPowerLossOfTheSurvivor(t *testing.T) {
@@ -80,7 +82,7 @@ func TestRecoverySurvivesPowerLossOfTheSurvivor(t *testing.T) {
 		nodes := f.listMetadataNodes()
 		nodes[0].Kill()
 		nodes[1].Kill()
-		f.recoverWithInterruptions(nil, func() {
+		f.recoverWithInterruptions(nil, func(error) {
 			nodes[2].PowerOff()
 			f.startNodes(nodes[2])
 			time.Sleep(3 * time.Second)

@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -122,8 +123,11 @@ func partitionLoadKeys(view *clustermap.View, lostNames []string) (servedIndexes
 	return servedIndexes, unservedIndexes
 }
 
-func TestRecoverFromOldBackup(t *testing.T) {
-	d := newDeployment(t)
+func TestRecoverFromOldBackup(t *testing.T) { runRecoveryFromOldBackup(newDeployment(t)) }
+
+// runRecoveryFromOldBackup runs d.executable until the loss, and the present binary afterwards.
+func runRecoveryFromOldBackup(d *deployment) {
+	t := d.t
 	d.addServer(config.RoleGateway, 1)
 	d.runInit()
 	d.startNodes(d.listNames("")...)
@@ -146,6 +150,13 @@ func TestRecoverFromOldBackup(t *testing.T) {
 
 	// Steps 1 to 5.
 	d.destroyNodes(d.listNames(config.RoleMetadata)...)
+	if d.executable != testcluster.Executable {
+		d.executable = testcluster.Executable
+		for _, name := range d.listNames(config.RoleStorage) {
+			d.processes[name].Stop()
+			d.launchNodes(name)
+		}
+	}
 	d.startNodes(d.listNames(config.RoleMetadata)...)
 	require.Contains(t, d.runRecover("--backup", d.joinPath("backup"), "--dry-run"), "5 groups lack a majority")
 	d.runRecover("--backup", d.joinPath("backup"), "--accept-data-loss")
