@@ -333,6 +333,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A Version 2 link to one version returned another](bug-version2-link-drops-version-id.md)
 - [A Version 2 link lasted ten years, and listed other prefixes](bug-version2-link-exceeds-scope.md)
 - [A change of versioning ended the retention that a recovery had kept](bug-versioning-drops-kept-retention.md)
+- [A bucket with versioning and no retention lost its earlier versions](bug-versioning-expires-versions.md)
 - [A virtual-host listing was empty](bug-virtual-host-listing-is-empty.md)
 - [A write reached another bucket than its host named](bug-virtual-host-write-reaches-other-bucket.md)
 - [The open `Wait` calls of a client made its puts fail](bug-waits-block-puts.md)

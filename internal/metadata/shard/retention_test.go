@@ -101,3 +101,17 @@ func TestPurgeRemovesRetainedVersionsOfDeletedBucket(t *testing.T) {
 	require.Empty(t, r.listVersions(""))
 	require.Len(t, r.requireNoLeak(), 2*3)
 }
+
+func TestCommitMarginExpiresNoVersionWithoutTimeLimit(t *testing.T) {
+	r := newReplica(t)
+	r.setPolicy(versioningEnabled, 0)
+	stripe, _ := r.putObject("key")
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	tick := r.newTick(0)
+	tick.GetTick().CommitMs = 5
+	r.requireSuccess(tick)
+
+	r.advanceTime(2 * pastLeaseMs)
+	require.Len(t, r.listVersions(""), 2)
+	r.requireVerdict(verdictKeep, stripe)
+}

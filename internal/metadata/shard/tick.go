@@ -78,8 +78,10 @@ func (t *transaction) claimCommitTime(tick *protocol.Tick) (commitMs uint64) {
 }
 
 // subtractFromShardTime returns the stamp of a row that has the age durationMs, up to MaxTickElapsedMs.
+// durationMs may be math.MaxUint64, the lifetime of a version that never expires.
 func (t *transaction) subtractFromShardTime(durationMs uint64) uint64 {
-	return t.state.ShardTimeMs - min(durationMs+t.state.CommitMarginMs, t.state.ShardTimeMs)
+	stampMs := t.state.ShardTimeMs - min(t.state.CommitMarginMs, t.state.ShardTimeMs)
+	return stampMs - min(durationMs, stampMs)
 }
 
 // processQueue passes each unprocessed row below end to process. Positions and
