@@ -43,7 +43,7 @@ func (d *draft) changeRetentionPolicy(bucket *protocol.Bucket, request *protocol
 		return nil
 	case d.Settings.Revision < protocol.Revision2:
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "retention needs v0.3.0 on every metadata server")
-	case (oldGateway != nil) && (policy.Versioning != previous.GetVersioning()):
+	case (oldGateway != nil) && (policy.GetEffectiveVersioning() != previous.GetEffectiveVersioning()):
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"gateway %q runs v0.2.0, which takes the version \"null\" for the current one; upgrade or drain it",
 			oldGateway.Name)

@@ -34,3 +34,15 @@ func TestInvalidRetentionChangesNothing(t *testing.T) {
 	err := newDraftWithPolicy(protocol.Revision1, nil).updateBucket(valid)
 	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, err)
 }
+
+func TestRetentionIsRefusedBesideGatewayOfRevision1(t *testing.T) {
+	request := &protocol.UpdateBucketRequest{BucketId: 1, RetentionMs: new(uint64(2000))}
+	oldGateway := &protocol.Node{Id: 1, Role: protocol.Role_ROLE_GATEWAY, Revision: protocol.Revision1}
+	d := newDraftWithPolicy(protocol.Revision3, nil)
+	d.Nodes = append(d.Nodes, oldGateway)
+	testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, d.updateBucket(request))
+
+	d = newDraftWithPolicy(protocol.Revision3, &protocol.RetentionPolicy{Epoch: 3, RetentionMs: 1000})
+	d.Nodes = append(d.Nodes, oldGateway)
+	require.NoError(t, d.updateBucket(request), "the bucket already has versions")
+}
