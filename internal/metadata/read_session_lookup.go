@@ -112,7 +112,7 @@ func (l sessionLookup) listQueriedIDs() []uint64 {
 func (l sessionLookup) updateSession(evictedUnixMs int64) (readsession.Session, error) {
 	table := l.server.readSessions.getTable()
 	stored := table.FindSession(l.session.ID)
-	if continuesLargeObject(l.request) && (stored.SizeBytes > maxSmallObjectBytes) {
+	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
 		l.rule.MayChangeContent = false
 	}
 	if l.rule.MayChangeContent && !stored.HasSameParts(l.session) && (l.request.OpenedObject == nil) {

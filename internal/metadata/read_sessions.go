@@ -83,7 +83,7 @@ func (r *readSessions) newSession(readerID uint64, name objectName, object *prot
 		ContentHash:   xxh3.Hash(object.Checksum),
 		CRC64:         object.Crc64,
 		ExpirySeconds: r.getTable().GetSeconds() + uint32(readsession.IdleTimeout/time.Second),
-		SizeBytes:     uint32(min(object.Size, math.MaxUint32)),
+		SizeBytes:     uint32(min(max(object.Size, 1), math.MaxUint32)),
 		ShardID:       uint16(protocol.ComputeShardID(name.bucketID, name.key, r.getView().Settings().ShardCount)),
 	}
 }

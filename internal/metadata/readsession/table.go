@@ -29,7 +29,8 @@ type Session struct {
 	ContentHash, CRC64 uint64
 	// ExpirySeconds is the value of Table.GetSeconds at which the session ends.
 	ExpirySeconds uint32
-	// SizeBytes is the object's size, up to math.MaxUint32.
+	// SizeBytes is the object's size, clamped to the range from 1 to math.MaxUint32.
+	// It is 0 in a session that a server from before v0.4.0 has sent.
 	SizeBytes uint32
 	ShardID   uint16
 	// IsHighPriority marks a session that is likely to be continued. It is never cleared.
@@ -52,6 +53,15 @@ func (s Session) HasSameContent(other Session) bool {
 // HasSameParts is HasSameContent for a reader that selects parts by number.
 func (s Session) HasSameParts(other Session) bool {
 	return (s.Version == 0) || (other.Version == 0) || (s.ContentHash == other.ContentHash)
+}
+
+// MayExceedSize reports whether the object is larger than limitBytes. If its size is unknown, the priority decides,
+// which every release raises at the lookup of a large object.
+func (s Session) MayExceedSize(limitBytes uint32) bool {
+	if s.SizeBytes == 0 {
+		return s.IsHighPriority
+	}
+	return s.SizeBytes > limitBytes
 }
 
 // isCoveredBy reports whether a replica that holds other needs no copy of s.
@@ -143,6 +153,9 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 		stored.Version = session.Version
 		stored.ContentHash = session.ContentHash
 		stored.CRC64 = session.CRC64
+	}
+	if (session.Version == stored.Version) && (stored.SizeBytes == 0) {
+		stored.SizeBytes = session.SizeBytes
 	}
 	if rule.MayChangeContent {
 		stored.FollowsListings = session.FollowsListings
