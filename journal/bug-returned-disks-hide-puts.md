@@ -18,7 +18,7 @@ that the return of a listed predecessor would hide, by the leader's map, and so 
 ## Cost and limits
 
 A cluster without k servers besides those with provisional disks refuses striped puts, until the predecessors return, are drained,
-or leave the map after `repair_delay`. One new field in the map. A client of v0.3.0 does not avoid such stripes, and stages them again.
+or leave the map after `repair_delay`. One new field in the map. Storage servers [steer older clients](bug-old-writers-fail-after-replacements.md).
 
 Disks that return after they have left the map can still hide more than m fragments, as can a second swap of disks that have returned.
 `status` then names the disks to mount, and nothing is deleted meanwhile.

@@ -33,9 +33,11 @@ type WriteFragmentRequest struct {
 	// The write counts toward a hard disk's share of background time.
 	IsBackground bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// The access key on whose behalf a gateway sends the request. It selects a queue, and grants nothing.
-	ClientKeyId   string `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClientKeyId string `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
+	// The client limits a stripe's fragments on provisional and returned disks. Unset before v0.4.0.
+	LimitsHideableDisks bool `protobuf:"varint,71,opt,name=limits_hideable_disks,json=limitsHideableDisks,proto3" json:"limits_hideable_disks,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WriteFragmentRequest) Reset() {
@@ -108,6 +110,13 @@ func (x *WriteFragmentRequest) GetClientKeyId() string {
 		return x.ClientKeyId
 	}
 	return ""
+}
+
+func (x *WriteFragmentRequest) GetLimitsHideableDisks() bool {
+	if x != nil {
+		return x.LimitsHideableDisks
+	}
+	return false
 }
 
 // ReadFragmentRequest reads whole blocks, which the reply carries as its payload.
@@ -985,7 +994,7 @@ var File_storage_proto protoreflect.FileDescriptor
 
 const file_storage_proto_rawDesc = "" +
 	"\n" +
-	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\xe5\x01\n" +
+	"\rstorage.proto\x12\acpstore\x1a\fobject.proto\"\x99\x02\n" +
 	"\x14WriteFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
@@ -993,7 +1002,8 @@ const file_storage_proto_rawDesc = "" +
 	"\rchecksum_seed\x18\x03 \x01(\x06R\fchecksumSeed\x12%\n" +
 	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\x12#\n" +
 	"\ris_background\x18< \x01(\bR\fisBackground\x12\"\n" +
-	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\"\x9b\x02\n" +
+	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x122\n" +
+	"\x15limits_hideable_disks\x18G \x01(\bR\x13limitsHideableDisks\"\x9b\x02\n" +
 	"\x13ReadFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +

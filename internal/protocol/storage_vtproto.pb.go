@@ -29,6 +29,7 @@ func (m *WriteFragmentRequest) CloneVT() *WriteFragmentRequest {
 	r.ChecksumSeed = m.ChecksumSeed
 	r.IsBackground = m.IsBackground
 	r.ClientKeyId = m.ClientKeyId
+	r.LimitsHideableDisks = m.LimitsHideableDisks
 	if rhs := m.FragmentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -408,6 +409,9 @@ func (this *WriteFragmentRequest) EqualVT(that *WriteFragmentRequest) bool {
 		return false
 	}
 	if this.ClientKeyId != that.ClientKeyId {
+		return false
+	}
+	if this.LimitsHideableDisks != that.LimitsHideableDisks {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -843,6 +847,18 @@ func (m *WriteFragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LimitsHideableDisks {
+		i--
+		if m.LimitsHideableDisks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
 	}
 	if len(m.ClientKeyId) > 0 {
 		i -= len(m.ClientKeyId)
@@ -1722,6 +1738,9 @@ func (m *WriteFragmentRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LimitsHideableDisks {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2194,6 +2213,26 @@ func (m *WriteFragmentRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClientKeyId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitsHideableDisks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LimitsHideableDisks = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,15 +49,22 @@ func NewPicker(view *clustermap.View) *Picker { return newPicker(view, false) }
 // marks are out of date while the control group is unavailable.
 func NewFallbackPicker(view *clustermap.View) *Picker { return newPicker(view, true) }
 
+func isCandidate(view *clustermap.View, disk *protocol.Disk, includeDown bool) bool {
+	node := view.Node(disk.NodeId)
+	isActive := node != nil && node.State == protocol.State_STATE_ACTIVE && disk.State == protocol.State_STATE_ACTIVE
+	return isActive && (includeDown || (!node.IsDown && !disk.IsOffline))
+}
+
+func isDiskFull(disk *protocol.Disk) bool {
+	return disk.FreeBytes < min(protocol.MaxFragmentBytes, disk.CapacityBytes/spillFreeSpaceRatio)
+}
+
 func newPicker(view *clustermap.View, includeDown bool) *Picker {
 	var candidates []candidate
 	for _, disk := range view.Disks() {
-		node := view.Node(disk.NodeId)
-		isActive := node != nil && node.State == protocol.State_STATE_ACTIVE &&
-			disk.State == protocol.State_STATE_ACTIVE
-		if isActive && (includeDown || (!node.IsDown && !disk.IsOffline)) {
-			isFull := disk.FreeBytes < min(protocol.MaxFragmentBytes, disk.CapacityBytes/spillFreeSpaceRatio)
-			candidates = append(candidates, candidate{diskID: disk.Id, node: node, isFull: isFull})
+		if isCandidate(view, disk, includeDown) {
+			node := view.Node(disk.NodeId)
+			candidates = append(candidates, candidate{diskID: disk.Id, node: node, isFull: isDiskFull(disk)})
 		}
 	}
 	picker := &Picker{view: view}
@@ -110,6 +117,19 @@ func (p *Picker) addCandidates(candidates []candidate, totalWeight float64) {
 func (p *Picker) Pick(
 	count int, keptDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool,
 ) ([]protocol.DiskID, error) {
+	limit := p.view.Settings().ParityFragmentCount
+	diskIDs, err := p.pickDisks(count, keptDiskIDs, isExcluded, limit)
+	if (err == nil) && (countHideableDisks(p.view, keptDiskIDs)+countHideableDisks(p.view, diskIDs) > limit) {
+		// The first hideable disks may be on servers that have other disks too.
+		return p.pickDisks(count, keptDiskIDs, isExcluded, 0)
+	}
+	return diskIDs, err
+}
+
+// pickDisks exceeds hideableLimit disks that may be hidden only if no other disk is valid.
+func (p *Picker) pickDisks(
+	count int, keptDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool, hideableLimit uint32,
+) ([]protocol.DiskID, error) {
 	usedNodes := p.appendNodes(make([]*protocol.Node, 0, protocol.MaxStripeFragments), keptDiskIDs)
 	diskIDs := make([]protocol.DiskID, 0, count)
 	hideableCount := countHideableDisks(p.view, keptDiskIDs)
@@ -117,7 +137,7 @@ func (p *Picker) Pick(
 		chosen := p.pickCandidate(usedNodes, count+len(keptDiskIDs), isExcluded)
 		if (chosen != nil) && mayBeHidden(p.view, chosen.diskID) {
 			hideableCount++
-			if hideableCount > p.view.Settings().ParityFragmentCount {
+			if hideableCount > hideableLimit {
 				chosen = cmp.Or(p.pickCandidate(usedNodes, count+len(keptDiskIDs), func(diskID protocol.DiskID) bool {
 					return mayBeHidden(p.view, diskID) || ((isExcluded != nil) && isExcluded(diskID))
 				}), chosen)

@@ -47,3 +47,41 @@ func TestPickKeepsTheLimitOnProvisionalDisksIfPossible(t *testing.T) {
 	_, err := picker.Pick(7, nil, nil)
 	require.NoError(t, err, "a repair may exceed the limit")
 }
+
+// newMixedMap is newSwappedMap with an additional, ordinary disk on the first server.
+func newMixedMap() *protocol.ClusterMap {
+	clusterMap := newSwappedMap(6)
+	added := clusterMap.Disks[1].CloneVT()
+	added.Id = protocol.DiskID(len(clusterMap.Disks) + 1)
+	added.Path = "/added"
+	clusterMap.Disks = append(clusterMap.Disks, added)
+	return clusterMap
+}
+
+func TestPickLeavesTheLimitToServersWithoutAnotherDisk(t *testing.T) {
+	view := clustermap.New(newMixedMap())
+	picker := NewPicker(view)
+	for range 200 {
+		diskIDs, err := picker.Pick(6, nil, nil)
+		require.NoError(t, err)
+		require.NoError(t, CheckReturned(view, diskIDs))
+	}
+}
+
+func TestProvisionalDisksOfMServersAcceptOldClients(t *testing.T) {
+	listRefusingDisks := func(clusterMap *protocol.ClusterMap) (diskIDs []protocol.DiskID) {
+		view := clustermap.New(clusterMap)
+		for _, disk := range view.Disks() {
+			if CheckOldClientWrite(view, disk.Id) != nil {
+				diskIDs = append(diskIDs, disk.Id)
+			}
+		}
+		return diskIDs
+	}
+	require.Equal(t, []protocol.DiskID{6}, listRefusingDisks(newSwappedMap(7)))
+	require.Equal(t, []protocol.DiskID{2}, listRefusingDisks(newMixedMap()))
+
+	clusterMap := newSwappedMap(7)
+	clusterMap.Nodes[0].IsDown = true
+	require.Empty(t, listRefusingDisks(clusterMap))
+}

@@ -71,6 +71,15 @@ func countHideableDisks(view *clustermap.View, diskIDs []protocol.DiskID) (count
 	return count
 }
 
+// CountExcessHideableDisks returns by how many disks a stripe exceeds the limit of CheckReturned.
+func CountExcessHideableDisks(view *clustermap.View, diskIDs []protocol.DiskID) int {
+	return max(int(countHideableDisks(view, diskIDs))-int(view.Settings().ParityFragmentCount), 0)
+}
+
+// HideableDiskAdvice tells an operator how to lift the limit of CheckReturned.
+const HideableDiskAdvice = "mount the replaced disks that 'cpstore status' lists, " +
+	"or give them up with 'cpstore drain disk'"
+
 // CheckReturned returns ATTEMPT_EXPIRED if more than m of a new stripe's disks may be hidden; see mayBeHidden.
 // An operator who mounts the disks that they displaced would make that stripe unreadable.
 func CheckReturned(view *clustermap.View, diskIDs []protocol.DiskID) error {
@@ -78,9 +87,8 @@ func CheckReturned(view *clustermap.View, diskIDs []protocol.DiskID) error {
 	limit := view.Settings().ParityFragmentCount
 	if hideableCount > limit {
 		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED,
-			"stripe has %d fragments on disks that have displaced newer ones or older ones, the limit is %d; "+
-				"mount the replaced disks that 'cpstore status' lists, or give them up with 'cpstore drain disk'",
-			hideableCount, limit)
+			"stripe has %d fragments on disks that have displaced newer ones or older ones, the limit is %d; %s",
+			hideableCount, limit, HideableDiskAdvice)
 	}
 	return nil
 }

@@ -316,11 +316,12 @@ func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID protoco
 	s.start(pickers.view, write, rpc.Request{
 		Method: protocol.Method_WRITE_FRAGMENT,
 		Message: &protocol.WriteFragmentRequest{
-			DiskId:        diskID,
-			FragmentId:    write.fragmentID[:],
-			ChecksumSeed:  checksum.ComputeSeed(attemptID, fragmentIndex),
-			ChecksumTable: s.getTable(fragmentIndex),
-			ClientKeyId:   s.clientKeyID,
+			DiskId:              diskID,
+			FragmentId:          write.fragmentID[:],
+			ChecksumSeed:        checksum.ComputeSeed(attemptID, fragmentIndex),
+			ChecksumTable:       s.getTable(fragmentIndex),
+			ClientKeyId:         s.clientKeyID,
+			LimitsHideableDisks: true,
 		},
 		Payload: s.fragments[fragmentIndex : fragmentIndex+1],
 		IsBulk:  len(s.fragments[fragmentIndex]) > bulkBytes,
