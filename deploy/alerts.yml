@@ -51,7 +51,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A stripe needs {{ $value }} more machines or racks with free space."
-          description: "Puts fail. Restart the storage servers that are down, free space, or add servers."
+          description: "Puts fail. Restart the storage servers that are down, free space, or add servers. cpstore status names other causes."
       - alert: CpstoreShardsReadOnly
         expr: max(cpstore_cluster_read_only_shards) > 0
         for: 2m

@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -51,8 +52,23 @@ func (s *diskSwapper) swapTogether(nodes ...*simcluster.Node) {
 func (s *diskSwapper) swapSequentially() {
 	for _, node := range s.nodes {
 		s.swapTogether(node)
-		s.requireHealthWithin(time.Minute)
+		s.waitForRepairAfterSwap()
 	}
+}
+
+// waitForRepairAfterSwap tolerates one problem: puts are refused while too many disks are provisional.
+func (f *fixture) waitForRepairAfterSwap() {
+	f.WaitUntil(time.Minute, func() error {
+		status, err := admin.WaitUntilHealthy(f.newContext(3*time.Second), f.router)
+		if (err == nil) || (status == nil) {
+			return err
+		}
+		refusal := status.DescribePutRefusal()
+		if strings.Contains(refusal, "displaced") && strings.HasSuffix(err.Error(), "not healthy: "+refusal) {
+			return nil
+		}
+		return err
+	})
 }
 
 func (f *fixture) setRebalancingPaused(isPaused bool) {
@@ -143,7 +159,7 @@ func TestObjectsAreRestoredFromDisksThatReturnToRunningServers(t *testing.T) {
 				require.NoError(t, node.GetFileSystem().Rename(path, unmountedPath))
 			}
 			time.Sleep(15 * time.Second)
-			f.requireHealthWithin(time.Minute)
+			f.waitForRepairAfterSwap()
 		}
 		time.Sleep(3 * time.Minute)
 		for _, node := range nodes {
@@ -187,15 +203,21 @@ func TestPutIsRefusedWhileRemountWouldHideIt(t *testing.T) {
 		f.putFullStripes("before-", 1)
 		swapper := f.newDiskSwapper(3)
 		swapper.swapSequentially()
+		status, err := admin.WaitUntilHealthy(f.newContext(time.Minute), f.router)
+		require.ErrorContains(t, err, "puts are refused")
+		require.Equal(t, admin.LevelOutage, status.Verdict.Level)
 		content := bytes.NewReader(f.contents["before-0"])
-		_, err := f.store.Put(f.newContext(time.Minute), bucketName, "refused", content, client.PutOptions{})
+		_, err = f.store.Put(f.newContext(time.Minute), bucketName, "refused", content, client.PutOptions{})
 		require.ErrorContains(t, err, "give them up with 'cpstore drain disk'")
 
-		for _, disk := range f.refreshView().Disks() {
-			if disk.IsReplaced {
-				require.NoError(t, admin.DrainDisk(t.Context(), f.router, disk.Id))
+		for _, node := range status.Nodes {
+			for _, disk := range node.Disks {
+				if disk.State == "replaced" {
+					require.NoError(t, admin.DrainDisk(t.Context(), f.router, disk.ID))
+				}
 			}
 		}
+		f.requireHealthWithin(5 * time.Minute)
 		f.putFullStripes("after-", 5)
 		f.requireContents()
 	})

@@ -140,8 +140,15 @@ func (s *Status) DescribePutRefusal() string {
 	if s.Capacity.MissingFailureDomainCount == 0 {
 		return ""
 	}
-	return fmt.Sprintf("puts are refused: a stripe needs %d more machines or racks with free space (%d disks are full)",
-		s.Capacity.MissingFailureDomainCount, s.Capacity.FullDiskCount)
+	refusal := fmt.Sprintf("puts are refused: a stripe needs %d more machines or racks",
+		s.Capacity.MissingFailureDomainCount)
+	switch {
+	case s.exceedsHideableLimit:
+		return refusal + " whose disk has displaced no other; " + placement.HideableDiskAdvice
+	case s.Capacity.FullDiskCount > 0:
+		return fmt.Sprintf("%s with free space (%d disks are full)", refusal, s.Capacity.FullDiskCount)
+	}
+	return refusal + " with a disk in service"
 }
 
 func isCountCurrent(shard *protocol.GroupStatus, basis clustermap.CountBasis) bool {
@@ -155,11 +162,18 @@ func isFull(report *protocol.DiskReport) bool {
 }
 
 // countMissingFailureDomains places a full stripe as a client does, and returns how many fragments got no disk.
-func countMissingFailureDomains(view *clustermap.View, reports map[protocol.DiskID]*protocol.DiskReport) int {
+// If all got one, it returns how many of those the shards would refuse, and sets exceedsHideableLimit if there are any.
+func countMissingFailureDomains(
+	view *clustermap.View, reports map[protocol.DiskID]*protocol.DiskReport,
+) (missingCount int, exceedsHideableLimit bool) {
 	isExcluded := func(diskID protocol.DiskID) bool { return !isOnline(reports[diskID]) || isFull(reports[diskID]) }
 	fragmentCount := int(view.Settings().GetDataFragmentCount() + view.Settings().GetParityFragmentCount())
 	picker := placement.NewFallbackPicker(view)
-	var diskIDs []protocol.DiskID
+	diskIDs, err := picker.Pick(fragmentCount, nil, isExcluded)
+	if err == nil {
+		excessCount := placement.CountExcessHideableDisks(view, diskIDs)
+		return excessCount, excessCount > 0
+	}
 	for len(diskIDs) < fragmentCount {
 		picked, err := picker.Pick(1, diskIDs, isExcluded)
 		if err != nil {
@@ -167,5 +181,5 @@ func countMissingFailureDomains(view *clustermap.View, reports map[protocol.Disk
 		}
 		diskIDs = append(diskIDs, picked...)
 	}
-	return fragmentCount - len(diskIDs)
+	return fragmentCount - len(diskIDs), false
 }

@@ -68,6 +68,8 @@ type Status struct {
 	Details *protocol.ClusterStatus `json:"-"`
 
 	lostOfflineDiskCount int
+	// exceedsHideableLimit means that placement.CheckReturned is the cause of Capacity.MissingFailureDomainCount.
+	exceedsHideableLimit bool
 	fileSystems          FileSystemSet
 }
 
@@ -319,9 +321,10 @@ func (s *Status) addDisks(
 			}
 		}
 	}
+	s.Capacity.MissingFailureDomainCount, s.exceedsHideableLimit = countMissingFailureDomains(view, reports)
 	for _, disk := range view.Disks() {
 		isRebuilt := disk.IsReplaced && disk.IsOffline && s.DegradedStripeCount == 0 && s.UncountedShardCount == 0
-		if disk.State == protocol.State_STATE_REMOVED || isRebuilt {
+		if disk.State == protocol.State_STATE_REMOVED || (isRebuilt && !s.exceedsHideableLimit) {
 			continue
 		}
 		diskStatus := s.addDisk(view.Node(disk.NodeId), disk, reports[disk.Id])
@@ -332,7 +335,6 @@ func (s *Status) addDisks(
 			s.UncountedShardCount = s.ShardCount
 		}
 	}
-	s.Capacity.MissingFailureDomainCount = countMissingFailureDomains(view, reports)
 	return disks
 }
 
