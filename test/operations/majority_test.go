@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
@@ -45,7 +46,12 @@ func TestStorageServersRefuseAClusterThatFormedAgain(t *testing.T) {
 		require.NoError(t, os.Remove(d.joinPath("logs", name+".log")))
 		d.launchNodes(name)
 		d.waitForLog(name, "the metadata servers have lost their state")
-		statusCode, _ := d.fetchURL(d.getServer(name).HTTPAddress, "/readyz")
+		// The HTTP listener may start after that log line.
+		var statusCode int
+		d.waitUntil(func(t *assert.CollectT) {
+			statusCode, _ = d.fetchURL(d.getServer(name).HTTPAddress, "/readyz")
+			assert.NotZero(t, statusCode)
+		})
 		require.Equal(t, http.StatusServiceUnavailable, statusCode)
 	}
 	require.Len(t, decodeOutput[admin.Status](d, "status").Nodes, len(metadataNames))
