@@ -21,6 +21,51 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type SurveyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller's latest revision, or 0 before revision 3.
+	Revision      uint32 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SurveyRequest) Reset() {
+	*x = SurveyRequest{}
+	mi := &file_recovery_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SurveyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SurveyRequest) ProtoMessage() {}
+
+func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
+func (*SurveyRequest) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SurveyRequest) GetRevision() uint32 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 type GetCachedMapResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	NodeName string                 `protobuf:"bytes,1,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
@@ -34,7 +79,7 @@ type GetCachedMapResponse struct {
 
 func (x *GetCachedMapResponse) Reset() {
 	*x = GetCachedMapResponse{}
-	mi := &file_recovery_proto_msgTypes[0]
+	mi := &file_recovery_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +91,7 @@ func (x *GetCachedMapResponse) String() string {
 func (*GetCachedMapResponse) ProtoMessage() {}
 
 func (x *GetCachedMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[0]
+	mi := &file_recovery_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +104,7 @@ func (x *GetCachedMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCachedMapResponse.ProtoReflect.Descriptor instead.
 func (*GetCachedMapResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{0}
+	return file_recovery_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *GetCachedMapResponse) GetNodeName() string {
@@ -99,7 +144,7 @@ type BallotState struct {
 
 func (x *BallotState) Reset() {
 	*x = BallotState{}
-	mi := &file_recovery_proto_msgTypes[1]
+	mi := &file_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +156,7 @@ func (x *BallotState) String() string {
 func (*BallotState) ProtoMessage() {}
 
 func (x *BallotState) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[1]
+	mi := &file_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +169,7 @@ func (x *BallotState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotState.ProtoReflect.Descriptor instead.
 func (*BallotState) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{1}
+	return file_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BallotState) GetGenesisId() uint64 {
@@ -174,7 +219,7 @@ type BallotRequest struct {
 
 func (x *BallotRequest) Reset() {
 	*x = BallotRequest{}
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -186,7 +231,7 @@ func (x *BallotRequest) String() string {
 func (*BallotRequest) ProtoMessage() {}
 
 func (x *BallotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -199,7 +244,7 @@ func (x *BallotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotRequest.ProtoReflect.Descriptor instead.
 func (*BallotRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{2}
+	return file_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BallotRequest) GetGenesisId() uint64 {
@@ -237,7 +282,7 @@ type BallotResponse struct {
 
 func (x *BallotResponse) Reset() {
 	*x = BallotResponse{}
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -249,7 +294,7 @@ func (x *BallotResponse) String() string {
 func (*BallotResponse) ProtoMessage() {}
 
 func (x *BallotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -262,7 +307,7 @@ func (x *BallotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BallotResponse.ProtoReflect.Descriptor instead.
 func (*BallotResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{3}
+	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BallotResponse) GetNodeName() string {
@@ -304,7 +349,7 @@ type TermStarts struct {
 
 func (x *TermStarts) Reset() {
 	*x = TermStarts{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +361,7 @@ func (x *TermStarts) String() string {
 func (*TermStarts) ProtoMessage() {}
 
 func (x *TermStarts) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +374,7 @@ func (x *TermStarts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStarts.ProtoReflect.Descriptor instead.
 func (*TermStarts) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TermStarts) GetStarts() []*TermStart {
@@ -358,7 +403,7 @@ type InstallMapRequest struct {
 
 func (x *InstallMapRequest) Reset() {
 	*x = InstallMapRequest{}
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +415,7 @@ func (x *InstallMapRequest) String() string {
 func (*InstallMapRequest) ProtoMessage() {}
 
 func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[5]
+	mi := &file_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +428,7 @@ func (x *InstallMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallMapRequest.ProtoReflect.Descriptor instead.
 func (*InstallMapRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{5}
+	return file_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *InstallMapRequest) GetMap() *ClusterMap {
@@ -421,7 +466,7 @@ type GetReplicasResponse struct {
 
 func (x *GetReplicasResponse) Reset() {
 	*x = GetReplicasResponse{}
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +478,7 @@ func (x *GetReplicasResponse) String() string {
 func (*GetReplicasResponse) ProtoMessage() {}
 
 func (x *GetReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[6]
+	mi := &file_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +491,7 @@ func (x *GetReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetReplicasResponse.ProtoReflect.Descriptor instead.
 func (*GetReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{6}
+	return file_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetReplicasResponse) GetNode() *Node {
@@ -512,7 +557,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +569,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[7]
+	mi := &file_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +582,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{7}
+	return file_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaReport) GetGroupId() GroupID {
@@ -619,7 +664,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +676,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +689,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoverGroupsRequest) GetKnownEpoch() uint64 {
@@ -692,7 +737,7 @@ type GroupAssignment struct {
 
 func (x *GroupAssignment) Reset() {
 	*x = GroupAssignment{}
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +749,7 @@ func (x *GroupAssignment) String() string {
 func (*GroupAssignment) ProtoMessage() {}
 
 func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +762,7 @@ func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignment.ProtoReflect.Descriptor instead.
 func (*GroupAssignment) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GroupAssignment) GetGroupId() GroupID {
@@ -768,7 +813,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +825,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +838,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{10}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaRequest) GetGroupId() GroupID {
@@ -826,7 +871,7 @@ type ListNonemptyBucketsRequest struct {
 
 func (x *ListNonemptyBucketsRequest) Reset() {
 	*x = ListNonemptyBucketsRequest{}
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +883,7 @@ func (x *ListNonemptyBucketsRequest) String() string {
 func (*ListNonemptyBucketsRequest) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +896,7 @@ func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{11}
+	return file_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListNonemptyBucketsRequest) GetShardId() ShardID {
@@ -870,7 +915,7 @@ type ListNonemptyBucketsResponse struct {
 
 func (x *ListNonemptyBucketsResponse) Reset() {
 	*x = ListNonemptyBucketsResponse{}
-	mi := &file_recovery_proto_msgTypes[12]
+	mi := &file_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +927,7 @@ func (x *ListNonemptyBucketsResponse) String() string {
 func (*ListNonemptyBucketsResponse) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[12]
+	mi := &file_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +940,7 @@ func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{12}
+	return file_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListNonemptyBucketsResponse) GetBucketIds() []BucketID {
@@ -909,7 +954,9 @@ var File_recovery_proto protoreflect.FileDescriptor
 
 const file_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x0erecovery.proto\x12\acpstore\x1a\x11cluster_map.proto\"v\n" +
+	"\x0erecovery.proto\x12\acpstore\x1a\x11cluster_map.proto\"+\n" +
+	"\rSurveyRequest\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\rR\brevision\"v\n" +
 	"\x14GetCachedMapResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12%\n" +
 	"\x03map\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12\x1a\n" +
@@ -997,38 +1044,39 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_recovery_proto_goTypes = []any{
-	(*GetCachedMapResponse)(nil),        // 0: cpstore.GetCachedMapResponse
-	(*BallotState)(nil),                 // 1: cpstore.BallotState
-	(*BallotRequest)(nil),               // 2: cpstore.BallotRequest
-	(*BallotResponse)(nil),              // 3: cpstore.BallotResponse
-	(*TermStarts)(nil),                  // 4: cpstore.TermStarts
-	(*InstallMapRequest)(nil),           // 5: cpstore.InstallMapRequest
-	(*GetReplicasResponse)(nil),         // 6: cpstore.GetReplicasResponse
-	(*ReplicaReport)(nil),               // 7: cpstore.ReplicaReport
-	(*RecoverGroupsRequest)(nil),        // 8: cpstore.RecoverGroupsRequest
-	(*GroupAssignment)(nil),             // 9: cpstore.GroupAssignment
-	(*ReplicaRequest)(nil),              // 10: cpstore.ReplicaRequest
-	(*ListNonemptyBucketsRequest)(nil),  // 11: cpstore.ListNonemptyBucketsRequest
-	(*ListNonemptyBucketsResponse)(nil), // 12: cpstore.ListNonemptyBucketsResponse
-	(*ClusterMap)(nil),                  // 13: cpstore.ClusterMap
-	(*TermStart)(nil),                   // 14: cpstore.TermStart
-	(*Node)(nil),                        // 15: cpstore.Node
+	(*SurveyRequest)(nil),               // 0: cpstore.SurveyRequest
+	(*GetCachedMapResponse)(nil),        // 1: cpstore.GetCachedMapResponse
+	(*BallotState)(nil),                 // 2: cpstore.BallotState
+	(*BallotRequest)(nil),               // 3: cpstore.BallotRequest
+	(*BallotResponse)(nil),              // 4: cpstore.BallotResponse
+	(*TermStarts)(nil),                  // 5: cpstore.TermStarts
+	(*InstallMapRequest)(nil),           // 6: cpstore.InstallMapRequest
+	(*GetReplicasResponse)(nil),         // 7: cpstore.GetReplicasResponse
+	(*ReplicaReport)(nil),               // 8: cpstore.ReplicaReport
+	(*RecoverGroupsRequest)(nil),        // 9: cpstore.RecoverGroupsRequest
+	(*GroupAssignment)(nil),             // 10: cpstore.GroupAssignment
+	(*ReplicaRequest)(nil),              // 11: cpstore.ReplicaRequest
+	(*ListNonemptyBucketsRequest)(nil),  // 12: cpstore.ListNonemptyBucketsRequest
+	(*ListNonemptyBucketsResponse)(nil), // 13: cpstore.ListNonemptyBucketsResponse
+	(*ClusterMap)(nil),                  // 14: cpstore.ClusterMap
+	(*TermStart)(nil),                   // 15: cpstore.TermStart
+	(*Node)(nil),                        // 16: cpstore.Node
 }
 var file_recovery_proto_depIdxs = []int32{
-	13, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
-	13, // 1: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
-	13, // 2: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
-	13, // 3: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
-	14, // 4: cpstore.TermStarts.starts:type_name -> cpstore.TermStart
-	13, // 5: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
-	15, // 6: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
-	7,  // 7: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
-	13, // 8: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
-	7,  // 9: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
-	9,  // 10: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
-	14, // 11: cpstore.GroupAssignment.term_starts:type_name -> cpstore.TermStart
+	14, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
+	14, // 1: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
+	14, // 2: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
+	14, // 3: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
+	15, // 4: cpstore.TermStarts.starts:type_name -> cpstore.TermStart
+	14, // 5: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
+	16, // 6: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
+	8,  // 7: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
+	14, // 8: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
+	8,  // 9: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
+	10, // 10: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
+	15, // 11: cpstore.GroupAssignment.term_starts:type_name -> cpstore.TermStart
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -1048,7 +1096,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

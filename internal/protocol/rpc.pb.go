@@ -57,7 +57,7 @@ const (
 	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
 	Method_RAFT_SNAPSHOT      Method = 42 // The payload is a multiraft snapshot chunk.
 	Method_GET_GENESIS        Method = 43
-	Method_GET_REPLICAS       Method = 110 // Takes Empty.
+	Method_GET_REPLICAS       Method = 110 // Takes SurveyRequest.
 	Method_IMPORT_ENTRIES     Method = 111 // Takes ReplicaRequest; the payload holds log entries from a backup.
 	Method_ACTIVATE_REPLICA   Method = 112 // Takes ReplicaRequest.
 	Method_COPY_READ_SESSIONS Method = 47
@@ -68,7 +68,7 @@ const (
 	Method_REPORT_BACKUP        Method = 142 // Shards only.
 	// Every node.
 	Method_GET_WITNESS    Method = 50
-	Method_GET_CACHED_MAP Method = 113 // Takes Empty.
+	Method_GET_CACHED_MAP Method = 113 // Takes SurveyRequest.
 	Method_INSTALL_MAP    Method = 114
 	Method_PREPARE_BALLOT Method = 117 // Takes BallotRequest, as do the next two.
 	Method_ACCEPT_BALLOT  Method = 118

@@ -81,7 +81,8 @@ func (f *fixture) abandonRestoreAfterDecision(source *backup.Reader) {
 	run := f.startRecovery(secondOperatorHost, source)
 	pool := f.NewNodeRouter("observer").Pool()
 	response := new(protocol.GetCachedMapResponse)
-	request := rpc.Request{Method: protocol.Method_GET_CACHED_MAP, Message: &protocol.Empty{}, Response: response}
+	message := &protocol.SurveyRequest{Revision: protocol.LatestRevision}
+	request := rpc.Request{Method: protocol.Method_GET_CACHED_MAP, Message: message, Response: response}
 	ctx := f.newContext(time.Minute)
 	for (response.Map == nil) || !clustermap.New(response.Map).HasRecoveryAfter(0) {
 		time.Sleep(20 * time.Millisecond)

@@ -34,7 +34,7 @@ var alarmingLogLine = regexp.MustCompile(`(?im)^.*(level=ERROR|quarantin|diverge
 
 // TestUpgradeRefusesWhatOldNodesIgnore requires an error where a node of v0.2.0 would give a weaker answer.
 func TestUpgradeRefusesWhatOldNodesIgnore(t *testing.T) {
-	d := newDeploymentOf(t, testcluster.BuildProgram(t, extractReleasedSource(t, revision1Commit), "./cmd/cpstore"))
+	d := newDeploymentOf(t, buildRelease(t, revision1Commit))
 	gatewayName := d.addServer(config.RoleGateway, 1)
 	d.runInit()
 	d.startNodes(d.listNames("")...)
@@ -60,6 +60,8 @@ func TestUpgradeRefusesWhatOldNodesIgnore(t *testing.T) {
 	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.LatestRevision, d.getRevision()) })
 	enableVersioning := []string{"bucket", "update", bucketName, "--versioning", "enabled"}
 	assert.Contains(t, d.run(enableVersioning...).Stderr, gatewayName)
+	assert.Contains(t, d.run("bucket", "update", bucketName, "--retain", "1h").Stderr, gatewayName)
+	assert.Contains(t, d.run("bucket", "create", "retained", "--retain", "1h").Stderr, gatewayName)
 	d.restartNode(gatewayName)
 	d.waitUntil(func(t *assert.CollectT) { assert.Zero(t, d.run(enableVersioning...).ExitCode) })
 }

@@ -11,12 +11,22 @@ import (
 
 // A recovery of lost metadata reads and writes the nodes' cached maps. See docs/recovery.md.
 
-func (a *Agent) handleGetCachedMap(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) {
+func (a *Agent) handleGetCachedMap(
+	_ context.Context, _ *rpc.Call, request *protocol.SurveyRequest,
+) (rpc.Message, error) {
 	response := &protocol.GetCachedMapResponse{NodeName: a.options.NodeName, Revision: protocol.LatestRevision}
 	view := a.options.Router.View()
-	if view != nil {
-		response.Map = view.Delta(0)
+	if view == nil {
+		return response, nil
 	}
+	// A metadata server refuses GET_REPLICAS instead: without any map, v0.3.0 would report that all are lost.
+	if view.NodeByName(a.options.NodeName).GetRole() == protocol.Role_ROLE_STORAGE {
+		err := request.CheckCallerRevision(a.options.NodeName)
+		if err != nil {
+			return nil, err
+		}
+	}
+	response.Map = view.Delta(0)
 	return response, nil
 }
 

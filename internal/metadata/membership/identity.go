@@ -134,7 +134,8 @@ func (m *Member) hasForeignPeerWithDisks(ctx context.Context, view *clustermap.V
 	for _, address := range m.options.Router.ListSeeds() {
 		calls.Go(func() {
 			var peer protocol.GetCachedMapResponse
-			request := rpc.Request{Method: protocol.Method_GET_CACHED_MAP, Response: &peer}
+			message := &protocol.SurveyRequest{Revision: protocol.LatestRevision}
+			request := rpc.Request{Method: protocol.Method_GET_CACHED_MAP, Message: message, Response: &peer}
 			payload, err := m.options.Router.GetPoolWithoutGenesis().Call(ctx, address, request)
 			payload.Release()
 			if (err == nil) && view.IsForeign(peer.Map) && (len(peer.Map.Disks) > 0) {

@@ -36,7 +36,15 @@ func (m *Member) getHost() (host *multiraft.Host, isEnrolled bool, err error) {
 	return m.host, m.record.GetMap() != nil, nil
 }
 
-func (m *Member) handleGetReplicas(context.Context, *rpc.Call, *protocol.Empty) (rpc.Message, error) {
+func (m *Member) handleGetReplicas(
+	_ context.Context, _ *rpc.Call, request *protocol.SurveyRequest,
+) (rpc.Message, error) {
+	err := request.CheckCallerRevision(m.options.Node.Name)
+	if err != nil {
+		// v0.3.0 drops the error, and refers to this log.
+		m.options.Logger.Warn("refused a recovery", "error", err)
+		return nil, err
+	}
 	host, isEnrolled, err := m.getHost()
 	if err != nil {
 		return nil, err

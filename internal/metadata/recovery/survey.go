@@ -169,7 +169,8 @@ func (c *coordinator) queryNode(ctx context.Context, address string) nodeAnswer 
 	}
 	clock := clockReading{unixMs: witness.ClockUnixMs, receivedAt: time.Now()}
 	cached := new(protocol.GetCachedMapResponse)
-	err = c.callNode(ctx, address, protocol.Method_GET_CACHED_MAP, &protocol.Empty{}, cached)
+	request := &protocol.SurveyRequest{Revision: protocol.LatestRevision}
+	err = c.callNode(ctx, address, protocol.Method_GET_CACHED_MAP, request, cached)
 	if err != nil {
 		return nodeAnswer{err: fmt.Errorf("the node at %s: %w: %w", address, errOldRelease, err)}
 	}
@@ -177,7 +178,7 @@ func (c *coordinator) queryNode(ctx context.Context, address string) nodeAnswer 
 		return nodeAnswer{err: fmt.Errorf("the node at %s predates v0.4.0: %w", address, errOldRelease)}
 	}
 	answer := nodeAnswer{address: address, cached: cached, clock: clock, replicas: new(protocol.GetReplicasResponse)}
-	err = c.callNode(ctx, address, protocol.Method_GET_REPLICAS, &protocol.Empty{}, answer.replicas)
+	err = c.callNode(ctx, address, protocol.Method_GET_REPLICAS, request, answer.replicas)
 	if err != nil {
 		answer.replicas = nil
 	}
