@@ -31,6 +31,7 @@ func (p *watchPoller) updatePending(result watchResult) {
 		p.cursor.removePending(event.Key, func(uint64) bool { return true })
 	}
 	for _, candidate := range result.pending {
+		p.cursor.removePending(candidate.Key, func(version uint64) bool { return version < candidate.Version })
 		position := &p.cursor.Shards[p.cursor.computeShardID(candidate.Key)]
 		if !slices.Contains(position.ReportedVersions, candidate.Version) {
 			position.PendingManifests = append(slices.Clip(position.PendingManifests), candidate)

@@ -16,8 +16,12 @@ import (
 )
 
 // readKeys returns the keys that watcher reports within a minute.
-func (f *fixture) readKeys(watcher *client.Watcher) (keys []string) {
-	ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+func (f *fixture) readKeys(watcher *client.Watcher) []string {
+	return f.readKeysWithin(watcher, time.Minute)
+}
+
+func (f *fixture) readKeysWithin(watcher *client.Watcher, timeout time.Duration) (keys []string) {
+	ctx, cancel := context.WithTimeout(f.ctx, timeout)
 	defer cancel()
 	for {
 		objects, err := watcher.ReadObjects(ctx)
@@ -272,5 +276,31 @@ func TestSkipExistingBelowRevision3RefusesASlowStart(t *testing.T) {
 		err := watcher.SkipExistingAsAtRevision2(f.ctx)
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		require.ErrorContains(t, err, "requires v0.4.0")
+	})
+}
+
+func TestWatchOfRunsReportsNoPendingManifestAfterALaterOne(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		content := f.putData("source", nil)
+		putManifest := func(path string, paddingBytes int) {
+			text := `{"format_version":1,"files":[` + formatFileEntry(path, content, "") + `]}`
+			f.putJSON("copy/manifest.json", append(bytes.Repeat([]byte(" "), paddingBytes), text...))
+		}
+		watcher, err := f.newClient("watcher").Watch(f.ctx, bucket, client.WatchOptions{RunsOnly: true})
+		require.NoError(t, err)
+		defer watcher.Close()
+		// The check of the earlier manifest waits for the storage servers. The later one is stored inline.
+		for _, node := range f.listStorageNodes() {
+			f.Network.Block(node.Config.Name, "watcher")
+		}
+		f.putData("copy/earlier", nil)
+		putManifest("earlier", 100<<10)
+		require.Empty(t, f.readKeysWithin(watcher, 3*time.Second))
+		putManifest("later", 0)
+		require.Empty(t, f.readKeysWithin(watcher, 200*time.Millisecond))
+		f.putData("copy/later", nil)
+		require.Equal(t, []string{"copy/manifest.json"}, f.readKeysWithin(watcher, 3*time.Second))
+		f.Network.Heal()
+		require.Empty(t, f.readKeys(watcher))
 	})
 }

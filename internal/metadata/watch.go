@@ -56,13 +56,22 @@ func (s *Server) handleWatchObjects(
 	}
 	err = run(ctx)
 	if err == nil {
-		err = checkListedManifests(s.options.Router.View(), q.response.Events)
+		err = q.checkResponse()
 	}
 	if err != nil {
 		return nil, err
 	}
+	return q.response, nil
+}
+
+// checkResponse precedes each reply, partial or final.
+func (q *watchQuery) checkResponse() error {
+	err := checkListedManifests(q.server.options.Router.View(), q.response.Events)
+	if err != nil {
+		return err
+	}
 	// The key may have been revoked, or the bucket replaced, while the request waited.
-	return q.response, q.checkAccess()
+	return q.checkAccess()
 }
 
 // checkAccess checks the grant, and that the positions belong to the present bucket and the present logs.
@@ -150,7 +159,7 @@ func (q *watchQuery) streamEvents(ctx context.Context) error {
 		if (err != nil) || !q.isCaughtUp || !hasOnlyEvents {
 			return err
 		}
-		err = q.checkAccess()
+		err = q.checkResponse()
 		if err != nil {
 			return err
 		}

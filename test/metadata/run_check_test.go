@@ -90,6 +90,22 @@ func (f *fixture) requireOnlyCompleteRuns() {
 	}
 }
 
+// requireWatchWithholdsNewManifest covers the partial replies of a watch that is caught up.
+func (f *fixture) requireWatchWithholdsNewManifest() {
+	const key = "copy/manifest.json"
+	ctx := f.t.Context()
+	watcher, err := f.store.Watch(ctx, bucketName, client.WatchOptions{Prefix: key})
+	require.NoError(f.t, err)
+	defer watcher.Close()
+	_, err = watcher.ReadObjects(f.newContext(time.Second))
+	require.ErrorIs(f.t, err, context.DeadlineExceeded)
+	_, err = f.store.Put(ctx, bucketName, key, strings.NewReader(""), client.PutOptions{})
+	require.NoError(f.t, err)
+	objects, err := watcher.ReadObjects(f.newContext(3 * time.Second))
+	require.Error(f.t, err)
+	require.Empty(f.t, objects)
+}
+
 func TestRecoveryServesNoManifestWithoutItsFiles(t *testing.T) {
 	const bucket, key = "once", "new/manifest.json"
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
@@ -120,6 +136,7 @@ func TestRecoveryServesNoManifestWithoutItsFiles(t *testing.T) {
 		objects, err := watcher.ReadObjects(f.newContext(3 * time.Second))
 		require.Error(t, err)
 		require.Empty(t, objects)
+		f.requireWatchWithholdsNewManifest()
 		_, err = f.store.Stat(t.Context(), bucket, "old/0.bam")
 		require.NoError(t, err)
 		_, err = admin.ConfirmRecovery(t.Context(), f.router, true)
