@@ -43,7 +43,7 @@ type DownloadOptions struct {
 // The directory must be absent or empty. An absent one appears atomically. An existing one keeps
 // its inode and its access rights, and receives its entries once all of them are complete and durable.
 //
-// If ctx ends, the cluster is unavailable or the process exits, the staging directory
+// If ctx ends, the cluster is unavailable, a read lease expires or the process exits, the staging directory
 // remains, and the next call for the same directory on the same host continues it.
 func (c *Client) Download(
 	ctx context.Context, bucket, prefix, directory string, options DownloadOptions,
@@ -96,7 +96,8 @@ func (c *Client) downloadRun(
 
 func isTransient(err error) bool {
 	return errors.Is(err, ErrUnavailable) || errors.Is(err, ErrUnreadable) || errors.Is(err, ErrClosed) ||
-		errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+		errors.Is(err, ErrReadLeaseExpired) || errors.Is(err, context.Canceled) ||
+		errors.Is(err, context.DeadlineExceeded)
 }
 
 func (c *Client) waitForManifest(parent context.Context, bucket, prefix string, timeout time.Duration) error {
@@ -187,28 +188,31 @@ func (d *download) downloadFile(ctx context.Context, file *ManifestFile, addByte
 				return err
 			}
 		}
-		return d.fetchFile(ctx, key, *file, output, addBytes)
+		return d.fetchFile(ctx, key, newContentVerifier(*file, DigestSelection{}), output, addBytes)
 	})
 	return wrapError("download", d.bucket, key, err)
 }
 
-// fetchFile fills an empty output from the current version or, if that differs from file, from a retained one.
+// fetchFile is fetchRemainder from the current version or, if that differs from the manifest, from a retained one.
 func (d *download) fetchFile(
-	ctx context.Context, key string, file ManifestFile, output *os.File, addBytes func(int64),
+	ctx context.Context, key string, verifier *contentVerifier, output *os.File, addBytes func(int64),
 ) error {
-	currentErr := d.fetchRemainder(ctx, key, newContentVerifier(file, DigestSelection{}), output, addBytes)
+	currentErr := d.fetchRemainder(ctx, key, verifier, output, addBytes)
 	if !errors.Is(currentErr, ErrVersionChanged) {
 		return currentErr
 	}
-	versionID, err := d.client.findRetainedFile(ctx, d.bucket, key, file, true)
+	versionID, err := d.client.findRetainedFile(ctx, d.bucket, key, verifier.expected, true)
 	if versionID == 0 {
 		return cmp.Or(err, currentErr)
 	}
-	err = discardContent(output, addBytes)
-	if err != nil {
-		return err
+	// Every other ErrVersionChanged precedes the first byte.
+	if errors.Is(currentErr, errContentDiffers) {
+		err = discardContent(output, addBytes)
+		if err != nil {
+			return err
+		}
+		verifier = newContentVerifier(verifier.expected, DigestSelection{})
 	}
-	verifier := newContentVerifier(file, DigestSelection{})
 	verifier.versionID = versionID
 	return d.fetchRemainder(ctx, key, verifier, output, addBytes)
 }
@@ -225,7 +229,7 @@ func (d *download) resumeFile(
 	if verifier.offset >= file.Size {
 		return verifier.checkContent()
 	}
-	return d.fetchRemainder(ctx, key, verifier, output, addBytes)
+	return d.fetchFile(ctx, key, verifier, output, addBytes)
 }
 
 // fetchRemainder writes the content after verifier.offset to output.

@@ -47,6 +47,9 @@ type ObjectInfo struct {
 	UserMetadata, SystemMetadata, Tags map[string]string
 	// Parts is set by the option IncludeParts.
 	Parts []PartInfo
+
+	// committedAt is the original ModifiedAt of an undeleted version, and otherwise zero.
+	committedAt time.Time
 }
 
 // PartInfo describes one part of a multipart upload.
@@ -78,6 +81,7 @@ func newObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, err
 		ModifiedAt:  convertTime(object.ModifiedUnixMs),
 		PartCount:   int(object.PartCount),
 		IsImmutable: object.IsImmutable,
+		committedAt: convertTime(object.CommittedUnixMs),
 	}
 	copy(info.Checksum[:], object.Checksum)
 	copy(info.WriteID[:], object.WriteId)

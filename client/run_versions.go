@@ -30,7 +30,8 @@ func (c *Client) selectFileVersion(
 	return nil, nil
 }
 
-// findRetainedFile returns the ID of a retained version of key with the expected content, or 0.
+// findRetainedFile returns the ID of a version of key with the expected content, or 0.
+// That may be the current one, since an undelete may have followed the caller's lookup.
 // trustsLast is as in selectFileVersion, for a caller that verifies what it reads.
 func (c *Client) findRetainedFile(
 	ctx context.Context, bucket, key string, expected ManifestFile, trustsLast bool,
@@ -40,7 +41,7 @@ func (c *Client) findRetainedFile(
 		if err != nil {
 			return 0, err
 		}
-		if !entry.IsLatest && entry.mayHoldFile(expected) {
+		if entry.mayHoldFile(expected) {
 			candidates = append(candidates, entry)
 		}
 	}

@@ -14,7 +14,8 @@ var errManifestsDisagree = fmt.Errorf("%w: the manifests of two runs describe di
 // runStatus is shared by the plans of one run's keys.
 type runStatus struct {
 	manifestVersionID VersionID
-	publishedAt       time.Time
+	// publishedAt is when the manifest first became current. No undelete changes it.
+	publishedAt time.Time
 	// isPublished means that the manifest is already current.
 	isPublished bool
 	// isExcluded means that the run conflicts with a current one, and so requires and restores nothing.

@@ -23,7 +23,8 @@ type UndeletePrefixOptions struct {
 	// IsDryRun changes nothing, and reports what would be restored.
 	IsDryRun bool
 	// ManifestVersionID, if set, selects the run of that version of PREFIX/manifest.json instead of the newest one.
-	// Another current manifest is deleted first, but only if every file of the selected run is retained.
+	// Another current manifest is deleted first, but only if every file of the selected run is retained. It is
+	// restored with its files if the selected run then loses a version.
 	ManifestVersionID VersionID
 	// OnRestored receives each restored version, as it was listed. It is never called concurrently.
 	OnRestored func(ObjectInfo)
@@ -54,6 +55,8 @@ type prefixRestoration struct {
 
 	resultMutex sync.Mutex
 	result      RestoredObjects
+	// restoredManifests is in the order of restoration, and so has no manifest before a deeper one.
+	restoredManifests []ObjectInfo
 }
 
 // UndeletePrefix gives every deleted key below PREFIX/ its newest retained version. The files of a run get the content
@@ -69,17 +72,23 @@ type prefixRestoration struct {
 func (c *Client) UndeletePrefix(
 	ctx context.Context, bucket, prefix string, options UndeletePrefixOptions,
 ) (RestoredObjects, error) {
-	r := &prefixRestoration{client: c, bucket: bucket, prefix: joinKey(prefix, ""), options: options}
-	r.commitSlots = semaphore.NewWeighted(deleteConcurrency)
+	r := c.newPrefixRestoration(bucket, prefix, options)
 	ctx = admission.WithoutQueueBound(ctx)
-	err := r.deleteOtherManifest(ctx)
+	deletedID, err := r.deleteOtherManifest(ctx)
 	if err == nil {
 		err = r.restoreAll(ctx)
 	}
-	if err == nil {
-		err = r.summarizeProblems()
+	if (deletedID != 0) && (err != nil) {
+		err = r.rollBack(ctx, deletedID, err)
 	}
 	return r.result, wrapError("undelete", bucket, prefix, err)
+}
+
+func (c *Client) newPrefixRestoration(bucket, prefix string, options UndeletePrefixOptions) *prefixRestoration {
+	return &prefixRestoration{
+		client: c, bucket: bucket, prefix: joinKey(prefix, ""), options: options,
+		commitSlots: semaphore.NewWeighted(deleteConcurrency),
+	}
 }
 
 // summarizeProblems returns an ErrNotFound if any problem is a missing version.
@@ -94,27 +103,53 @@ func (r *prefixRestoration) summarizeProblems() error {
 }
 
 // deleteOtherManifest keeps a later run from appearing published while its files are replaced.
-func (r *prefixRestoration) deleteOtherManifest(ctx context.Context) error {
+// It returns the ID of the version that it has deleted, or 0.
+func (r *prefixRestoration) deleteOtherManifest(ctx context.Context) (VersionID, error) {
 	if (r.options.ManifestVersionID == 0) || r.options.IsDryRun {
-		return nil
+		return 0, nil
 	}
-	var current VersionEntry
-	var err error
-	for current, err = range r.client.ListKeyVersions(ctx, r.bucket, r.prefix+ManifestName, 1) {
-		break
-	}
-	if (err != nil) || !current.IsLatest || current.IsDeleteMarker {
-		return err
-	}
-	if current.VersionID == r.options.ManifestVersionID {
-		return nil
+	other, err := r.findOtherManifest(ctx)
+	if other == nil {
+		return 0, err
 	}
 	dryRun := UndeletePrefixOptions{IsDryRun: true, ManifestVersionID: r.options.ManifestVersionID}
 	_, err = r.client.UndeletePrefix(ctx, r.bucket, r.prefix, dryRun)
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.retireCurrent(ctx, *other, nil)
 	}
-	return r.retireCurrent(ctx, current.ListEntry, nil)
+	if isStateConflict(err) {
+		// A concurrent call may have deleted it.
+		remaining, findErr := r.findOtherManifest(ctx)
+		if remaining == nil {
+			return 0, findErr
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	return other.VersionID, nil
+}
+
+// findOtherManifest returns the current manifest of the prefix, or nil if there is none or it is the selected one.
+func (r *prefixRestoration) findOtherManifest(ctx context.Context) (*ListEntry, error) {
+	current, err := r.findCurrentEntry(ctx, r.prefix+ManifestName)
+	if (current == nil) || (current.VersionID == r.options.ManifestVersionID) {
+		return nil, err
+	}
+	return current, nil
+}
+
+// findCurrentEntry returns nil for an absent key. Unlike Stat, it returns the renewal index.
+func (r *prefixRestoration) findCurrentEntry(ctx context.Context, key string) (*ListEntry, error) {
+	var newest VersionEntry
+	var err error
+	for newest, err = range r.client.ListKeyVersions(ctx, r.bucket, key, 1) {
+		break
+	}
+	if (err != nil) || !newest.IsLatest || newest.IsDeleteMarker {
+		return nil, err
+	}
+	return &newest.ListEntry, nil
 }
 
 func (r *prefixRestoration) restoreAll(ctx context.Context) error {
@@ -141,7 +176,10 @@ func (r *prefixRestoration) restoreAll(ctx context.Context) error {
 			return nil
 		})
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return r.summarizeProblems()
 }
 
 // restoreConcurrently executes the plans that produce passes to start.
@@ -172,8 +210,7 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 		err = r.restoreVersion(ctx, plan, selected)
 	}
 	switch {
-	case errors.Is(err, ErrNotFound), errors.Is(err, ErrPreconditionFailed), errors.Is(err, errContentNotRetained),
-		errors.Is(err, ErrUnreadable):
+	case isStateConflict(err), errors.Is(err, errContentNotRetained), errors.Is(err, ErrUnreadable):
 		r.addProblem(plan.key, err)
 		plan.markRunsIncomplete()
 	case (err != nil) && (ctx.Err() != nil):
@@ -190,13 +227,46 @@ func (r *prefixRestoration) restoreKey(ctx context.Context, plan *keyRestoration
 	return nil
 }
 
-// restoreVersion makes selected current, unless the key has been written since it was listed. It renews a selected
-// version that is current, since the delete of an earlier removal may be in transit, and updates its IsLatest.
+// isStateConflict reports whether a request has failed because of the versions that its key has.
+func isStateConflict(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed)
+}
+
+// isSameVersion compares the content too, since NullVersionID is reused.
+func isSameVersion(a, b ObjectInfo) bool {
+	return (a.VersionID == b.VersionID) && (a.Checksum == b.Checksum)
+}
+
+// restoreVersion makes selected current, unless other content has been written since the key was listed. It continues
+// from the steps of a concurrent call: the delete of the listed current version, and the undelete of selected.
 func (r *prefixRestoration) restoreVersion(ctx context.Context, plan *keyRestoration, selected *VersionEntry) error {
 	if (selected.PartCount > 0) && (len(plan.requirements) > 0) {
 		content := multipartContent{selected.Key, selected.Checksum}
 		r.multipartChecksums.Store(content, plan.requirements[0].file.Checksum)
 	}
+	for {
+		err := r.writeVersion(ctx, plan, selected)
+		if !isStateConflict(err) {
+			return err
+		}
+		info, statErr := r.client.Stat(ctx, r.bucket, plan.key)
+		// Each retry follows another change of the key.
+		switch {
+		case errors.Is(statErr, ErrNotFound) && (plan.current != nil):
+			plan.current = nil
+		case (statErr == nil) && isSameVersion(info, selected.ObjectInfo) && (info.Version != selected.Version):
+			*selected = newCurrentEntry(info)
+		case (statErr == nil) || errors.Is(statErr, ErrNotFound):
+			return err
+		default:
+			return statErr
+		}
+	}
+}
+
+// writeVersion makes selected current if the key has the state in plan. It renews a selected
+// version that is current, since the delete of an earlier removal may be in transit, and updates its IsLatest.
+func (r *prefixRestoration) writeVersion(ctx context.Context, plan *keyRestoration, selected *VersionEntry) error {
 	err := r.checkReplacement(ctx, plan, selected)
 	if (err != nil) || r.options.IsDryRun {
 		return err
@@ -277,6 +347,9 @@ func (r *prefixRestoration) recordResult(selected VersionEntry) {
 	if selected.IsLatest {
 		r.result.UnchangedCount++
 		return
+	}
+	if runfence.IsManifestKey(selected.Key) {
+		r.restoredManifests = append(r.restoredManifests, selected.ObjectInfo)
 	}
 	r.result.ObjectCount++
 	r.result.TotalBytes += selected.Size

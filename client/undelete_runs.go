@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,8 @@ func (r *prefixRestoration) findManifests(
 func newPlannedRun(manifest VersionEntry, files []ManifestFile) plannedRun {
 	return plannedRun{
 		runStatus: &runStatus{
-			manifestVersionID: manifest.VersionID, publishedAt: manifest.ModifiedAt, isPublished: manifest.IsLatest,
+			manifestVersionID: manifest.VersionID, isPublished: manifest.IsLatest,
+			publishedAt: cmp.Or(manifest.committedAt, manifest.ModifiedAt),
 		},
 		prefix: getManifestDirectory(manifest.Key), files: files, hasHistory: make([]bool, len(files)),
 	}
@@ -110,36 +112,96 @@ func (r *prefixRestoration) openRuns(
 		}
 		delete(manifests.unread, prefix)
 		manifest, err := r.refreshManifest(ctx, manifest)
-		if err != nil {
-			return nil, err
+		if err == nil {
+			manifest, err = r.selectListedManifest(ctx, manifest, runs)
 		}
-		isSelected := r.isSelectedManifest(manifest.Key)
-		if !isSelected && !newKeyRestoration(manifest.Key, runs).acceptsVersion(manifest) {
-			continue
-		}
-		run, err := r.client.readManifestVersion(ctx, r.bucket, manifest.Key, manifest.VersionID)
-		// Other programs write files of that name too.
-		if errors.Is(err, ErrInvalidManifest) {
-			continue
+		if err == nil {
+			runs, err = r.openRun(ctx, runs, manifest, manifests.currentKeys)
 		}
 		if err != nil {
 			return nil, err
 		}
-		run.Manifest.sortEntries()
-		if !isSelected && isCopiedManifest(run, runs) {
-			continue
-		}
-		planned := newPlannedRun(manifest, run.Manifest.Files)
-		err = r.checkCurrentRuns(ctx, planned, manifest, runs, manifests.currentKeys)
-		if errors.Is(err, ErrPreconditionFailed) {
-			planned.isExcluded = true
-			r.addProblem(manifest.Key, err)
-		} else if err != nil {
-			return nil, err
-		}
-		runs = append(runs, planned)
 	}
 	return runs, nil
+}
+
+// selectListedManifest returns the version that an enclosing run needs at the key of newest, or else newest.
+func (r *prefixRestoration) selectListedManifest(
+	ctx context.Context, newest VersionEntry, runs []plannedRun,
+) (VersionEntry, error) {
+	plan := newKeyRestoration(newest.Key, runs)
+	if (len(plan.requirements) == 0) || r.isSelectedManifest(newest.Key) {
+		return newest, nil
+	}
+	for entry, err := range r.client.ListKeyVersions(ctx, r.bucket, newest.Key, MaxPageSize) {
+		if err != nil {
+			return VersionEntry{}, err
+		}
+		plan.addEntry(entry)
+	}
+	listed, err := plan.selectVersion(ctx, r.client)
+	switch {
+	case errors.Is(err, errContentNotRetained):
+		// The key's own plan reports that.
+		return newest, nil
+	case err != nil:
+		return VersionEntry{}, err
+	}
+	return *listed, nil
+}
+
+// openRun appends the run of manifest to runs, which enclose it, unless that version is an ordinary file or belongs
+// to an earlier run.
+func (r *prefixRestoration) openRun(
+	ctx context.Context, runs []plannedRun, manifest VersionEntry, currentKeys []string,
+) ([]plannedRun, error) {
+	isSelected := r.isSelectedManifest(manifest.Key)
+	plan := newKeyRestoration(manifest.Key, runs)
+	isAccepted := isSelected || plan.acceptsVersion(manifest)
+	// The time of a run above the prefix excludes only files, since the caller has not asked for that run.
+	isOutermost := (len(runs) == 0) || (len(runs[len(runs)-1].prefix) < len(r.prefix))
+	if !isAccepted && (!isOutermost || (len(plan.requirements) > 0)) {
+		return runs, nil
+	}
+	run, err := r.client.readManifestVersion(ctx, r.bucket, manifest.Key, manifest.VersionID)
+	switch {
+	case errors.Is(err, ErrInvalidManifest):
+		// Other programs write files of that name too.
+		return runs, nil
+	case errors.Is(err, ErrNotFound) && !isSelected:
+		// Its retention has ended since the listing.
+		r.addProblem(manifest.Key, err)
+		expired := newPlannedRun(manifest, nil)
+		expired.isExcluded = true
+		return append(runs, expired), nil
+	case err != nil:
+		return nil, err
+	}
+	run.Manifest.sortEntries()
+	if (!isAccepted && !hasManifestContentType(run.ManifestInfo)) || (!isSelected && isCopiedManifest(run, runs)) {
+		return runs, nil
+	}
+	planned := newPlannedRun(manifest, run.Manifest.Files)
+	planned.isExcluded = r.contradictsSelectedRun(planned, runs)
+	if !planned.isExcluded {
+		err = r.checkCurrentRuns(ctx, planned, manifest, runs, currentKeys)
+	}
+	if errors.Is(err, ErrPreconditionFailed) {
+		planned.isExcluded = true
+		r.addProblem(manifest.Key, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return append(runs, planned), nil
+}
+
+// contradictsSelectedRun reports whether the caller has ruled out a deleted run, by the selection of an enclosing run
+// that has other content for one of its files and does not list its manifest.
+func (r *prefixRestoration) contradictsSelectedRun(run plannedRun, enclosingRuns []plannedRun) bool {
+	return !run.isPublished && slices.ContainsFunc(enclosingRuns, func(outer plannedRun) bool {
+		_, isListed := outer.findKey(run.prefix + ManifestName)
+		return r.isSelectedManifest(outer.prefix+ManifestName) && !isListed && (findDisagreement(outer, run) != "")
+	})
 }
 
 func (r *prefixRestoration) isSelectedManifest(key string) bool {

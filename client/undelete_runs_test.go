@@ -133,7 +133,8 @@ func TestUndeletePrefixFollowsEnclosingManifest(t *testing.T) {
 		require.ErrorContains(t, err, `the current run of "run/manifest.json"`)
 
 		keys, err := f.undeletePrefix(bucket, "run/lane")
-		require.NoError(t, err)
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		require.ErrorContains(t, err, `"run/lane/manifest.json": precondition failed: the run stays deleted`)
 		require.Equal(t, []string{"run/lane/reads"}, keys)
 		require.NoError(t, f.verifyStoredRun(bucket, "run"))
 

@@ -156,6 +156,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Overlapping changes of one bucket got 412](bug-concurrent-bucket-changes-get-412.md)
 - [A run of `recover` acted on an outdated survey](bug-concurrent-recover-deletes-shards.md)
 - [Two runs of `recover` left the cluster down for good](bug-concurrent-recover-splits-map.md)
+- [Two concurrent recursive undeletes restored no manifest](bug-concurrent-undeletes-restore-no-manifest.md)
 - [Idle clients crashed all metadata servers at the descriptor limit](bug-connections-crash-metadata-servers.md)
 - [Conditional writers of one small object stalled when they shared a client](bug-contended-small-object-stalls.md)
 - [Control failovers postponed repair](bug-control-failovers-postpone-repair.md)
@@ -172,6 +173,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [A download could not be repeated after two kills on different hosts](bug-download-cannot-restart-after-two-kills.md)
 - [A download deleted the staging directory of a running download](bug-download-deletes-running-download.md)
 - [At a low descriptor limit, a download failed at its end and deleted its files](bug-download-discards-files-at-descriptor-limit.md)
+- [A download discarded its progress after an expired lease, and within a retained file](bug-download-discards-progress.md)
+- [A download failed while its run was undeleted](bug-download-fails-during-undelete.md)
 - [A download failed under a umask that removes a permission of the owner](bug-download-fails-with-restrictive-umask.md)
 - [A publisher could make world-writable files on the downloading machine](bug-download-trusts-links-and-modes.md)
 - [A drain finished before a recovery was confirmed](bug-drain-finishes-before-confirmation.md)
@@ -306,14 +309,18 @@ Start with [the commit protocol](commit-protocol.md).
 - [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
 - [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
 - [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
+- [`undelete --recursive` restored no run if one manifest expired meanwhile](bug-undelete-aborts-on-expired-manifest.md)
 - [`undelete --recursive` destroyed the null version that it should restore](bug-undelete-destroys-null-version.md)
 - [`undelete --recursive` ignored the run above its prefix](bug-undelete-ignores-enclosing-manifest.md)
+- [`undelete --recursive` succeeded without restoring a nested run](bug-undelete-omits-nested-run.md)
 - [`undelete --recursive` overwrote a current nested run](bug-undelete-overwrites-current-nested-run.md)
 - [`undelete --recursive` refused a run that holds a copy of a manifest](bug-undelete-refuses-run-with-copied-manifest.md)
 - [`undelete --recursive` replaced a current run's file by a multipart version](bug-undelete-replaces-multipart-file-of-current-run.md)
 - [`undelete --recursive` replaced a run that was published meanwhile](bug-undelete-replaces-new-run.md)
 - [`undelete --recursive` restored a manifest above other bytes](bug-undelete-restores-wrong-content.md)
 - [An undelete changes the result of point-in-time reads (open)](bug-undelete-rewrites-version-history.md)
+- [`undelete --recursive --version-id` deleted the current manifest and then failed](bug-undelete-version-fails-after-delete.md)
+- [`undelete --recursive --version-id` still refused after the advised delete](bug-undelete-version-refuses-after-advised-delete.md)
 - [`undelete --recursive --version-id` left neither run published](bug-undelete-version-unpublishes-both-runs.md)
 - [A follower released fragments that its durable copy needed](bug-unfinished-snapshot-releases-hold.md)
 - [A server that only sent heartbeats counted as up](bug-unreachable-server-counts-as-up.md)
@@ -344,4 +351,5 @@ Start with [the commit protocol](commit-protocol.md).
 - [watch --runs never reported a run with an empty prefix](bug-watch-misses-run-without-prefix.md)
 - [A watch that started in an outage outlived its reader](bug-watch-outlives-reader-at-start.md)
 - [watch --runs reported a run's own manifest.json](bug-watch-reports-nested-manifest.md)
+- [watch --runs reported an older manifest of a key after the newer one](bug-watch-reports-older-manifest-last.md)
 - [watch --runs reported a saved copy of another run's manifest](bug-watch-reports-saved-manifest.md)

@@ -12,4 +12,4 @@ exist, and is refused. A dry run proceeds without them if it cannot learn that.
 
 **Test.** `TestUndeletePrefixFollowsEnclosingManifest`. The tester's script removed a directory of a published run with `rm --recursive`, which is
 [now refused](run-fence.md). A copy deletes that directory's only current key instead. A second reader has compared the two: both leave the same
-versions, and the checks are unchanged.
+versions, and the checks are unchanged. On real processes, the copy fails all three checks with v0.3.0, and passes them with the fix.

@@ -261,8 +261,10 @@ type Object struct {
 	OtherContentUnixMs int64 `protobuf:"varint,211,opt,name=other_content_unix_ms,json=otherContentUnixMs,proto3" json:"other_content_unix_ms,omitempty"`
 	// From Revision3, when the key last changed from one content to another, or 0.
 	ContentChangedUnixMs int64 `protobuf:"varint,212,opt,name=content_changed_unix_ms,json=contentChangedUnixMs,proto3" json:"content_changed_unix_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// From Revision3, if the version has been undeleted: its modified_unix_ms before the first undelete.
+	CommittedUnixMs int64 `protobuf:"varint,270,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -417,6 +419,13 @@ func (x *Object) GetOtherContentUnixMs() int64 {
 func (x *Object) GetContentChangedUnixMs() int64 {
 	if x != nil {
 		return x.ContentChangedUnixMs
+	}
+	return 0
+}
+
+func (x *Object) GetCommittedUnixMs() int64 {
+	if x != nil {
+		return x.CommittedUnixMs
 	}
 	return 0
 }
@@ -1102,7 +1111,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xe5\x04\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x92\x05\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1127,7 +1136,8 @@ const file_object_proto_rawDesc = "" +
 	"part_sizes\x18d \x03(\x04R\tpartSizes\x122\n" +
 	"\x15first_version_unix_ms\x18\xd2\x01 \x01(\x03R\x12firstVersionUnixMs\x122\n" +
 	"\x15other_content_unix_ms\x18\xd3\x01 \x01(\x03R\x12otherContentUnixMs\x126\n" +
-	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\"\xae\x02\n" +
+	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\x12+\n" +
+	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +

@@ -101,6 +101,7 @@ func (m *Object) CloneVT() *Object {
 	r.FirstVersionUnixMs = m.FirstVersionUnixMs
 	r.OtherContentUnixMs = m.OtherContentUnixMs
 	r.ContentChangedUnixMs = m.ContentChangedUnixMs
+	r.CommittedUnixMs = m.CommittedUnixMs
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -514,6 +515,9 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.ContentChangedUnixMs != that.ContentChangedUnixMs {
+		return false
+	}
+	if this.CommittedUnixMs != that.CommittedUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -986,6 +990,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CommittedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedUnixMs))
+		i--
+		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ContentChangedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentChangedUnixMs))
@@ -1866,6 +1877,9 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.ContentChangedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContentChangedUnixMs))
+	}
+	if m.CommittedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3007,6 +3021,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContentChangedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 270:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedUnixMs", wireType)
+			}
+			m.CommittedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/zeebo/xxh3"
@@ -67,6 +68,9 @@ func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.V
 	restored.Sequence = 0
 	restored.MinRemovedId = 0
 	restored.MaxRemovedId = 0
+	if t.getRevision() >= protocol.Revision3 {
+		restored.Object.CommittedUnixMs = cmp.Or(restored.Object.CommittedUnixMs, restored.Object.ModifiedUnixMs)
+	}
 	// A cache or an expiry rule that compares times must see a new write.
 	restored.Object.ModifiedUnixMs = t.getEventUnixMs()
 	restored.ModifiedMs = t.newTimeStamp()
