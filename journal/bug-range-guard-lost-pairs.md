@@ -49,4 +49,7 @@ the key exists, and `content_changed_unix_ms` is the mark. That costs 8 bytes in
 of version 0 is treated like none, for evictions and overwrites after its listing. Where the table evicts, that also
 refuses the first range of a reader that listed before an overwrite. Both changes only add refusals.
 
-**Tests.** `TestLostSessionIsRefusedAfterSeveralChanges`, `TestStaleListingSessionDoesNotHideEviction`.
+The mark first followed the checksum, which depends on the part boundaries. So about one simulation in 60 reported a refused range of a key whose bytes had never changed.
+It now uses the comparison of the sessions. A reader of part numbers is still refused after any recent overwrite, by the version's time.
+
+**Tests.** `TestLostSessionContinuesInEqualBytesButNotInOtherParts`, `TestLostSessionIsRefusedAfterSeveralChanges`, `TestStaleListingSessionDoesNotHideEviction`.

@@ -38,14 +38,31 @@ func TestAbandonedRequestReopensNoSession(t *testing.T) {
 	})
 }
 
+func (f *fixture) uploadTwoParts(content []byte, firstPartBytes int) {
+	writer := f.withUserAgent("writer")
+	parts := [][]byte{content[:firstPartBytes], content[firstPartBytes:]}
+	writer.send("POST "+writer.stageUpload("/runs/key", parts), formatCompletion(parts...)).requireOK()
+}
+
+func TestLostSessionContinuesInEqualBytesButNotInOtherParts(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		content := testutil.GenerateBytes(minPartSize + 1000)
+		f.uploadTwoParts(content, minPartSize)
+		partReader := f.withUserAgent("part reader")
+		partReader.send("HEAD /runs/key?partNumber=1", nil).requireStatus(http.StatusPartialContent)
+		f.send("HEAD /runs/key", nil).requireOK()
+		f.restartMetadataServers()
+		time.Sleep(2 * time.Second)
+		f.uploadTwoParts(content, minPartSize+1)
+		partReader.send("GET /runs/key?partNumber=2", nil).requireStatus(http.StatusPreconditionFailed)
+		f.requireContinuation(content)
+	})
+}
+
 func TestPartNumberDoesNotContinueInOtherParts(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		content := testutil.GenerateBytes(minPartSize + 1000)
-		uploadParts := func(firstPartBytes int) {
-			writer := f.withUserAgent("writer")
-			parts := [][]byte{content[:firstPartBytes], content[firstPartBytes:]}
-			writer.send("POST "+writer.stageUpload("/runs/key", parts), formatCompletion(parts...)).requireOK()
-		}
+		uploadParts := func(firstPartBytes int) { f.uploadTwoParts(content, firstPartBytes) }
 		uploadParts(minPartSize)
 		f.send("HEAD /runs/key?partNumber=1", nil).requireStatus(http.StatusPartialContent)
 		uploadParts(minPartSize)

@@ -165,7 +165,10 @@ func (l sessionLookup) restoreSession(stored readsession.Session, evictedUnixMs 
 	if (lostUnixMs < oldestUnixMs) || (lostUnixMs < cmp.Or(object.FirstVersionUnixMs, object.ModifiedUnixMs)) {
 		return nil
 	}
-	if object.ContentChangedUnixMs > oldestUnixMs {
+	// No row records a change of only the part boundaries.
+	mayHaveOtherParts := l.rule.ComparesParts && (object.FirstVersionUnixMs != 0) &&
+		(object.ModifiedUnixMs > oldestUnixMs)
+	if (object.ContentChangedUnixMs > oldestUnixMs) || mayHaveOtherParts {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the key was overwritten within the last hour, and an eviction or a restart of the metadata servers "+
 				"may have lost which version this reader opened; %s", restartAdvice)

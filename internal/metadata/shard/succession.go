@@ -32,7 +32,7 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 		otherUnixMs = max(nowUnixMs, t.state.MaxRemovedUnixMs)
 	case previous == nil:
 		otherUnixMs = t.state.MaxRemovedUnixMs
-	case !bytes.Equal(previous.Checksum, next.Checksum):
+	case !hasEqualBytes(previous, next):
 		next.ContentChangedUnixMs = nowUnixMs
 	}
 	next.FirstVersionUnixMs = firstUnixMs
@@ -41,6 +41,11 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 	if otherUnixMs/1000 >= next.ModifiedUnixMs/1000 {
 		next.OtherContentUnixMs = otherUnixMs
 	}
+}
+
+// hasEqualBytes is readsession.Session.HasSameContent for objects. A checksum also depends on the part boundaries.
+func hasEqualBytes(object, other *protocol.Object) bool {
+	return bytes.Equal(object.Checksum, other.Checksum) || ((object.Crc64 != 0) && (object.Crc64 == other.Crc64))
 }
 
 func getFirstVersionUnixMs(object *protocol.Object) int64 {
