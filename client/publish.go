@@ -62,6 +62,7 @@ type publication struct {
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
+// In a write-once bucket, it first waits for a Publish of another directory to the same prefix.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
@@ -92,7 +93,7 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 	p.scan.waitUntilConclusive()
 	var run RunInfo
 	err = p.client.retryCommit(ctx, func() (err error) {
-		run, err = p.commitRun(ctx)
+		run, err = p.commitRunWhenUnclaimed(ctx)
 		return err
 	})
 	return run, err
@@ -117,11 +118,19 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	key := joinKey(p.prefix, ManifestName)
-	err = p.client.runWithIntent(ctx, p.bucket, key, p.scan.manifest.Files, func(condition Condition) (err error) {
+	sourceID, err := p.computeSourceID()
+	if err != nil {
+		return RunInfo{}, err
+	}
+	create := func(condition Condition) (err error) {
 		run, err = p.createRun(ctx, condition)
 		return err
-	})
+	}
+	key := joinKey(p.prefix, ManifestName)
+	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, sourceID, create)
+	if (sourceID != 0) && p.hasConflicts() {
+		p.releaseClaim(ctx)
+	}
 	return run, err
 }
 
@@ -130,9 +139,7 @@ func (p *publication) createRun(ctx context.Context, condition Condition) (RunIn
 	p.isPublished = false
 	p.conflicts = nil
 	if !p.isStored {
-		p.manifest = p.scan.manifest
-		p.manifest.Files = slices.Clone(p.manifest.Files)
-		err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
+		err := p.storeFiles(ctx)
 		if err != nil {
 			return RunInfo{}, err
 		}
@@ -146,6 +153,19 @@ func (p *publication) createRun(ctx context.Context, condition Condition) (RunIn
 		return RunInfo{}, err
 	}
 	return p.commitManifest(ctx, condition)
+}
+
+// storeFiles completes p.manifest, or finds conflicts. In a write-once bucket it looks for them before any upload.
+func (p *publication) storeFiles(ctx context.Context) error {
+	p.manifest = p.scan.manifest
+	p.manifest.Files = slices.Clone(p.manifest.Files)
+	if p.isWriteOnce() {
+		err := forEachFile(ctx, p.manifest.Files, p.options.Concurrency, p.findConflict)
+		if (err != nil) || p.hasConflicts() {
+			return err
+		}
+	}
+	return processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
 }
 
 // renewManifest confirms that the manifest of run is still current, and that no earlier removal will delete it.
@@ -212,6 +232,10 @@ func (p *publication) verifyRun(ctx context.Context) error {
 // content, and completes the file's entry. A differing object may belong to a
 // manifest that another publisher is about to commit, so it is never replaced.
 func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	if file.Version != 0 {
+		// findConflict has completed the entry.
+		return nil
+	}
 	if p.hasConflicts() {
 		return p.findConflict(ctx, file)
 	}

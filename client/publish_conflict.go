@@ -69,8 +69,7 @@ func (p *publication) hasConflicts() bool {
 	return len(p.conflicts) > 0
 }
 
-// findConflict is storeFile for a call that has already failed. It uploads nothing,
-// because its objects could make a concurrent publisher fail too.
+// findConflict is storeFile without the upload, which could make a concurrent publisher fail too.
 func (p *publication) findConflict(ctx context.Context, file *ManifestFile) error {
 	info, err := p.client.Stat(ctx, p.bucket, joinKey(p.prefix, file.Path))
 	if errors.Is(err, ErrNotFound) {
@@ -79,11 +78,11 @@ func (p *publication) findConflict(ctx context.Context, file *ManifestFile) erro
 	if err != nil {
 		return err
 	}
-	stored, err := p.describeObject(ctx, *file, info)
+	*file, err = p.describeObject(ctx, *file, info)
 	if err != nil {
 		return err
 	}
-	return p.recordIfConflicting(ctx, &stored)
+	return p.recordIfConflicting(ctx, file)
 }
 
 // recordIfConflicting compares an object with its file, and adds the file's digests to stored.
@@ -109,11 +108,7 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 	if !errors.Is(err, ErrNotFound) {
 		return err
 	}
-	bucket, err := p.client.GetBucket(ctx, p.bucket)
-	if err != nil {
-		return err
-	}
-	if bucket.IsWriteOnce {
+	if p.isWriteOnce() {
 		const advice = "a write-once bucket never accepts other content under the key, so use a new prefix"
 		return p.newConflictError(p.conflicts[0], advice)
 	}

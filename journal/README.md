@@ -263,6 +263,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [PutCommand did not end with its context](bug-put-command-outlives-context.md)
 - [put --exec left its command running after the put had failed](bug-put-exec-keeps-command-after-failure.md)
 - [A pyarrow dataset truncated a small file](bug-pyarrow-small-file-truncated.md)
+- [Two racing publishers left a write-once prefix unusable](bug-racing-publishers-block-prefix.md)
 - [The range guard forgot readers](bug-range-guard-lost-pairs.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)

@@ -751,7 +751,9 @@ func (*Command_RecordBackup) isCommand_Operation() {}
 type OpenIntent struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The directories that hold the sender's files, relative to the manifest's. They are added to those of the intent.
-	Directories   *DirectorySet `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
+	Directories *DirectorySet `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
+	// If not 0, it claims the intent. The command fails with PRECONDITION_FAILED if another source has claimed it.
+	SourceId      uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -791,6 +793,13 @@ func (x *OpenIntent) GetDirectories() *DirectorySet {
 		return x.Directories
 	}
 	return nil
+}
+
+func (x *OpenIntent) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
 }
 
 // RenewVersion sets Object.renewal_index of the key's current version. It fails with NOT_FOUND if the key
@@ -3003,10 +3012,11 @@ const file_shard_proto_rawDesc = "" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
 	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackupB\v\n" +
-	"\toperation\"E\n" +
+	"\toperation\"b\n" +
 	"\n" +
 	"OpenIntent\x127\n" +
-	"\vdirectories\x18\x01 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\"Q\n" +
+	"\vdirectories\x18\x01 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\x12\x1b\n" +
+	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\"Q\n" +
 	"\fRenewVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"V\n" +

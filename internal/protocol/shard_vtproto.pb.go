@@ -302,6 +302,7 @@ func (m *OpenIntent) CloneVT() *OpenIntent {
 	}
 	r := new(OpenIntent)
 	r.Directories = m.Directories.CloneVT()
+	r.SourceId = m.SourceId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1803,6 +1804,9 @@ func (this *OpenIntent) EqualVT(that *OpenIntent) bool {
 		return false
 	}
 	if !this.Directories.EqualVT(that.Directories) {
+		return false
+	}
+	if this.SourceId != that.SourceId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3523,6 +3527,12 @@ func (m *OpenIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceId))
+		i--
+		dAtA[i] = 0x11
 	}
 	if m.Directories != nil {
 		size, err := m.Directories.MarshalToSizedBufferVT(dAtA[:i])
@@ -5985,6 +5995,9 @@ func (m *OpenIntent) SizeVT() (n int) {
 		l = m.Directories.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SourceId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8309,6 +8322,16 @@ func (m *OpenIntent) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceId", wireType)
+			}
+			m.SourceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

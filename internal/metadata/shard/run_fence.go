@@ -49,13 +49,20 @@ func (t *transaction) applyOpenIntent() *protocol.Error {
 		return err
 	}
 	directories := t.command.GetOpenIntent().GetDirectories()
+	sourceID := t.command.GetOpenIntent().GetSourceId()
 	intent := t.getIntent()
+	claimedID := cmp.Or(intent.GetSourceId(), sourceID)
+	if (sourceID != 0) && (sourceID != claimedID) {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"source %x has claimed the intent, and the command has source_id %x", claimedID, sourceID)
+	}
 	if intent == nil {
 		intent = &row.Intent{Index: t.index, Directories: directories}
 		timer := &row.Timer{BucketId: t.command.BucketId, Key: t.command.Key, IntentIndex: t.index}
 		t.startTimer(queueStageTimers, t.state.ShardTimeMs, t.index, timer)
 	}
 	intent.Directories = protocol.MergeDirectorySets(intent.Directories, directories)
+	intent.SourceId = claimedID
 	intent.LastActiveMs = t.state.ShardTimeMs
 	t.setRow(t.makeIntentKey(t.command.BucketId, t.command.Key), intent)
 	t.result.IntentIndex = intent.Index

@@ -500,6 +500,7 @@ func (m *Intent) CloneVT() *Intent {
 	r := new(Intent)
 	r.Index = m.Index
 	r.LastActiveMs = m.LastActiveMs
+	r.SourceId = m.SourceId
 	if rhs := m.Directories; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.DirectorySet }); ok {
 			r.Directories = vtpb.CloneVT()
@@ -1214,6 +1215,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Directories, that.Directories) {
+		return false
+	}
+	if this.SourceId != that.SourceId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2574,6 +2578,12 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceId))
+		i--
+		dAtA[i] = 0x21
+	}
 	if m.Directories != nil {
 		if vtmsg, ok := interface{}(m.Directories).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -3259,6 +3269,9 @@ func (m *Intent) SizeVT() (n int) {
 			l = proto.Size(m.Directories)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6465,6 +6478,16 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceId", wireType)
+			}
+			m.SourceId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
