@@ -295,7 +295,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Acknowledged tags were lost beside an overwrite](bug-set-tags-lost-to-overwrite.md)
 - [The retry of a settings change undid a later change](bug-settings-retry-undoes-later-change.md)
 - [The shard's model test fails for rare seeds](bug-shard-model-fails-for-rare-seeds.md)
-- [A short rollback loses commits that one replica still has](bug-short-rollback-loses-commits.md)
+- [A short rollback loses commits that one replica still has (open in part)](bug-short-rollback-loses-commits.md)
 - [Clock skew reversed the times of a key's versions](bug-skewed-leader-reverses-version-times.md)
 - [--skip-existing omitted a run that was published after the command had started](bug-skip-existing-omits-later-run.md)
 - [--skip-existing reported old runs after a restart](bug-skip-existing-reports-old-runs.md)

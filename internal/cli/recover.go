@@ -139,6 +139,9 @@ func (a *application) printGroupPlan(group recovery.GroupPlan) error {
 	case recovery.SourceEmpty:
 		source = "nothing: all its objects are LOST"
 	}
+	if group.HasLostCommits {
+		source += "; the other replicas' commits since their rollback are LOST"
+	}
 	if group.IsBackupDamaged {
 		source += "; the later copy in the backup is DAMAGED"
 	}

@@ -48,6 +48,7 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		if otherID != 0 {
 			other := &protocol.Replica{Id: otherID}
 			divergence := &protocol.Divergence{GroupId: status.GroupID, OtherNodeId: other.NodeID()}
+			divergence.HasLostCommits = status.HasLostCommits
 			request.Divergences = append(request.Divergences, divergence)
 		}
 		if !status.IsLeader {

@@ -521,11 +521,13 @@ func (x *MetadataSpace) GetRefusedGroupIds() []GroupID {
 
 // Divergence reports that the node's replica of a group has other state than the replica on another node.
 type Divergence struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	OtherNodeId   NodeID                 `protobuf:"varint,2,opt,name=other_node_id,json=otherNodeId,proto3" json:"other_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	GroupId     GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	OtherNodeId NodeID                 `protobuf:"varint,2,opt,name=other_node_id,json=otherNodeId,proto3" json:"other_node_id,omitempty"`
+	// The other replicas lack commits of this one, which therefore suspends the group.
+	HasLostCommits bool `protobuf:"varint,3,opt,name=has_lost_commits,json=hasLostCommits,proto3" json:"has_lost_commits,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Divergence) Reset() {
@@ -570,6 +572,13 @@ func (x *Divergence) GetOtherNodeId() NodeID {
 		return x.OtherNodeId
 	}
 	return 0
+}
+
+func (x *Divergence) GetHasLostCommits() bool {
+	if x != nil {
+		return x.HasLostCommits
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -2592,11 +2601,12 @@ const file_control_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
 	"\rreplica_bytes\x18\x03 \x01(\x04R\freplicaBytes\x12*\n" +
-	"\x11refused_group_ids\x18\x04 \x03(\rR\x0frefusedGroupIds\"K\n" +
+	"\x11refused_group_ids\x18\x04 \x03(\rR\x0frefusedGroupIds\"u\n" +
 	"\n" +
 	"Divergence\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\"\n" +
-	"\rother_node_id\x18\x02 \x01(\rR\votherNodeId\"p\n" +
+	"\rother_node_id\x18\x02 \x01(\rR\votherNodeId\x12(\n" +
+	"\x10has_lost_commits\x18\x03 \x01(\bR\x0ehasLostCommits\"p\n" +
 	"\x11HeartbeatResponse\x123\n" +
 	"\vsync_counts\x18\x01 \x03(\v2\x12.cpstore.SyncCountR\n" +
 	"syncCounts\x12&\n" +

@@ -195,6 +195,7 @@ func (m *Divergence) CloneVT() *Divergence {
 	r := new(Divergence)
 	r.GroupId = m.GroupId
 	r.OtherNodeId = m.OtherNodeId
+	r.HasLostCommits = m.HasLostCommits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1081,6 +1082,9 @@ func (this *Divergence) EqualVT(that *Divergence) bool {
 		return false
 	}
 	if this.OtherNodeId != that.OtherNodeId {
+		return false
+	}
+	if this.HasLostCommits != that.HasLostCommits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2499,6 +2503,16 @@ func (m *Divergence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostCommits {
+		i--
+		if m.HasLostCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.OtherNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OtherNodeId))
@@ -4534,6 +4548,9 @@ func (m *Divergence) SizeVT() (n int) {
 	if m.OtherNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OtherNodeId))
 	}
+	if m.HasLostCommits {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6478,6 +6495,26 @@ func (m *Divergence) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

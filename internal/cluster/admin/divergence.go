@@ -13,6 +13,8 @@ type Divergence struct {
 	Node    string           `json:"node"`
 	// OtherNode led the group when Node found the difference.
 	OtherNode string `json:"other_node"`
+	// HasLostCommits means that the other replicas lack commits of Node's, which therefore suspends the group.
+	HasLostCommits bool `json:"lost_commits,omitzero"`
 }
 
 func (d Divergence) String() string {
@@ -20,15 +22,20 @@ func (d Divergence) String() string {
 	if d.GroupID == protocol.ControlGroupID {
 		groupName = "the control group"
 	}
+	if d.HasLostCommits {
+		return fmt.Sprintf("%s has diverged and is suspended: only %q has commits that a rollback of another server "+
+			"has lost; see 'Commits were lost' in docs/operations.md", groupName, d.Node)
+	}
 	return fmt.Sprintf("%s has diverged: %q differs from %q", groupName, d.Node, d.OtherNode)
 }
 
 func (s *Status) addDivergences(view *clustermap.View, node *protocol.NodeStatus) {
 	for _, reported := range node.Divergences {
 		s.Divergences = append(s.Divergences, Divergence{
-			GroupID:   reported.GroupId,
-			Node:      view.Node(node.NodeId).GetName(),
-			OtherNode: view.Node(reported.OtherNodeId).GetName(),
+			GroupID:        reported.GroupId,
+			Node:           view.Node(node.NodeId).GetName(),
+			OtherNode:      view.Node(reported.OtherNodeId).GetName(),
+			HasLostCommits: reported.HasLostCommits,
 		})
 	}
 }

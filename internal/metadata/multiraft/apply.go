@@ -250,7 +250,9 @@ func (a *applier) applyEntry(batch *pebble.Batch, g *group, entry *raftpb.Entry)
 	switch {
 	case entry.GetType() == entryTypeComparison:
 		err = a.host.applyComparison(batch, g, entry.GetIndex(), entry.Data)
-	case entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0:
+	case entry.GetType() == raftpb.EntryNormal && len(entry.Data) == 0:
+		err = a.host.recordTermStart(batch, g, entry)
+	case entry.GetType() == raftpb.EntryNormal:
 		startOffset := batch.Len()
 		result, err = g.stateMachine.Apply(batch, entry.GetIndex(), entry.Data)
 		records := batch.Repr()[startOffset:]

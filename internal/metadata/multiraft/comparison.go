@@ -150,7 +150,7 @@ func (c *groupComparison) addWrites(records []byte) {
 }
 
 // getDivergence returns g's divergence for as long as both replicas are in members.
-// Without one, a replica in the minority names the first other voter.
+// Without one, a replica in the minority or with lost commits names the first other voter.
 func (g *group) getDivergence(members *configuration) Divergence {
 	divergence := *g.comparison.divergence.Load()
 	otherID := divergence.LeaderReplicaID
@@ -158,7 +158,7 @@ func (g *group) getDivergence(members *configuration) Divergence {
 		return divergence
 	}
 	for _, voterID := range members.voters {
-		if g.isInMinority.Load() && (voterID != g.ReplicaID) {
+		if (g.isInMinority.Load() || g.hasLostCommits.Load()) && (voterID != g.ReplicaID) {
 			return Divergence{LeaderReplicaID: voterID}
 		}
 	}

@@ -165,7 +165,7 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 		term := decoder.ReadUint()
 		g := groups[groupID]
 		if g != nil && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), sequence) &&
-			g.view.Load().term <= term {
+			g.view.Load().term <= term && !g.hasLostCommits.Load() {
 			response = codec.AppendUints(response, slot, uint64(sequence))
 		}
 	}

@@ -39,6 +39,8 @@ type group struct {
 	comparison    groupComparison
 	// isInMinority is set once this replica has differed from an agreeing majority. It then must not lead.
 	isInMinority atomic.Bool
+	// hasLostCommits is set once other replicas have committed entries in place of this one's.
+	hasLostCommits atomic.Bool
 	// refusedIndex is the applied index at the last refusal of a snapshot for lack of space, or nil.
 	refusedIndex atomic.Pointer[uint64]
 
@@ -72,6 +74,8 @@ type group struct {
 	// damage is nil unless the replica has lost its rows. node is then nil.
 	damage                     *replicaDamage
 	isSendingRequestedSnapshot bool
+	// suspensionEndTick is set while another replica reports lost commits.
+	suspensionEndTick int64
 }
 
 // groupView is an immutable copy of what other goroutines need from the event loop.
@@ -105,6 +109,8 @@ type GroupStatus struct {
 	// Divergence is set from a failed state comparison until this replica or that leader's is replaced.
 	// A replica in the minority always has one.
 	Divergence Divergence
+	// HasLostCommits means that the other replicas lack commits of this one. It then has a Divergence too.
+	HasLostCommits bool
 }
 
 // GetStatus returns the status of a group, and whether this host has a replica of it. It never blocks.
@@ -134,7 +140,7 @@ func (g *group) getStatus() GroupStatus {
 		IsInitialized: view.configuration.isInitialized(), AppliedIndex: g.appliedIndex.Load(),
 		ReplicaIDs: view.configuration.replicaIDs, VoterIDs: view.configuration.voters,
 		HealthyVoterIDs: view.healthyVoterIDs, ConfigurationEpoch: view.configuration.completedEpoch,
-		Divergence: g.getDivergence(view.configuration),
+		Divergence: g.getDivergence(view.configuration), HasLostCommits: g.hasLostCommits.Load(),
 	}
 }
 
@@ -216,7 +222,10 @@ func decodeAppliedState(encoded []byte) (appliedState, error) {
 
 // loadCaches replaces what the applier keeps in memory with the state in db. No entry may be applied meanwhile.
 func (g *group) loadCaches(db *pebble.DB) error {
-	return errors.Join(g.stateMachine.Load(db), g.comparison.loadRecord(db, g.GroupID), g.loadMinorityRecord(db))
+	return errors.Join(
+		g.stateMachine.Load(db), g.comparison.loadRecord(db, g.GroupID), g.loadMinorityRecord(db),
+		g.loadLostCommitsRecord(db),
+	)
 }
 
 // loadState loads the state machine and returns what it has applied. A

@@ -144,6 +144,9 @@ func (l *eventLoop) failRequests() {
 }
 
 func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
+	if !l.admitMessage(g, m) {
+		return
+	}
 	if isElectionMessage(m.messageType) {
 		g.notePeerCommit(m)
 	}
@@ -413,9 +416,13 @@ func (l *eventLoop) tick() {
 			l.expireProposals(g)
 		}
 		l.exchangeChecksums(g)
-		if g.leadership != nil {
+		l.recordCommitIndex(g)
+		switch {
+		case l.isSuspended(g):
+			l.enforceSuspension(g)
+		case g.leadership != nil:
 			l.tickLeader(g, havePeersChanged)
-		} else {
+		default:
 			l.tickFollower(g)
 		}
 		if l.tickCount > g.redirects.endTick {

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -56,21 +57,21 @@ func (g *group) loadMinorityRecord(reader pebble.Reader) error {
 	return err
 }
 
-// saveMinorityRecord makes g.isInMinority durable, unless g has been removed or has installed a snapshot meanwhile.
-func (h *Host) saveMinorityRecord(g *group) {
+// saveReplicaRecord makes a flag of g durable at key, unless g has been removed or has installed a snapshot meanwhile.
+func (h *Host) saveReplicaRecord(g *group, key []byte, flag *atomic.Bool) {
 	err := h.changeLifecycle(func() error {
-		if (h.getGroup(g.GroupID) != g) || !g.isInMinority.Load() {
+		if (h.getGroup(g.GroupID) != g) || !flag.Load() {
 			return nil
 		}
 		encoded := codec.AppendUints(nil, comparisonVersion, g.ReplicaID)
-		err := h.db.Set(makeMinorityKey(g.GroupID), encoded, pebble.NoSync)
+		err := h.db.Set(key, encoded, pebble.NoSync)
 		if err != nil {
 			return err
 		}
 		return h.flushDatabase()
 	})
 	if (err != nil) && !errors.Is(err, errStopped) {
-		h.fail(fmt.Errorf("record that the replica of group %d is in the minority: %w", g.GroupID, err))
+		h.fail(fmt.Errorf("record that the replica of group %d differs from the others: %w", g.GroupID, err))
 	}
 }
 
@@ -114,7 +115,7 @@ func (l *eventLoop) detectMinority(g *group) {
 	g.isInMinority.Store(true)
 	l.host.options.Logger.Error("this replica's state has diverged from the majority's, so it no longer leads",
 		"group_id", g.GroupID, "index", own.index, "writes_differ", haveWritesDiverged, "rows_differ", haveRowsDiverged)
-	l.host.tasks.Go(func() { l.host.saveMinorityRecord(g) })
+	l.host.tasks.Go(func() { l.host.saveReplicaRecord(g, makeMinorityKey(g.GroupID), &g.isInMinority) })
 }
 
 // differsFromMajority reports whether a quorum agrees on another checksum than that in own. The quorum must include

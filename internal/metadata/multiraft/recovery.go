@@ -37,6 +37,7 @@ func (h *Host) ReportReplicas() (initialized, damaged []*protocol.ReplicaReport,
 				GroupId: g.GroupID, ReplicaId: g.ReplicaID, LastTerm: lastTerm, LastIndex: lastIndex,
 				VoterIds: g.configuration.voters, OutgoingVoterIds: g.configuration.outgoingVoters,
 				HasLeader: g.leaderID != 0, IsInMinority: g.isInMinority.Load(),
+				HasLostCommits: g.hasLostCommits.Load(),
 			})
 		}
 		return nil
@@ -63,9 +64,11 @@ func (h *Host) describeFencedReplica(report *protocol.ReplicaReport) error {
 		return errStopped
 	}
 	defer h.tasks.Done()
-	minorityID, err := readReplicaRecord(h.db, makeMinorityKey(report.GroupId))
+	minorityID, minorityErr := readReplicaRecord(h.db, makeMinorityKey(report.GroupId))
+	holderID, holderErr := readReplicaRecord(h.db, makeLostCommitsKey(report.GroupId))
 	report.IsInMinority = getNodeID(minorityID) == getNodeID(report.ReplicaId)
-	return err
+	report.HasLostCommits = getNodeID(holderID) == getNodeID(report.ReplicaId)
+	return errors.Join(minorityErr, holderErr)
 }
 
 // HasQuorum reports whether the counted replicas can elect a leader in the configuration of report.
@@ -197,7 +200,7 @@ func (h *Host) ActivateGroup(
 		err := rewriteRows(h.db)
 		if err == nil {
 			// The other replicas will copy these rows.
-			err = h.db.Delete(makeMinorityKey(groupID), pebble.NoSync)
+			err = errors.Join(h.db.Delete(makeMinorityKey(groupID), pebble.NoSync), deleteHistoryRecords(h.db, groupID))
 		}
 		if err != nil {
 			return err

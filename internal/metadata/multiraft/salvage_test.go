@@ -142,3 +142,23 @@ func TestSalvageSurvivesCrashAtEveryWrite(t *testing.T) {
 		}
 	})
 }
+
+// Node 3 lags, and only the log of the damaged replica continues its state.
+func TestDamagedReplicaRetainsItsLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 1)
+		c.commitEntries(1, 10)
+		time.Sleep(time.Second)
+		c.restartCleanly(3)
+		c.crash(3)
+		c.commitEntries(20, 1000)
+		time.Sleep(time.Second)
+		c.crash(2)
+		c.damageFirstGroup(1)
+		require.NoError(t, c.restart(1).JoinGroup(9, protocol.NewReplicaID(1, 1)))
+		time.Sleep(segmentRetention + time.Minute)
+
+		c.restart(3)
+		c.requireConvergence(1, 3)
+	})
+}

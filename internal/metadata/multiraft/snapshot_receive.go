@@ -38,7 +38,9 @@ type incomingSnapshot struct {
 	paths     []string
 	writer    *sstable.Writer
 	updatedAt time.Time
-	budget    snapshotBudget
+	// termStarts holds committed positions of the sender's history.
+	termStarts []logPosition
+	budget     snapshotBudget
 	// closedBytes is the estimated size of the finished tables.
 	closedBytes uint64
 }
@@ -161,6 +163,7 @@ func (h *Host) ReceiveSnapshotChunk(chunk []byte) error {
 
 func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 	span := getGroupSpan(s.next.groupID)
+	termStartPrefix := makeTermStartPrefix(s.next.groupID)
 	for decoder.HasMore() || s.lastKey == nil {
 		key := decoder.ReadBytes()
 		value := decoder.ReadBytes()
@@ -179,7 +182,7 @@ func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 				)
 			}
 		}
-		err := s.writeRow(key, value)
+		err := errors.Join(s.collectTermStart(termStartPrefix, key, value), s.writeRow(key, value))
 		if err != nil {
 			return fmt.Errorf("write snapshot of group %d: %w", s.next.groupID, err)
 		}
@@ -245,6 +248,10 @@ func (h *Host) installSnapshot(g *group, snapshot *incomingSnapshot) error {
 		}
 		if g.node == nil {
 			return protocol.Errorf(protocol.Code_UNAVAILABLE, "group %d was removed from this server", g.GroupID)
+		}
+		err := h.loop.checkSnapshotHistory(g, snapshot)
+		if err != nil {
+			return err
 		}
 		isNeeded = g.leadership == nil && snapshot.state.index > g.log.HardState().Commit
 		if isNeeded {

@@ -132,6 +132,10 @@ func (l *eventLoop) dropOldestSegment() bool {
 		if index < firstIndex {
 			continue
 		}
+		if (g.damage != nil) && (liveBytes <= catchUpLogFactor*sizes.MaxLogBytes) {
+			// No other replica may have these entries, and only they continue the snapshot of a lagging peer.
+			return false
+		}
 		// The stored commit index of a damaged replica may precede its log.
 		commitIndex := max(g.log.HardState().Commit, firstIndex-1)
 		if index > commitIndex && (isExpired || age > flushDelay) && ((g.node != nil) || (g.damage != nil)) {

@@ -177,7 +177,7 @@ func isRemoteMessageType(messageType raftpb.MessageType) bool {
 	switch messageType {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
-		messageTypeChecksums, messageTypeSnapshotRequest:
+		messageTypeChecksums, messageTypeSnapshotRequest, messageTypeLostCommits:
 		return true
 	}
 	return false

@@ -47,6 +47,8 @@ type GroupPlan struct {
 	BackupTime time.Time `json:"backup_time,omitzero"`
 	// IsBackupDamaged means that Source stands in for a copy in the backup, which may be later.
 	IsBackupDamaged bool `json:"backup_damaged,omitzero"`
+	// HasLostCommits means that the other replicas have lost commits of the source. Their later ones are discarded.
+	HasLostCommits bool `json:"lost_commits,omitzero"`
 
 	survey      *survey
 	target      *server
@@ -187,8 +189,9 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 	}
 	plan.hasSurvivor = len(replicas) > 0
 	plan.IsBackupDamaged = (plan.Source != SourceEmpty) && p.coordinator.isCopyDamaged[group.Id]
+	plan.HasLostCommits = len(p.listLostCommitHolders(group.Id)) > 0
 	var copied backup.Group
-	if (p.coordinator.Backup != nil) && !plan.IsBackupDamaged {
+	if (p.coordinator.Backup != nil) && !plan.IsBackupDamaged && !plan.HasLostCommits {
 		copied = p.coordinator.Backup.Groups[group.Id]
 	}
 	// A log that lacks a committed entry of a later term ends with entries that were never committed.
@@ -230,7 +233,12 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 
 // classifySurvivors returns the replicas from which group may continue, with the latest log first, and those whose rows
 // are missing or wrong. It accepts a replica in the minority only if no other has survived.
+// A replica with lost commits excludes the others: an operator who prefers their history stops it.
 func (s *survey) classifySurvivors(group *protocol.Group) (usable, unusable []replica) {
+	holders := s.listLostCommitHolders(group.Id)
+	if len(holders) > 0 {
+		return holders, nil
+	}
 	var diverged []replica
 	for _, survivor := range s.replicas[group.Id] {
 		isPassive := !slices.Contains(survivor.VoterIds, survivor.ReplicaId)

@@ -222,8 +222,9 @@ func (c *coordinator) assignShards(ctx context.Context, s *survey, groups []Grou
 	for _, group := range groups {
 		assignment := c.newAssignment(group)
 		// Only the terms that the source has missed are recorded, which keeps the map small.
+		// The terms after lost commits belong to the history that is discarded.
 		assignment.TermStarts = slices.DeleteFunc(termStarts[group.GroupID], func(start *protocol.TermStart) bool {
-			return start.Term <= group.sourceTerm
+			return (start.Term <= group.sourceTerm) || group.HasLostCommits
 		})
 		request.Assignments = append(request.Assignments, assignment)
 	}

@@ -280,7 +280,7 @@ func (s *survey) hasMajority(groupID protocol.GroupID) bool {
 	voters := replicas
 	// A replica in the minority neither campaigns nor votes for a shorter log.
 	candidateIndex := slices.IndexFunc(replicas, func(other replica) bool { return !other.IsInMinority })
-	if candidateIndex < 0 {
+	if (candidateIndex < 0) || (len(s.listLostCommitHolders(groupID)) > 0) {
 		return false
 	}
 	if !slices.ContainsFunc(replicas, replica.GetHasLeader) {
@@ -292,6 +292,14 @@ func (s *survey) hasMajority(groupID protocol.GroupID) bool {
 		return slices.ContainsFunc(voters, func(other replica) bool { return other.ReplicaId == replicaID })
 	}
 	return multiraft.HasQuorum(replicas[0].ReplicaReport, isVoting)
+}
+
+// listLostCommitHolders returns the replicas that suspend the group, or that the map recovers it from after they did.
+func (s *survey) listLostCommitHolders(groupID protocol.GroupID) []replica {
+	return slices.DeleteFunc(slices.Clone(s.replicas[groupID]), func(other replica) bool {
+		isOther := func(member *protocol.Replica) bool { return member.Id == other.ReplicaId }
+		return !other.HasLostCommits || !slices.ContainsFunc(s.view.Group(groupID).Replicas, isOther)
+	})
 }
 
 // listWitnesses returns the nodes that a returning metadata server asks for their maps.

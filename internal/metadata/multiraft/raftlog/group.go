@@ -37,6 +37,8 @@ type Group struct {
 	log           *Log
 	hardState     HardState
 	requiredCount uint64
+	// recordedCommit is the commit index that recovery would find, once the open frame is durable.
+	recordedCommit uint64
 
 	// locations[i] describes the entry at truncatedIndex+1+i.
 	truncatedIndex, truncatedTerm uint64
@@ -113,7 +115,14 @@ func (g *Group) appendDescriptor(frame *Frame) {
 	)
 }
 
+// HasUnrecordedCommit reports whether Save has deferred a commit index.
+func (g *Group) HasUnrecordedCommit() bool { return g.hardState.Commit > g.recordedCommit }
+
+// RecordCommit appends the commit index. It does not change RequiredCount.
+func (g *Group) RecordCommit() { g.appendHardState() }
+
 func (g *Group) appendHardState() {
+	g.recordedCommit = g.hardState.Commit
 	g.log.appendRecord(recordHardState, uint64(g.GroupID), g.hardState.Term, g.hardState.Vote, g.hardState.Commit)
 }
 
@@ -142,6 +151,7 @@ func (g *Group) Reconcile(index, term uint64) error {
 		}
 	}
 	g.hardState.Commit = max(g.hardState.Commit, index)
+	g.recordedCommit = g.hardState.Commit
 	if g.hardState.Term < term {
 		g.hardState.Term = term
 		g.hardState.Vote = raft.None

@@ -1,0 +1,70 @@
+package metadata_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+// loseCommit rolls two puts back where no running node has witnessed them, and then starts the server that has them.
+// That server has recorded only the first as committed.
+func (f *fixture) loseCommit(key string) (holder *simcluster.Node) {
+	f.putObjects()
+	holder = f.GetLeader(f.computeShardID(key))
+	others := f.listOtherMetadataNodes(holder)
+	others[1].PowerOff()
+	time.Sleep(time.Minute)
+	// The storage servers learn no later sync count.
+	f.separateHosts(listHostNames(holder, others[0]), listHostNames(f.ListNodes("storage")...))
+	oldDisk := others[0].GetFileSystem().Clone()
+	f.putObject(key, 100)
+	time.Sleep(200 * time.Millisecond)
+	f.putObject(key, 200)
+	holder.PowerOff()
+	others[0].ReplaceDisk(oldDisk)
+	f.Network.Heal()
+	f.startNodes(others...)
+	time.Sleep(20 * time.Second)
+	_, err := f.readObject(f.newContext(time.Minute), key)
+	require.ErrorIs(f.t, err, client.ErrNotFound, "the rollback was detected at the start")
+	// An abort makes the leader save its term starts, which contradict the lost entries.
+	_, err = f.store.Resolve(f.newContext(time.Minute), bucketName, key, f.store.NewWriteID())
+	require.NoError(f.t, err)
+
+	f.startNodes(holder)
+	time.Sleep(20 * time.Second)
+	return holder
+}
+
+func TestLostCommitsAreReportedAndRecovered(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		holder := f.loseCommit("lost")
+		_, err := f.readObject(f.newContext(10*time.Second), "lost")
+		require.Error(t, err)
+		require.NotErrorIs(t, err, client.ErrNotFound)
+		_, err = admin.WaitUntilHealthy(f.newContext(20*time.Second), f.router)
+		require.ErrorContains(t, err, `only "`+holder.Config.Name+`" has commits`)
+
+		require.NoError(t, f.recoverGroups(nil))
+		f.requireContents()
+		f.WaitUntilReady()
+		holder.PowerOff()
+		f.requireContents()
+	})
+}
+
+func TestLostCommitsCanBeGivenUp(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		holder := f.loseCommit("lost")
+		delete(f.contents, "lost")
+		storeID := f.getStoreID(holder)
+		f.emptyNodes(holder)
+		f.waitForNewStore(holder, storeID)
+		f.requireContents()
+	})
+}
