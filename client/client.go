@@ -14,6 +14,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -56,8 +57,10 @@ type Client struct {
 	// ownsRouter is false after WithRouter.
 	ownsRouter bool
 	fullShards fullShards
-	signer     *sigv4.Signer
-	accessKey  string
+	// stagingSwaps maps a swapKey to its *stagingSwap.
+	stagingSwaps sync.Map
+	signer       *sigv4.Signer
+	accessKey    string
 }
 
 // Option adjusts a Client.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -11,6 +12,59 @@ import (
 // that it may save. See journal/conditions-and-inlining.md.
 const minProbedBytes = 1 << 20
 
+// maxSwapWaitCount bounds the stagings of other puts that one put waits for.
+const maxSwapWaitCount = 3
+
+// swapKey identifies puts of which at most one can commit.
+type swapKey struct {
+	bucket, key string
+	condition   Condition
+}
+
+// stagingSwap is the put that stages its content for a swapKey. hasFailed is valid once done is closed.
+type stagingSwap struct {
+	done      chan struct{}
+	hasFailed bool
+}
+
+// probeAndStage stages the only stripe, unless the condition has already failed.
+//
+// Puts with one swapKey stage one at a time, and probe after each wait. The content of the losers would otherwise
+// delay that of the next winner, until it is stale too.
+func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err error) {
+	condition := s.options.Condition
+	if s.mayProbe && (condition != Condition{}) && (s.size >= minProbedBytes) {
+		err = s.probeCondition(ctx)
+	}
+	isSwap := s.mayProbe && (condition.IfAbsent || (condition.IfVersion != 0) || (condition.IfETag != ""))
+	key := swapKey{s.target.bucket, s.target.key, condition}
+	for waitCount := 0; isSwap && (err == nil) && (waitCount < maxSwapWaitCount); waitCount++ {
+		value, isOccupied := s.client.stagingSwaps.LoadOrStore(key, &stagingSwap{done: make(chan struct{})})
+		swap, _ := value.(*stagingSwap)
+		if !isOccupied {
+			s.stripe, err = s.client.admitAndStage(ctx, s.target, data)
+			swap.hasFailed = err != nil
+			s.client.stagingSwaps.Delete(key)
+			close(swap.done)
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			err = fmt.Errorf("wait for a put with the same condition: %w", ctx.Err())
+			return convertError(ctx, err, ErrUnavailable)
+		case <-swap.done:
+		}
+		if swap.hasFailed {
+			break
+		}
+		err = s.probeCondition(ctx)
+	}
+	if err == nil {
+		s.stripe, err = s.client.admitAndStage(ctx, s.target, data)
+	}
+	return err
+}
+
 // probeCondition returns ErrPreconditionFailed if it has recorded that outcome for the write, and otherwise nil.
 //
 // The lookup is only a hint. The rejection is a commit without content, so it is final, and a
@@ -18,9 +72,6 @@ const minProbedBytes = 1 << 20
 // so an object of several stripes cannot be probed.
 func (s *StagedObject) probeCondition(ctx context.Context) error {
 	condition := s.options.encode()
-	if !s.mayProbe || condition == nil || s.size < minProbedBytes {
-		return nil
-	}
 	response, err := s.client.lookUpKey(ctx, s.target, &protocol.LookupRequest{}, nil)
 	if (err != nil && !errors.Is(err, ErrNotFound)) || condition.IsMet(response.Object) {
 		return nil

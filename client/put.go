@@ -225,11 +225,7 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
 		s.inlineData = append(s.inlineData, data.Bytes...)
 	} else {
-		err := s.probeCondition(ctx)
-		if err != nil {
-			return err
-		}
-		s.stripe, err = s.client.admitAndStage(ctx, s.target, data.Bytes)
+		err := s.probeAndStage(ctx, data.Bytes)
 		if err != nil {
 			return err
 		}

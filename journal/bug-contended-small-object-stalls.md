@@ -10,4 +10,10 @@ Found by the tester of the recorded history, a model.
 
 **Cost.** The client's window does not bound the other writers of that key; the leader's limits do. Releasing every such slot at once was rejected, since conditional writes of distinct keys would then have no window.
 
-**Tests.** `TestConditionalWritersOfOneClientTakeTurns`: 6 swaps without the fix, where it requires 438.
+**Large objects.** The tester of damaged disks, a model, then made 12 swaps of 1 MB in 10 s with 500 callers, where one made 576. The losers' content delayed the writer that had the turn
+beyond 250 ms, which released all of them again. Now puts of one client with the same key and condition stage one at a time, and each probes its condition after a wait.
+A put waits for at most three others, and for none after one that failed. The probe is the existing commit without content, so the shard still decides each outcome.
+Three runs on a loaded machine made 611, 620 and 350 swaps, and one caller 663, 956 and 664. An uncontended put pays one map entry. Objects of several stripes,
+and writers in different clients, still stage what they lose.
+
+**Tests.** `TestConditionalWritersOfOneClientTakeTurns`: 6 swaps without the fix, where it requires 438; and 7 of 291 for objects of 200 kB.

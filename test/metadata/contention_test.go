@@ -91,7 +91,7 @@ func TestConditionalWritesRegrowTheWindow(t *testing.T) {
 }
 
 func TestConditionalWritersOfOneClientTakeTurns(t *testing.T) {
-	for _, size := range []int{5, 20_000} {
+	for _, size := range []int{5, 20_000, 200_000} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) { requireTurnsOfOneClient(t, strings.Repeat("v", size)) })
 	}
 }
@@ -100,6 +100,9 @@ func requireTurnsOfOneClient(t *testing.T, content string) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.putObject("latest", 1)
 		f.Network.SetDefaultDelay(time.Millisecond)
+		for _, node := range f.ListNodes(config.RoleStorage) {
+			f.Network.SetBandwidth("client", node.Config.Name, 25_000_000)
+		}
 		countSwaps := func(writerCount int) int64 {
 			endTime := time.Now().Add(5 * time.Second)
 			var swapCount atomic.Int64
