@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -19,3 +21,11 @@ func (c *Client) GetAvailableMemory() int64 { return c.memory.availableBytes.Loa
 
 // CorruptChecksum makes Commit record a checksum that is not that of the content.
 func (s *StagedObject) CorruptChecksum() { s.checksum[0] ^= 1 }
+
+// SetMaxLargeReaders replaces maxLargeReaders. No Reader may be open.
+func (c *Client) SetMaxLargeReaders(count int) {
+	c.memory.largeReaders = semaphore.NewWeighted(int64(count))
+}
+
+// GetPlannedOffset returns the end of the bytes that the Reader has requested.
+func (r *Reader) GetPlannedOffset() int64 { return r.stream.plannedOffset }

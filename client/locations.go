@@ -182,14 +182,14 @@ func (l *locations) planRead(ctx context.Context, offset, end int64) (plannedRea
 	if err != nil {
 		return plannedRead{}, err
 	}
-	return planStripeRead(stripe, offset, end), nil
+	return planStripeRead(stripe, offset, end, baseTransferBytes), nil
 }
 
-// planStripeRead is planRead for the stripe that holds offset.
-func planStripeRead(stripe *protocol.Stripe, offset, end int64) plannedRead {
+// planStripeRead is planRead for the stripe that holds offset, with blocks of at most maxBytes.
+func planStripeRead(stripe *protocol.Stripe, offset, end int64, maxBytes int) plannedRead {
 	stripeOffset := int64(stripe.Offset)
 	endInStripe := min(end-stripeOffset, int64(stripe.Size))
-	extent := erasure.PlanExtent(stripe, int(offset-stripeOffset), int(endInStripe), baseTransferBytes)
+	extent := erasure.PlanExtent(stripe, int(offset-stripeOffset), int(endInStripe), maxBytes)
 	return plannedRead{stripe, extent, offset}
 }
 

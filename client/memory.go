@@ -1,21 +1,33 @@
 package client
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+)
 
 // baseTransferBytes is the size of the stripe, or of the read, that a transfer
 // may hold without a reservation. It guarantees progress when the budget is spent.
 const baseTransferBytes = 1 << 20
+
+// At most maxLargeReaders Readers hold reads of baseTransferBytes. The others hold one read of smallReadBytes.
+const (
+	maxLargeReaders = 256
+	smallReadBytes  = 128 << 10
+)
 
 // memoryBudget limits the buffers that transfers hold for speed. Nothing waits
 // for it: a transfer that is refused continues with less pipelining.
 type memoryBudget struct {
 	limitBytes     int64
 	availableBytes atomic.Int64
+	largeReaders   *semaphore.Weighted
 }
 
 func (b *memoryBudget) setLimit(limitBytes int64) {
 	b.limitBytes = limitBytes
 	b.availableBytes.Store(limitBytes)
+	b.largeReaders = semaphore.NewWeighted(maxLargeReaders)
 }
 
 // tryReserve grants at most half of what is available, so that the first

@@ -44,7 +44,7 @@ func (f *provisionalFetch) start(message []byte) {
 	}
 	f.isClosed = true
 	f.isInProgress = true
-	f.read = planStripeRead(stripe, f.offset, f.end)
+	f.read = planStripeRead(stripe, f.offset, f.end, baseTransferBytes)
 	f.extentRead = f.client.transfer.NewExtentRead(f.ctx, stripe, f.read.extent)
 	f.extentRead.StartRequests()
 }

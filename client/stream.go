@@ -34,6 +34,8 @@ type stream struct {
 	// pieces holds the verified bytes that are next in line.
 	pieces     []*buffer.Buffer
 	prefetches []*prefetch
+	// isLargeReader is set while the stream holds a slot of memoryBudget.largeReaders.
+	isLargeReader bool
 }
 
 // prefetch is a read that runs on its own goroutine.
@@ -69,6 +71,20 @@ func (s *stream) discardBuffers() {
 	}
 	s.pieces = nil
 	s.prefetches = nil
+	if s.isLargeReader {
+		s.isLargeReader = false
+		s.reader.client.memory.largeReaders.Release(1)
+	}
+}
+
+// tryAcquireLargeReads reports whether the stream may hold more than smallReadBytes until discardBuffers.
+func (s *stream) tryAcquireLargeReads() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isLargeReader && (s.reader.ctx.Err() == nil) {
+		s.isLargeReader = s.reader.client.memory.largeReaders.TryAcquire(1)
+	}
+	return s.isLargeReader
 }
 
 func (s *stream) read(destination []byte) (int, error) {
@@ -105,6 +121,7 @@ func (s *stream) takePiece() (*buffer.Buffer, error) {
 		// Close ends the context before it discards the pieces, so a discard is never mistaken for the end.
 		s.err = s.reader.ctx.Err()
 		if s.err == nil && s.loadedOffset == s.end {
+			s.discardBuffers()
 			return nil, io.EOF
 		} else if s.err == nil {
 			s.err = s.loadPieces()
@@ -169,8 +186,14 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 	if err != nil {
 		return nil, err
 	}
+	isLimited := (s.end-s.plannedOffset > smallReadBytes) && !s.tryAcquireLargeReads()
+	if isLimited {
+		read = planStripeRead(read.stripe, s.plannedOffset, s.end, smallReadBytes)
+	}
 	s.plannedOffset += int64(read.extent.Length)
-	err = s.startPrefetches(0)
+	if !isLimited {
+		err = s.startPrefetches(0)
+	}
 	if err != nil {
 		return nil, err
 	}

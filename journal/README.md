@@ -325,7 +325,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [`undelete --recursive --version-id` left neither run published](bug-undelete-version-unpublishes-both-runs.md)
 - [A follower released fragments that its durable copy needed](bug-unfinished-snapshot-releases-hold.md)
 - [A server that only sent heartbeats counted as up](bug-unreachable-server-counts-as-up.md)
-- [Unread downloads make a gateway hold twice its transfer budget](bug-unread-downloads-fill-gateway.md)
+- [Unread downloads made a gateway hold twice its transfer budget](bug-unread-downloads-fill-gateway.md)
 - [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
 - [One unreadable sector failed gets, and stopped its server after every start](bug-unreadable-metadata-sector.md)
 - [An unrelated `manifest.json` stopped expiry for good](bug-unrelated-manifest-stops-expiry.md)
