@@ -47,7 +47,7 @@ func (c *Client) refreshView(ctx context.Context) (*clustermap.View, error) {
 	}
 	ctx, cancel := c.limitStep(ctx)
 	defer cancel()
-	view, err := c.router.Refresh(ctx)
+	view, err := c.router.RefreshConfirmed(ctx)
 	return view, convertError(ctx, err, ErrUnavailable)
 }
 

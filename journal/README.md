@@ -145,10 +145,12 @@ Start with [the commit protocol](commit-protocol.md).
 - [A crash lost the audit records of acknowledged deletes](bug-audit-log-loses-deletes.md)
 - [`aws s3 cp` succeeded without downloading](bug-aws-crt-download-skipped.md)
 - [`aws s3 cp --no-overwrite` exited with 0 and stored nothing](bug-aws-no-overwrite-silent-refusal.md)
+- [A replaced generation served backups and denied new buckets](bug-backup-copies-replaced-generation.md)
 - [Behind a TCP load balancer, one client closed the connections of others](bug-balancer-shares-anonymous-budget.md)
 - [An SDK's retry undid a later change of a bucket](bug-bucket-retry-applied-twice.md)
 - [Commands exited with 130 although their change took effect](bug-bucket-update-commits-with-exit-130.md)
 - [The health check passed before a restored disk was audited](bug-check-passes-on-old-disk.md)
+- [The health check passed while puts were refused](bug-check-passes-while-puts-are-refused.md)
 - [A step of a client's clock made its next writes fail](bug-client-clock-step-refuses-writes.md)
 - [Wrong clocks expired new objects for good](bug-clock-jump-expires-objects.md)
 - [Clocks that are ahead together leave shards read-only (open)](bug-clock-jump-makes-shards-read-only.md)
@@ -214,6 +216,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [An interrupted `undelete --recursive` restored manifests after a removal](bug-interrupted-undelete-restores-manifest-late.md)
 - [One IPv6 host made a gateway close every new connection](bug-ipv6-host-locks-out-gateway.md)
 - [A replaced generation deleted fragments behind a partition](bug-isolated-generation-deletes-fragments.md)
+- [Metadata servers that were cut off together renewed each other's lease](bug-isolated-servers-renew-each-other.md)
 - [Keys with one XXH3-64 shared their closed uploads](bug-key-hash-collision-closes-upload.md)
 - [Keys with one XXH3-64 shared their write outcomes](bug-key-hash-collision-drops-delete.md)
 - [A key's history was empty after a leader change](bug-key-history-empty-after-leader-change.md)
@@ -246,6 +249,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [A self-copy in parts restored old content](bug-multipart-self-copy-lost-write.md)
 - [A self-copy of the null version lost a concurrent put](bug-null-version-self-copy-lost-write.md)
 - [A gateway of v0.2.0 read and deleted the wrong version](bug-old-gateway-ignores-version-id.md)
+- [The `recover` of v0.3.0 fenced groups of upgraded servers, and then failed](bug-old-recover-fences-groups.md)
+- [Older clients could not put after disk replacements](bug-old-writers-fail-after-replacements.md)
 - [The first backlog of an overload waited for half a minute](bug-overload-backlog-waits.md)
 - [A download by part number continued in other parts](bug-part-number-download-corrupt.md)
 - [A partitioned gateway acknowledged a deleted bucket](bug-partitioned-gateway-acknowledges-bucket.md)
@@ -276,6 +281,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
 - [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)
+- [A retention was accepted beside a gateway of v0.2.0](bug-retention-beside-old-gateway.md)
+- [A retried GET mixed two versions after the upgrade](bug-retried-get-after-upgrade.md)
 - [A retry after a cut body mixed two versions](bug-retried-get-mixes-versions.md)
 - [Replaced disks that returned together hid acknowledged puts](bug-returned-disks-hide-puts.md)
 - [Lost metadata disks were quarantined when they returned](bug-returned-disks-quarantined.md)
@@ -295,7 +302,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Acknowledged tags were lost beside an overwrite](bug-set-tags-lost-to-overwrite.md)
 - [The retry of a settings change undid a later change](bug-settings-retry-undoes-later-change.md)
 - [The shard's model test fails for rare seeds](bug-shard-model-fails-for-rare-seeds.md)
-- [A short rollback loses commits that one replica still has (open in part)](bug-short-rollback-loses-commits.md)
+- [A short rollback loses commits that one replica still has](bug-short-rollback-loses-commits.md)
 - [Clock skew reversed the times of a key's versions](bug-skewed-leader-reverses-version-times.md)
 - [--skip-existing omitted a run that was published after the command had started](bug-skip-existing-omits-later-run.md)
 - [--skip-existing reported old runs after a restart](bug-skip-existing-reports-old-runs.md)

@@ -37,7 +37,18 @@ deleted the files. Every key may be on another shard, so a pause or a late reque
 
 ## Costs
 
-No speed was measured. In log entries:
+`cpstore dev` on tmpfs, 32 cores, three alternating runs of v0.3.0 and of 46b8bcbb, which has this round's other fixes too.
+The host was busy during the first two pairs. The commands start a new client each time.
+
+| Measurement | v0.3.0 | With the fixes |
+|---|---|---|
+| `publish` of 5,000 files of 64 KiB in 50 directories, ms | 503; 452; 412 | 598; 489; 463 |
+| The same again, with every file stored, ms | 273; 232; 238 | 467; 401; 359 |
+| `rm --recursive` of that run, ms | 174; 165; 158 | 241; 193; 203 |
+| `publish` of 16 files of 128 MiB, ms | 844; 761; 737 | 1,045; 938; 980 |
+| `peak` with 8 processes for 15 s, not in a steady state, ops/s | 21,519; 25,535; 39,003 | 23,281; 34,070; 40,072 |
+
+The large files probably pay for the start of the [transfer window](bug-publish-times-out-on-slow-link.md); no run isolated it. In log entries:
 
 | Command | Additional entries |
 |---|---|

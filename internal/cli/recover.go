@@ -31,6 +31,7 @@ type recoverFlags struct {
 	allowsEmptyShards        bool
 	discardsDamagedReplicas  bool
 	skipsRunCheck            bool
+	areLostServersStopped    bool
 }
 
 func (a *application) newRecoverCommand() *cobra.Command {
@@ -53,6 +54,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		"give up all objects of each shard that has neither a replica nor a backup")
 	command.Flags().BoolVar(&flags.discardsDamagedReplicas, "discard-damaged-replicas", false,
 		"give up the log entries that only damaged or diverged replicas have")
+	command.Flags().BoolVar(&flags.areLostServersStopped, "lost-servers-are-stopped", false,
+		"confirm that the lost metadata servers do not run, if all their replacements have new addresses")
 	command.Flags().BoolVar(&flags.skipsRunCheck, "skip-run-check", false,
 		"keep the manifests of runs that lack files, instead of renaming them")
 	command.Flags().StringArrayVar(&flags.nodeAddresses, "node", nil,
@@ -77,6 +80,7 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 	options := recovery.Options{
 		Addresses:         slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses),
 		AllowsEmptyShards: flags.allowsEmptyShards, DiscardsDamagedReplicas: flags.discardsDamagedReplicas,
+		AreLostServersStopped: flags.areLostServersStopped,
 	}
 	if !flags.skipsRunCheck {
 		options.CheckRuns = a.checkRecoveredRuns

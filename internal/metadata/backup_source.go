@@ -85,6 +85,10 @@ func (s *Server) confirmBackupPoint(
 	if err != nil {
 		return nil, err
 	}
+	err = s.checkGenerationLease()
+	if err != nil {
+		return nil, err
+	}
 	// Both times are read before the index, so they are lower bounds.
 	point := &protocol.BackupPoint{UnixMs: s.options.Clock.ReadTime().UnixMilli()}
 	err = s.host.WaitForRead(ctx, groupID)

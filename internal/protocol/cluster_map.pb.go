@@ -205,8 +205,11 @@ type ClusterMap struct {
 	PrunedKeyEpoch uint64 `protobuf:"varint,70,opt,name=pruned_key_epoch,json=prunedKeyEpoch,proto3" json:"pruned_key_epoch,omitempty"`
 	// Only in a log entry: the requests that caused the delta. They are not part of the map.
 	AuditedChanges []*AuditedChange `protobuf:"bytes,80,rep,name=audited_changes,json=auditedChanges,proto3" json:"audited_changes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In a reply to GET_MAP: the leader lacks the generation lease, so a recovery may have replaced it.
+	// It is not part of the map.
+	IsGenerationUnconfirmed bool `protobuf:"varint,81,opt,name=is_generation_unconfirmed,json=isGenerationUnconfirmed,proto3" json:"is_generation_unconfirmed,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -328,6 +331,13 @@ func (x *ClusterMap) GetAuditedChanges() []*AuditedChange {
 		return x.AuditedChanges
 	}
 	return nil
+}
+
+func (x *ClusterMap) GetIsGenerationUnconfirmed() bool {
+	if x != nil {
+		return x.IsGenerationUnconfirmed
+	}
+	return false
 }
 
 // AuditedChange is an administrative change, as each replica of the control group writes it to its audit log.
@@ -2233,7 +2243,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\x1a\trpc.proto\x1a\x0fretention.proto\"\x8a\x04\n" +
+	"\x11cluster_map.proto\x12\acpstore\x1a\trpc.proto\x1a\x0fretention.proto\"\xc6\x04\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -2251,7 +2261,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	" \x01(\x06R\tgenesisId\x12&\n" +
 	"\x0fcluster_unix_ms\x18\v \x01(\x03R\rclusterUnixMs\x12(\n" +
 	"\x10pruned_key_epoch\x18F \x01(\x04R\x0eprunedKeyEpoch\x12?\n" +
-	"\x0faudited_changes\x18P \x03(\v2\x16.cpstore.AuditedChangeR\x0eauditedChanges\"\xca\x01\n" +
+	"\x0faudited_changes\x18P \x03(\v2\x16.cpstore.AuditedChangeR\x0eauditedChanges\x12:\n" +
+	"\x19is_generation_unconfirmed\x18Q \x01(\bR\x17isGenerationUnconfirmed\"\xca\x01\n" +
 	"\rAuditedChange\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12'\n" +

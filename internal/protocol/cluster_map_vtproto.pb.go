@@ -32,6 +32,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.GenesisId = m.GenesisId
 	r.ClusterUnixMs = m.ClusterUnixMs
 	r.PrunedKeyEpoch = m.PrunedKeyEpoch
+	r.IsGenerationUnconfirmed = m.IsGenerationUnconfirmed
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -722,6 +723,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 				return false
 			}
 		}
+	}
+	if this.IsGenerationUnconfirmed != that.IsGenerationUnconfirmed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1603,6 +1607,18 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsGenerationUnconfirmed {
+		i--
+		if m.IsGenerationUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.AuditedChanges) > 0 {
 		for iNdEx := len(m.AuditedChanges) - 1; iNdEx >= 0; iNdEx-- {
@@ -3456,6 +3472,9 @@ func (m *ClusterMap) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsGenerationUnconfirmed {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4508,6 +4527,26 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 81:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGenerationUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGenerationUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -10,7 +10,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -60,8 +63,13 @@ func TestReplacedGenerationAnswersNoClient(t *testing.T) {
 		require.NoError(t, f.recoverGroups(nil))
 		_, err := f.store.Put(t.Context(), bucketName, "new", strings.NewReader("new"), client.PutOptions{})
 		require.NoError(t, err)
+		require.NoError(t, f.store.CreateBucket(t.Context(), "later", client.BucketOptions{}))
 
 		staleStore := f.NewClient("stale")
+		_, err = staleStore.Stat(f.newContext(5*time.Second), "later", "key")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		options := backup.Options{Router: f.NewRouter("stale"), FS: filesystem.NewMemory(), Directory: "/backup"}
+		require.Error(t, backup.Run(f.newContext(time.Minute), options))
 		_, err = staleStore.Stat(f.newContext(5*time.Second), bucketName, "new")
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		_, err = staleStore.ListPage(f.newContext(5*time.Second), bucketName, client.ListOptions{})
@@ -75,6 +83,25 @@ func TestReplacedGenerationAnswersNoClient(t *testing.T) {
 		f.Network.Heal()
 		_, err = staleStore.Stat(f.newContext(time.Minute), bucketName, "new")
 		require.NoError(t, err)
+	})
+}
+
+func TestRecoveryRefusesWhileAllMetadataServersMayRun(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 1)
+		source := f.copyMetadata()
+		oldNodes := f.listMetadataNodes()
+		for _, node := range oldNodes {
+			f.Network.Isolate(node.Config.Name)
+		}
+		options := f.newRecoveryOptions(source)
+		options.Addresses = append(options.Addresses, f.AddNode(config.RoleMetadata).Config.Address)
+		require.ErrorContains(t, recovery.RecoverGroups(t.Context(), options), "--lost-servers-are-stopped")
+
+		powerOffNodes(oldNodes)
+		options.Router = f.NewNodeRouter(operatorHost)
+		options.AreLostServersStopped = true
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
 	})
 }
 

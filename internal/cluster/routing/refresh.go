@@ -18,22 +18,39 @@ const (
 	refreshTimeout      = 2 * time.Second
 )
 
+var errGenerationUnconfirmed = protocol.Errorf(protocol.Code_UNAVAILABLE,
+	"the control leader reaches too few servers to know that no recovery has replaced it")
+
 // refreshRound is one GET_MAP call, shared by everyone who asked before it was sent.
 type refreshRound struct {
 	done chan struct{}
 	err  error
+	// isUnconfirmed is ClusterMap.is_generation_unconfirmed.
+	isUnconfirmed bool
 }
 
 func newRefreshRound() *refreshRound { return &refreshRound{done: make(chan struct{})} }
 
 // Refresh returns a map that includes every change committed before the call. Concurrent calls share a request.
 // It retries until ctx ends, and then fails with UNAVAILABLE.
-func (r *Router) Refresh(ctx context.Context) (*clustermap.View, error) {
+// After a recovery, a replaced leader may answer it; see RefreshConfirmed.
+func (r *Router) Refresh(ctx context.Context) (*clustermap.View, error) { return r.refresh(ctx, false) }
+
+// RefreshConfirmed is Refresh, but accepts only a leader that has the generation lease.
+func (r *Router) RefreshConfirmed(ctx context.Context) (*clustermap.View, error) {
+	return r.refresh(ctx, true)
+}
+
+func (r *Router) refresh(ctx context.Context, requiresLease bool) (*clustermap.View, error) {
 	span := tracing.StartSpan(ctx, "cluster_map")
 	defer span.EndWait(nil)
 	var lastError error
-	for {
-		err := r.awaitRefresh(ctx, r.urgentRefresh)
+	for trigger := r.urgentRefresh; ; {
+		isUnconfirmed, err := r.awaitRefresh(ctx, trigger)
+		if (err == nil) && isUnconfirmed && requiresLease {
+			err = errGenerationUnconfirmed
+			trigger = r.lazyRefresh
+		}
 		switch {
 		case err == nil:
 			return r.View(), nil
@@ -54,7 +71,7 @@ func (r *Router) PromptRefresh() {
 }
 
 // awaitRefresh waits for a round that is sent after the call.
-func (r *Router) awaitRefresh(ctx context.Context, trigger chan<- struct{}) error {
+func (r *Router) awaitRefresh(ctx context.Context, trigger chan<- struct{}) (isUnconfirmed bool, _ error) {
 	r.start()
 	r.mutex.Lock()
 	round := r.nextRound
@@ -62,11 +79,11 @@ func (r *Router) awaitRefresh(ctx context.Context, trigger chan<- struct{}) erro
 	r.mutex.Unlock()
 	select {
 	case <-round.done:
-		return round.err
+		return round.isUnconfirmed, round.err
 	case <-ctx.Done():
-		return ctx.Err()
+		return false, ctx.Err()
 	case <-r.ctx.Done():
-		return errRouterClosed
+		return false, errRouterClosed
 	}
 }
 
@@ -85,7 +102,7 @@ func (r *Router) runRefreshes() {
 		}
 		startTime = time.Now()
 		round := r.takeRound()
-		round.err = r.fetchMap()
+		round.err = r.fetchMap(round)
 		close(round.done)
 	}
 }
@@ -104,7 +121,7 @@ func (r *Router) takeRound() *refreshRound {
 	return round
 }
 
-func (r *Router) fetchMap() error {
+func (r *Router) fetchMap(round *refreshRound) error {
 	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 	defer cancel()
 	delta := new(protocol.ClusterMap)
@@ -121,6 +138,8 @@ func (r *Router) fetchMap() error {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"GET_MAP returned genesis ID %d, expected %d", delta.GenesisId, r.GetGenesisID())
 	}
+	round.isUnconfirmed = delta.IsGenerationUnconfirmed
+	delta.IsGenerationUnconfirmed = false
 	r.recordClusterTime(delta, sentAt)
 	r.Install(delta)
 	if r.view.Load() == nil {

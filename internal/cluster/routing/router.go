@@ -274,7 +274,7 @@ func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error)
 	}
 	view := r.View()
 	if view == nil || view.Key(keyID) == nil {
-		err := r.awaitRefresh(ctx, r.lazyRefresh)
+		_, err := r.awaitRefresh(ctx, r.lazyRefresh)
 		if err != nil {
 			err = protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot read the cluster map: %v", err)
 			return nil, cmp.Or(r.GetUnformedClusterError(), err)

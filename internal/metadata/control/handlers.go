@@ -171,6 +171,8 @@ func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.
 	if err != nil {
 		return nil, err
 	}
+	// Nodes and administrators need the map also while most servers are lost.
+	reply.IsGenerationUnconfirmed = s.options.CheckGenerationLease() != nil
 	s.addClusterTime(reply, call, request.KnownEpoch)
 	return reply, nil
 }

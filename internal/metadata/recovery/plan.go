@@ -100,7 +100,7 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 	if err != nil {
 		return nil, err
 	}
-	return plan, c.checkUnusableReplicas(plan)
+	return plan, errors.Join(c.checkUnusableReplicas(plan), c.checkLostServersAreStopped(s))
 }
 
 // checkUnusableReplicas fails if the plan gives up entries that a server which answers has, unless that is allowed.

@@ -53,6 +53,8 @@ type Options struct {
 	AllowsEmptyShards bool
 	// DiscardsDamagedReplicas gives up the log entries that only damaged or diverged replicas have.
 	DiscardsDamagedReplicas bool
+	// AreLostServersStopped is required if no server answers at the address of any metadata server of the map.
+	AreLostServersStopped bool
 	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.
 	OnGroupRecovered func(GroupPlan)
 	// CheckRuns is called with Router once every group serves, and removes the manifests that lack files.

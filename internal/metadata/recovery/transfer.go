@@ -52,13 +52,32 @@ func (c *coordinator) decideMap(ctx context.Context, round *ballot.Round, propos
 	return nil
 }
 
+// countSilentAddresses counts the metadata servers of the map, and those at whose address no server has answered.
+func (c *coordinator) countSilentAddresses(s *survey) (silentCount, totalCount int) {
+	nodes := ballot.ListWitnessesByRole(c.view, protocol.Role_ROLE_METADATA)
+	for _, node := range nodes {
+		if !slices.ContainsFunc(s.servers, func(answered *server) bool { return answered.address == node.Address }) {
+			silentCount++
+		}
+	}
+	return silentCount, len(nodes)
+}
+
+// checkLostServersAreStopped fails if the metadata servers may all run behind a partition, and renew their leases.
+func (c *coordinator) checkLostServersAreStopped(s *survey) error {
+	silentCount, totalCount := c.countSilentAddresses(s)
+	if c.AreLostServersStopped || (totalCount == 0) || (silentCount < totalCount) {
+		return nil
+	}
+	return fmt.Errorf("no server answers at the address of any of the %d metadata servers of the cluster map; if "+
+		"they are only cut off, they go on serving beside the recovered cluster; make sure that they do not run, "+
+		"and pass --lost-servers-are-stopped", totalCount)
+}
+
 // computeLeaseDelay returns how long a metadata server that missed the installed map may still answer clients.
 func (c *coordinator) computeLeaseDelay(s *survey) time.Duration {
-	isSilent := func(node *protocol.Node) bool {
-		isNode := func(answered *server) bool { return answered.address == node.Address }
-		return !slices.ContainsFunc(s.servers, isNode)
-	}
-	if !slices.ContainsFunc(ballot.ListWitnessesByRole(c.view, protocol.Role_ROLE_METADATA), isSilent) {
+	silentCount, _ := c.countSilentAddresses(s)
+	if silentCount == 0 {
 		return 0
 	}
 	lease := c.view.GetGenerationLease()
