@@ -25,12 +25,14 @@ type activity struct {
 	writtenBytes, readBytes atomic.Uint64
 	putLatencies            latencyRecorder
 	getLatencies            latencyRecorder
+	// stagedCount counts the successful calls of Stage. Their puts are reported at the commit.
+	stagedCount atomic.Int64
 
 	// The remaining fields belong to the goroutine that set isReportScheduled, and then to the timer.
 
 	// Reports are due at multiples of the interval after startTime. A drifting phase would skip samples.
 	startTime time.Time
-	// These are the tracer's counters at the previous report.
+	// These are the totals of the previous reports.
 	reportedOperationCount, reportedFailureCount int64
 }
 
@@ -110,12 +112,15 @@ func (c *Client) scheduleActivityReport() {
 // sendActivityReport discards a report that it cannot deliver.
 func (c *Client) sendActivityReport() {
 	a := &c.activity
+	stagedCount := a.stagedCount.Load()
 	stats := c.GetStats()
+	// A Stage that ended during the previous report may have been included in it.
+	operationCount := max(stats.OperationCount-stagedCount, a.reportedOperationCount)
 	report := &protocol.ReportActivityRequest{
-		OperationCount: uint64(stats.OperationCount - a.reportedOperationCount),
+		OperationCount: uint64(operationCount - a.reportedOperationCount),
 		FailureCount:   uint64(stats.FailureCount - a.reportedFailureCount),
 	}
-	a.reportedOperationCount = stats.OperationCount
+	a.reportedOperationCount = operationCount
 	a.reportedFailureCount = stats.FailureCount
 	// No other call can start before this store.
 	a.isReportScheduled.Store(false)

@@ -146,6 +146,9 @@ func (c *Client) Stage(
 	ctx, traced := c.startOperation(ctx, "stage", bucket, key)
 	staged, err := (&StagedObject{client: c, options: options}).stage(ctx, bucket, key, source)
 	c.endOperation(traced, err)
+	if err == nil {
+		c.activity.stagedCount.Add(1)
+	}
 	return staged, err
 }
 

@@ -23,6 +23,7 @@ const (
 	SlowClientLatencyMs = 250
 	// recentSampleCount samples of the history make up ClientActivity.
 	recentSampleCount = 3
+	recentPeriodMs    = 15_000
 	maxListedNames    = 12
 )
 
@@ -49,6 +50,10 @@ type ClientActivity struct {
 // summarizeClients returns nil if no client has reported recently.
 func summarizeClients(history []*protocol.ActivitySample) *ClientActivity {
 	recent := history[max(len(history)-recentSampleCount, 0):]
+	// The history has a gap where the control leader was paused or deposed.
+	for (len(recent) > 0) && (recent[len(recent)-1].UnixMs-recent[0].UnixMs >= recentPeriodMs) {
+		recent = recent[1:]
+	}
 	if !slices.ContainsFunc(recent, func(sample *protocol.ActivitySample) bool { return sample.Clients != nil }) {
 		return nil
 	}
@@ -103,7 +108,17 @@ func (s *Status) listOutages() (outages []string) {
 	if s.UnreadableStripeCount > 0 {
 		outages = append(outages, s.describeUnreadable())
 	}
+	if s.hasLostEveryGateway() {
+		outages = append(outages, "S3 requests fail: every gateway is down")
+	}
 	return outages
+}
+
+// hasLostEveryGateway is false for a cluster that has no gateway, or is removing its last ones.
+func (s *Status) hasLostEveryGateway() bool {
+	isUp := func(node NodeStatus) bool { return (node.Role == "gateway") && !node.IsDown }
+	isExpected := func(node NodeStatus) bool { return (node.Role == "gateway") && (node.State != "draining") }
+	return slices.ContainsFunc(s.Nodes, isExpected) && !slices.ContainsFunc(s.Nodes, isUp)
 }
 
 // describeUnreadable allows for a recovered shard's garbage, whose fragments its lost log entries may have deleted.

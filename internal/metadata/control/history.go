@@ -16,7 +16,9 @@ const (
 // history turns the counters in successive heartbeats into rates and latency percentiles.
 type history struct {
 	// samples is replaced, never modified, so readers may retain it.
-	samples       []*protocol.ActivitySample
+	samples []*protocol.ActivitySample
+	// sampledAt is the monotonic time of the last of samples.
+	sampledAt     time.Time
 	intervalStart time.Time
 	totals        intervalTotals
 }
@@ -108,6 +110,7 @@ func (h *history) sample(observed *observation, wallTime time.Time) {
 		sample.DegradedStripeCount += report.Repair.GetDegradedStripeCount()
 		sample.IsCountIncomplete = sample.IsCountIncomplete || report.Repair.GetIsCountIncomplete()
 	}
+	h.sampledAt = time.Now()
 	oldestUnixMs := wallTime.Add(-maxSampleCount * sampleInterval).UnixMilli()
 	kept := slices.Clone(h.samples[max(0, len(h.samples)-maxSampleCount+1):])
 	kept = slices.DeleteFunc(kept, func(old *protocol.ActivitySample) bool {

@@ -180,8 +180,13 @@ func (o *observer) sampleHistory(observed *observation, wallTime time.Time) {
 	o.history.sample(observed, wallTime)
 }
 
+// listSamples returns nil until the first sample after a pause or a loss of leadership, since readers take the last
+// sample for the present.
 func (o *observer) listSamples() []*protocol.ActivitySample {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if time.Since(o.history.sampledAt) > 2*sampleInterval {
+		return nil
+	}
 	return o.history.samples
 }

@@ -50,6 +50,8 @@ type nodeObservation struct {
 	heartbeat *protocol.HeartbeatRequest
 	// isReachable means that there is a heartbeat and, for a storage server, that its latest probe was answered.
 	isReachable bool
+	// hasMissedPoll means that the server has not answered pollCluster. Only a status uses it.
+	hasMissedPoll bool
 }
 
 // plan makes the automatic changes that an observation calls for. It reads neither buckets nor keys.

@@ -111,7 +111,7 @@ func (s *Service) runPlanner() {
 		observed := s.observer.observe(view, term)
 		observed.clusterTime = s.options.WallClock()
 		s.observer.sampleHistory(observed, observed.clusterTime)
-		s.metrics.setStatus(buildStatus(view, observed))
+		s.metrics.setStatus(s.buildStatusWithHistory(view, observed))
 		if queued != nil && !isClosed(queued.done) {
 			continue
 		}

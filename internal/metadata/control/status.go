@@ -15,9 +15,13 @@ func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty)
 	if err != nil {
 		return nil, err
 	}
+	return s.buildStatusWithHistory(view, observed), nil
+}
+
+func (s *Service) buildStatusWithHistory(view *clustermap.View, observed *observation) *protocol.ClusterStatus {
 	status := buildStatus(view, observed)
 	status.History = s.observer.listSamples()
-	return status, nil
+	return status
 }
 
 // pollCluster returns an observation with the servers' present heartbeats. The periodic ones would hide a server that
@@ -35,7 +39,9 @@ func (s *Service) pollCluster(ctx context.Context) (*clustermap.View, *observati
 	}
 	observed := s.observer.observe(view, term)
 	for nodeID, result := range results {
-		observed.nodes[nodeID] = nodeObservation{silence: observed.nodes[nodeID].silence, heartbeat: result.Heartbeat}
+		observed.nodes[nodeID] = nodeObservation{
+			silence: observed.nodes[nodeID].silence, heartbeat: result.Heartbeat, hasMissedPoll: !result.HasAnswered,
+		}
 	}
 	observed.indexReports(view)
 	return view, observed, nil
@@ -50,7 +56,8 @@ func buildStatus(view *clustermap.View, observed *observation) *protocol.Cluster
 		reported := admin.ConvertHeartbeat(node.Id, state.heartbeat)
 		reported.HeartbeatAgeMs = uint64(state.silence.Milliseconds())
 		reported.ClockSkewMs = observed.clockSkewsMs[node.Id]
-		reported.IsDown = node.IsDown || ((node.Role == protocol.Role_ROLE_METADATA) && (state.heartbeat == nil))
+		isSilentMetadataServer := (node.Role == protocol.Role_ROLE_METADATA) && (state.heartbeat == nil)
+		reported.IsDown = node.IsDown || state.hasMissedPoll || isSilentMetadataServer
 		status.Nodes = append(status.Nodes, reported)
 	}
 	for _, group := range view.Groups() {

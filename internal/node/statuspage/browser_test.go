@@ -70,6 +70,15 @@ func CheckPhoneLayout(t *testing.T, page string) {
 	require.Contains(t, head, "<title>390 px, 0 wrapped cells</title>")
 }
 
+// RenderInChromium returns the DOM that a browser builds from page.
+func RenderInChromium(t *testing.T, page string) string {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, page)
+	}))
+	defer server.Close()
+	return loadInChromium(t, server.URL, "1400,2300")
+}
+
 func TestLargeClusterFitsAPhone(t *testing.T) {
 	_, page := fetchPage(t, startPage(t, newTestStatus(240, 9, 256), nil), http.MethodGet, "admin", testSecret)
 	CheckPhoneLayout(t, page)

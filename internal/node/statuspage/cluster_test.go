@@ -37,10 +37,9 @@ type fixture struct {
 	router *routing.Router
 }
 
-// runInCluster also loads the page that test returns in a browser.
-func runInCluster(t *testing.T, test func(t *testing.T, f *fixture) (page string)) {
+// runInCluster also loads the page that test returns in a browser, and returns it.
+func runInCluster(t *testing.T, test func(t *testing.T, f *fixture) (page string)) (page string) {
 	t.Parallel()
-	var page string
 	synctest.Test(t, func(t *testing.T) {
 		cluster := simcluster.Start(t, func(options *simcluster.Options) {
 			options.StorageCount = 8
@@ -64,6 +63,7 @@ func runInCluster(t *testing.T, test func(t *testing.T, f *fixture) (page string
 		page = test(t, f)
 	})
 	t.Run("browser", func(t *testing.T) { statuspage.CheckPhoneLayout(t, page) })
+	return page
 }
 
 func (f *fixture) putObject(key string) error {

@@ -170,6 +170,8 @@ func computeHue(nodeID protocol.NodeID) int { return 110 + (105*int(nodeID))%171
 
 func classifyNode(node admin.NodeStatus) string {
 	switch {
+	case (node.State == "draining") && node.IsDown && node.MaintenanceEnd.IsZero():
+		return "down"
 	case node.State != "active":
 		return node.State
 	case !node.MaintenanceEnd.IsZero():
