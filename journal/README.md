@@ -312,6 +312,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [If-Modified-Since got 304 for changed content](bug-stale-not-modified.md)
 - [SIGHUP to `cpstore start` killed every node of the machine](bug-start-sighup.md)
 - [A status page whose URL had a fragment never reloaded](bug-status-page-never-reloads.md)
+- [The status page showed wrong figures and conditions](bug-status-page-wrong-figures.md)
 - [A suffix range of an empty object got 416](bug-suffix-of-empty-object-refused.md)
 - [A retry of PutObjectTagging tagged a later version](bug-tagging-retry-applied-twice.md)
 - [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
