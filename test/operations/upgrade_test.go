@@ -106,7 +106,12 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uin
 	for _, name := range d.listNames(config.RoleMetadata) {
 		require.Equal(t, releasedRevision, d.getRevision(), "%s still runs the released binary", name)
 		t.Log("upgrade", name)
-		d.restartNode(name)
+		// Meanwhile the upgraded servers must renew their generation leases at the released storage servers.
+		downtime := d.fetchView().GetGenerationLease() + time.Second
+		d.processes[name].Stop()
+		time.Sleep(downtime)
+		load.waitForCalls(callsPerStep)
+		d.startNodes(name)
 		checkStep()
 	}
 	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.LatestRevision, d.getRevision()) })
