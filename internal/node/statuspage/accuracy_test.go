@@ -54,7 +54,7 @@ func TestPageCountsAStagedPutOnce(t *testing.T) {
 		for index := range 300 {
 			<-ticker.C
 			source := bytes.NewReader(make([]byte, 10))
-			staged, err := f.client.Stage(t.Context(), "runs", fmt.Sprint("staged-", index), source, client.PutOptions{})
+			staged, err := f.client.Stage(t.Context(), "runs", fmt.Sprint("put-", index), source, client.PutOptions{})
 			require.NoError(t, err)
 			_, err = staged.Commit(t.Context(), client.CommitOptions{})
 			require.NoError(t, err)
@@ -100,7 +100,8 @@ func TestPageNamesServersThatWereJustKilled(t *testing.T) {
 		for _, node := range f.ListNodes(config.RoleStorage)[:3] {
 			node.Kill()
 		}
-	}, "3 nodes down: storage-1, storage-2, storage-3<", ">8 of 11<", "1 more machines or racks with a disk in service<")
+	}, "3 nodes down: storage-1, storage-2, storage-3<", ">8 of 11<",
+		"1 more machines or racks with a disk in service<")
 }
 
 func TestPageShowsTheLossOfEveryGatewayAsOutage(t *testing.T) {
