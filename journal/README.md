@@ -270,6 +270,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A pyarrow dataset truncated a small file](bug-pyarrow-small-file-truncated.md)
 - [Two racing publishers left a write-once prefix unusable](bug-racing-publishers-block-prefix.md)
 - [The range guard forgot readers](bug-range-guard-lost-pairs.md)
+- [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)

@@ -20,8 +20,8 @@ The key then existed at that time, and a later overwrite has set `content_change
 confirmed as before, and the exchange only delays or refuses the reply, so linearizability is unaffected. The new fields of
 a row depend only on the log, from revision 3.
 
-It assumes that one replica of the intersection has kept its memory, or got the full copy that follows a restart or a change of
-replicas. It does not cover a delete and a new put after a lost session: no row remembers the deleted key. Whether a late request or
+A replica that has restarted or joined [reports that as a loss](bug-restarted-majority-loses-sessions.md) until it has fetched the
+sessions. It does not cover a delete and a new put after a lost session: no row remembers the deleted key. Whether a late request or
 a listing in mid-read would reopen a key is decided from the leader's table alone. Servers of v0.3.0
 acknowledge copies but answer no queries, so the guarantee starts at revision 3.
 

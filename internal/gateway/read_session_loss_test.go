@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"testing"
 	"time"
@@ -23,6 +24,12 @@ func (f *fixture) restartMetadataServers() {
 		require.NoError(f, node.Start())
 	}
 	f.cluster.WaitUntilReady()
+}
+
+func (f *fixture) evictSessions() {
+	for index := range 20_000 {
+		f.withUserAgent(fmt.Sprint(index)).send("HEAD /runs/key", nil)
+	}
 }
 
 func TestReadSessionSurvivesCrashRightAfterOpen(t *testing.T) {
@@ -64,9 +71,13 @@ func TestFirstRangeAfterListingOpensKeyAtNextLeader(t *testing.T) {
 
 func TestRangeIsRefusedIfSessionMayBeLost(t *testing.T) {
 	faults := map[string]func(*fixture){
-		"eviction": func(f *fixture) {
-			for index := range 20_000 {
-				f.withUserAgent(fmt.Sprint(index)).send("HEAD /runs/key", nil)
+		"eviction": (*fixture).evictSessions,
+		"eviction and rolling restart": func(f *fixture) {
+			f.evictSessions()
+			for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+				node.Kill()
+				require.NoError(f, node.Start())
+				time.Sleep(10 * time.Second)
 			}
 		},
 		"restart of all servers": (*fixture).restartMetadataServers,
@@ -147,6 +158,89 @@ func TestStaleListingSessionDoesNotHideEviction(t *testing.T) {
 			reader.send("GET /runs/key", nil, laterRange)
 		}
 		leader.PowerOff()
+		f.overwriteSmallKey(2)
+		f.requireRefusal(laterRange)
+	})
+}
+
+// openKeysOfAllShards returns paths that f has opened.
+func (f *fixture) openKeysOfAllShards() (paths []string) {
+	for index := range 60 {
+		path := fmt.Sprint("/runs/", index)
+		f.withUserAgent("writer").put(path, make([]byte, 1000))
+		f.send("HEAD "+path, nil).requireOK()
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+func (f *fixture) requireRefusalsAfterOverwrite(paths []string) {
+	for _, path := range paths {
+		f.withUserAgent("writer").put(path, make([]byte, 1001))
+		f.send("GET "+path, nil, laterRange).requireStatus(http.StatusPreconditionFailed)
+	}
+}
+
+func TestReadSessionSurvivesRestartOfMajority(t *testing.T) {
+	for survivorIndex := range 3 {
+		t.Run(fmt.Sprint(survivorIndex), func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				time.Sleep(10 * time.Second)
+				nodes := f.cluster.ListNodes(config.RoleMetadata)
+				survivor := nodes[survivorIndex]
+				restarted := slices.Delete(slices.Clone(nodes), survivorIndex, survivorIndex+1)
+				// After this restart the survivor has led only its own shards.
+				survivor.Kill()
+				require.NoError(f, survivor.Start())
+				time.Sleep(time.Minute)
+				paths := f.openKeysOfAllShards()
+				for _, node := range restarted {
+					node.Kill()
+				}
+				for _, node := range restarted {
+					require.NoError(f, node.Start())
+				}
+				time.Sleep(time.Minute)
+				survivor.PowerOff()
+				f.requireRefusalsAfterOverwrite(paths)
+			})
+		})
+	}
+}
+
+// A leader that is elected again after its restart has no session to send to the next server that restarts.
+func TestReadSessionSurvivesCrashesInTurn(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		time.Sleep(10 * time.Second)
+		paths := f.openKeysOfAllShards()
+		nodes := f.cluster.ListNodes(config.RoleMetadata)
+		for _, node := range slices.Concat(nodes, nodes) {
+			node.Kill()
+			require.NoError(f, node.Start())
+			time.Sleep(10 * time.Second)
+		}
+		f.requireRefusalsAfterOverwrite(paths)
+		for _, path := range paths {
+			f.withUserAgent("new").send("GET "+path, nil, laterRange).requireStatus(http.StatusPartialContent)
+		}
+	})
+}
+
+// The only other replica with the session is unreachable, so the restarted one must report a possible loss.
+func TestRestartedReplicaReportsLossUntilItHasFetchedAllCopies(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		time.Sleep(10 * time.Second)
+		f.overwriteSmallKey(1)
+		leader := f.getLeader("key")
+		nodes := f.cluster.ListNodes(config.RoleMetadata)
+		leaderIndex := slices.Index(nodes, leader)
+		holder := nodes[(leaderIndex+1)%len(nodes)]
+		f.cluster.Network.Block(leader.Config.Name, nodes[(leaderIndex+2)%len(nodes)].Config.Name)
+		f.send("HEAD /runs/key", nil).requireOK()
+		leader.PowerOff()
+		holder.Kill()
+		require.NoError(f, holder.Start())
+		time.Sleep(10 * time.Second)
 		f.overwriteSmallKey(2)
 		f.requireRefusal(laterRange)
 	})

@@ -1,7 +1,6 @@
 package metadata
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -18,23 +17,24 @@ var errSessionQuorum = protocol.Errorf(protocol.Code_UNAVAILABLE,
 
 // sessionExchange writes sessions to a majority of a shard's replicas, and reads queriedIDs from it.
 type sessionExchange struct {
+	shardID    protocol.ShardID
 	sessions   []readsession.Session
 	queriedIDs []uint64
-	done       func(evictedUnixMs int64, err error)
+	done       func(lostUnixMs int64, err error)
 
 	// mutex guards the remaining fields.
 	mutex sync.Mutex
 	// missingCount is the number of answers that a majority lacks, and pendingCount that of the nodes yet to answer.
 	missingCount, pendingCount int
-	evictedUnixMs              int64
+	lostUnixMs                 int64
 	isDone                     bool
 }
 
 // exchangeSessions does not block. It calls done once, when a majority holds sessions and the local table has
-// that majority's sessions for queriedIDs. evictedUnixMs is the latest time at which it may have evicted one of those.
+// that majority's sessions for queriedIDs. lostUnixMs is the latest time at which it may have lost one of those.
 func (s *Server) exchangeSessions(
 	shardID protocol.ShardID, sessions []readsession.Session, queriedIDs []uint64,
-	done func(evictedUnixMs int64, err error),
+	done func(lostUnixMs int64, err error),
 ) {
 	view := s.readSessions.getView()
 	if view.Settings().Revision < protocol.Revision3 {
@@ -51,7 +51,7 @@ func (s *Server) exchangeSessions(
 		}
 	}
 	exchange := &sessionExchange{
-		sessions: sessions, queriedIDs: queriedIDs, done: done,
+		shardID: shardID, sessions: sessions, queriedIDs: queriedIDs, done: done,
 		missingCount: len(nodeIDs)/2 + 1, pendingCount: len(nodeIDs),
 	}
 	localNodeID := view.NodeByName(s.options.Node.Name).GetId()
@@ -64,14 +64,14 @@ func (s *Server) exchangeSessions(
 	}
 }
 
-func (s *Server) recordAnswer(exchange *sessionExchange, evictedUnixMs int64, hasSucceeded bool) {
+func (s *Server) recordAnswer(exchange *sessionExchange, lostUnixMs int64, hasSucceeded bool) {
 	exchange.mutex.Lock()
 	exchange.pendingCount--
 	if hasSucceeded {
 		exchange.missingCount--
 	}
-	exchange.evictedUnixMs = max(exchange.evictedUnixMs, evictedUnixMs)
-	evictedUnixMs = exchange.evictedUnixMs
+	exchange.lostUnixMs = max(exchange.lostUnixMs, lostUnixMs)
+	lostUnixMs = exchange.lostUnixMs
 	hasMajority := exchange.missingCount == 0
 	isDecisive := !exchange.isDone && (hasMajority || (exchange.missingCount > exchange.pendingCount))
 	exchange.isDone = exchange.isDone || isDecisive
@@ -81,7 +81,7 @@ func (s *Server) recordAnswer(exchange *sessionExchange, evictedUnixMs int64, ha
 		for _, session := range exchange.sessions {
 			s.readSessions.getTable().MarkReplicated(session)
 		}
-		exchange.done(evictedUnixMs, nil)
+		exchange.done(lostUnixMs, nil)
 	case isDecisive:
 		exchange.done(0, errSessionQuorum)
 	}
@@ -126,50 +126,41 @@ func (s *Server) sendExchanges(nodeID protocol.NodeID) {
 	r := s.readSessions
 	for exchanges := r.takeExchanges(nodeID); exchanges != nil; exchanges = r.takeExchanges(nodeID) {
 		var sessions []readsession.Session
-		var queriedIDs []uint64
+		query := &protocol.CopyReadSessionsRequest{}
 		for _, exchange := range exchanges {
 			sessions = append(sessions, exchange.sessions...)
-			queriedIDs = append(queriedIDs, exchange.queriedIDs...)
+			for _, id := range exchange.queriedIDs {
+				query.QueriedIds = append(query.QueriedIds, id)
+				query.QueriedShardIds = append(query.QueriedShardIds, exchange.shardID)
+			}
 		}
-		answers, err := s.sendSessions(s.ctx, nodeID, sessions, queriedIDs, false)
-		evictionTimes := map[uint64]int64{}
+		answers, err := s.sendSessions(s.ctx, nodeID, sessions, query, false)
+		lossTimes := map[uint64]int64{}
 		for _, answer := range answers {
-			evictionTimes[answer.Id] = answer.EvictedUnixMs
+			lossTimes[answer.Id] = answer.LostUnixMs
 		}
 		for _, exchange := range exchanges {
-			var evictedUnixMs int64
+			var lostUnixMs int64
 			for _, id := range exchange.queriedIDs {
-				evictedUnixMs = max(evictedUnixMs, evictionTimes[id])
+				lostUnixMs = max(lostUnixMs, lossTimes[id])
 			}
-			s.recordAnswer(exchange, evictedUnixMs, err == nil)
+			s.recordAnswer(exchange, lostUnixMs, err == nil)
 		}
 	}
 }
 
-// convertToClusterTime returns the cluster's time at localTime, which has a monotonic reading.
+// convertToClusterTime returns the cluster's time at localTime, which has a monotonic reading or is zero.
 func (s *Server) convertToClusterTime(localTime time.Time) int64 {
+	if localTime.IsZero() {
+		return 0
+	}
 	return s.options.Clock.ReadTime().Add(-time.Since(localTime)).UnixMilli()
 }
 
-// getEvictionUnixMs returns when this server last evicted a session that may have had the given ID, or 0.
-func (s *Server) getEvictionUnixMs(sessionID uint64) int64 {
+// getLossUnixMs returns the time until which this server may have lost a session, by an eviction or a restart.
+func (s *Server) getLossUnixMs(shardID protocol.ShardID, sessionID uint64) int64 {
 	evictionTime := s.readSessions.getTable().GetEvictionTime(sessionID)
-	if evictionTime.IsZero() {
-		return 0
-	}
-	return s.convertToClusterTime(evictionTime)
-}
-
-// getHistoryStartUnixMs returns the time before which all sessions are lost. A rolling restart does not advance it.
-func (s *Server) getHistoryStartUnixMs() int64 {
-	r := s.readSessions
-	startUnixMs := s.convertToClusterTime(r.startTime)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.peerHistoryStartUnixMs == 0 {
-		return startUnixMs
-	}
-	return min(startUnixMs, r.peerHistoryStartUnixMs)
+	return max(s.getHistoryStartUnixMs(shardID), s.convertToClusterTime(evictionTime))
 }
 
 // mergeAnswers adds the queried sessions that are newer than the local ones, whose flags are more recent otherwise.
@@ -180,13 +171,5 @@ func (r *readSessions) mergeAnswers(answers []*protocol.ReadSession) {
 		if (answer.RemainingSeconds != 0) && ((stored.ID == 0) || (answer.Version > stored.Version)) {
 			table.Update(decodeSession(answer, table.GetSeconds()), openRule)
 		}
-	}
-}
-
-func (r *readSessions) mergeHistoryStart(historyStartUnixMs int64) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if historyStartUnixMs != 0 {
-		r.peerHistoryStartUnixMs = min(cmp.Or(r.peerHistoryStartUnixMs, historyStartUnixMs), historyStartUnixMs)
 	}
 }

@@ -47,20 +47,20 @@ func (c *lookupCall) checkSessions() {
 		c.sendResults()
 		return
 	}
-	c.server.exchangeSessions(c.shard.id, nil, queriedIDs, func(evictedUnixMs int64, err error) {
+	c.server.exchangeSessions(c.shard.id, nil, queriedIDs, func(peerLostUnixMs int64, err error) {
 		if err != nil {
 			c.call.Fail(err)
 			return
 		}
-		c.updateSessions(lookups, evictedUnixMs)
+		c.updateSessions(lookups, peerLostUnixMs)
 	})
 }
 
-func (c *lookupCall) updateSessions(lookups []sessionLookup, evictedUnixMs int64) {
+func (c *lookupCall) updateSessions(lookups []sessionLookup, peerLostUnixMs int64) {
 	var unreplicated []readsession.Session
 	for _, l := range lookups {
 		var stored readsession.Session
-		stored, l.err = l.updateSession(evictedUnixMs)
+		stored, l.err = l.updateSession(peerLostUnixMs)
 		if (stored.ID != 0) && !stored.IsReplicated {
 			unreplicated = append(unreplicated, stored)
 		}
@@ -107,9 +107,9 @@ func (l sessionLookup) listQueriedIDs() []uint64 {
 	return slices.DeleteFunc([]uint64{l.session.ID, l.fallbackID}, func(id uint64) bool { return id == 0 })
 }
 
-// updateSession returns the session that the reply depends on, or the zero value. evictedUnixMs
-// is the latest time at which another replica may have evicted the session.
-func (l sessionLookup) updateSession(evictedUnixMs int64) (readsession.Session, error) {
+// updateSession returns the session that the reply depends on, or the zero value. peerLostUnixMs
+// is the latest time at which another replica may have lost the session.
+func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session, error) {
 	table := l.server.readSessions.getTable()
 	stored := table.FindSession(l.session.ID)
 	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
@@ -127,8 +127,8 @@ func (l sessionLookup) updateSession(evictedUnixMs int64) (readsession.Session, 
 			return readsession.Session{}, errForwardedReopen
 		}
 	}
-	if !l.rule.MayChangeContent && (stored.Version == 0) {
-		err := l.restoreSession(stored, evictedUnixMs)
+	if !l.rule.MayChangeContent && (stored.Version < l.session.Version) {
+		err := l.restoreSession(stored, peerLostUnixMs)
 		if err != nil {
 			return readsession.Session{}, err
 		}
@@ -142,9 +142,9 @@ func (l sessionLookup) updateSession(evictedUnixMs int64) (readsession.Session, 
 	return stored, nil
 }
 
-// restoreSession handles a continuation whose stored session is absent or has no version. If a session with a
-// version may have been lost, it fails for a recently overwritten key, and otherwise starts the session again.
-func (l sessionLookup) restoreSession(stored readsession.Session, evictedUnixMs int64) error {
+// restoreSession handles a continuation whose stored session is absent or below the current version. If a later
+// session may have been lost, it fails for a recently overwritten key, and otherwise starts the session again.
+func (l sessionLookup) restoreSession(stored readsession.Session, peerLostUnixMs int64) error {
 	s := l.server
 	table := s.readSessions.getTable()
 	fallback := table.FindSession(l.fallbackID)
@@ -155,10 +155,10 @@ func (l sessionLookup) restoreSession(stored readsession.Session, evictedUnixMs 
 		return nil
 	}
 	object := l.response.Object
-	lostUnixMs := max(evictedUnixMs, s.getEvictionUnixMs(l.session.ID), s.getHistoryStartUnixMs())
+	lostUnixMs := max(peerLostUnixMs, s.getLossUnixMs(protocol.ShardID(l.session.ShardID), l.session.ID))
 	oldestUnixMs := s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli()
 	if stored.ID != 0 {
-		// The reader has opened no version before its listing.
+		// The reader has opened no later version before its last request in stored.
 		remainingSeconds := int64(stored.ExpirySeconds) - int64(table.GetSeconds())
 		oldestUnixMs += (remainingSeconds - 1) * 1000
 	}

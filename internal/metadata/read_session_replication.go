@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 
 // A request waits until a majority holds its session; see exchangeSessions. The copies in this file restore the
 // redundancy in the background: a replica gets all of the shard's sessions whenever it may lack some, which is after
-// a failed copy, its own restart, or a change of leader.
+// a failed copy, its own restart, or a change of leader. No guarantee depends on them; see sessionHistory.
 const (
 	// minSessionRoundInterval bounds the rate of the background copies.
 	minSessionRoundInterval = 20 * time.Millisecond
@@ -139,13 +140,7 @@ func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) session
 	if len(nodeIDsByShard) == 0 {
 		return nil
 	}
-	// A node gets a message even without sessions, because that carries the start of their history.
 	batches := sessionBatches{}
-	for _, nodeIDs := range nodeIDsByShard {
-		for _, nodeID := range nodeIDs {
-			batches[nodeID] = nil
-		}
-	}
 	for session := range s.readSessions.getTable().ListSessions() {
 		for _, nodeID := range nodeIDsByShard[protocol.ShardID(session.ShardID)] {
 			batches[nodeID] = append(batches[nodeID], session)
@@ -158,9 +153,8 @@ func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) session
 func (s *Server) startSessionCopies(ctx context.Context, batches sessionBatches, calls *sync.WaitGroup) {
 	for nodeID, sessions := range batches {
 		calls.Go(func() {
-			for start := 0; start < max(len(sessions), 1); start += maxSessionsPerMessage {
-				chunk := sessions[start:min(start+maxSessionsPerMessage, len(sessions))]
-				_, err := s.sendSessions(ctx, nodeID, chunk, nil, true)
+			for chunk := range slices.Chunk(sessions, maxSessionsPerMessage) {
+				_, err := s.sendSessions(ctx, nodeID, chunk, &protocol.CopyReadSessionsRequest{}, true)
 				if err != nil {
 					return
 				}
@@ -169,14 +163,15 @@ func (s *Server) startSessionCopies(ctx context.Context, batches sessionBatches,
 	}
 }
 
-// sendSessions merges the node's sessions for queriedIDs into the table, and returns them. It records a failure.
+// sendSessions adds sessions to message and sends it. It merges the node's sessions for message.QueriedIds into
+// the table, and returns them. It records a failure.
 func (s *Server) sendSessions(
-	ctx context.Context, nodeID protocol.NodeID, sessions []readsession.Session, queriedIDs []uint64, isBulk bool,
+	ctx context.Context, nodeID protocol.NodeID, sessions []readsession.Session,
+	message *protocol.CopyReadSessionsRequest, isBulk bool,
 ) ([]*protocol.ReadSession, error) {
 	r := s.readSessions
 	view := r.getView()
 	nowSeconds := r.getTable().GetSeconds()
-	message := &protocol.CopyReadSessionsRequest{QueriedIds: queriedIDs, HistoryStartUnixMs: s.getHistoryStartUnixMs()}
 	for _, session := range sessions {
 		// v0.2.0 would refuse every range in a session without a version.
 		if (session.Version != 0) || (view.Settings().Revision >= protocol.Revision2) {
@@ -197,25 +192,33 @@ func (s *Server) sendSessions(
 		return nil, err
 	}
 	r.mergeAnswers(response.Sessions)
-	r.mergeHistoryStart(response.HistoryStartUnixMs)
 	return response.Sessions, nil
 }
 
 func (s *Server) handleCopySessions(call *rpc.Call, request *protocol.CopyReadSessionsRequest) {
-	s.readSessions.mergeHistoryStart(request.HistoryStartUnixMs)
-	table := s.readSessions.getTable()
-	nowSeconds := table.GetSeconds()
-	for _, session := range request.Sessions {
-		table.Update(decodeSession(session, nowSeconds), openRule)
+	if len(request.QueriedShardIds) != len(request.QueriedIds) {
+		call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "queried_ids and queried_shard_ids differ in length"))
+		return
 	}
-	response := &protocol.CopyReadSessionsResponse{HistoryStartUnixMs: s.getHistoryStartUnixMs()}
-	for _, id := range request.QueriedIds {
-		answer := encodeSession(table.FindSession(id), nowSeconds)
+	s.readSessions.mergeSessions(request.Sessions)
+	response := &protocol.CopyReadSessionsResponse{}
+	for index, id := range request.QueriedIds {
+		// A fetch lowers the time of loss after it has added the session, and an eviction raises it as it drops that.
+		lostUnixMs := s.getLossUnixMs(request.QueriedShardIds[index], id)
+		table := s.readSessions.getTable()
+		answer := encodeSession(table.FindSession(id), table.GetSeconds())
 		answer.Id = id
-		answer.EvictedUnixMs = s.getEvictionUnixMs(id)
+		answer.LostUnixMs = max(lostUnixMs, s.convertToClusterTime(table.GetEvictionTime(id)))
 		response.Sessions = append(response.Sessions, answer)
 	}
 	call.Reply(response)
+}
+
+func (r *readSessions) mergeSessions(sessions []*protocol.ReadSession) {
+	for _, session := range sessions {
+		table := r.getTable()
+		table.Update(decodeSession(session, table.GetSeconds()), openRule)
+	}
 }
 
 func encodeSession(session readsession.Session, nowSeconds uint32) *protocol.ReadSession {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,7 +43,8 @@ type readSessions struct {
 	getTable func() *readsession.Table
 	hasTable atomic.Bool
 
-	startTime time.Time
+	// tableID differs between the starts of a server.
+	tableID uint64
 
 	// These wake runSessionReplication.
 	hasChanges, hasNewLeader chan struct{}
@@ -50,8 +52,8 @@ type readSessions struct {
 	mutex sync.Mutex
 	// queues holds the exchanges that wait for the call in flight to a node. Guarded by mutex.
 	queues map[protocol.NodeID][]*sessionExchange
-	// peerHistoryStartUnixMs is the earliest history start that another server has sent, or 0. Guarded by mutex.
-	peerHistoryStartUnixMs int64
+	// histories and its values are guarded by mutex.
+	histories map[protocol.ShardID]*sessionHistory
 	// changedSessions are the reopens for which no request waits. Guarded by mutex.
 	changedSessions []readsession.Session
 	// failedNodeIDs holds the nodes that may have missed a copy. Guarded by mutex.
@@ -61,7 +63,8 @@ type readSessions struct {
 func newReadSessions(getView func() *clustermap.View, cacheBytes int64) *readSessions {
 	r := &readSessions{
 		getView:       getView,
-		startTime:     time.Now(),
+		tableID:       rand.Uint64(),
+		histories:     map[protocol.ShardID]*sessionHistory{},
 		queues:        map[protocol.NodeID][]*sessionExchange{},
 		hasChanges:    make(chan struct{}, 1),
 		hasNewLeader:  make(chan struct{}, 1),

@@ -183,8 +183,8 @@ type ReadSession struct {
 	Crc64            uint64                 `protobuf:"fixed64,7,opt,name=crc64,proto3" json:"crc64,omitempty"`
 	FollowsListings  bool                   `protobuf:"varint,8,opt,name=follows_listings,json=followsListings,proto3" json:"follows_listings,omitempty"`
 	Size             uint64                 `protobuf:"varint,210,opt,name=size,proto3" json:"size,omitempty"`
-	// Only in CopyReadSessionsResponse: when the replica last evicted a session that may have had this ID, or 0.
-	EvictedUnixMs int64 `protobuf:"varint,211,opt,name=evicted_unix_ms,json=evictedUnixMs,proto3" json:"evicted_unix_ms,omitempty"`
+	// Only in CopyReadSessionsResponse: the time until which the replica may have lost a session with this ID.
+	LostUnixMs    int64 `protobuf:"varint,211,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,9 +282,9 @@ func (x *ReadSession) GetSize() uint64 {
 	return 0
 }
 
-func (x *ReadSession) GetEvictedUnixMs() int64 {
+func (x *ReadSession) GetLostUnixMs() int64 {
 	if x != nil {
-		return x.EvictedUnixMs
+		return x.LostUnixMs
 	}
 	return 0
 }
@@ -294,10 +294,10 @@ type CopyReadSessionsRequest struct {
 	Sessions []*ReadSession         `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
 	// From Revision3, the IDs of the sessions to return.
 	QueriedIds []uint64 `protobuf:"fixed64,210,rep,packed,name=queried_ids,json=queriedIds,proto3" json:"queried_ids,omitempty"`
-	// The earliest start of the sender, or of a server with which it has exchanged sessions. 0 before v0.4.0.
-	HistoryStartUnixMs int64 `protobuf:"varint,211,opt,name=history_start_unix_ms,json=historyStartUnixMs,proto3" json:"history_start_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The shard of each of queried_ids.
+	QueriedShardIds []ShardID `protobuf:"varint,212,rep,packed,name=queried_shard_ids,json=queriedShardIds,proto3" json:"queried_shard_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CopyReadSessionsRequest) Reset() {
@@ -344,21 +344,20 @@ func (x *CopyReadSessionsRequest) GetQueriedIds() []uint64 {
 	return nil
 }
 
-func (x *CopyReadSessionsRequest) GetHistoryStartUnixMs() int64 {
+func (x *CopyReadSessionsRequest) GetQueriedShardIds() []ShardID {
 	if x != nil {
-		return x.HistoryStartUnixMs
+		return x.QueriedShardIds
 	}
-	return 0
+	return nil
 }
 
 // CopyReadSessionsResponse is empty before v0.4.0.
 type CopyReadSessionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each of queried_ids. A session that the replica lacks has remaining_seconds 0.
-	Sessions           []*ReadSession `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	HistoryStartUnixMs int64          `protobuf:"varint,2,opt,name=history_start_unix_ms,json=historyStartUnixMs,proto3" json:"history_start_unix_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Sessions      []*ReadSession `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CopyReadSessionsResponse) Reset() {
@@ -398,11 +397,175 @@ func (x *CopyReadSessionsResponse) GetSessions() []*ReadSession {
 	return nil
 }
 
-func (x *CopyReadSessionsResponse) GetHistoryStartUnixMs() int64 {
+// FetchReadSessionsRequest asks for one page of the sessions of several shards.
+type FetchReadSessionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The requester's replica IDs, by shard ID.
+	ReplicaIds map[uint32]uint64 `protobuf:"bytes,1,rep,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The previous page's next_cursor, if any.
+	Cursor        *ReadSessionCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchReadSessionsRequest) Reset() {
+	*x = FetchReadSessionsRequest{}
+	mi := &file_metadata_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchReadSessionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchReadSessionsRequest) ProtoMessage() {}
+
+func (x *FetchReadSessionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[4]
 	if x != nil {
-		return x.HistoryStartUnixMs
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchReadSessionsRequest.ProtoReflect.Descriptor instead.
+func (*FetchReadSessionsRequest) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FetchReadSessionsRequest) GetReplicaIds() map[uint32]uint64 {
+	if x != nil {
+		return x.ReplicaIds
+	}
+	return nil
+}
+
+func (x *FetchReadSessionsRequest) GetCursor() *ReadSessionCursor {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+type ReadSessionCursor struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A server with another table, which has restarted, returns its first page.
+	TableId       uint64 `protobuf:"fixed64,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	SetIndex      uint64 `protobuf:"varint,2,opt,name=set_index,json=setIndex,proto3" json:"set_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadSessionCursor) Reset() {
+	*x = ReadSessionCursor{}
+	mi := &file_metadata_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadSessionCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadSessionCursor) ProtoMessage() {}
+
+func (x *ReadSessionCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadSessionCursor.ProtoReflect.Descriptor instead.
+func (*ReadSessionCursor) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReadSessionCursor) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
 	}
 	return 0
+}
+
+func (x *ReadSessionCursor) GetSetIndex() uint64 {
+	if x != nil {
+		return x.SetIndex
+	}
+	return 0
+}
+
+type FetchReadSessionsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sessions []*ReadSession         `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// By shard ID, the time until which the server may have lost sessions of this page.
+	// A shard is absent unless the server's map has both its own replica and the requester's.
+	HistoryStartsUnixMs map[uint32]int64 `protobuf:"bytes,2,rep,name=history_starts_unix_ms,json=historyStartsUnixMs,proto3" json:"history_starts_unix_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Unset after the last page.
+	NextCursor    *ReadSessionCursor `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchReadSessionsResponse) Reset() {
+	*x = FetchReadSessionsResponse{}
+	mi := &file_metadata_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchReadSessionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchReadSessionsResponse) ProtoMessage() {}
+
+func (x *FetchReadSessionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchReadSessionsResponse.ProtoReflect.Descriptor instead.
+func (*FetchReadSessionsResponse) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *FetchReadSessionsResponse) GetSessions() []*ReadSession {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *FetchReadSessionsResponse) GetHistoryStartsUnixMs() map[uint32]int64 {
+	if x != nil {
+		return x.HistoryStartsUnixMs
+	}
+	return nil
+}
+
+func (x *FetchReadSessionsResponse) GetNextCursor() *ReadSessionCursor {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
 }
 
 // Redirect names a requested shard that the server did not answer for.
@@ -416,7 +579,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_metadata_proto_msgTypes[4]
+	mi := &file_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +591,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[4]
+	mi := &file_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +604,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{4}
+	return file_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Redirect) GetShardId() ShardID {
@@ -492,7 +655,7 @@ type ListObjectsRequest struct {
 
 func (x *ListObjectsRequest) Reset() {
 	*x = ListObjectsRequest{}
-	mi := &file_metadata_proto_msgTypes[5]
+	mi := &file_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +667,7 @@ func (x *ListObjectsRequest) String() string {
 func (*ListObjectsRequest) ProtoMessage() {}
 
 func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[5]
+	mi := &file_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +680,7 @@ func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{5}
+	return file_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListObjectsRequest) GetShardIds() []ShardID {
@@ -646,7 +809,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_metadata_proto_msgTypes[6]
+	mi := &file_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +821,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[6]
+	mi := &file_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +834,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{6}
+	return file_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListEntry) GetKey() string {
@@ -741,7 +904,7 @@ type ListObjectsResponse struct {
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_metadata_proto_msgTypes[7]
+	mi := &file_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +916,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[7]
+	mi := &file_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +929,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{7}
+	return file_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListObjectsResponse) GetEntries() []*ListEntry {
@@ -801,7 +964,7 @@ type GetBucketUsageRequest struct {
 
 func (x *GetBucketUsageRequest) Reset() {
 	*x = GetBucketUsageRequest{}
-	mi := &file_metadata_proto_msgTypes[8]
+	mi := &file_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +976,7 @@ func (x *GetBucketUsageRequest) String() string {
 func (*GetBucketUsageRequest) ProtoMessage() {}
 
 func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[8]
+	mi := &file_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +989,7 @@ func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{8}
+	return file_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetBucketUsageRequest) GetShardIds() []ShardID {
@@ -854,7 +1017,7 @@ type GetBucketUsageResponse struct {
 
 func (x *GetBucketUsageResponse) Reset() {
 	*x = GetBucketUsageResponse{}
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1029,7 @@ func (x *GetBucketUsageResponse) String() string {
 func (*GetBucketUsageResponse) ProtoMessage() {}
 
 func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1042,7 @@ func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{9}
+	return file_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBucketUsageResponse) GetUsages() []*BucketUsage {
@@ -910,7 +1073,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1085,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1098,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{10}
+	return file_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketUsage) GetObjectCount() uint64 {
@@ -992,7 +1155,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1167,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1180,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{11}
+	return file_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListUploadsRequest) GetShardIds() []ShardID {
@@ -1087,7 +1250,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1262,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1275,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{12}
+	return file_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -1154,7 +1317,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1329,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1342,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{13}
+	return file_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListPartsRequest) GetBucketId() BucketID {
@@ -1243,7 +1406,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1418,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1431,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{14}
+	return file_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -1312,7 +1475,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1487,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1500,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{15}
+	return file_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetOutcomeRequest) GetBucketId() BucketID {
@@ -1375,7 +1538,7 @@ type GetVerdictsRequest struct {
 
 func (x *GetVerdictsRequest) Reset() {
 	*x = GetVerdictsRequest{}
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1550,7 @@ func (x *GetVerdictsRequest) String() string {
 func (*GetVerdictsRequest) ProtoMessage() {}
 
 func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1563,7 @@ func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{16}
+	return file_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetVerdictsRequest) GetDiskId() DiskID {
@@ -1437,7 +1600,7 @@ type GetVerdictsResponse struct {
 
 func (x *GetVerdictsResponse) Reset() {
 	*x = GetVerdictsResponse{}
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1612,7 @@ func (x *GetVerdictsResponse) String() string {
 func (*GetVerdictsResponse) ProtoMessage() {}
 
 func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1625,7 @@ func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{17}
+	return file_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetVerdictsResponse) GetVerdicts() []byte {
@@ -1498,7 +1661,7 @@ type ReportFragmentsRequest struct {
 
 func (x *ReportFragmentsRequest) Reset() {
 	*x = ReportFragmentsRequest{}
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1673,7 @@ func (x *ReportFragmentsRequest) String() string {
 func (*ReportFragmentsRequest) ProtoMessage() {}
 
 func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1686,7 @@ func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*ReportFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{18}
+	return file_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportFragmentsRequest) GetDiskId() DiskID {
@@ -1552,7 +1715,7 @@ type ProvisionalStripes struct {
 
 func (x *ProvisionalStripes) Reset() {
 	*x = ProvisionalStripes{}
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1727,7 @@ func (x *ProvisionalStripes) String() string {
 func (*ProvisionalStripes) ProtoMessage() {}
 
 func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1740,7 @@ func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalStripes.ProtoReflect.Descriptor instead.
 func (*ProvisionalStripes) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{19}
+	return file_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ProvisionalStripes) GetStripes() []*Stripe {
@@ -1598,7 +1761,7 @@ type ForwardLookupsRequest struct {
 
 func (x *ForwardLookupsRequest) Reset() {
 	*x = ForwardLookupsRequest{}
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1773,7 @@ func (x *ForwardLookupsRequest) String() string {
 func (*ForwardLookupsRequest) ProtoMessage() {}
 
 func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1786,7 @@ func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{20}
+	return file_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ForwardLookupsRequest) GetShardId() ShardID {
@@ -1653,7 +1816,7 @@ type ForwardedLookup struct {
 
 func (x *ForwardedLookup) Reset() {
 	*x = ForwardedLookup{}
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1828,7 @@ func (x *ForwardedLookup) String() string {
 func (*ForwardedLookup) ProtoMessage() {}
 
 func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1841,7 @@ func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedLookup.ProtoReflect.Descriptor instead.
 func (*ForwardedLookup) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{21}
+	return file_metadata_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ForwardedLookup) GetRequest() *LookupRequest {
@@ -1712,7 +1875,7 @@ type ForwardLookupsResponse struct {
 
 func (x *ForwardLookupsResponse) Reset() {
 	*x = ForwardLookupsResponse{}
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1887,7 @@ func (x *ForwardLookupsResponse) String() string {
 func (*ForwardLookupsResponse) ProtoMessage() {}
 
 func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1900,7 @@ func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{22}
+	return file_metadata_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ForwardLookupsResponse) GetResults() []*LookupResult {
@@ -1758,7 +1921,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_metadata_proto_msgTypes[23]
+	mi := &file_metadata_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1933,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[23]
+	mi := &file_metadata_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1946,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{23}
+	return file_metadata_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupResult) GetResponse() *LookupResponse {
@@ -1809,7 +1972,7 @@ type GetRequestRateRequest struct {
 
 func (x *GetRequestRateRequest) Reset() {
 	*x = GetRequestRateRequest{}
-	mi := &file_metadata_proto_msgTypes[24]
+	mi := &file_metadata_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1984,7 @@ func (x *GetRequestRateRequest) String() string {
 func (*GetRequestRateRequest) ProtoMessage() {}
 
 func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[24]
+	mi := &file_metadata_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1997,7 @@ func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestRateRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{24}
+	return file_metadata_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRequestRateRequest) GetLeaderNodeId() NodeID {
@@ -1854,7 +2017,7 @@ type GetRequestRateResponse struct {
 
 func (x *GetRequestRateResponse) Reset() {
 	*x = GetRequestRateResponse{}
-	mi := &file_metadata_proto_msgTypes[25]
+	mi := &file_metadata_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +2029,7 @@ func (x *GetRequestRateResponse) String() string {
 func (*GetRequestRateResponse) ProtoMessage() {}
 
 func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[25]
+	mi := &file_metadata_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +2042,7 @@ func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateResponse.ProtoReflect.Descriptor instead.
 func (*GetRequestRateResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{25}
+	return file_metadata_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
@@ -1902,7 +2065,7 @@ type RoundTripProbe struct {
 
 func (x *RoundTripProbe) Reset() {
 	*x = RoundTripProbe{}
-	mi := &file_metadata_proto_msgTypes[26]
+	mi := &file_metadata_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2077,7 @@ func (x *RoundTripProbe) String() string {
 func (*RoundTripProbe) ProtoMessage() {}
 
 func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[26]
+	mi := &file_metadata_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2090,7 @@ func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTripProbe.ProtoReflect.Descriptor instead.
 func (*RoundTripProbe) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{26}
+	return file_metadata_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RoundTripProbe) GetClockNs() int64 {
@@ -1956,7 +2119,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\bdeadline\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\x125\n" +
 	"\x16follows_unanswered_try\x18\xbf\x01 \x01(\bR\x14followsUnansweredTry\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xcb\x02\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xc5\x02\n" +
 	"\vReadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -1966,16 +2129,34 @@ const file_metadata_proto_rawDesc = "" +
 	"\x10is_high_priority\x18\x06 \x01(\bR\x0eisHighPriority\x12\x14\n" +
 	"\x05crc64\x18\a \x01(\x06R\x05crc64\x12)\n" +
 	"\x10follows_listings\x18\b \x01(\bR\x0ffollowsListings\x12\x13\n" +
-	"\x04size\x18\xd2\x01 \x01(\x04R\x04size\x12'\n" +
-	"\x0fevicted_unix_ms\x18\xd3\x01 \x01(\x03R\revictedUnixMs\"\xa1\x01\n" +
+	"\x04size\x18\xd2\x01 \x01(\x04R\x04size\x12!\n" +
+	"\flost_unix_ms\x18\xd3\x01 \x01(\x03R\n" +
+	"lostUnixMs\"\x9a\x01\n" +
 	"\x17CopyReadSessionsRequest\x120\n" +
 	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x12 \n" +
 	"\vqueried_ids\x18\xd2\x01 \x03(\x06R\n" +
-	"queriedIds\x122\n" +
-	"\x15history_start_unix_ms\x18\xd3\x01 \x01(\x03R\x12historyStartUnixMs\"\x7f\n" +
+	"queriedIds\x12+\n" +
+	"\x11queried_shard_ids\x18\xd4\x01 \x03(\rR\x0fqueriedShardIds\"L\n" +
 	"\x18CopyReadSessionsResponse\x120\n" +
-	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x121\n" +
-	"\x15history_start_unix_ms\x18\x02 \x01(\x03R\x12historyStartUnixMs\"K\n" +
+	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\"\xe1\x01\n" +
+	"\x18FetchReadSessionsRequest\x12R\n" +
+	"\vreplica_ids\x18\x01 \x03(\v21.cpstore.FetchReadSessionsRequest.ReplicaIdsEntryR\n" +
+	"replicaIds\x122\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x1a.cpstore.ReadSessionCursorR\x06cursor\x1a=\n" +
+	"\x0fReplicaIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"K\n" +
+	"\x11ReadSessionCursor\x12\x19\n" +
+	"\btable_id\x18\x01 \x01(\x06R\atableId\x12\x1b\n" +
+	"\tset_index\x18\x02 \x01(\x04R\bsetIndex\"\xc4\x02\n" +
+	"\x19FetchReadSessionsResponse\x120\n" +
+	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x12p\n" +
+	"\x16history_starts_unix_ms\x18\x02 \x03(\v2;.cpstore.FetchReadSessionsResponse.HistoryStartsUnixMsEntryR\x13historyStartsUnixMs\x12;\n" +
+	"\vnext_cursor\x18\x03 \x01(\v2\x1a.cpstore.ReadSessionCursorR\n" +
+	"nextCursor\x1aF\n" +
+	"\x18HistoryStartsUnixMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x98\x04\n" +
@@ -2106,81 +2287,91 @@ func file_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_metadata_proto_goTypes = []any{
-	(Verdict)(0),                     // 0: cpstore.Verdict
-	(*ProposeRequest)(nil),           // 1: cpstore.ProposeRequest
-	(*ReadSession)(nil),              // 2: cpstore.ReadSession
-	(*CopyReadSessionsRequest)(nil),  // 3: cpstore.CopyReadSessionsRequest
-	(*CopyReadSessionsResponse)(nil), // 4: cpstore.CopyReadSessionsResponse
-	(*Redirect)(nil),                 // 5: cpstore.Redirect
-	(*ListObjectsRequest)(nil),       // 6: cpstore.ListObjectsRequest
-	(*ListEntry)(nil),                // 7: cpstore.ListEntry
-	(*ListObjectsResponse)(nil),      // 8: cpstore.ListObjectsResponse
-	(*GetBucketUsageRequest)(nil),    // 9: cpstore.GetBucketUsageRequest
-	(*GetBucketUsageResponse)(nil),   // 10: cpstore.GetBucketUsageResponse
-	(*BucketUsage)(nil),              // 11: cpstore.BucketUsage
-	(*ListUploadsRequest)(nil),       // 12: cpstore.ListUploadsRequest
-	(*ListUploadsResponse)(nil),      // 13: cpstore.ListUploadsResponse
-	(*ListPartsRequest)(nil),         // 14: cpstore.ListPartsRequest
-	(*ListPartsResponse)(nil),        // 15: cpstore.ListPartsResponse
-	(*GetOutcomeRequest)(nil),        // 16: cpstore.GetOutcomeRequest
-	(*GetVerdictsRequest)(nil),       // 17: cpstore.GetVerdictsRequest
-	(*GetVerdictsResponse)(nil),      // 18: cpstore.GetVerdictsResponse
-	(*ReportFragmentsRequest)(nil),   // 19: cpstore.ReportFragmentsRequest
-	(*ProvisionalStripes)(nil),       // 20: cpstore.ProvisionalStripes
-	(*ForwardLookupsRequest)(nil),    // 21: cpstore.ForwardLookupsRequest
-	(*ForwardedLookup)(nil),          // 22: cpstore.ForwardedLookup
-	(*ForwardLookupsResponse)(nil),   // 23: cpstore.ForwardLookupsResponse
-	(*LookupResult)(nil),             // 24: cpstore.LookupResult
-	(*GetRequestRateRequest)(nil),    // 25: cpstore.GetRequestRateRequest
-	(*GetRequestRateResponse)(nil),   // 26: cpstore.GetRequestRateResponse
-	(*RoundTripProbe)(nil),           // 27: cpstore.RoundTripProbe
-	(*Command)(nil),                  // 28: cpstore.Command
-	(*ClockReading)(nil),             // 29: cpstore.ClockReading
-	(*Caller)(nil),                   // 30: cpstore.Caller
-	(ReadStep)(0),                    // 31: cpstore.ReadStep
-	(*Object)(nil),                   // 32: cpstore.Object
-	(*Upload)(nil),                   // 33: cpstore.Upload
-	(*Part)(nil),                     // 34: cpstore.Part
-	(*Stripe)(nil),                   // 35: cpstore.Stripe
-	(*Write)(nil),                    // 36: cpstore.Write
-	(*LookupRequest)(nil),            // 37: cpstore.LookupRequest
-	(*LookupResponse)(nil),           // 38: cpstore.LookupResponse
-	(*Error)(nil),                    // 39: cpstore.Error
+	(Verdict)(0),                      // 0: cpstore.Verdict
+	(*ProposeRequest)(nil),            // 1: cpstore.ProposeRequest
+	(*ReadSession)(nil),               // 2: cpstore.ReadSession
+	(*CopyReadSessionsRequest)(nil),   // 3: cpstore.CopyReadSessionsRequest
+	(*CopyReadSessionsResponse)(nil),  // 4: cpstore.CopyReadSessionsResponse
+	(*FetchReadSessionsRequest)(nil),  // 5: cpstore.FetchReadSessionsRequest
+	(*ReadSessionCursor)(nil),         // 6: cpstore.ReadSessionCursor
+	(*FetchReadSessionsResponse)(nil), // 7: cpstore.FetchReadSessionsResponse
+	(*Redirect)(nil),                  // 8: cpstore.Redirect
+	(*ListObjectsRequest)(nil),        // 9: cpstore.ListObjectsRequest
+	(*ListEntry)(nil),                 // 10: cpstore.ListEntry
+	(*ListObjectsResponse)(nil),       // 11: cpstore.ListObjectsResponse
+	(*GetBucketUsageRequest)(nil),     // 12: cpstore.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil),    // 13: cpstore.GetBucketUsageResponse
+	(*BucketUsage)(nil),               // 14: cpstore.BucketUsage
+	(*ListUploadsRequest)(nil),        // 15: cpstore.ListUploadsRequest
+	(*ListUploadsResponse)(nil),       // 16: cpstore.ListUploadsResponse
+	(*ListPartsRequest)(nil),          // 17: cpstore.ListPartsRequest
+	(*ListPartsResponse)(nil),         // 18: cpstore.ListPartsResponse
+	(*GetOutcomeRequest)(nil),         // 19: cpstore.GetOutcomeRequest
+	(*GetVerdictsRequest)(nil),        // 20: cpstore.GetVerdictsRequest
+	(*GetVerdictsResponse)(nil),       // 21: cpstore.GetVerdictsResponse
+	(*ReportFragmentsRequest)(nil),    // 22: cpstore.ReportFragmentsRequest
+	(*ProvisionalStripes)(nil),        // 23: cpstore.ProvisionalStripes
+	(*ForwardLookupsRequest)(nil),     // 24: cpstore.ForwardLookupsRequest
+	(*ForwardedLookup)(nil),           // 25: cpstore.ForwardedLookup
+	(*ForwardLookupsResponse)(nil),    // 26: cpstore.ForwardLookupsResponse
+	(*LookupResult)(nil),              // 27: cpstore.LookupResult
+	(*GetRequestRateRequest)(nil),     // 28: cpstore.GetRequestRateRequest
+	(*GetRequestRateResponse)(nil),    // 29: cpstore.GetRequestRateResponse
+	(*RoundTripProbe)(nil),            // 30: cpstore.RoundTripProbe
+	nil,                               // 31: cpstore.FetchReadSessionsRequest.ReplicaIdsEntry
+	nil,                               // 32: cpstore.FetchReadSessionsResponse.HistoryStartsUnixMsEntry
+	(*Command)(nil),                   // 33: cpstore.Command
+	(*ClockReading)(nil),              // 34: cpstore.ClockReading
+	(*Caller)(nil),                    // 35: cpstore.Caller
+	(ReadStep)(0),                     // 36: cpstore.ReadStep
+	(*Object)(nil),                    // 37: cpstore.Object
+	(*Upload)(nil),                    // 38: cpstore.Upload
+	(*Part)(nil),                      // 39: cpstore.Part
+	(*Stripe)(nil),                    // 40: cpstore.Stripe
+	(*Write)(nil),                     // 41: cpstore.Write
+	(*LookupRequest)(nil),             // 42: cpstore.LookupRequest
+	(*LookupResponse)(nil),            // 43: cpstore.LookupResponse
+	(*Error)(nil),                     // 44: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
-	28, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
-	29, // 1: cpstore.ProposeRequest.deadline:type_name -> cpstore.ClockReading
-	30, // 2: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
+	33, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
+	34, // 1: cpstore.ProposeRequest.deadline:type_name -> cpstore.ClockReading
+	35, // 2: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
 	2,  // 3: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
 	2,  // 4: cpstore.CopyReadSessionsResponse.sessions:type_name -> cpstore.ReadSession
-	31, // 5: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
-	30, // 6: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
-	32, // 7: cpstore.ListEntry.object:type_name -> cpstore.Object
-	7,  // 8: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
-	5,  // 9: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	11, // 10: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
-	5,  // 11: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
-	30, // 12: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
-	33, // 13: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
-	5,  // 14: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	33, // 15: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	34, // 16: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	35, // 17: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
-	36, // 18: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	5,  // 19: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	35, // 20: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	22, // 21: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	37, // 22: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	24, // 23: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	38, // 24: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	39, // 25: cpstore.LookupResult.error:type_name -> cpstore.Error
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	31, // 5: cpstore.FetchReadSessionsRequest.replica_ids:type_name -> cpstore.FetchReadSessionsRequest.ReplicaIdsEntry
+	6,  // 6: cpstore.FetchReadSessionsRequest.cursor:type_name -> cpstore.ReadSessionCursor
+	2,  // 7: cpstore.FetchReadSessionsResponse.sessions:type_name -> cpstore.ReadSession
+	32, // 8: cpstore.FetchReadSessionsResponse.history_starts_unix_ms:type_name -> cpstore.FetchReadSessionsResponse.HistoryStartsUnixMsEntry
+	6,  // 9: cpstore.FetchReadSessionsResponse.next_cursor:type_name -> cpstore.ReadSessionCursor
+	36, // 10: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
+	35, // 11: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
+	37, // 12: cpstore.ListEntry.object:type_name -> cpstore.Object
+	10, // 13: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
+	8,  // 14: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
+	14, // 15: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
+	8,  // 16: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
+	35, // 17: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
+	38, // 18: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	8,  // 19: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
+	38, // 20: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	39, // 21: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	40, // 22: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
+	41, // 23: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	8,  // 24: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	40, // 25: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	25, // 26: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	42, // 27: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	27, // 28: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	43, // 29: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	44, // 30: cpstore.LookupResult.error:type_name -> cpstore.Error
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }
@@ -2197,7 +2388,7 @@ func file_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadata_proto_rawDesc), len(file_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,15 +53,16 @@ const (
 	Method_GET_BUCKET_USAGE      Method = 96
 	Method_LIST_VERSIONS         Method = 125 // Takes ListObjectsRequest; returns ListObjectsResponse.
 	// Every metadata server.
-	Method_WATCH_MAP          Method = 40 // Returns ClusterMap.
-	Method_RAFT_MESSAGES      Method = 41 // One-way; the payload is a multiraft batch.
-	Method_RAFT_SNAPSHOT      Method = 42 // The payload is a multiraft snapshot chunk.
-	Method_GET_GENESIS        Method = 43
-	Method_GET_REPLICAS       Method = 110 // Takes SurveyRequest.
-	Method_IMPORT_ENTRIES     Method = 111 // Takes ReplicaRequest; the payload holds log entries from a backup.
-	Method_ACTIVATE_REPLICA   Method = 112 // Takes ReplicaRequest.
-	Method_COPY_READ_SESSIONS Method = 47
-	Method_GET_REQUEST_RATE   Method = 48
+	Method_WATCH_MAP           Method = 40 // Returns ClusterMap.
+	Method_RAFT_MESSAGES       Method = 41 // One-way; the payload is a multiraft batch.
+	Method_RAFT_SNAPSHOT       Method = 42 // The payload is a multiraft snapshot chunk.
+	Method_GET_GENESIS         Method = 43
+	Method_GET_REPLICAS        Method = 110 // Takes SurveyRequest.
+	Method_IMPORT_ENTRIES      Method = 111 // Takes ReplicaRequest; the payload holds log entries from a backup.
+	Method_ACTIVATE_REPLICA    Method = 112 // Takes ReplicaRequest.
+	Method_COPY_READ_SESSIONS  Method = 47
+	Method_FETCH_READ_SESSIONS Method = 230 // From v0.4.0.
+	Method_GET_REQUEST_RATE    Method = 48
 	// The leader of a shard or of the control group.
 	Method_READ_BACKUP_LOG      Method = 140
 	Method_READ_BACKUP_SNAPSHOT Method = 141
@@ -133,6 +134,7 @@ var (
 		111: "IMPORT_ENTRIES",
 		112: "ACTIVATE_REPLICA",
 		47:  "COPY_READ_SESSIONS",
+		230: "FETCH_READ_SESSIONS",
 		48:  "GET_REQUEST_RATE",
 		140: "READ_BACKUP_LOG",
 		141: "READ_BACKUP_SNAPSHOT",
@@ -198,6 +200,7 @@ var (
 		"IMPORT_ENTRIES":        111,
 		"ACTIVATE_REPLICA":      112,
 		"COPY_READ_SESSIONS":    47,
+		"FETCH_READ_SESSIONS":   230,
 		"GET_REQUEST_RATE":      48,
 		"READ_BACKUP_LOG":       140,
 		"READ_BACKUP_SNAPSHOT":  141,
@@ -876,7 +879,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xc1\t\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xdb\t\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -911,7 +914,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\fGET_REPLICAS\x10n\x12\x12\n" +
 	"\x0eIMPORT_ENTRIES\x10o\x12\x14\n" +
 	"\x10ACTIVATE_REPLICA\x10p\x12\x16\n" +
-	"\x12COPY_READ_SESSIONS\x10/\x12\x14\n" +
+	"\x12COPY_READ_SESSIONS\x10/\x12\x18\n" +
+	"\x13FETCH_READ_SESSIONS\x10\xe6\x01\x12\x14\n" +
 	"\x10GET_REQUEST_RATE\x100\x12\x14\n" +
 	"\x0fREAD_BACKUP_LOG\x10\x8c\x01\x12\x19\n" +
 	"\x14READ_BACKUP_SNAPSHOT\x10\x8d\x01\x12\x12\n" +

@@ -13,8 +13,9 @@ const (
 	SessionBytes = 48
 
 	// copyPeriodSeconds bounds the difference between the expiry of a session and that of its copies.
-	copyPeriodSeconds = 60
-	sessionsPerSet    = 16
+	copyPeriodSeconds      = 60
+	sessionsPerSet         = 16
+	listedPageSessionCount = 4096
 	// reservedLowPriorityCount is the number of low-priority sessions that a full set keeps.
 	reservedLowPriorityCount = 4
 )
@@ -206,19 +207,51 @@ func (t *Table) GetEvictionTime(id uint64) time.Time {
 // ListSessions iterates over the unexpired sessions. It holds no lock while it yields.
 func (t *Table) ListSessions() iter.Seq[Session] {
 	return func(yield func(Session) bool) {
-		nowSeconds := t.GetSeconds()
-		for index := range t.sets {
-			set := &t.sets[index]
-			set.mutex.Lock()
-			sessions := set.sessions
-			set.mutex.Unlock()
-			for _, session := range sessions {
-				if session.ExpirySeconds > nowSeconds && !yield(session) {
+		for setIndex := 0; ; {
+			page := t.ReadPage(setIndex, listedPageSessionCount)
+			for _, session := range page.Sessions {
+				if !yield(session) {
 					return
 				}
 			}
+			setIndex = page.NextSetIndex
+			if setIndex == 0 {
+				return
+			}
 		}
 	}
+}
+
+// Page is a part of a Table.
+type Page struct {
+	Sessions []Session
+	// EvictionTime is the latest result of GetEvictionTime for the IDs that belong in this page.
+	EvictionTime time.Time
+	// NextSetIndex starts the next page. It is 0 after the last one.
+	NextSetIndex int
+}
+
+// ReadPage returns at most maxSessionCount unexpired sessions, from the set with firstSetIndex on.
+func (t *Table) ReadPage(firstSetIndex, maxSessionCount int) (page Page) {
+	nowSeconds := t.GetSeconds()
+	for index := firstSetIndex; index < len(t.sets); index++ {
+		if len(page.Sessions)+sessionsPerSet > maxSessionCount {
+			page.NextSetIndex = index
+			break
+		}
+		set := &t.sets[index]
+		set.mutex.Lock()
+		for _, session := range set.sessions {
+			if session.ExpirySeconds > nowSeconds {
+				page.Sessions = append(page.Sessions, session)
+			}
+		}
+		if set.evictionTime.After(page.EvictionTime) {
+			page.EvictionTime = set.evictionTime
+		}
+		set.mutex.Unlock()
+	}
+	return page
 }
 
 func (s *sessionSet) findSession(id uint64, nowSeconds uint32) *Session {

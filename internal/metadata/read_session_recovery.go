@@ -1,0 +1,212 @@
+package metadata
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// sessionRecoveryInterval is the delay before a failed fetch is repeated, or a new replica is noticed.
+const sessionRecoveryInterval = 250 * time.Millisecond
+
+// sessionHistory states which sessions of a shard a local replica has. A replica that has restarted or joined
+// lacks the earlier ones until it has fetched those of every other replica, since any one may be their only holder.
+type sessionHistory struct {
+	replicaID uint64
+	// startTime is when this process first saw the replica in the map.
+	startTime time.Time
+	// peerStartsUnixMs holds the history start of each replica whose sessions have been fetched, by replica ID.
+	peerStartsUnixMs map[uint64]int64
+	// recoveredStartUnixMs is the maximum of peerStartsUnixMs once that covers all other replicas, and 0 before.
+	recoveredStartUnixMs int64
+}
+
+// getHistoryLocked returns nil if the server has no replica of the shard.
+func (s *Server) getHistoryLocked(shardID protocol.ShardID) *sessionHistory {
+	r := s.readSessions
+	view := r.getView()
+	localNodeID := view.NodeByName(s.options.Node.Name).GetId()
+	// A node has two replicas while its store is replaced. The later one has the higher ID.
+	var replicaID uint64
+	for _, replica := range view.Group(shardID).GetReplicas() {
+		if replica.NodeID() == localNodeID {
+			replicaID = max(replicaID, replica.Id)
+		}
+	}
+	if replicaID == 0 {
+		return nil
+	}
+	if (r.histories[shardID] == nil) || (r.histories[shardID].replicaID != replicaID) {
+		r.histories[shardID] = &sessionHistory{
+			replicaID: replicaID, startTime: time.Now(), peerStartsUnixMs: map[uint64]int64{},
+		}
+	}
+	return r.histories[shardID]
+}
+
+// getHistoryStartUnixMs returns the time until which the local replica may have lost sessions of the shard.
+// It is math.MaxInt64 without such a replica.
+func (s *Server) getHistoryStartUnixMs(shardID protocol.ShardID) int64 {
+	s.readSessions.mutex.Lock()
+	defer s.readSessions.mutex.Unlock()
+	history := s.getHistoryLocked(shardID)
+	if history == nil {
+		return math.MaxInt64
+	}
+	startUnixMs := s.convertToClusterTime(history.startTime)
+	if history.recoveredStartUnixMs == 0 {
+		return startUnixMs
+	}
+	return min(startUnixMs, history.recoveredStartUnixMs)
+}
+
+// sessionFetch is the fetch of one shard's sessions from the replica with peerID.
+type sessionFetch struct {
+	history *sessionHistory
+	peerID  uint64
+}
+
+// runSessionRecovery completes the histories of the local replicas until the server stops.
+func (s *Server) runSessionRecovery() {
+	for {
+		var calls sync.WaitGroup
+		for nodeID, fetches := range s.planSessionFetches() {
+			calls.Go(func() { s.fetchSessions(nodeID, fetches) })
+		}
+		calls.Wait()
+		s.completeHistories()
+		if async.Sleep(s.ctx, sessionRecoveryInterval) != nil {
+			return
+		}
+	}
+}
+
+// listUnfetchedPeers returns the other nodes' replicas of the shard that history lacks.
+func (s *Server) listUnfetchedPeers(shardID protocol.ShardID, history *sessionHistory) (peers []*protocol.Replica) {
+	view := s.readSessions.getView()
+	for _, replica := range view.Group(shardID).GetReplicas() {
+		_, isFetched := history.peerStartsUnixMs[replica.Id]
+		if !isFetched && (view.Node(replica.NodeID()).GetName() != s.options.Node.Name) {
+			peers = append(peers, replica)
+		}
+	}
+	return peers
+}
+
+func (s *Server) planSessionFetches() map[protocol.NodeID]map[protocol.ShardID]sessionFetch {
+	s.readSessions.mutex.Lock()
+	defer s.readSessions.mutex.Unlock()
+	fetchesByNode := map[protocol.NodeID]map[protocol.ShardID]sessionFetch{}
+	for _, state := range s.shards {
+		history := s.getHistoryLocked(state.id)
+		if (history == nil) || (history.recoveredStartUnixMs != 0) {
+			continue
+		}
+		for _, peer := range s.listUnfetchedPeers(state.id, history) {
+			if fetchesByNode[peer.NodeID()] == nil {
+				fetchesByNode[peer.NodeID()] = map[protocol.ShardID]sessionFetch{}
+			}
+			fetchesByNode[peer.NodeID()][state.id] = sessionFetch{history: history, peerID: peer.Id}
+		}
+	}
+	return fetchesByNode
+}
+
+func (s *Server) completeHistories() {
+	s.readSessions.mutex.Lock()
+	defer s.readSessions.mutex.Unlock()
+	for shardID, history := range s.readSessions.histories {
+		isPending := (history.recoveredStartUnixMs == 0) && (len(history.peerStartsUnixMs) != 0)
+		if isPending && (len(s.listUnfetchedPeers(shardID, history)) == 0) {
+			history.recoveredStartUnixMs = slices.Max(slices.Collect(maps.Values(history.peerStartsUnixMs)))
+		}
+	}
+}
+
+// fetchSessions merges the node's sessions into the table, and records the fetches that it has completed.
+func (s *Server) fetchSessions(nodeID protocol.NodeID, fetches map[protocol.ShardID]sessionFetch) {
+	r := s.readSessions
+	node := r.getView().Node(nodeID)
+	if node.GetRevision() < protocol.Revision3 {
+		return
+	}
+	request := &protocol.FetchReadSessionsRequest{ReplicaIds: map[uint32]uint64{}}
+	startsUnixMs := map[protocol.ShardID]int64{}
+	for shardID, fetch := range fetches {
+		request.ReplicaIds[uint32(shardID)] = fetch.history.replicaID
+		startsUnixMs[shardID] = 0
+	}
+	for hasMorePages := true; hasMorePages; hasMorePages = request.Cursor != nil {
+		ctx, cancel := context.WithTimeout(s.ctx, sessionMessageTimeout)
+		response := &protocol.FetchReadSessionsResponse{}
+		_, err := s.options.Router.Pool().Call(ctx, node.Address, rpc.Request{
+			Method: protocol.Method_FETCH_READ_SESSIONS, Message: request, Response: response, IsBulk: true,
+		})
+		cancel()
+		if err != nil {
+			return
+		}
+		r.mergeSessions(response.Sessions)
+		for shardID, startUnixMs := range startsUnixMs {
+			pageStartUnixMs, isAnswered := response.HistoryStartsUnixMs[uint32(shardID)]
+			startsUnixMs[shardID] = max(startUnixMs, pageStartUnixMs)
+			if !isAnswered {
+				delete(startsUnixMs, shardID)
+			}
+		}
+		request.Cursor = response.NextCursor
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for shardID, startUnixMs := range startsUnixMs {
+		fetches[shardID].history.peerStartsUnixMs[fetches[shardID].peerID] = startUnixMs
+	}
+}
+
+func (s *Server) handleFetchSessions(call *rpc.Call, request *protocol.FetchReadSessionsRequest) {
+	r := s.readSessions
+	response := &protocol.FetchReadSessionsResponse{HistoryStartsUnixMs: map[uint32]int64{}}
+	for shardID, replicaID := range request.ReplicaIds {
+		// Until this server's map has the requester's replica, its exchanges count majorities without that replica.
+		hasRequester := slices.ContainsFunc(r.getView().Group(protocol.ShardID(shardID)).GetReplicas(),
+			func(replica *protocol.Replica) bool { return replica.Id == replicaID })
+		startUnixMs := s.getHistoryStartUnixMs(protocol.ShardID(shardID))
+		if hasRequester && (startUnixMs != math.MaxInt64) {
+			response.HistoryStartsUnixMs[shardID] = startUnixMs
+		}
+	}
+	if r.hasTable.Load() && (len(response.HistoryStartsUnixMs) != 0) {
+		s.fillSessionPage(request.Cursor, response)
+	}
+	call.Reply(response)
+}
+
+// fillSessionPage adds the sessions of the shards in response.HistoryStartsUnixMs, and raises those for evictions.
+func (s *Server) fillSessionPage(cursor *protocol.ReadSessionCursor, response *protocol.FetchReadSessionsResponse) {
+	r := s.readSessions
+	table := r.getTable()
+	firstSetIndex := 0
+	if cursor.GetTableId() == r.tableID {
+		firstSetIndex = int(cursor.GetSetIndex())
+	}
+	nowSeconds := table.GetSeconds()
+	page := table.ReadPage(firstSetIndex, maxSessionsPerMessage)
+	for _, session := range page.Sessions {
+		if response.HistoryStartsUnixMs[uint32(session.ShardID)] != 0 {
+			response.Sessions = append(response.Sessions, encodeSession(session, nowSeconds))
+		}
+	}
+	for shardID, startUnixMs := range response.HistoryStartsUnixMs {
+		response.HistoryStartsUnixMs[shardID] = max(startUnixMs, s.convertToClusterTime(page.EvictionTime))
+	}
+	if page.NextSetIndex != 0 {
+		response.NextCursor = &protocol.ReadSessionCursor{TableId: r.tableID, SetIndex: uint64(page.NextSetIndex)}
+	}
+}
