@@ -45,7 +45,11 @@ func (g *manifestGuard) Create(name string, category vfs.DiskWriteCategory) (vfs
 	file := manifestFile{guard: g}
 	g.runChange(func() (err error) {
 		file.File, err = g.FS.Create(name, category)
-		return err
+		if (err != nil) || !strings.HasPrefix(baseName, "MANIFEST-") {
+			return err
+		}
+		// Pebble syncs the directory only after it has created the marker, which a crash could keep alone.
+		return SyncDirectory(g.FS, g.PathDir(name))
 	})
 	return file, nil
 }
