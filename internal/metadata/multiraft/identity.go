@@ -73,10 +73,14 @@ func (h *Host) loadIdentity() (uint64, error) {
 }
 
 func (h *Host) createIdentity() (uint64, error) {
-	if h.hasFile(logDirectoryName) || h.hasFile(stateDirectoryName) {
+	hasData, err := h.hasAnyFile(logDirectoryName, stateDirectoryName)
+	if err != nil {
+		return 0, err
+	}
+	if hasData {
 		return 0, fmt.Errorf("%w: %s is missing", ErrCorrupt, identityFileName)
 	}
-	err := filesystem.CreateDirectory(h.options.FS, h.options.Directory)
+	err = filesystem.CreateDirectory(h.options.FS, h.options.Directory)
 	if err != nil {
 		return 0, err
 	}

@@ -4,7 +4,6 @@ package multiraft
 // See docs/formats/raft.md#damaged-tables, and damaged_replica.go for the replicas that were not copied.
 
 import (
-	"context"
 	"errors"
 	"fmt"
 
@@ -12,8 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
-	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
-	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
 )
 
 const (
@@ -21,6 +18,8 @@ const (
 	damagedDirectoryName = "damaged"
 	// salvagedDirectoryName holds it during its deletion.
 	salvagedDirectoryName = "salvaged"
+	// copyDirectoryName holds the new database until it is complete. No replica runs on it.
+	copyDirectoryName = "copy"
 )
 
 // ErrDamagedTable is an ErrCorrupt after which the directory may be used again, following ScheduleSalvage.
@@ -33,7 +32,7 @@ func ScheduleSalvage(fileSystem vfs.FS, directory string) error {
 	damagedPath := fileSystem.PathJoin(directory, damagedDirectoryName)
 	_, err := fileSystem.Stat(damagedPath)
 	if err == nil {
-		return nil // The unfinished copy was damaged, and is repeated.
+		return nil // The next Open continues the unfinished salvage.
 	}
 	err = fileSystem.Rename(statePath, damagedPath)
 	if err != nil {
@@ -42,82 +41,87 @@ func ScheduleSalvage(fileSystem vfs.FS, directory string) error {
 	return filesystem.SyncDirectory(fileSystem, directory)
 }
 
-// openOrSalvageDatabase opens the database, and first carries out a scheduled salvage.
+// openOrSalvageDatabase opens the database, and first carries out or continues a scheduled salvage.
 func (h *Host) openOrSalvageDatabase() error {
-	fileSystem := h.options.FS
-	err := fileSystem.RemoveAll(h.getPath(salvagedDirectoryName))
+	err := h.finishSalvage()
+	if err != nil {
+		return fmt.Errorf("salvage the damaged database: %w", err)
+	}
+	return h.openDatabase(stateDirectoryName)
+}
+
+func (h *Host) finishSalvage() error {
+	isScheduled, err := h.hasAnyFile(damagedDirectoryName)
+	if isScheduled {
+		err = h.copyDamagedDatabase()
+	}
 	if err != nil {
 		return err
 	}
-	if !h.hasFile(damagedDirectoryName) {
-		return h.openDatabase()
+	hasCopy, copyErr := h.hasAnyFile(copyDirectoryName)
+	isCopyComplete, salvagedErr := h.hasAnyFile(salvagedDirectoryName)
+	err = errors.Join(copyErr, salvagedErr)
+	switch {
+	case err != nil:
+		return err
+	case hasCopy && !isCopyComplete:
+		return fmt.Errorf("%w: %s/ is incomplete, and %s/ is missing", ErrCorrupt, copyDirectoryName,
+			damagedDirectoryName)
+	case !isCopyComplete:
+		return nil
 	}
-	err = fileSystem.RemoveAll(h.getPath(stateDirectoryName))
-	if err == nil {
-		err = h.openDatabase()
-	}
-	if err == nil {
-		err = h.copyReadableReplicas()
-	}
-	if err == nil {
-		err = fileSystem.Rename(h.getPath(damagedDirectoryName), h.getPath(salvagedDirectoryName))
+	// Each rename is durable before the next step, even if an earlier process has made it.
+	fileSystem := h.options.FS
+	err = filesystem.SyncDirectory(fileSystem, h.options.Directory)
+	if (err == nil) && hasCopy {
+		err = fileSystem.Rename(h.getPath(copyDirectoryName), h.getPath(stateDirectoryName))
 	}
 	if err == nil {
 		err = filesystem.SyncDirectory(fileSystem, h.options.Directory)
 	}
 	if err != nil {
-		return fmt.Errorf("salvage the damaged database: %w", err)
+		return err
 	}
 	return fileSystem.RemoveAll(h.getPath(salvagedDirectoryName))
 }
 
-func (h *Host) copyReadableReplicas() (err error) {
-	options := h.makeDatabaseOptions()
-	options.ReadOnly = true
-	// The iterators return the same errors.
-	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
-	options.EventListener.BackgroundError = func(error) {}
-	source, err := filesystem.OpenDatabase(h.getPath(damagedDirectoryName), options)
+// copyDamagedDatabase completes the copy, and records that by renaming its source.
+func (h *Host) copyDamagedDatabase() error {
+	// The rename of ScheduleSalvage must be durable before a table is emptied.
+	err := filesystem.SyncDirectory(h.options.FS, h.options.Directory)
+	if err == nil {
+		err = h.changeCopy((&databaseCopy{host: h}).copyReplicas)
+	}
+	if err == nil {
+		err = h.changeCopy(h.rotateManifest)
+	}
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, source.Close()) }()
-	for _, groupLog := range h.loop.log.Groups() {
-		err := h.copyReplica(source, groupLog.Replica)
-		if err != nil {
-			return fmt.Errorf("copy group %d: %w", groupLog.GroupID, err)
-		}
-	}
-	return h.flushDatabase()
+	return h.options.FS.Rename(h.getPath(damagedDirectoryName), h.getPath(salvagedDirectoryName))
 }
 
-// copyReplica copies all rows of a replica, or none and a damage record.
-func (h *Host) copyReplica(source *pebble.DB, replica raftlog.Replica) error {
-	span := getGroupSpan(replica.GroupID)
-	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+// changeCopy runs change while Host.db is the new database.
+func (h *Host) changeCopy(change func() error) error {
+	err := h.openDatabase(copyDirectoryName)
+	if err == nil {
+		err = change()
+	}
 	if err != nil {
 		return err
 	}
-	tables := &incomingSnapshot{host: h}
-	defer tables.discard()
-	for iterator.First(); iterator.Valid() && (err == nil); iterator.Next() {
-		var value []byte
-		value, err = iterator.ValueAndErr()
-		if err == nil {
-			err = tables.writeRow(iterator.Key(), value)
-		}
-	}
-	readErr := iterator.Close()
-	isUnreadable := errors.Is(errors.Join(err, readErr), ErrUnreadableTable)
-	if isUnreadable || pebble.IsCorruptionError(readErr) || pebble.IsCorruptionError(err) {
-		h.options.Logger.Error("discarding the rows of a damaged replica", "group_id", replica.GroupID,
-			"error", errors.Join(err, readErr))
-		record := codec.AppendUints(nil, comparisonVersion, replica.ReplicaID)
-		return h.db.Set(makeDamageKey(replica.GroupID), record, pebble.NoSync)
-	}
-	err = errors.Join(err, readErr, tables.closeTable())
-	if (err != nil) || (len(tables.paths) == 0) {
+	db := h.db
+	h.db = nil
+	return errors.Join(db.Close(), h.Err())
+}
+
+// rotateManifest makes the first change after an open, for which Pebble writes a manifest that lists all tables in one
+// record. With one record for each step, the loss of the last records would leave a replica with some of its rows.
+func (h *Host) rotateManifest() error {
+	unusedKey := []byte{0}
+	err := h.db.Delete(unusedKey, pebble.NoSync)
+	if err != nil {
 		return err
 	}
-	return h.db.Ingest(context.Background(), tables.paths)
+	return h.flushDatabase()
 }

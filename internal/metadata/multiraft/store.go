@@ -32,9 +32,15 @@ const (
 
 func (h *Host) getPath(name string) string { return h.options.FS.PathJoin(h.options.Directory, name) }
 
-func (h *Host) hasFile(name string) bool {
-	_, err := h.options.FS.Stat(h.getPath(name))
-	return !errors.Is(err, fs.ErrNotExist)
+// hasAnyFile reports whether one of names exists. It returns false with an error if it cannot tell.
+func (h *Host) hasAnyFile(names ...string) (bool, error) {
+	for _, name := range names {
+		_, err := h.options.FS.Stat(h.getPath(name))
+		if !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // openLog opens the log. A new store gets its first frame before its database,
@@ -51,8 +57,12 @@ func (h *Host) openLog() (*raftlog.Log, error) {
 	if err != nil || log.SyncCount() > 0 {
 		return log, err
 	}
-	if h.hasFile(stateDirectoryName) || h.hasFile(damagedDirectoryName) {
-		return nil, fmt.Errorf("%w: the database exists, but the Raft log is empty", ErrCorrupt)
+	hasDatabase, err := h.hasAnyFile(stateDirectoryName, damagedDirectoryName, copyDirectoryName)
+	if hasDatabase {
+		err = fmt.Errorf("%w: the database exists, but the Raft log is empty", ErrCorrupt)
+	}
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
 	}
 	frame := log.Seal()
 	err = log.Write(frame)
@@ -63,23 +73,23 @@ func (h *Host) openLog() (*raftlog.Log, error) {
 	return log, nil
 }
 
-func (h *Host) openDatabase() (err error) {
+func (h *Host) openDatabase(directoryName string) (err error) {
 	err = h.options.FS.RemoveAll(h.getPath(snapshotDirectoryName))
 	if err != nil {
 		return err
 	}
-	for _, name := range []string{snapshotDirectoryName, stateDirectoryName} {
+	for _, name := range []string{snapshotDirectoryName, directoryName} {
 		err := filesystem.CreateDirectory(h.options.FS, h.getPath(name))
 		if err != nil {
 			return err
 		}
 	}
-	err = filesystem.RemoveUnusedDatabaseFiles(h.options.FS, h.getPath(stateDirectoryName))
+	err = filesystem.RemoveUnusedDatabaseFiles(h.options.FS, h.getPath(directoryName))
 	if err != nil {
 		return err
 	}
 	h.databaseOptions = h.makeDatabaseOptions()
-	h.db, err = filesystem.OpenDatabase(h.getPath(stateDirectoryName), h.databaseOptions)
+	h.db, err = filesystem.OpenDatabase(h.getPath(directoryName), h.databaseOptions)
 	if err != nil {
 		return markCorruption(err)
 	}

@@ -1,0 +1,191 @@
+package multiraft
+
+// A salvage copies the rows in key order, and empties each table of the source once the copy has all of its keys. So it
+// fits into the disk's reserve. The copy's own last key is the only record of the progress, and cannot be ahead of it.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+)
+
+// salvageStepMemTableCount is the size of the rows that are copied before space is returned.
+const salvageStepMemTableCount = 8
+
+// databaseCopy copies the database in damagedDirectoryName to Host.db.
+type databaseCopy struct {
+	host *Host
+	// copiedKey is the last key in Host.db, or nil. Each row up to it is there, unless its replica is damaged.
+	copiedKey []byte
+	// emptiedKey is the copiedKey up to which this process has emptied the source's tables.
+	emptiedKey []byte
+}
+
+// copyReplicas leaves each replica with all of its rows, or with none and a damage record.
+func (c *databaseCopy) copyReplicas() error {
+	iterator, err := c.host.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	if iterator.Last() {
+		c.copiedKey = bytes.Clone(iterator.Key())
+	}
+	err = iterator.Close()
+	if err != nil {
+		return err
+	}
+	groupLogs := c.host.loop.log.Groups()
+	// The keys start with the big-endian group ID.
+	for _, groupID := range slices.Sorted(maps.Keys(groupLogs)) {
+		err := c.copyReplica(groupLogs[groupID].Replica)
+		if err != nil {
+			return fmt.Errorf("copy group %d: %w", groupID, err)
+		}
+	}
+	return nil
+}
+
+func (c *databaseCopy) copyReplica(replica raftlog.Replica) error {
+	if bytes.Compare(c.copiedKey, getGroupSpan(replica.GroupID).End) >= 0 {
+		return nil
+	}
+	damagedID, err := readReplicaRecord(c.host.db, makeDamageKey(replica.GroupID))
+	for isDone := damagedID == replica.ReplicaID; (err == nil) && !isDone; {
+		isDone, err = c.copyStep(replica)
+	}
+	return err
+}
+
+// copyStep opens the source each time, because Pebble keeps tables open, and an open file keeps its space.
+func (c *databaseCopy) copyStep(replica raftlog.Replica) (isDone bool, err error) {
+	h := c.host
+	options := h.makeDatabaseOptions()
+	options.ReadOnly = true
+	// It would refuse the emptied tables. Reading one is a corruption error, so no row can be omitted silently.
+	options.DisableConsistencyCheck = true
+	// The iterators return the same errors.
+	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {}
+	options.EventListener.BackgroundError = func(error) {}
+	source, err := filesystem.OpenDatabase(h.getPath(damagedDirectoryName), options)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, source.Close()) }()
+	tables := &incomingSnapshot{host: h}
+	defer tables.discard()
+	span := getGroupSpan(replica.GroupID)
+	isDone, err = c.readRows(source, span, tables)
+	if errors.Is(err, ErrUnreadableTable) || pebble.IsCorruptionError(err) {
+		h.options.Logger.Error("discarding the rows of a damaged replica", "group_id", replica.GroupID, "error", err)
+		return true, c.recordDamage(replica, source)
+	}
+	if err == nil {
+		err = tables.closeTable()
+	}
+	if (err != nil) || (len(tables.paths) == 0) {
+		return isDone, err
+	}
+	return isDone, c.finishStep(source, tables.lastKey, h.db.Ingest(context.Background(), tables.paths))
+}
+
+// readRows writes one step of the rows in span that follow copiedKey to tables. isDone means that none is left.
+func (c *databaseCopy) readRows(
+	source *pebble.DB, span pebble.KeyRange, tables *incomingSnapshot,
+) (isDone bool, err error) {
+	if bytes.Compare(c.copiedKey, span.Start) >= 0 {
+		span.Start = append(slices.Clip(c.copiedKey), 0)
+	}
+	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return false, err
+	}
+	defer func() {
+		closeErr := iterator.Close()
+		if err == nil {
+			err = closeErr
+		}
+	}()
+	stepBytes := uint64(salvageStepMemTableCount * c.host.options.Sizes.MemTableBytes)
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		if tables.getWrittenBytes() >= stepBytes {
+			return false, nil
+		}
+		value, err := iterator.ValueAndErr()
+		if err == nil {
+			err = tables.writeRow(iterator.Key(), value)
+		}
+		if err != nil {
+			return false, err
+		}
+		tables.lastKey = append(tables.lastKey[:0], iterator.Key()...)
+	}
+	return true, nil
+}
+
+// recordDamage atomically replaces the copied rows of replica by a damage record.
+func (c *databaseCopy) recordDamage(replica raftlog.Replica, source *pebble.DB) error {
+	tables := &incomingSnapshot{host: c.host}
+	defer tables.discard()
+	key := makeDamageKey(replica.GroupID)
+	err := tables.writeRow(key, codec.AppendUints(nil, comparisonVersion, replica.ReplicaID))
+	if err == nil {
+		err = tables.closeTable()
+	}
+	if err != nil {
+		return err
+	}
+	_, err = c.host.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, getGroupSpan(replica.GroupID))
+	return c.finishStep(source, key, err)
+}
+
+// finishStep follows an ingestion that ends with lastKey. If that is durable, it empties the tables which it completes.
+func (c *databaseCopy) finishStep(source *pebble.DB, lastKey []byte, ingestErr error) error {
+	h := c.host
+	// Pebble reports a failed manifest write only to its logger.
+	err := errors.Join(ingestErr, h.Err())
+	if err != nil {
+		return err
+	}
+	c.copiedKey = lastKey
+	largestKeys, err := listLargestKeys(source)
+	if err != nil {
+		return err
+	}
+	for name, largestKey := range largestKeys {
+		if (bytes.Compare(largestKey, c.emptiedKey) <= 0) || (bytes.Compare(largestKey, c.copiedKey) > 0) {
+			continue
+		}
+		// The file stays, since Pebble cannot list the tables of a database that lacks one.
+		err := filesystem.ReplaceFile(h.options.FS, h.options.FS.PathJoin(h.getPath(damagedDirectoryName), name), nil)
+		if err != nil {
+			return err
+		}
+	}
+	c.emptiedKey = c.copiedKey
+	return nil
+}
+
+// listLargestKeys maps the name of each table file to the largest key of the tables that it backs.
+func listLargestKeys(db *pebble.DB) (map[string][]byte, error) {
+	levels, err := db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	largestKeys := map[string][]byte{}
+	for _, table := range slices.Concat(levels...) {
+		name := table.BackingSSTNum.String() + ".sst"
+		if bytes.Compare(table.Largest.UserKey, largestKeys[name]) > 0 {
+			largestKeys[name] = table.Largest.UserKey
+		}
+	}
+	return largestKeys, nil
+}
