@@ -31,6 +31,7 @@ func (m *Member) Run(ctx context.Context) error {
 	workers.Go(func() { cancel(m.checkAfterInterruptions(ctx)) })
 	workers.Go(func() { m.updateRegistration(ctx) })
 	workers.Go(func() { m.pollForRecoveries(ctx) })
+	workers.Go(func() { m.reclaimQuarantineSpace(ctx) })
 	stopDiscovery := m.startAddressDiscovery(ctx)
 	defer stopDiscovery()
 
