@@ -27,5 +27,5 @@ a simulation with a `cache_size` of 512 KiB deleted all objects, but left one se
 ## What failed
 
 - Moving a refused replica to another server left groups under-replicated in 2 of 20 simulated runs.
-- `quarantine_fills_metadata_disk` stays open. A salvage that excised each copied replica from the damaged database passed the scenario,
-  but **lost rows** in 5 of 20 simulated runs, and ran out of space in 3. The read-only salvage lost none in 40.
+- A salvage that excised each copied replica from the damaged database **lost rows** in 5 of 20 simulated runs, and ran out of space in 3.
+  The read-only salvage lost none in 40. `quarantine_fills_metadata_disk` has [another fix](bug-quarantine-fills-metadata-disk.md).

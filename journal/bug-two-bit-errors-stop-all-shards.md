@@ -33,6 +33,8 @@ it fails to start until an operator frees some or empties it. One new message an
 revision, with one replica, and for damage to the log or the manifest, the whole store is still quarantined. The request that meets
 the error can still fail.
 
+The copy has since become [incremental](bug-quarantine-fills-metadata-disk.md), which replaces step 3 and the need for space.
+
 ## Tests
 
 `TestBitErrorsOnTwoServersCostNoStore`, and those in `multiraft/salvage_test.go`.
