@@ -9,12 +9,18 @@ On a loaded machine, 5 of 68 runs failed. In each, 13 to 34 puts to one shard en
 ## Cause
 
 A client repeats a try that has no answer, as after a change of leader. If the disks had filled in between, the space check refused the
-retry before the log. That says nothing about the first try, which may even be committed. What left the tries unanswered was not traced.
+retry before the log. That says nothing about the first try, which may even be committed.
+
+No failure is needed for such a retry. In 9 traced runs on a loaded machine, all 395 began while the first try was still open, in bursts of up to 40
+for one shard. A client sends them 50 ms after it learns of another leader, or when the server leaves a ping unanswered.
 
 ## Fix
 
 Such a retry has `follows_unanswered_try`, and a full shard lets the log decide it. A client that resolves the write instead would abort
 a write ID that its caller may repeat. The slack alone cannot bound these retries, since one larger memtable can use it up at once.
+
+The refusal of the first try can also arrive while the retry is open, as from a server that was stalled. The client now ignores that one refusal,
+since ending the call would cancel the retry without its answer.
 
 ## Safety and cost
 
@@ -23,4 +29,4 @@ full for 10 s and is low on slack still refuses them, as it does those of older 
 
 ## Tests
 
-`TestFullShardDecidesRetryOfUnansweredPut`. `TestMetadataDevicesFillUp` is unchanged.
+`TestFullShardDecidesRetryOfUnansweredPut` and `TestLateSpaceRefusalDoesNotCancelRetry`. `TestMetadataDevicesFillUp` is unchanged.

@@ -108,6 +108,9 @@ func (c *groupCall) run(ctx context.Context) error {
 	for {
 		ended := c.tries.takeEnded()
 		for index := range ended {
+			if c.isOutdatedSpaceRefusal(&ended[index]) {
+				continue
+			}
 			err := ended[index].getError()
 			if err == nil || c.recordFailure(ended[index].address, err) {
 				return c.finish(ended, err)
@@ -149,6 +152,14 @@ func (c *groupCall) markRepeatedProposal() {
 	if isProposal && (c.mayHaveTakenEffect || (len(c.tries.open) > 0)) {
 		proposal.FollowsUnansweredTry = true
 	}
+}
+
+// isOutdatedSpaceRefusal reports whether a full shard refused t, which lacks FollowsUnansweredTry, after a try with
+// that flag had started. Ending the call would leave the outcome of that try unknown.
+func (c *groupCall) isOutdatedSpaceRefusal(t *try) bool {
+	err := t.getError()
+	isRefused := (err != nil) && (protocol.GetCode(err) == protocol.Code_DISK_FULL)
+	return isRefused && !t.followsUnansweredTry && followsUnansweredTry(c.request)
 }
 
 // chooseAddress returns the server to try now, or else how long to wait, where 0 means until the next event.

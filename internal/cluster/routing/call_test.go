@@ -107,6 +107,23 @@ func TestRefusalAfterUnansweredTryIsUncertain(t *testing.T) {
 	})
 }
 
+func TestLateSpaceRefusalDoesNotCancelRetry(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
+		cluster.onPropose = func(ctx context.Context, nodeID protocol.NodeID) error {
+			if nodeID == 1 {
+				cluster.leaderID.Store(2)
+				return protocol.Errorf(protocol.Code_DISK_FULL, "full")
+			}
+			return async.Sleep(ctx, 5*time.Second)
+		}
+		router := cluster.newConnectedRouter()
+		cluster.network.SetDelay(getHostName(1), "client", 2*time.Second)
+		nodeID, err := propose(router, time.Minute)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, nodeID)
+	})
+}
+
 func TestOverloadBacksOff(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *fakeCluster) {
 		router := cluster.newConnectedRouter()

@@ -27,6 +27,13 @@ type try struct {
 	pending *rpc.Pending
 	// reply is nil if the pool decodes into the caller's Response.
 	reply *encodedMessage
+	// followsUnansweredTry is the value that this try transmitted.
+	followsUnansweredTry bool
+}
+
+func followsUnansweredTry(request rpc.Request) bool {
+	proposal, _ := request.Message.(*protocol.ProposeRequest)
+	return proposal.GetFollowsUnansweredTry()
 }
 
 // getError returns the error of an ended try.
@@ -65,6 +72,7 @@ func (s *trySet) start(address string, request rpc.Request) {
 	request.Response = reply
 	s.open = append(s.open, try{
 		address: address, pending: s.pool.StartWithEvents(address, request, s.events), reply: reply,
+		followsUnansweredTry: followsUnansweredTry(request),
 	})
 }
 
