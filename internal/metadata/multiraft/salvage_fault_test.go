@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	mathrand "math/rand/v2"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -89,8 +90,7 @@ func (f *salvageFixture) requireRows(memory *filesystem.Memory) {
 	defer func() { require.NoError(f.t, host.Close()) }()
 	for groupID := range protocol.GroupID(salvagedGroupCount) {
 		values := readHistory(f.t, host, groupID)
-		require.Equal(f.t, len(f.values[groupID]), len(values), "row count of group %d", groupID) //nolint:testifylint
-		require.Equal(f.t, f.values[groupID], values)
+		require.True(f.t, slices.Equal(f.values[groupID], values), "group %d has %d rows", groupID, len(values))
 		require.Equal(f.t, values == nil, host.getGroup(groupID).damage != nil)
 	}
 }
@@ -98,7 +98,11 @@ func (f *salvageFixture) requireRows(memory *filesystem.Memory) {
 // failEachOperation opens a clone of the store once for each file operation, which fails. The process then ends, with
 // or without a power loss, and the next start must find all rows.
 func (f *salvageFixture) failEachOperation() {
-	for failedIndex, hasFailed := int64(1), true; hasFailed; failedIndex++ {
+	stride := int64(1)
+	if testing.Short() {
+		stride = 11
+	}
+	for failedIndex, hasFailed := int64(1), true; hasFailed; failedIndex += stride {
 		memory := f.memory.Clone()
 		var operationCount, tableOperationCount atomic.Int64
 		host, err := openSalvageHost(errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
