@@ -67,7 +67,7 @@ func (s *Server) startLeaseRenewals(nodeID protocol.NodeID) {
 func (s *Server) renewLease(maxAge time.Duration, poll func() (hasQuorum bool)) {
 	for retryIndex := 0; s.ctx.Err() == nil; {
 		confirmedAt := s.generationLease.confirmedAt.Load()
-		if s.generationLease.isYoungerThan(maxAge) {
+		if (confirmedAt != nil) && (time.Since(*confirmedAt) < maxAge) {
 			retryIndex = 0
 			_ = async.Sleep(s.ctx, maxAge-time.Since(*confirmedAt))
 			continue
