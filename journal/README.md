@@ -363,3 +363,6 @@ Start with [the commit protocol](commit-protocol.md).
 - [watch --runs reported a run's own manifest.json](bug-watch-reports-nested-manifest.md)
 - [watch --runs reported an older manifest of a key after the newer one](bug-watch-reports-older-manifest-last.md)
 - [watch --runs reported a saved copy of another run's manifest](bug-watch-reports-saved-manifest.md)
+- [A damaged metadata server could not rebuild its store on a disk over half full](bug-quarantine-fills-metadata-disk.md)
+- [One failed stat at a start deleted the metadata database](bug-failed-stat-deletes-database.md)
+- [A starting metadata server could panic in its lease renewal](bug-lease-renewal-panics.md)
