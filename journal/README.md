@@ -366,3 +366,4 @@ Start with [the commit protocol](commit-protocol.md).
 - [A damaged metadata server could not rebuild its store on a disk over half full](bug-quarantine-fills-metadata-disk.md)
 - [One failed stat at a start deleted the metadata database](bug-failed-stat-deletes-database.md)
 - [A starting metadata server could panic in its lease renewal](bug-lease-renewal-panics.md)
+- [An upload that outlasted `write_id_retention` failed](bug-slow-upload-expires-id.md)
