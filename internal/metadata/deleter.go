@@ -168,6 +168,9 @@ func (s *Server) drainDeleteQueues(
 			fragmentIDs, sequence, err := machine.ReadDeleteQueue(
 				s.host.DB(), diskID, afterSequence, deleteBatchFragments,
 			)
+			if (err == nil) && (len(fragmentIDs) > 0) && s.hasUnsavedTermStarts(state.id) {
+				err = s.saveTermStarts(state.id)
+			}
 			if err != nil {
 				return err
 			}

@@ -147,6 +147,7 @@ func (s *Server) handleGetVerdicts(
 	if err != nil {
 		return nil, err
 	}
+	s.saveTermStartsOrHoldVerdicts(indexesByShard, response.Verdicts)
 	s.deletionGuard.holdUnconfirmedVerdicts(ctx, response)
 	return response, nil
 }

@@ -3,6 +3,7 @@ package metadata
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/singleflight"
@@ -12,9 +13,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// abortTerms keeps a recovery from committing a write that a leader has reported as not committed. The write may be in
-// the log of a replica that has missed that leader. So once in each term, before such a reply, the leader saves the
-// term starts of its log on the storage servers. See docs/recovery.md.
+// abortTerms keeps a recovery from committing a write that a leader has reported as not committed, or whose fragments
+// it has reclaimed. The write may be in the log of a replica that has missed that leader. So once in each term, before
+// such a reply, a DEAD verdict or a delete, the leader saves the term starts of its log on the storage servers.
+// See docs/recovery.md.
 type abortTerms struct {
 	// savedTerms maps a shard ID to the latest term that this server has saved.
 	savedTerms sync.Map
@@ -28,6 +30,11 @@ func (s *Server) needsTermStarts(shardID protocol.ShardID, outcome *protocol.Out
 		(kind != protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED) {
 		return false
 	}
+	return s.hasUnsavedTermStarts(shardID)
+}
+
+// hasUnsavedTermStarts reports whether a recovery could commit an entry that the shard's log has overwritten.
+func (s *Server) hasUnsavedTermStarts(shardID protocol.ShardID) bool {
 	status, _ := s.host.GetStatus(shardID)
 	// A healthy voter has an entry of the leader's term, and so none that the leader lacks.
 	if status.IsLeader && (len(status.HealthyVoterIDs) == len(status.ReplicaIDs)) {
@@ -35,6 +42,26 @@ func (s *Server) needsTermStarts(shardID protocol.ShardID, outcome *protocol.Out
 	}
 	savedTerm, _ := s.abortTerms.savedTerms.Load(shardID)
 	return savedTerm != status.Term
+}
+
+// saveTermStartsOrHoldVerdicts saves the term starts of each shard with a DEAD verdict, or else replaces those by HELD.
+func (s *Server) saveTermStartsOrHoldVerdicts(indexesByShard map[protocol.ShardID][]int, verdicts []byte) {
+	isDead := func(index int) bool { return verdicts[index] == byte(protocol.Verdict_VERDICT_DEAD) }
+	var saves sync.WaitGroup
+	for shardID, indexes := range indexesByShard {
+		if !slices.ContainsFunc(indexes, isDead) || !s.hasUnsavedTermStarts(shardID) {
+			continue
+		}
+		saves.Go(func() {
+			err := s.saveTermStarts(shardID)
+			for _, index := range indexes {
+				if (err != nil) && isDead(index) {
+					verdicts[index] = byte(protocol.Verdict_VERDICT_HELD)
+				}
+			}
+		})
+	}
+	saves.Wait()
 }
 
 // saveTermStarts saves the term starts of a shard that the server leads on half of the storage servers.

@@ -1,6 +1,8 @@
 package metadata_test
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 // Only the former leader has logged the put, and it alone survives.
@@ -65,6 +68,48 @@ func TestRecoveryCommitsNoWriteThatWasReportedAsNotCommitted(t *testing.T) {
 				require.NoError(t, f.recoverGroups(nil))
 				_, err := f.store.Stat(t.Context(), bucketName, key)
 				require.ErrorIs(t, err, client.ErrNotFound)
+				f.requireContents()
+			})
+		})
+	}
+}
+
+// A single stripe is reclaimed through verdicts, and those of an upload through the delete queues.
+func TestRecoveryCommitsNoWriteWhoseFragmentsWereReclaimed(t *testing.T) {
+	const key = "key"
+	for name, size := range map[string]int{"stripe": 200_000, "upload": 40 << 20} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+				time.Sleep(10 * time.Second)
+				f.putObject(key, 200_000)
+				time.Sleep(time.Second)
+				savedCount := f.countFragments()
+				leader := f.GetLeader(f.computeShardID(key))
+				others := f.listOtherMetadataNodes(leader)
+				options := client.PutOptions{BeforeCommit: func(*client.StagedObject) error {
+					// Meanwhile the storage servers confirm the attached stripes.
+					time.Sleep(6 * time.Second)
+					powerOffNodes(others)
+					return nil
+				}}
+				source := bytes.NewReader(testutil.GenerateBytes(size))
+				_, err := f.store.Put(f.newContext(12*time.Second), bucketName, key, source, options)
+				require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+				require.Greater(t, f.countFragments(), savedCount)
+				leader.PowerOff()
+				f.startNodes(others...)
+				f.WaitUntil(2*time.Minute, func() error {
+					count := f.countFragments()
+					if count != savedCount {
+						return fmt.Errorf("%d fragments are stored, expected %d", count, savedCount)
+					}
+					return nil
+				})
+
+				f.emptyNodes(others...)
+				f.startNodes(leader)
+				time.Sleep(5 * time.Second)
+				require.NoError(t, f.recoverGroups(nil))
 				f.requireContents()
 			})
 		})
