@@ -5,7 +5,7 @@ The tester of clocks and procedures, a model, let only a leader log a put. The o
 **Cause.** A survivor applies its whole log, since it cannot tell which entries the lost servers had committed.
 
 **Fix.** While a replica is not caught up, a leader saves the start of each term in its log on half of the storage servers before it first reports an abort or
-a failed condition. `recover` reads those from a quorum and puts them in the map. The fence skips the entries that they contradict.
+a failed condition, or [reclaims a fragment](bug-uncommitted-put-replaces-saved-version.md). `recover` reads those from a quorum and puts them in the map. The fence skips the entries that they contradict.
 
 **Safety argument.** An established leader's log is committed up to the first entry of its term, and terms never decrease along a log. So if (T, j) is committed, no entry of
 a term below T at an index from j on can be, nor any of a term between T and that of entry j - 1. Only those are skipped, so no acknowledged write is. The rule depends only on the map,

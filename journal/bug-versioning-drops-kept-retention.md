@@ -8,4 +8,5 @@
 - **Cost.** While a shard has a lost policy, disabling versioning has no effect there. Below revision 3, an extension of the retention still clears the mark.
 - **Test.** `TestVersioningKeepsRetentionThatTheMapHasLost`.
 - **The tester's scenario** needs a map that loses an acknowledged update, which [no longer happens](bug-revoked-key-and-rule-return.md) by a crash. A copy of it puts back
-  the storage servers' earlier map files instead. That copy fails on v0.3.0 and passes now.
+  the storage servers' earlier map files instead. That copy fails on v0.3.0 and passes now. The original can no longer complete its setup, and
+  shows nothing. The test above still covers the case: it restores an earlier copy of the control group, without any cached map.
