@@ -32,7 +32,8 @@ The quarantine:
    no other generation. Its map has the cluster's genesis.
 3. The directory and its record stay, so the server still forms no new cluster.
 
-This assumes what Raft does: that a majority has not been rolled back unnoticed.
+This assumes what Raft does: that no replica has been rolled back unnoticed. After such a rollback, the quarantined store may have commits
+that the leader lacks.
 
 ## What failed
 
