@@ -289,6 +289,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Lost metadata disks were quarantined when they returned](bug-returned-disks-quarantined.md)
 - [A revoked key and a removed rule returned after a restore](bug-revoked-key-and-rule-return.md)
 - [`key revoke` succeeded while nodes still accepted the key](bug-revoked-key-on-partitioned-gateway.md)
+- [A revoked key kept its S3 connections](bug-revoked-key-keeps-connections.md)
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)

@@ -133,10 +133,38 @@ func TestRevocationStopsTransfersInProgress(t *testing.T) {
 		require.Equal(f, strconv.Itoa(len(content)), response.Header.Get("Content-Length"))
 
 		user.revokeKey()
-		upload.sendBytes([]byte("cd")).receive().requireError(http.StatusForbidden, "InvalidAccessKeyId")
+		_, _ = upload.Write([]byte("cd"))              // The gateway has closed the connection, so this may fail.
+		_, err = http.ReadResponse(upload.reader, nil) //nolint:bodyclose // No response arrives.
+		require.Error(f, err)
 		f.requireAbsent("/runs/key")
 		_, err = io.Copy(io.Discard, response.Body)
 		require.Error(f, err)
+	})
+}
+
+func TestRevocationClosesIdleConnections(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		user := f.withGrants(readWriteGrant)
+		// A load balancer may send the requests of several keys over one connection.
+		dial := func(senders ...*fixture) *rawConnection {
+			connection := f.dial()
+			for _, sender := range senders {
+				connection.fixture = sender
+				connection.sendHeader("GET /runs").receive().requireOK()
+			}
+			return connection
+		}
+		closed := []*rawConnection{dial(user), dial(f, user)}
+		kept := []*rawConnection{dial(f), dial(user, f)}
+		user.revokeKey()
+		for _, connection := range closed {
+			require.NoError(f, connection.SetReadDeadline(time.Now().Add(time.Second)))
+			_, err := connection.reader.ReadByte()
+			require.ErrorIs(f, err, io.EOF)
+		}
+		for _, connection := range kept {
+			connection.sendHeader("GET /runs").receive().requireOK()
+		}
 	})
 }
 

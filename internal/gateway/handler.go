@@ -190,7 +190,8 @@ func (c *call) admitRequest() error {
 	if !connlimit.Authenticate(c.ctx, c.authorization.AccessKey) {
 		return apierror.SlowDown.Errorf("the gateway has reached its limit of authenticated connections")
 	}
-	return nil
+	// Server.CloseConnections may have run between the check of the key and its record in the connection.
+	return c.checkRevocation()
 }
 
 func countHeaderLines(header http.Header) (lineCount int) {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
 )
@@ -19,6 +20,8 @@ type Server struct {
 	tlsConfig *tls.Config
 	proxies   TrustedProxies
 	limits    connlimit.Limits
+	// listener is nil until Serve.
+	listener atomic.Pointer[connlimit.Listener]
 
 	// mutex orders each addition to handlers before the wait in Close.
 	mutex    sync.Mutex
@@ -98,9 +101,18 @@ func (s *Server) Close() error {
 	return err
 }
 
-// Serve accepts connections from a plain listener, and closes it. It returns nil after Shutdown or Close.
+// CloseConnections closes the connections of the access keys for which match is true.
+func (s *Server) CloseConnections(match func(keyID string) bool) {
+	listener := s.listener.Load()
+	if listener != nil {
+		listener.CloseConnections(match)
+	}
+}
+
+// Serve accepts connections from one plain listener, and closes it. It returns nil after Shutdown or Close.
 func (s *Server) Serve(listener net.Listener) error {
 	limited := connlimit.NewListener(listener, s.limits)
+	s.listener.Store(limited)
 	err := s.Server.Serve(framingListener{Listener: limited, tlsConfig: s.tlsConfig, proxies: s.proxies})
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

@@ -41,6 +41,7 @@ func (n *Node) startGateway() error {
 	shares := n.getDescriptorShares()
 	server.LimitConnections(shares.clientCount, shares.s3Count)
 	n.closers = append(n.closers, server.Close)
+	n.agent.SetS3Server(server)
 	n.agent.StartPeerClockPolling()
 	n.runInBackground(func() error {
 		// Signatures and write IDs depend on the clock.

@@ -8,8 +8,10 @@ package connlimit
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -44,8 +46,8 @@ type Listener struct {
 	mutex       sync.Mutex
 	anonymous   peerGroup
 	acceptCount int64
-	// authenticatedCount counts the open connections that are not in anonymous.
-	authenticatedCount int
+	// authenticatedConnections holds the open connections that are not in anonymous.
+	authenticatedConnections map[*connection]struct{}
 }
 
 type connection struct {
@@ -54,6 +56,8 @@ type connection struct {
 	ctx             context.Context
 	cancel          context.CancelFunc
 	isAuthenticated atomic.Bool
+	// keyID is the access key of the latest authenticated request. It is set if isAuthenticated is.
+	keyID atomic.Pointer[string]
 
 	// memberships is nil unless the connection is open and anonymous. It starts at the root.
 	memberships  []membership
@@ -68,7 +72,10 @@ type connection struct {
 func NewListener(listener net.Listener, limits Limits) *Listener {
 	limits.MaxOpenCount = cmp.Or(limits.MaxOpenCount, math.MaxInt)
 	authenticated := NewBudget[string](limits.MaxAuthenticatedCount)
-	return &Listener{Listener: listener, limits: limits, authenticated: authenticated}
+	return &Listener{
+		Listener: listener, limits: limits, authenticated: authenticated,
+		authenticatedConnections: map[*connection]struct{}{},
+	}
 }
 
 // Accept implements net.Listener.
@@ -119,6 +126,7 @@ func ConnContext(ctx context.Context, conn net.Conn) context.Context {
 // and leaves the connection anonymous, at MaxAuthenticatedCount or if the connection is closed.
 func Authenticate(ctx context.Context, keyID string) bool {
 	c := ctx.Value(contextKey{}).(*connection)
+	c.keyID.Store(&keyID)
 	if c.isAuthenticated.Load() {
 		return true
 	}
@@ -133,10 +141,22 @@ func Authenticate(ctx context.Context, keyID string) bool {
 		return false
 	}
 	c.leaveGroups()
-	l.authenticatedCount++
+	l.authenticatedConnections[c] = struct{}{}
 	c.reservation = acquired
 	c.isAuthenticated.Store(true)
 	return true
+}
+
+// CloseConnections closes each connection whose latest authenticated request had a key for which match is true.
+func (l *Listener) CloseConnections(match func(keyID string) bool) {
+	l.mutex.Lock()
+	connections := slices.Collect(maps.Keys(l.authenticatedConnections))
+	l.mutex.Unlock()
+	for _, c := range connections {
+		if match(*c.keyID.Load()) {
+			_ = c.Close()
+		}
+	}
 }
 
 func (c *connection) Read(data []byte) (int, error) {
@@ -162,7 +182,7 @@ func (c *connection) Close() error {
 	c.leaveGroups()
 	if c.isAuthenticated.Load() && !c.isClosed {
 		c.reservation.Release()
-		l.authenticatedCount--
+		delete(l.authenticatedConnections, c)
 	}
 	c.isClosed = true
 	l.mutex.Unlock()
@@ -192,7 +212,7 @@ func (c *connection) chargeBytes(byteCount int) {
 }
 
 func (l *Listener) mustDisplaceLocked() bool {
-	maxAnonymousCount := max(l.limits.MaxOpenCount-l.authenticatedCount, 0)
+	maxAnonymousCount := max(l.limits.MaxOpenCount-len(l.authenticatedConnections), 0)
 	return (l.anonymous.chargedBytes > l.limits.MaxAnonymousBytes) ||
 		(l.anonymous.connections.Len() > maxAnonymousCount)
 }

@@ -63,6 +63,8 @@ type Agent struct {
 	workers   sync.WaitGroup
 	witness   witness
 	heartbeat atomic.Pointer[heartbeatSource]
+	// s3Server is nil except in a gateway.
+	s3Server atomic.Pointer[ConnectionCloser]
 	// clockPolls holds the poll of the peers' clocks that is in progress.
 	clockPolls singleflight.Group
 	// loggedSysctls is the set of recommendations that have been logged.

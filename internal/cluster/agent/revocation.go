@@ -8,9 +8,23 @@ import (
 // getEnforcedEpoch returns HeartbeatRequest.enforced_epoch.
 func (a *Agent) getEnforcedEpoch() uint64 { return min(a.checkedEpoch.Load(), a.durableEpoch.Load()) }
 
+// ConnectionCloser is a server whose connections belong to access keys.
+type ConnectionCloser interface {
+	CloseConnections(match func(keyID string) bool)
+}
+
+// SetS3Server makes each revocation close the key's connections to server. It must precede the first connection.
+func (a *Agent) SetS3Server(server ConnectionCloser) { a.s3Server.Store(&server) }
+
 func (a *Agent) closeRevokedConnections(view *clustermap.View) {
-	if (a.options.Server != nil) && view.MayHaveRevocationAfter(a.checkedEpoch.Load()) {
-		a.options.Server.CloseConnections(a.isKeyRevoked)
+	if view.MayHaveRevocationAfter(a.checkedEpoch.Load()) {
+		if a.options.Server != nil {
+			a.options.Server.CloseConnections(a.isKeyRevoked)
+		}
+		s3Server := a.s3Server.Load()
+		if s3Server != nil {
+			(*s3Server).CloseConnections(a.isKeyRevoked)
+		}
 	}
 	a.checkedEpoch.Store(view.Epoch())
 }
