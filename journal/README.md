@@ -188,6 +188,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A put that got 503 replaced a later acknowledged put](bug-failed-put-replaces-later-put.md)
 - [A failed `recover` with a fast clock destroyed the recovered cluster](bug-failed-recover-with-fast-clock.md)
 - [A start on the wrong machine destroyed a healthy metadata store](bug-failed-start-takes-over-name.md)
+- [One failed `stat` at a start deleted the metadata database](bug-failed-stat-deletes-database.md)
 - [With --follow-links, a run lacked a file whose target was inaccessible](bug-follow-links-omits-inaccessible-target.md)
 - [A form's field forged the audited address](bug-form-field-forges-audit-address.md)
 - [A frozen disk stopped serving reads at the first uncached segment](bug-frozen-disk-cold-segment.md)
@@ -224,6 +225,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [Late deletes of a removal damaged a later run](bug-late-deletes-damage-republished-run.md)
 - [A delayed manifest followed the delete that `publish` had advised](bug-late-manifest-follows-advised-delete.md)
 - [A leader's crash let downloads mix versions](bug-leader-crash-mixes-ranges.md)
+- [The generation lease refuses reads within the boundary of P1 (open)](bug-lease-refuses-reads.md)
+- [A starting metadata server could panic in its lease renewal](bug-lease-renewal-panics.md)
 - [A server that missed `recover` answered "bucket not found"](bug-leftover-server-serves-empty-map.md)
 - [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
 - [A checksum type in lower case was refused](bug-lowercase-checksum-type-refused.md)
@@ -268,9 +271,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [PutCommand did not end with its context](bug-put-command-outlives-context.md)
 - [put --exec left its command running after the put had failed](bug-put-exec-keeps-command-after-failure.md)
 - [A pyarrow dataset truncated a small file](bug-pyarrow-small-file-truncated.md)
+- [A damaged metadata server could not rebuild its store on a disk over half full](bug-quarantine-fills-metadata-disk.md)
 - [Two racing publishers left a write-once prefix unusable](bug-racing-publishers-block-prefix.md)
 - [The range guard forgot readers](bug-range-guard-lost-pairs.md)
-- [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
@@ -279,6 +282,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A repeated `publish` succeeded without a manifest](bug-repeated-publish-succeeds-without-manifest.md)
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
 - [The spelling of a rack or machine cannot be corrected](bug-respelled-rack-is-refused.md)
+- [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
 - [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)
@@ -311,6 +315,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Slow commits nearly stopped shard time](bug-slow-commits-stop-shard-time.md)
 - [On a slow link, a put that got 503 still replaced a later put](bug-slow-link-put-replaces-later-put.md)
 - [With slow syncs, leaders handed over and no election completed](bug-slow-syncs-leave-no-leader.md)
+- [An upload that outlasted `write_id_retention` failed](bug-slow-upload-expires-id.md)
 - [If-Modified-Since got 304 for changed content](bug-stale-not-modified.md)
 - [SIGHUP to `cpstore start` killed every node of the machine](bug-start-sighup.md)
 - [A status page whose URL had a fragment never reloaded](bug-status-page-never-reloads.md)
@@ -320,6 +325,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
 - [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
 - [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
+- [An uncommitted put replaced a saved version](bug-uncommitted-put-replaces-saved-version.md)
 - [`undelete --recursive` restored no run if one manifest expired meanwhile](bug-undelete-aborts-on-expired-manifest.md)
 - [`undelete --recursive` destroyed the null version that it should restore](bug-undelete-destroys-null-version.md)
 - [`undelete --recursive` ignored the run above its prefix](bug-undelete-ignores-enclosing-manifest.md)
@@ -364,7 +370,3 @@ Start with [the commit protocol](commit-protocol.md).
 - [watch --runs reported a run's own manifest.json](bug-watch-reports-nested-manifest.md)
 - [watch --runs reported an older manifest of a key after the newer one](bug-watch-reports-older-manifest-last.md)
 - [watch --runs reported a saved copy of another run's manifest](bug-watch-reports-saved-manifest.md)
-- [A damaged metadata server could not rebuild its store on a disk over half full](bug-quarantine-fills-metadata-disk.md)
-- [One failed stat at a start deleted the metadata database](bug-failed-stat-deletes-database.md)
-- [A starting metadata server could panic in its lease renewal](bug-lease-renewal-panics.md)
-- [An upload that outlasted `write_id_retention` failed](bug-slow-upload-expires-id.md)

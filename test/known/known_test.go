@@ -21,8 +21,8 @@ import (
 
 const (
 	repositoryDirectory = "../.."
-	// previousReleaseCommit is v0.2.0.
-	previousReleaseCommit = "684a4a2dcfa2e79c9ac347dbc42a25b4c4e6f251"
+	// previousReleaseCommit is v0.3.0.
+	previousReleaseCommit = "c4ae0f4b86cb677764d7e66c504acd216e4ddbd4"
 	// maxAttemptCount bounds the runs of a scenario that breaks, or that does not show a bug without a race.
 	maxAttemptCount = 3
 	scenarioTimeout = "10m"
