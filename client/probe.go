@@ -65,7 +65,8 @@ func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err erro
 	return err
 }
 
-// probeCondition returns ErrPreconditionFailed if it has recorded that outcome for the write, and otherwise nil.
+// probeCondition returns ErrPreconditionFailed if it has recorded that outcome for the write,
+// ErrOutcomeUnknown if it may have, and otherwise nil.
 //
 // The lookup is only a hint. The rejection is a commit without content, so it is final, and a
 // write ID that has already committed keeps its outcome. That commit needs the size and the checksum,
@@ -83,7 +84,7 @@ func (s *StagedObject) probeCondition(ctx context.Context) error {
 	s.write = s.client.newWrite(s.options.Identity)
 	commit := &protocol.Commit{Write: s.write, Condition: condition, Object: object}
 	_, err = s.client.commitObject(ctx, "put", s.target, commit)
-	if errors.Is(err, ErrPreconditionFailed) {
+	if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrOutcomeUnknown) {
 		return err
 	}
 	return nil

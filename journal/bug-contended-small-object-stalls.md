@@ -16,4 +16,7 @@ A put waits for at most three others, and for none after one that failed. The pr
 Three runs on a loaded machine made 611, 620 and 350 swaps, and one caller 663, 956 and 664. An uncontended put pays one map entry. Objects of several stripes,
 and writers in different clients, still stage what they lose.
 
+The fault harness then showed an older bug of the probe, which it had rarely reached: an unanswered probe was ignored, so the put could end as refused although its write ID had an outcome.
+It now ends with `ErrOutcomeUnknown`. `TestSimulatedCluster` failed on all three seeds without that.
+
 **Tests.** `TestConditionalWritersOfOneClientTakeTurns`: 6 swaps without the fix, where it requires 438; and 7 of 291 for objects of 200 kB.
