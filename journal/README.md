@@ -194,6 +194,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A frozen disk stopped serving reads at the first uncached segment](bug-frozen-disk-cold-segment.md)
 - [Disks whose writes hung counted as unreadable](bug-frozen-disks-fsck.md)
 - [A backup's own leftover files kept it from resuming](bug-full-disk-blocks-resumption.md)
+- [A test of full metadata disks raced with a compaction](bug-full-disk-test-races-compaction.md)
 - [One full rack refused every put and stopped all repair](bug-full-rack.md)
 - [A shard that had just become full left puts with an unknown outcome](bug-full-shard-refuses-retry.md)
 - [A gateway read from and wrote to an empty cluster](bug-gateway-uses-empty-cluster.md)
@@ -292,8 +293,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [Replaced disks that returned together hid acknowledged puts](bug-returned-disks-hide-puts.md)
 - [Lost metadata disks were quarantined when they returned](bug-returned-disks-quarantined.md)
 - [A revoked key and a removed rule returned after a restore](bug-revoked-key-and-rule-return.md)
-- [`key revoke` succeeded while nodes still accepted the key](bug-revoked-key-on-partitioned-gateway.md)
 - [A revoked key kept its S3 connections](bug-revoked-key-keeps-connections.md)
+- [`key revoke` succeeded while nodes still accepted the key](bug-revoked-key-on-partitioned-gateway.md)
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)

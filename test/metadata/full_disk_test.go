@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,9 @@ func (f *fixture) putUntilError() (err error) {
 func (f *fixture) fillMetadataDisks() {
 	f.setFreeBytes(12<<20, f.listMetadataNodes()...)
 	f.putUntilFull()
+	// A compaction may have started at this instant. If the caller shrank the disk meanwhile, its output would take
+	// the space that the caller means to leave.
+	synctest.Wait()
 }
 
 func (f *fixture) putUntilFull() {
