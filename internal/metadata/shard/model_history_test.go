@@ -216,7 +216,7 @@ func (m *model) expireHistories() {
 	}
 	for key, history := range m.histories {
 		m.histories[key] = slices.DeleteFunc(history, func(entry modelRetained) bool {
-			return m.nowUnixMs-entry.retiredUnixMs > int64(m.getRetentionMs())+MaxTickElapsedMs
+			return m.nowUnixMs-entry.retiredUnixMs > int64(m.getRetentionMs()+m.commitMarginMs)+MaxTickElapsedMs
 		})
 	}
 }

@@ -65,6 +65,8 @@ type model struct {
 	verdicts map[fragmentCopy]protocol.Verdict
 	// undeleted holds the copies that storage servers keep until they receive a delete.
 	undeleted map[fragmentCopy]bool
+	// commitMarginMs is the largest commit latency, by which expiries are delayed.
+	commitMarginMs uint64
 }
 
 func drawElement[Element any](m *model, label string, elements []Element) Element {
@@ -297,7 +299,7 @@ func (m *model) advanceBucketLifecycle() {
 func (m *model) deleteAllKeys() {
 	if m.bucket.GetRetentionPolicy() != nil {
 		m.setPolicy(versioningDisabled, 0)
-		m.advanceTime(2 * MaxTickElapsedMs)
+		m.advanceTime(2*MaxTickElapsedMs + m.commitMarginMs)
 		m.expireHistories()
 	}
 	for _, key := range modelKeys {
@@ -412,6 +414,22 @@ func (m *model) sendIndexCommand() {
 	}
 }
 
+// sendSlowTick sends a tick that adds only a commit latency to shard time, and then one that adds nothing.
+func (m *model) sendSlowTick() {
+	if m.revision < protocol.Revision3 {
+		m.rapidT.Skip("commit_ms needs Revision3")
+	}
+	commitMs := drawElement(m, "commitMs", []uint64{3000, 1000, 50})
+	tick := m.newTick(0)
+	tick.GetTick().CommitMs = commitMs
+	m.nowUnixMs += int64(commitMs)
+	m.commitMarginMs = max(m.commitMarginMs, commitMs)
+	m.requireSuccess(tick)
+	m.applyTick(0)
+	m.advanceTime(0)
+	m.expireHistories()
+}
+
 func (m *model) listActions() map[string]func() {
 	return map[string]func(){
 		"":              m.checkInvariants,
@@ -434,6 +452,7 @@ func (m *model) listActions() map[string]func() {
 			m.advanceTime(drawElement(m, "duration", []uint64{testRetentionMs, testLeaseMs, 3000, 1000, 10}))
 			m.expireHistories()
 		},
+		"slowCommit": m.sendSlowTick,
 		"abortAttempt": func() {
 			attemptID := drawElement(m, "copy", m.staged).fragmentID.AttemptID()
 			abort := newAbortAttempt(attemptID[:])
