@@ -2,8 +2,10 @@ package filesystem
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"unsafe"
 
@@ -21,6 +23,25 @@ const writebackBytes = 5 << 20
 func NewOS() FS { return osFS{vfs.Default} }
 
 type osFS struct{ vfs.FS }
+
+// RemoveAll resolves name once. os.RemoveAll resolves it again after its first call, which a hung disk may
+// block until another one is mounted at its path.
+func (osFS) RemoveAll(name string) error {
+	name = filepath.Clean(name)
+	parent, err := os.OpenRoot(filepath.Dir(name))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer parent.Close()
+	err = parent.RemoveAll(filepath.Base(name))
+	if err != nil {
+		return fmt.Errorf("directory %s: %w", parent.Name(), err)
+	}
+	return nil
+}
 
 func (osFS) CreateDataFile(name string) (DataFile, error) {
 	return openOSFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL)

@@ -65,7 +65,13 @@ func formatIndexName(storeID uint64) string { return fmt.Sprintf("%016x", storeI
 
 // RemoveAbandonedIndexes removes the indexes in parent that no store has locked, and whose store ID matches.
 func RemoveAbandonedIndexes(parent IndexParent, isAbandoned func(storeID uint64) bool) error {
-	names, err := parent.FS.List(parent.Directory)
+	// A call can hang until another disk is mounted at the path. The lock would then be that of the old disk.
+	pinned, err := filesystem.PinDirectory(parent.FS, parent.Directory)
+	if err != nil {
+		return ignoreNotExist(err)
+	}
+	defer pinned.Close()
+	names, err := pinned.List(parent.Directory)
 	err = ignoreNotExist(err)
 	for _, name := range names {
 		storeID, parseErr := strconv.ParseUint(name, 16, 64)
@@ -75,7 +81,7 @@ func RemoveAbandonedIndexes(parent IndexParent, isAbandoned func(storeID uint64)
 		directory := parent.FS.PathJoin(parent.Directory, name)
 		lock, lockErr := parent.FS.Lock(parent.FS.PathJoin(directory, lockName))
 		if lockErr == nil {
-			err = errors.Join(err, parent.FS.RemoveAll(directory), lock.Close())
+			err = errors.Join(err, pinned.RemoveAll(directory), lock.Close())
 		}
 	}
 	return err

@@ -258,3 +258,17 @@ func TestIndexMovesUnderLoad(t *testing.T) {
 	defer recovered.Close()
 	requireExactly(t, recovered, live...)
 }
+
+func TestIndexCleanupSparesDiskThatReplacesItsOwn(t *testing.T) {
+	memory := filesystem.NewMemory()
+	indexPath := memory.PathJoin(flashDirectory, formatIndexName(1))
+	require.NoError(t, filesystem.CreateDirectory(memory, indexPath))
+	err := RemoveAbandonedIndexes(IndexParent{FS: memory, Directory: flashDirectory}, func(uint64) bool {
+		require.NoError(t, memory.Rename(flashDirectory, otherFlashDirectory))
+		require.NoError(t, filesystem.CreateDirectory(memory, indexPath))
+		return true
+	})
+	require.ErrorIs(t, err, filesystem.ErrReplaced)
+	_, err = memory.Stat(indexPath)
+	require.NoError(t, err)
+}
