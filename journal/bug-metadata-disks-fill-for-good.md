@@ -12,7 +12,8 @@ log a delete nor remove a replica.
 ## Safety
 
 A dropped append and a refused snapshot are lost messages to Raft: neither is acknowledged. A replica pauses only if live voters with
-a strictly lower space level form a quorum, so a quorum always logs. A delayed delete is refused before the log.
+a strictly lower space level form a quorum, and [the leader finds them healthy](bug-full-replica-blocks-rebuild.md), so a quorum always logs.
+A delayed delete is refused before the log.
 
 ## Cost
 

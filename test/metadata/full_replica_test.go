@@ -99,3 +99,29 @@ func TestFullShardDecidesRetryOfUnansweredPut(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+func TestFullReplicaLogsWhileItsPeersCannotCommit(t *testing.T) {
+	for name, causeFault := range map[string]func(f *fixture, nodes []*simcluster.Node){
+		"emptied server": func(f *fixture, nodes []*simcluster.Node) {
+			nodes[1].PowerOff()
+			nodes[1].ReplaceDisk(filesystem.NewMemory())
+			f.startNodes(nodes[1])
+		},
+		"partition": func(f *fixture, nodes []*simcluster.Node) {
+			f.Network.Block(nodes[1].Config.Name, nodes[2].Config.Name)
+			f.Network.Block(nodes[2].Config.Name, nodes[1].Config.Name)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+				f.putInlineObjects(100)
+				nodes := f.listMetadataNodes()
+				f.setFreeBytes(2<<20, nodes[0])
+				time.Sleep(5 * time.Second)
+				causeFault(f, nodes)
+				time.Sleep(30 * time.Second)
+				f.deleteContents()
+			})
+		})
+	}
+}

@@ -4,7 +4,14 @@ package multiraft
 // no free byte, since such a host could no longer compact, install a snapshot or remove a replica.
 // See docs/formats/raft.md#full-disks.
 
-import "github.com/curlew-genomics/cpstore/internal/protocol"
+import (
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// healthGraceTicks is how long a new leader waits for its followers' responses before it needs a full replica.
+const healthGraceTicks = 2 * ticksPerRaftTick
 
 // spaceLevel orders hosts by their lack of space.
 type spaceLevel int
@@ -54,10 +61,37 @@ func (l *eventLoop) isBelowSpaceLevel(replicaID uint64, level spaceLevel) bool {
 
 // hasQuorumBelow reports whether other replicas with a lower level can commit without g.
 // The control group is small, and the remedies for a full disk need it, so it always follows.
+// So does any group below Revision3, whose leader may not report that it needs g.
 func (l *eventLoop) hasQuorumBelow(g *group, level spaceLevel) bool {
-	return (g.GroupID != protocol.ControlGroupID) && g.configuration.hasQuorum(func(replicaID uint64) bool {
+	isNeeded := g.isNeededByLeader && (g.leadership == nil)
+	if isNeeded || (g.GroupID == protocol.ControlGroupID) || (l.host.options.GetRevision() < protocol.Revision3) {
+		return false
+	}
+	return g.configuration.hasQuorum(func(replicaID uint64) bool {
 		return (replicaID != g.ReplicaID) && l.isBelowSpaceLevel(replicaID, level)
 	})
+}
+
+// needsFullReplica reports whether g leads, followerID is on a full host, and the healthy voters with a lower level
+// are no quorum. The follower cannot tell: a live host may have lost its replica, or be cut off from the leader.
+func (l *eventLoop) needsFullReplica(g *group, followerID uint64) bool {
+	level := computeSpaceLevel(l.getPeer(getNodeID(followerID)).contact.spaceFlags)
+	if (level == spaceLevelFree) || (g.leadership == nil) || (l.tickCount-g.leadership.startTick < healthGraceTicks) {
+		return false
+	}
+	return !g.configuration.hasQuorum(func(replicaID uint64) bool {
+		if replicaID == g.ReplicaID {
+			return (l.getOwnSpaceLevel() < level) && !l.isLogHung()
+		}
+		return slices.Contains(g.leadership.healthyVoterIDs, replicaID) && l.isBelowSpaceLevel(replicaID, level)
+	})
+}
+
+// noteHeartbeat records the leader's needsFullReplica, which a heartbeat carries in its otherwise unused Reject field.
+func (g *group) noteHeartbeat(m *incomingMessage) {
+	if m.term >= g.log.HardState().Term {
+		g.isNeededByLeader = m.isRejection
+	}
 }
 
 // isPausedForSpace reports whether g should neither lead nor log new entries. The levels are strictly ordered, so

@@ -76,6 +76,8 @@ type group struct {
 	isSendingRequestedSnapshot bool
 	// suspensionEndTick is set while another replica reports lost commits.
 	suspensionEndTick int64
+	// isNeededByLeader is set while the leader cannot commit without this replica, whose host is full.
+	isNeededByLeader bool
 }
 
 // groupView is an immutable copy of what other goroutines need from the event loop.

@@ -25,7 +25,8 @@ const (
 
 // leadership is the event loop's state of one term as leader.
 type leadership struct {
-	term uint64
+	term      uint64
+	startTick int64
 	// firstIndex is the term's empty entry; isEstablished is set once it is applied.
 	firstIndex    uint64
 	isEstablished bool
@@ -64,6 +65,7 @@ func (l *eventLoop) startLeadership(g *group, term uint64) {
 	g.leadership = &leadership{
 		term: term, firstIndex: firstIndex, caughtUpIndex: firstIndex, nextCaughtUpIndex: firstIndex,
 		responseTicks: map[uint64]int64{}, snapshotBytes: map[uint64]*atomic.Int64{}, transferTick: neverTick,
+		startTick: l.tickCount,
 	}
 	g.readIndex.Store(firstIndex)
 	l.host.metrics.elections.Inc()

@@ -153,6 +153,7 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 	switch m.messageType {
 	case raftpb.MsgHeartbeat:
 		g.noteLeaderIncarnation(m)
+		g.noteHeartbeat(m)
 	case raftpb.MsgApp:
 		g.noteLeaderIncarnation(m)
 		if l.dropsAppend(g, m) {
@@ -277,6 +278,9 @@ func (l *eventLoop) routeMessage(g *group, message *raftpb.Message) {
 	case raftpb.MsgVote:
 		// A candidate that won before its term was durable could lead that term twice.
 		l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: []*raftpb.Message{message}})
+	case raftpb.MsgHeartbeat:
+		message.Reject = new(l.needsFullReplica(g, message.GetTo()))
+		l.sendMessage(g, message)
 	case raftpb.MsgSnap:
 		l.startSnapshot(g, message)
 	case raftpb.MsgApp:
