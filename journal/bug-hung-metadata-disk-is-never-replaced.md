@@ -12,6 +12,7 @@ Only missing heartbeats made a node lost, and heartbeats need no disk.
 The heartbeat reports for how long the log, the database or the event loop has been blocked. From 10 s on, the control leader treats
 that as silence: the server is down, gets no replica, and is lost after `repair_delay`. The server counts the time itself, so a control
 failover does not restart it. A disk whose space is exhausted counts as full, not as hung.
+Consecutive long calls [count as one hang](bug-stalling-disk-is-never-replaced.md).
 
 Withholding the heartbeats was rejected, since they also carry the clock and the reports of the groups that the server still leads.
 The replacement is an ordinary membership change, which is safe whatever the replaced server does.

@@ -12,6 +12,9 @@ import (
 // takes 2 s would appear healthy during the first diskTimeoutTicks of each.
 const stallRetentionTicks = 100
 
+// longStallTicks is the duration of a call from which requests time out: an entry waits for two log writes.
+const longStallTicks = requestTimeoutTicks / 2
+
 // diskStalls is the event loop's record of slow calls.
 type diskStalls struct {
 	// lastWriteTicks and previousWriteTicks are the durations of the last two log writes.
@@ -19,6 +22,9 @@ type diskStalls struct {
 	writeEndTick                       int64
 	// databaseStallEndTick ends isDatabaseStalled.
 	databaseStallEndTick int64
+	// longStallEndTick is stallRetentionTicks after the last database call that exceeded longStallTicks.
+	// A hang continues until then, so consecutive calls of that duration count as one.
+	longStallEndTick int64
 }
 
 func (l *eventLoop) recordWriteDuration() {
@@ -48,15 +54,25 @@ func (l *eventLoop) isDatabaseStalled() bool { return l.tickCount < l.stalls.dat
 // detectDiskStalls is called once per tick.
 func (l *eventLoop) detectDiskStalls() {
 	stalls := l.host.databaseMonitor.PollStalls()
-	isDatabaseHung := max(stalls.ReadPollCount, stalls.WritePollCount) > diskTimeoutTicks
+	databaseCallTicks := max(stalls.ReadPollCount, stalls.WritePollCount)
+	isDatabaseHung := databaseCallTicks > diskTimeoutTicks
 	if isDatabaseHung {
 		l.stalls.databaseStallEndTick = l.tickCount + stallRetentionTicks
 	}
 	if l.isDatabaseStalled() {
 		l.host.catchUpEndTick.Store(l.tickCount + catchUpRetentionTicks)
 	}
+	if databaseCallTicks > longStallTicks {
+		l.stalls.longStallEndTick = l.tickCount + stallRetentionTicks
+	}
+	// Only a faster write ends a long stall of the log. A host that has lost its replicas would make none.
+	isLogStalling := l.stalls.lastWriteTicks > longStallTicks
+	if isLogStalling && !l.isWriting {
+		l.log.RequestFrame()
+	}
+	isHung := isDatabaseHung || l.isLogHung() || isLogStalling || (l.tickCount < l.stalls.longStallEndTick)
 	// A write that waits for free space is reported as a full disk.
-	if (!isDatabaseHung && !l.isLogHung()) || l.host.GetSpace().isExhausted {
+	if !isHung || l.host.GetSpace().isExhausted {
 		l.host.hangTickCount.Store(0)
 	}
 }
