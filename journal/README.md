@@ -179,6 +179,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A download failed while its run was undeleted](bug-download-fails-during-undelete.md)
 - [A download failed under a umask that removes a permission of the owner](bug-download-fails-with-restrictive-umask.md)
 - [A publisher could make world-writable files on the downloading machine](bug-download-trusts-links-and-modes.md)
+- [Draining a sole metadata server with a bad sector deleted the shard's only copy](bug-drain-discards-sole-replica.md)
 - [A drain finished before a recovery was confirmed](bug-drain-finishes-before-confirmation.md)
 - [A server of an empty cluster voted in the original groups](bug-empty-cluster-server-votes.md)
 - [Versions outlived the acknowledged end of a retention](bug-ended-retention-keeps-versions.md)
@@ -196,6 +197,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A backup's own leftover files kept it from resuming](bug-full-disk-blocks-resumption.md)
 - [A test of full metadata disks raced with a compaction](bug-full-disk-test-races-compaction.md)
 - [One full rack refused every put and stopped all repair](bug-full-rack.md)
+- [Beside a full metadata server, an emptied one stopped all writes](bug-full-replica-blocks-rebuild.md)
 - [A shard that had just become full left puts with an unknown outcome](bug-full-shard-refuses-retry.md)
 - [A gateway read from and wrote to an empty cluster](bug-gateway-uses-empty-cluster.md)
 - [A get dropped the user attributes of a read-only file with an ACL](bug-get-drops-user-attributes.md)
@@ -252,6 +254,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A server-side move committed a truncated copy](bug-multipart-copy-truncated.md)
 - [A self-copy in parts restored old content](bug-multipart-self-copy-lost-write.md)
 - [A self-copy of the null version lost a concurrent put](bug-null-version-self-copy-lost-write.md)
+- [A replaced flash disk deleted the live index on its replacement](bug-old-flash-deletes-new-index.md)
 - [A gateway of v0.2.0 read and deleted the wrong version](bug-old-gateway-ignores-version-id.md)
 - [The `recover` of v0.3.0 fenced groups of upgraded servers, and then failed](bug-old-recover-fences-groups.md)
 - [Older clients could not put after disk replacements](bug-old-writers-fail-after-replacements.md)
@@ -318,6 +321,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [With slow syncs, leaders handed over and no election completed](bug-slow-syncs-leave-no-leader.md)
 - [An upload that outlasted `write_id_retention` failed](bug-slow-upload-expires-id.md)
 - [If-Modified-Since got 304 for changed content](bug-stale-not-modified.md)
+- [A metadata disk on which each sync took 15 s was never replaced](bug-stalling-disk-is-never-replaced.md)
 - [SIGHUP to `cpstore start` killed every node of the machine](bug-start-sighup.md)
 - [A status page whose URL had a fragment never reloaded](bug-status-page-never-reloads.md)
 - [The status page showed wrong figures and conditions](bug-status-page-wrong-figures.md)

@@ -18,10 +18,11 @@ Marking every EIO as corruption was rejected: an outage of a shared device would
 
 The salvage is unchanged, apart from this second reason to omit a replica. An EIO never quarantines a store, and omits a replica only
 if it repeats during the salvage while the device accepts writes. Only queries get the new code, and they have no effect.
+The argument assumed that every peer has the rows, which [a learner does not](bug-drain-discards-sole-replica.md).
 
 ## Cost
 
-That of a salvage. Below revision 3 the server stops at each read of the sector, without a salvage. A sole replica keeps running, and
+That of a salvage. Below revision 3 the server stops at each read of the sector, without a salvage. A sole voter keeps running, and
 fails the reads of that block. A bad sector in the log or the manifest is not handled.
 
 ## Tests

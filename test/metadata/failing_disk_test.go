@@ -10,7 +10,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -31,12 +34,17 @@ func damageTableSectors(t *testing.T, node *simcluster.Node, content []byte) {
 	}
 }
 
+// putDistinctInlineObjects fills several table blocks, each with other contents.
+func (f *fixture) putDistinctInlineObjects() {
+	for index := range 100 {
+		f.putObject(fmt.Sprint("inline-", index), 1000+index)
+	}
+}
+
 func TestUnreadableSectorFailsNoGetAndIsSalvaged(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		const key = "inline-50"
-		for index := range 100 {
-			f.putObject(fmt.Sprint("inline-", index), 1000+index)
-		}
+		f.putDistinctInlineObjects()
 		f.waitForPreferredLeaders()
 		node := f.GetLeader(f.computeShardID(key))
 		require.NoError(t, node.Shutdown())
@@ -102,5 +110,86 @@ func TestSlowCommitsNeitherShortenNorStopReadLease(t *testing.T) {
 		require.Zero(t, f.sumMetric(deletedMetric)+f.sumMetric(queuedMetric), "the read lease has not passed")
 		time.Sleep(time.Minute)
 		require.Positive(t, f.sumMetric(deletedMetric))
+	})
+}
+
+func configureSoleReplica(options *simcluster.Options) {
+	options.MetadataCount = 1
+	options.Settings.ReplicaCount = 1
+}
+
+func (f *fixture) drainToNewServer(node *simcluster.Node) {
+	f.t.Helper()
+	f.AddNode(config.RoleMetadata)
+	target := admin.DrainTarget{NodeName: node.Config.Name}
+	f.WaitUntil(time.Minute, func() error { return admin.StartDrain(f.t.Context(), f.router, target, false) })
+}
+
+func TestDrainKeepsSoleReplicaWithUnreadableSector(t *testing.T) {
+	runSimulation(t, configureSoleReplica, func(t *testing.T, f *fixture) {
+		f.putDistinctInlineObjects()
+		node := f.listMetadataNodes()[0]
+		require.NoError(t, node.Shutdown())
+		damageTableSectors(t, node, f.contents["inline-50"])
+		f.startNodes(node)
+		for key := range f.contents {
+			_, err := f.readObject(f.newContext(5*time.Second), key)
+			if err != nil {
+				delete(f.contents, key)
+			}
+		}
+		require.NotContains(t, f.contents, "inline-50")
+		require.Greater(t, len(f.contents), 80)
+
+		f.drainToNewServer(node)
+		for range 30 {
+			time.Sleep(2 * time.Second)
+			if node.GetRunning().Err() != nil {
+				node.Kill()
+				f.startNodes(node)
+			}
+		}
+		f.requireContents()
+	})
+}
+
+func TestSoleVoterWithBitErrorIsQuarantinedDuringDrain(t *testing.T) {
+	runSimulation(t, configureSoleReplica, func(t *testing.T, f *fixture) {
+		f.putDistinctInlineObjects()
+		node := f.listMetadataNodes()[0]
+		require.NoError(t, node.Shutdown())
+		flipBitInTables(t, node, f.contents["inline-50"])
+		f.startNodes(node)
+		f.drainToNewServer(node)
+		time.Sleep(10 * time.Second)
+		require.ErrorIs(t, node.GetRunning().Err(), multiraft.ErrDamagedTable)
+		require.True(t, hasQuarantine(node))
+	})
+}
+
+func TestServerWhoseSyncsEachStallIsReplaced(t *testing.T) {
+	runSimulation(t, func(options *simcluster.Options) { options.MetadataCount = 4 }, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		nodes := f.listMetadataNodes()
+		ctx, resume := context.WithCancel(t.Context())
+		defer resume()
+		nodes[0].GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if (operation == filesystem.OperationSync) && strings.Contains(path, "/raft/log/") {
+				_ = async.Sleep(ctx, 15*time.Second)
+			}
+			return nil
+		})
+		time.Sleep(f.refreshView().Settings().RepairDelay() + time.Minute)
+		// The server stays lost after it has removed its replicas, when it has nothing to write.
+		for range 60 {
+			require.Equal(t, protocol.State_STATE_LOST, f.refreshView().NodeByName(nodes[0].Config.Name).State)
+			time.Sleep(5 * time.Second)
+		}
+		nodes[1].PowerOff()
+		f.putObjects()
+
+		resume()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, protocol.State_STATE_ACTIVE, f.refreshView().NodeByName(nodes[0].Config.Name).State)
 	})
 }

@@ -16,9 +16,35 @@ func (m *Member) isSalvageable(cause error) bool {
 		return false
 	}
 	clusterMap := m.record.GetMap()
-	lacksPeers := func(group *protocol.Group) bool { return len(group.Replicas) < 2 }
 	return (clusterMap.GetSettings().GetRevision() >= protocol.Revision3) &&
-		!slices.ContainsFunc(clusterMap.Groups, lacksPeers)
+		!slices.ContainsFunc(clusterMap.Groups, m.mayHoldSoleCopy)
+}
+
+// mayHoldSoleCopy reports whether no other store is known to have the rows of group. The map also lists replicas
+// that await their first snapshot, and those of stores that were emptied.
+func (m *Member) mayHoldSoleCopy(group *protocol.Group) bool {
+	ownIndex := slices.IndexFunc(group.Replicas, func(replica *protocol.Replica) bool {
+		return replica.StoreId == m.record.StoreId
+	})
+	if ownIndex < 0 {
+		return len(group.Replicas) < 2
+	}
+	ownID := group.Replicas[ownIndex].Id
+	return !slices.ContainsFunc(group.Replicas, func(peer *protocol.Replica) bool {
+		hasStore := func(node *protocol.Node) bool { return node.StoreId == peer.StoreId }
+		return (peer.Id != ownID) && slices.ContainsFunc(m.record.Map.Nodes, hasStore) &&
+			m.canPeerRestore(group.Id, ownID, peer.Id)
+	})
+}
+
+// canPeerRestore reports whether peerID is a voter, which a replica becomes only after its first snapshot.
+// Without a local configuration, it reports whether peerID was added no later than ownID.
+func (m *Member) canPeerRestore(groupID protocol.GroupID, ownID, peerID uint64) bool {
+	if m.host == nil {
+		return uint32(peerID) <= uint32(ownID)
+	}
+	status, _ := m.host.GetStatus(groupID)
+	return !status.IsInitialized || slices.Contains(status.VoterIDs, peerID)
 }
 
 // scheduleSalvage closes the host. The next start keeps its log, and all replicas whose rows are readable.

@@ -168,7 +168,9 @@ func (g *group) getDivergence(members *configuration) Divergence {
 // proposeComparison appends a comparison entry to a led group if one is due. The groups take turns.
 func (l *eventLoop) proposeComparison(g *group) {
 	isDue := (l.tickCount+int64(g.GroupID))%comparisonIntervalTicks == 0
-	if !isDue || len(g.configuration.replicaIDs) == 1 {
+	// A scan that meets a bad sector stops the host, which no peer of a sole voter could replace.
+	hasSoleVoter := len(g.configuration.replicaIDs)-len(g.configuration.learners) == 1
+	if !isDue || hasSoleVoter {
 		return
 	}
 	result := g.comparison.result.Load()

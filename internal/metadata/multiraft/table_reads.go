@@ -79,11 +79,12 @@ func (h *Host) writeProbeFile() error {
 	return errors.Join(err, h.options.FS.RemoveAll(path))
 }
 
-// reportBadSector stops the host if it runs replicas that peers can replace. A sole replica serves its other rows.
+// reportBadSector stops the host if peers can restore all of its replicas. A sole voter serves its other rows.
 func (h *Host) reportBadSector(cause error) error {
 	err := fmt.Errorf("%w: %w", ErrUnreadableTable, cause)
-	hasPeers := func(status GroupStatus) bool { return len(status.ReplicaIDs) > 1 }
-	if slices.ContainsFunc(h.ListGroups(), hasPeers) {
+	isSoleVoter := func(status GroupStatus) bool { return slices.Equal(status.VoterIDs, []uint64{status.ReplicaID}) }
+	statuses := h.ListGroups()
+	if (len(statuses) > 0) && !slices.ContainsFunc(statuses, isSoleVoter) {
 		h.fail(err)
 	}
 	return err
