@@ -45,7 +45,7 @@ type prefixDeletion struct {
 
 	mutex    sync.Mutex
 	progress Progress
-	// keptCount counts the objects that a concurrent committer has kept. keptKey is one of them.
+	// keptCount counts the objects that a concurrent committer or a recovery has kept. keptKey is one of them.
 	keptCount int
 	keptKey   string
 }
@@ -72,6 +72,7 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	if d.prefix == "" {
 		return fmt.Errorf("%w: the prefix is empty, which would select the whole bucket", ErrInvalidArgument)
 	}
+	d.client.refreshFenceEpoch(ctx)
 	err := d.client.checkRunFenceSupport(ctx)
 	if err == nil {
 		d.incarnation, err = d.client.resolveBucket(ctx, d.bucket, incarnation{})
@@ -81,7 +82,8 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	}
 	deleter := &runfence.Deleter{
 		Concurrency: deleteConcurrency, Fence: d.fenceManifest, SelectAction: d.selectAction, Delete: d.deleteObject,
-		OnKept: func(object runfence.Object, _ string) { d.recordKept(object.Key) },
+		GetMapEpoch: d.client.getMapEpoch,
+		OnKept:      func(object runfence.Object, _ string) { d.recordKept(object.Key) },
 	}
 	manifests, err := d.listManifests(ctx)
 	if err == nil {
@@ -94,8 +96,9 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	d.keptCount = 0
 	err = d.deletePages(ctx, deleter)
 	if (err == nil) && (d.keptCount > 0) {
-		return fmt.Errorf("%w: %d objects, such as %q, were kept for a run that was being published or restored; "+
-			"repeat the removal to delete them too", ErrPreconditionFailed, d.keptCount, d.keptKey)
+		return fmt.Errorf("%w: %d objects, such as %q, were kept for a run that was being published or restored, "+
+			"or because of a recovery; repeat the removal to delete them too",
+			ErrPreconditionFailed, d.keptCount, d.keptKey)
 	}
 	return err
 }

@@ -19,8 +19,8 @@ type Condition struct {
 	IfNotETag string
 
 	// These are the conditions of package runfence. renewalIndex applies only with checksRenewal.
-	intentIndex, intentMapEpoch, renewalIndex uint64
-	checksRenewal                             bool
+	intentIndex, intentMapEpoch, renewalIndex, fenceMapEpoch uint64
+	checksRenewal                                            bool
 	// keepsHistory fails a Delete or an Undelete that would destroy a version.
 	keepsHistory bool
 }
@@ -35,6 +35,7 @@ func (c Condition) encode() *protocol.Condition {
 	}
 	if c.checksRenewal {
 		condition.IfRenewalIndex = new(c.renewalIndex)
+		condition.FenceMapEpoch = c.fenceMapEpoch
 	}
 	return condition
 }

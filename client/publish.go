@@ -115,6 +115,9 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 		return RunInfo{}, err
 	}
 	err = p.checkNoRemovedRun(ctx)
+	if errors.Is(err, errRunWasRemoved) {
+		return p.commitRenamedRun(ctx)
+	}
 	if err != nil {
 		return RunInfo{}, err
 	}

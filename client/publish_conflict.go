@@ -17,7 +17,8 @@ const (
 	openIntentAdvice = "it may belong to the unfinished run of %q, so use a new prefix"
 )
 
-// errRunWasRemoved is final, because a second manifest would list other versions than the deleted one.
+// errRunWasRemoved is final unless a recovery has kept a copy of the manifest,
+// because a second manifest would list other versions than the deleted one.
 var errRunWasRemoved = fmt.Errorf("%w: the bucket is write-once, and the run of this prefix was removed; "+
 	"publish under a new prefix or, if the bucket retains versions, undelete the run", ErrPreconditionFailed)
 

@@ -85,3 +85,29 @@ func (c *Client) checkRetainedVersion(ctx context.Context, t target, versionID V
 	}
 	return nil
 }
+
+// commitRenamedRun is commitRun for a write-once key, which accepts only the bytes of its deleted manifest.
+// It fails with errRunWasRemoved unless CheckRecoveredRuns has kept a copy of those.
+func (p *publication) commitRenamedRun(ctx context.Context) (RunInfo, error) {
+	key := joinKey(p.prefix, ManifestName)
+	run, err := p.client.findRenamedRun(ctx, p.bucket, key)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPermissionDenied) {
+		return RunInfo{}, errRunWasRemoved
+	}
+	if err != nil {
+		return RunInfo{}, err
+	}
+	err = p.client.runWithIntent(ctx, p.bucket, key, run.Manifest.Files, func(condition Condition) error {
+		err := p.restoreRun(ctx, run.Manifest)
+		if err != nil {
+			return err
+		}
+		condition.IfAbsent = true
+		run.ManifestInfo, err = p.client.copyManifest(ctx, run.ManifestInfo, key, condition)
+		if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrNotFound) {
+			return errCommitInterrupted
+		}
+		return err
+	})
+	return run, err
+}

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,22 +15,36 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// maxConcurrentRunChecks bounds the manifests in memory.
-const maxConcurrentRunChecks = 4
+const (
+	// maxConcurrentRunChecks bounds the manifests in memory.
+	maxConcurrentRunChecks = 4
+	renamedManifestInfix   = ".incomplete-"
+	maxVersionDigitCount   = len("18446744073709551615")
+)
 
 // RecoveredRun is for cpstore's own commands, and not part of the supported API. It describes a manifest that
-// CheckRecoveredRuns has renamed or could not check.
+// CheckRecoveredRuns has renamed, could not check, or has kept without its files.
 type RecoveredRun struct {
 	Bucket      string `json:"bucket"`
 	ManifestKey string `json:"manifest_key"`
 	Problem     string `json:"problem"`
-	// NewKey is empty if the manifest is unreadable, and so remains at ManifestKey.
+	// NewKey is empty if the manifest remains at ManifestKey.
 	NewKey string `json:"new_key,omitempty"`
+	// IsUnreadable means that the check has failed for this manifest.
+	IsUnreadable bool `json:"is_unreadable,omitempty"`
 }
 
 // CheckRecoveredRuns is for cpstore's own commands, and not part of the supported API. It renames each current
 // manifest that lacks a file, and needs the node credential. It may call report concurrently.
+// If a manifest is unreadable, it checks the others and then fails with ErrUnreadable.
 func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRun)) error {
+	var unreadableCount atomic.Int64
+	countAndReport := func(run RecoveredRun) {
+		if run.IsUnreadable {
+			unreadableCount.Add(1)
+		}
+		report(run)
+	}
 	ctx = protocol.WithRunCheck(ctx)
 	view, err := c.refreshView(ctx)
 	if err != nil {
@@ -38,10 +54,15 @@ func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRu
 		if bucket.IsDeleted {
 			continue
 		}
-		err := c.checkBucketRuns(ctx, bucket.Name, report)
+		err := c.checkBucketRuns(ctx, bucket.Name, countAndReport)
 		if (err != nil) && !errors.Is(err, ErrBucketNotFound) {
 			return err
 		}
+	}
+	if unreadableCount.Load() > 0 {
+		return fmt.Errorf("%w: %d manifests cannot be read, and all others are checked; start every storage server, "+
+			"wait until 'cpstore status' shows that no shard is searching, and remove those that stay unreadable",
+			ErrUnreadable, unreadableCount.Load())
 	}
 	return nil
 }
@@ -79,22 +100,35 @@ func (c *Client) checkRecoveredRun(
 ) error {
 	for manifest.Version != 0 {
 		run, err := c.readCurrentRun(ctx, bucket, manifest.Key)
-		if errors.Is(err, ErrUnreadable) || errors.Is(err, ErrChecksumMismatch) || errors.Is(err, errLaterFormat) {
-			report(RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, Problem: err.Error()})
+		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key}
+		result.IsUnreadable = errors.Is(err, ErrUnreadable) || errors.Is(err, ErrChecksumMismatch)
+		if result.IsUnreadable || errors.Is(err, errLaterFormat) {
+			result.Problem = err.Error()
+			report(result)
 			return nil
 		}
 		if (err != nil) || !hasManifestContentType(run.ManifestInfo) {
 			return err
 		}
-		missingPaths, err := c.listMissingFiles(ctx, run)
-		if (err != nil) || (len(missingPaths) == 0) {
+		missingFiles, err := c.listMissingFiles(ctx, run)
+		if err != nil {
 			return err
 		}
-		newKey, err := c.renameManifest(ctx, bucket, manifest)
+		lostIndex, err := c.findLostFile(ctx, run, missingFiles)
+		if (err != nil) || (lostIndex < 0) {
+			return err
+		}
+		// Publish makes its manifests immutable.
+		if !run.ManifestInfo.IsImmutable && (len(missingFiles) == len(run.Manifest.Files)) {
+			result.Problem = "it is a copy, and none of its files is present"
+			report(result)
+			return nil
+		}
+		result.Problem = fmt.Sprintf("%d of %d files are absent or have other content, such as %q",
+			len(missingFiles), len(run.Manifest.Files), missingFiles[lostIndex].Path)
+		result.NewKey, err = c.renameManifest(ctx, bucket, manifest)
 		if err == nil {
-			problem := fmt.Sprintf("%d of %d files are absent or have other content, such as %q",
-				len(missingPaths), len(run.Manifest.Files), missingPaths[0])
-			report(RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, Problem: problem, NewKey: newKey})
+			report(result)
 		}
 		if !errors.Is(err, ErrPreconditionFailed) && !errors.Is(err, ErrNotFound) {
 			return err
@@ -106,15 +140,15 @@ func (c *Client) checkRecoveredRun(
 		observed := newObservedObject(page.Entries[0])
 		if observed == manifest {
 			return fmt.Errorf("%w: cannot rename %q to %q in bucket %q",
-				ErrPreconditionFailed, manifest.Key, newKey, bucket)
+				ErrPreconditionFailed, manifest.Key, result.NewKey, bucket)
 		}
 		manifest = observed
 	}
 	return nil
 }
 
-// listMissingFiles returns the paths of the run whose keys are absent or contradict the manifest.
-func (c *Client) listMissingFiles(ctx context.Context, run RunInfo) (paths []string, _ error) {
+// listMissingFiles returns the files of the run whose keys are absent or contradict the manifest.
+func (c *Client) listMissingFiles(ctx context.Context, run RunInfo) (missingFiles []ManifestFile, _ error) {
 	prefix := getManifestDirectory(run.ManifestInfo.Key)
 	files := run.Manifest.Files
 	isPresent := make([]bool, len(files))
@@ -129,33 +163,90 @@ func (c *Client) listMissingFiles(ctx context.Context, run RunInfo) (paths []str
 	}
 	for index, file := range files {
 		if !isPresent[index] {
-			paths = append(paths, file.Path)
+			missingFiles = append(missingFiles, file)
 		}
 	}
-	return paths, nil
+	return missingFiles, nil
+}
+
+// findLostFile returns the index of the first of missingFiles that a recovery may have separated from run, or -1.
+func (c *Client) findLostFile(ctx context.Context, run RunInfo, missingFiles []ManifestFile) (int, error) {
+	for index, file := range missingFiles {
+		isRetained, err := c.isRetainedForRun(ctx, run.ManifestInfo, file)
+		if (err != nil) || !isRetained {
+			return index, err
+		}
+	}
+	return -1, nil
+}
+
+// isRetainedForRun reports whether the published version of file is retained, and was removed by a write of that key
+// alone while manifest was current. Then neither its put nor a delete of manifest is lost, and the run still downloads.
+func (c *Client) isRetainedForRun(ctx context.Context, manifest ObjectInfo, file ManifestFile) (bool, error) {
+	key := getManifestDirectory(manifest.Key) + file.Path
+	var successor VersionEntry
+	for entry, err := range c.ListKeyVersions(ctx, manifest.Bucket, key, MaxPageSize) {
+		if err != nil {
+			return false, err
+		}
+		isPublished := (entry.Version == file.Version) || (uint64(entry.VersionID) == file.Version)
+		if isPublished && entry.mayHoldFile(file) {
+			// One that was retired before the manifest was undeleted lacks its own undelete.
+			return !successor.isRunRemoval && (entry.IsLatest || !entry.RetiredAt.Before(manifest.ModifiedAt)), nil
+		}
+		successor = entry
+	}
+	return false, nil
+}
+
+// getRenamedKeyFormat returns the prefix of the new keys of a manifest, and the base of the version that follows it.
+// The short form is no longer than manifestKey, since 12 digits of base 36 hold every version below 2^62.
+func getRenamedKeyFormat(manifestKey string) (prefix string, base int) {
+	if len(manifestKey)+len(renamedManifestInfix)+maxVersionDigitCount > protocol.MaxKeyBytes {
+		return getManifestDirectory(manifestKey) + "~", 36
+	}
+	return manifestKey + renamedManifestInfix, 10
+}
+
+// findRenamedRun returns the run of a copy that renameManifest has made of manifestKey, or ErrNotFound.
+func (c *Client) findRenamedRun(ctx context.Context, bucket, manifestKey string) (RunInfo, error) {
+	prefix, _ := getRenamedKeyFormat(manifestKey)
+	for entry, err := range c.List(ctx, bucket, ListOptions{Prefix: prefix}) {
+		if err != nil {
+			return RunInfo{}, err
+		}
+		run, err := c.readCurrentRun(ctx, bucket, entry.Key)
+		if (err != nil) || hasManifestContentType(run.ManifestInfo) {
+			return run, err
+		}
+	}
+	return RunInfo{}, ErrNotFound
 }
 
 // renameManifest copies a manifest to newKey, and then deletes it unless it has changed since it was observed.
-// It leaves no tombstone in a write-once bucket, so the run can be published again.
 func (c *Client) renameManifest(ctx context.Context, bucket string, manifest runfence.Object) (newKey string, _ error) {
-	newKey = fmt.Sprint(manifest.Key, ".incomplete-", manifest.Version)
-	reader, err := c.Get(ctx, bucket, manifest.Key, GetOptions{IfVersion: manifest.Version})
+	prefix, base := getRenamedKeyFormat(manifest.Key)
+	newKey = prefix + strconv.FormatUint(manifest.Version, base)
+	source := ObjectInfo{Bucket: bucket, Key: manifest.Key, Version: manifest.Version}
+	_, err := c.copyManifest(ctx, source, newKey, Condition{})
+	if err == nil {
+		_, err = c.Delete(ctx, bucket, manifest.Key, DeleteOptions{Condition: newUnchangedCondition(manifest)})
+	}
+	return newKey, err
+}
+
+// copyManifest puts the bytes and attributes of a current version at newKey.
+func (c *Client) copyManifest(
+	ctx context.Context, source ObjectInfo, newKey string, condition Condition,
+) (ObjectInfo, error) {
+	reader, err := c.Get(ctx, source.Bucket, source.Key, GetOptions{IfVersion: source.Version})
 	if err != nil {
-		return newKey, err
+		return ObjectInfo{}, err
 	}
 	defer reader.Close()
 	attributes := reader.Info()
-	_, err = c.Put(ctx, bucket, newKey, reader, PutOptions{
-		Size: attributes.Size, IsImmutable: true,
+	return c.Put(ctx, source.Bucket, newKey, reader, PutOptions{
+		Condition: condition, Size: attributes.Size, IsImmutable: true,
 		SystemMetadata: attributes.SystemMetadata, UserMetadata: attributes.UserMetadata, Tags: attributes.Tags,
 	})
-	if err != nil {
-		return newKey, err
-	}
-	_, err = c.runWrite(ctx, "delete", bucket, manifest.Key, Identity{}, func(write *protocol.Write) *protocol.Command {
-		condition := newUnchangedCondition(manifest).encode()
-		request := &protocol.Delete{Write: write, Condition: condition, SkipsTombstone: true}
-		return &protocol.Command{Operation: &protocol.Command_Delete{Delete: request}}
-	})
-	return newKey, err
 }

@@ -37,6 +37,17 @@ var errRunUnknown = errors.New("the access key cannot check whether that manifes
 // supportsRunFence requires that a bucket has been resolved.
 func (c *Client) supportsRunFence() bool { return c.getSettings().Revision >= protocol.Revision3 }
 
+// getMapEpoch requires that a bucket has been resolved.
+func (c *Client) getMapEpoch() uint64 { return c.router.View().Epoch() }
+
+// refreshFenceEpoch precedes a removal, whose deletes would all fail with a map from before a recovery.
+// The requests that follow report an unavailable cluster.
+func (c *Client) refreshFenceEpoch(ctx context.Context) {
+	if c.router.View() != nil {
+		_, _, _ = c.getRecentView(ctx)
+	}
+}
+
 // checkRunFenceSupport fails if a committer could miss a fence.
 func (c *Client) checkRunFenceSupport(ctx context.Context) error {
 	view, err := c.waitForView(ctx)
@@ -111,7 +122,7 @@ func (c *Client) runWithClaimedIntent(
 			_, _ = c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
 		}
 	})
-	return use(Condition{intentIndex: result.IntentIndex, intentMapEpoch: c.router.View().Epoch()})
+	return use(Condition{intentIndex: result.IntentIndex, intentMapEpoch: c.getMapEpoch()})
 }
 
 // renewVersion makes the deletes fail whose senders have observed a current version before the call.
@@ -157,7 +168,10 @@ func newObservedObject(entry ListEntry) runfence.Object {
 
 // newUnchangedCondition is runfence.Object.NewCondition.
 func newUnchangedCondition(object runfence.Object) Condition {
-	return Condition{IfVersion: object.Version, renewalIndex: object.RenewalIndex, checksRenewal: true}
+	return Condition{
+		IfVersion: object.Version, renewalIndex: object.RenewalIndex, fenceMapEpoch: object.FenceMapEpoch,
+		checksRenewal: true,
+	}
 }
 
 // readListedFiles returns the files of the manifest at key, sorted by path.

@@ -160,7 +160,7 @@ func (r *prefixRestoration) fenceReplacement(
 	}
 	var keptErr error
 	deleter := runfence.Deleter{
-		Concurrency: 1,
+		Concurrency: 1, GetMapEpoch: r.client.getMapEpoch,
 		Fence: func(ctx context.Context, key string) (*protocol.FenceResult, error) {
 			return r.fenceManifest(ctx, key, current.Key[:strings.LastIndexByte(current.Key, '/')+1])
 		},
@@ -180,11 +180,13 @@ func (r *prefixRestoration) fenceReplacement(
 				ErrPreconditionFailed, current.Key, manifestKey)
 		},
 	}
-	object := newObservedObject(current)
-	_, err = deleter.FenceObjects(ctx, []runfence.Object{object})
-	condition := newUnchangedCondition(object)
+	released, err := deleter.FenceObjects(ctx, []runfence.Object{newObservedObject(current)})
+	if len(released) == 0 {
+		return Condition{}, errors.Join(err, keptErr)
+	}
+	condition := newUnchangedCondition(released[0])
 	condition.keepsHistory = true
-	return condition, errors.Join(err, keptErr)
+	return condition, nil
 }
 
 // fenceManifest only looks the key up in a dry run, and takes the manifest for absent that deleteOtherManifest deletes.

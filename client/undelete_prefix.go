@@ -74,6 +74,9 @@ func (c *Client) UndeletePrefix(
 ) (RestoredObjects, error) {
 	r := c.newPrefixRestoration(bucket, prefix, options)
 	ctx = admission.WithoutQueueBound(ctx)
+	if !options.IsDryRun {
+		c.refreshFenceEpoch(ctx)
+	}
 	deletedID, err := r.deleteOtherManifest(ctx)
 	if err == nil {
 		err = r.restoreAll(ctx)

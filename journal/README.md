@@ -298,9 +298,11 @@ Start with [the commit protocol](commit-protocol.md).
 - [A revoked key and a removed rule returned after a restore](bug-revoked-key-and-rule-return.md)
 - [A revoked key kept its S3 connections](bug-revoked-key-keeps-connections.md)
 - [`key revoke` succeeded while nodes still accepted the key](bug-revoked-key-on-partitioned-gateway.md)
+- [A removal that spanned a recovery left a manifest without its files](bug-rm-continues-after-recovery.md)
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
+- [The check of the runs renamed manifests that had lost nothing](bug-run-check-renames-intact-run.md)
 - [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
 - [s3cmd could not copy in parts](bug-s3cmd-multipart-copy-refused.md)
 - [s3fs-fuse read a truncated new version](bug-s3fs-fuse-truncated-read.md)
@@ -348,6 +350,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A server that only sent heartbeats counted as up](bug-unreachable-server-counts-as-up.md)
 - [Unread downloads made a gateway hold twice its transfer budget](bug-unread-downloads-fill-gateway.md)
 - [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
+- [`recover` ended its check of the runs without the unreadable manifests](bug-unreadable-manifest-skips-run-check.md)
 - [One unreadable sector failed gets, and stopped its server after every start](bug-unreadable-metadata-sector.md)
 - [An unrelated `manifest.json` stopped expiry for good](bug-unrelated-manifest-stops-expiry.md)
 - [Removals of other directories made `publish` fail](bug-unrelated-rm-fails-publish.md)

@@ -11,15 +11,16 @@
 | Drop the recent manifests with missing files before a shard is activated | The most promising. It needs lookups in passive replicas, and all shards imported before the first serves. It misses a run whose removal was copied in part. |
 
 **Fix.** The map that recovers a shard sets `has_unchecked_runs`, under which no lookup, listing or watch reveals a manifest. `recover` then renames each
-current manifest that lacks a file, without a tombstone, and clears the flag. A manifest's commit fails if its intent predates the recovery.
+current manifest that lacks a file, with [exceptions](bug-run-check-renames-intact-run.md), and clears the flag. A manifest's commit fails if its intent
+predates the recovery, and [so does a delete](bug-rm-continues-after-recovery.md) whose fence does.
 `undelete` reads a version that predates a recovery before it restores it.
 
-**Safety argument.** The flag is in the map that a server needs to activate a recovered shard, and stays until a run has checked every bucket, so an
+**Safety argument.** The flag is in the map that a server needs to activate a recovered shard, and stays until a run has [read every manifest](bug-unreadable-manifest-skips-run-check.md), so an
 interruption reveals nothing. A run clears it only for the recoveries up to its own map. The rename copies first, and deletes only the version that it
 observed, so it loses no content and removes no manifest that was published again.
 
 **Cost.** `recover` lists every bucket and reads every manifest, and manifests are unavailable meanwhile. That was not measured on a large cluster.
-It also renames the manifest of a run from which a user had deleted a file.
+It also renames the manifest of a run from which a user had deleted a file that is not retained.
 
 **Tests.** `TestRecoveryServesNoManifestWithoutItsFiles`, `TestRecoveryRevivesNoManifestOfRemovedRun`, `TestManifestCommitFailsIfItsFilesPredateRecovery`,
 `TestUndeleteRefusesVersionThatRecoveryLeftUnreadable` and `TestConcurrentAndInterruptedRecoveriesUnderLoad`.

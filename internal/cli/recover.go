@@ -182,8 +182,10 @@ func (a *application) checkRecoveredRuns(ctx context.Context, router *routing.Ro
 	var outputMutex sync.Mutex
 	var outputError error
 	err = store.CheckRecoveredRuns(ctx, func(run client.RecoveredRun) {
-		action := "not checked"
-		if run.NewKey != "" {
+		action := "kept"
+		if run.IsUnreadable {
+			action = "not checked"
+		} else if run.NewKey != "" {
 			action = "renamed to " + quoteText(run.NewKey)
 		}
 		outputMutex.Lock()

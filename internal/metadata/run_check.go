@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -30,14 +31,17 @@ func checkListedManifests[Entry interface{ GetKey() string }](view *clustermap.V
 	return nil
 }
 
-// voidOutdatedIntent makes a manifest's commit fail if a recovery may have lost one of its files. It is no refusal,
-// since a retry must reach its recorded outcome.
-func voidOutdatedIntent(view *clustermap.View, command *protocol.Command) {
-	for _, condition := range [...]*protocol.Condition{
-		command.GetCommit().GetCondition(), command.GetUndelete().GetCondition(),
-	} {
-		if (condition.GetIntentMapEpoch() != 0) && (condition.IntentMapEpoch < view.GetRecoveryEpoch()) {
-			condition.IfIntentIndex = math.MaxUint64
-		}
+// voidOutdatedConditions makes a manifest's commit fail if a recovery may have lost one of its files, and the removal
+// of a file if one may have restored its manifest. It is no refusal, since a retry must reach its recorded outcome.
+func voidOutdatedConditions(view *clustermap.View, command *protocol.Command) {
+	isOutdated := func(mapEpoch uint64) bool { return (mapEpoch != 0) && (mapEpoch < view.GetRecoveryEpoch()) }
+	condition := cmp.Or(
+		command.GetCommit().GetCondition(), command.GetUndelete().GetCondition(), command.GetDelete().GetCondition(),
+	)
+	if isOutdated(condition.GetIntentMapEpoch()) {
+		condition.IfIntentIndex = math.MaxUint64
+	}
+	if isOutdated(condition.GetFenceMapEpoch()) {
+		condition.IfRenewalIndex = new(uint64(math.MaxUint64))
 	}
 }

@@ -263,8 +263,10 @@ type Object struct {
 	ContentChangedUnixMs int64 `protobuf:"varint,212,opt,name=content_changed_unix_ms,json=contentChangedUnixMs,proto3" json:"content_changed_unix_ms,omitempty"`
 	// From Revision3, if the version has been undeleted: its modified_unix_ms before the first undelete.
 	CommittedUnixMs int64 `protobuf:"varint,270,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From Revision3, in a delete marker: its Delete had if_renewal_index, and so followed that of the key's manifests.
+	IsRunRemoval  bool `protobuf:"varint,280,opt,name=is_run_removal,json=isRunRemoval,proto3" json:"is_run_removal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -430,6 +432,13 @@ func (x *Object) GetCommittedUnixMs() int64 {
 	return 0
 }
 
+func (x *Object) GetIsRunRemoval() bool {
+	if x != nil {
+		return x.IsRunRemoval
+	}
+	return false
+}
+
 type Attributes struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	UserMetadata map[string]string      `protobuf:"bytes,1,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -544,8 +553,11 @@ type Condition struct {
 	// With if_intent_index: the epoch of the committer's map before it wrote or renewed a file. The leader voids
 	// if_intent_index if a shard has been recovered since.
 	IntentMapEpoch uint64 `protobuf:"varint,210,opt,name=intent_map_epoch,json=intentMapEpoch,proto3" json:"intent_map_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With if_renewal_index: the epoch of the deleter's map before its fences. The leader voids if_renewal_index if
+	// a shard has been recovered since.
+	FenceMapEpoch uint64 `protobuf:"varint,211,opt,name=fence_map_epoch,json=fenceMapEpoch,proto3" json:"fence_map_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
@@ -637,6 +649,13 @@ func (x *Condition) GetIfHistoryKept() bool {
 func (x *Condition) GetIntentMapEpoch() uint64 {
 	if x != nil {
 		return x.IntentMapEpoch
+	}
+	return 0
+}
+
+func (x *Condition) GetFenceMapEpoch() uint64 {
+	if x != nil {
+		return x.FenceMapEpoch
 	}
 	return 0
 }
@@ -1111,7 +1130,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x92\x05\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xb9\x05\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1137,7 +1156,8 @@ const file_object_proto_rawDesc = "" +
 	"\x15first_version_unix_ms\x18\xd2\x01 \x01(\x03R\x12firstVersionUnixMs\x122\n" +
 	"\x15other_content_unix_ms\x18\xd3\x01 \x01(\x03R\x12otherContentUnixMs\x126\n" +
 	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\x12+\n" +
-	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\"\xae\x02\n" +
+	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\x12%\n" +
+	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +
@@ -1152,7 +1172,7 @@ const file_object_proto_rawDesc = "" +
 	"\x04tags\x18\x01 \x03(\v2\x17.cpstore.Tags.TagsEntryR\x04tags\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xdf\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x03\n" +
 	"\tCondition\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12\x1d\n" +
 	"\n" +
@@ -1163,7 +1183,8 @@ const file_object_proto_rawDesc = "" +
 	"\x10if_renewal_index\x18\x96\x01 \x01(\x04H\x00R\x0eifRenewalIndex\x88\x01\x01\x12'\n" +
 	"\x0fif_intent_index\x18\x97\x01 \x01(\x04R\rifIntentIndex\x12'\n" +
 	"\x0fif_history_kept\x18\xaa\x01 \x01(\bR\rifHistoryKept\x12)\n" +
-	"\x10intent_map_epoch\x18\xd2\x01 \x01(\x04R\x0eintentMapEpochB\x13\n" +
+	"\x10intent_map_epoch\x18\xd2\x01 \x01(\x04R\x0eintentMapEpoch\x12'\n" +
+	"\x0ffence_map_epoch\x18\xd3\x01 \x01(\x04R\rfenceMapEpochB\x13\n" +
 	"\x11_if_renewal_index\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +

@@ -102,6 +102,7 @@ func (m *Object) CloneVT() *Object {
 	r.OtherContentUnixMs = m.OtherContentUnixMs
 	r.ContentChangedUnixMs = m.ContentChangedUnixMs
 	r.CommittedUnixMs = m.CommittedUnixMs
+	r.IsRunRemoval = m.IsRunRemoval
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -204,6 +205,7 @@ func (m *Condition) CloneVT() *Condition {
 	r.IfIntentIndex = m.IfIntentIndex
 	r.IfHistoryKept = m.IfHistoryKept
 	r.IntentMapEpoch = m.IntentMapEpoch
+	r.FenceMapEpoch = m.FenceMapEpoch
 	if rhs := m.IfRenewalIndex; rhs != nil {
 		tmpVal := *rhs
 		r.IfRenewalIndex = &tmpVal
@@ -520,6 +522,9 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.CommittedUnixMs != that.CommittedUnixMs {
 		return false
 	}
+	if this.IsRunRemoval != that.IsRunRemoval {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -629,6 +634,9 @@ func (this *Condition) EqualVT(that *Condition) bool {
 		return false
 	}
 	if this.IntentMapEpoch != that.IntentMapEpoch {
+		return false
+	}
+	if this.FenceMapEpoch != that.FenceMapEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -991,6 +999,18 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRunRemoval {
+		i--
+		if m.IsRunRemoval {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.CommittedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedUnixMs))
 		i--
@@ -1289,6 +1309,13 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FenceMapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceMapEpoch))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IntentMapEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentMapEpoch))
@@ -1881,6 +1908,9 @@ func (m *Object) SizeVT() (n int) {
 	if m.CommittedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedUnixMs))
 	}
+	if m.IsRunRemoval {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1963,6 +1993,9 @@ func (m *Condition) SizeVT() (n int) {
 	}
 	if m.IntentMapEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntentMapEpoch))
+	}
+	if m.FenceMapEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FenceMapEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3044,6 +3077,26 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 280:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRunRemoval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRunRemoval = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3775,6 +3828,25 @@ func (m *Condition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IntentMapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceMapEpoch", wireType)
+			}
+			m.FenceMapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceMapEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1382,13 +1382,11 @@ func (x *Comparison) GetIsEqual() bool {
 
 // Delete removes the current version. Without a condition, deleting an absent key commits.
 type Delete struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Write     *Write                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
-	Condition *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
-	// For nodes only: the leader clears Command.is_write_once, so the key can be written again.
-	SkipsTombstone bool `protobuf:"varint,210,opt,name=skips_tombstone,json=skipsTombstone,proto3" json:"skips_tombstone,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Write         *Write                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
+	Condition     *Condition             `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Delete) Reset() {
@@ -1433,13 +1431,6 @@ func (x *Delete) GetCondition() *Condition {
 		return x.Condition
 	}
 	return nil
-}
-
-func (x *Delete) GetSkipsTombstone() bool {
-	if x != nil {
-		return x.SkipsTombstone
-	}
-	return false
 }
 
 // ResolveWrite returns the recorded outcome, or records an abort.
@@ -3062,11 +3053,10 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"Comparison\x12+\n" +
 	"\x11required_checksum\x18\x01 \x01(\fR\x10requiredChecksum\x12\x19\n" +
-	"\bis_equal\x18\x02 \x01(\bR\aisEqual\"\x8a\x01\n" +
+	"\bis_equal\x18\x02 \x01(\bR\aisEqual\"`\n" +
 	"\x06Delete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
-	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12(\n" +
-	"\x0fskips_tombstone\x18\xd2\x01 \x01(\bR\x0eskipsTombstone\"N\n" +
+	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"N\n" +
 	"\fResolveWrite\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x12\x18\n" +
 	"\areceipt\x18d \x01(\fR\areceipt\"7\n" +

@@ -504,7 +504,6 @@ func (m *Delete) CloneVT() *Delete {
 	r := new(Delete)
 	r.Write = m.Write.CloneVT()
 	r.Condition = m.Condition.CloneVT()
-	r.SkipsTombstone = m.SkipsTombstone
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2070,9 +2069,6 @@ func (this *Delete) EqualVT(that *Delete) bool {
 		return false
 	}
 	if !this.Condition.EqualVT(that.Condition) {
-		return false
-	}
-	if this.SkipsTombstone != that.SkipsTombstone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4107,18 +4103,6 @@ func (m *Delete) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SkipsTombstone {
-		i--
-		if m.SkipsTombstone {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0x90
 	}
 	if m.Condition != nil {
 		size, err := m.Condition.MarshalToSizedBufferVT(dAtA[:i])
@@ -6211,9 +6195,6 @@ func (m *Delete) SizeVT() (n int) {
 	if m.Condition != nil {
 		l = m.Condition.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SkipsTombstone {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9737,26 +9718,6 @@ func (m *Delete) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 210:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SkipsTombstone", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.SkipsTombstone = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

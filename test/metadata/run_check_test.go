@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -18,9 +20,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -34,9 +38,11 @@ func (f *fixture) checkRecoveredRuns(ctx context.Context, router *routing.Router
 }
 
 // createRunDirectory returns a directory with enough files to cover every shard.
-func (f *fixture) createRunDirectory() string {
+func (f *fixture) createRunDirectory() string { return f.createDirectoryWithFiles(24) }
+
+func (f *fixture) createDirectoryWithFiles(fileCount int) string {
 	directory := f.t.TempDir()
-	for index := range 24 {
+	for index := range fileCount {
 		path := filepath.Join(directory, fmt.Sprint(index, ".bam"))
 		require.NoError(f.t, os.WriteFile(path, testutil.GenerateBytes(100), 0o600))
 	}
@@ -141,6 +147,9 @@ func TestRecoveryServesNoManifestWithoutItsFiles(t *testing.T) {
 		require.NoError(t, err)
 		_, err = admin.ConfirmRecovery(t.Context(), f.router, true)
 		require.ErrorContains(t, err, "check of the runs")
+		status, err := admin.WaitUntilHealthy(f.newContext(10*time.Second), f.router)
+		require.ErrorContains(t, err, "check of the runs")
+		require.Contains(t, strings.Join(status.Verdict.Outages, "\n"), "manifests fail")
 
 		require.NoError(t, f.recoverGroups(nil))
 		f.requireCompleteRun(bucket, "old")
@@ -154,23 +163,182 @@ func TestRecoveryServesNoManifestWithoutItsFiles(t *testing.T) {
 		require.NoError(t, errors.Join(err, reader.Close()))
 		require.Contains(t, string(content), "23.bam")
 
+		_, err = f.store.Put(t.Context(), bucket, key, strings.NewReader("other"), client.PutOptions{})
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		_, err = f.store.Publish(t.Context(), f.createRunDirectory(), bucket, "new", client.PublishOptions{})
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 		f.requirePublish(directory, bucket, "new")
 		f.requireCompleteRun(bucket, "new")
 	})
 }
 
+func (f *fixture) requireNoManifest(prefix string) {
+	f.t.Helper()
+	_, err := f.store.Stat(f.t.Context(), bucketName, prefix+"/"+client.ManifestName)
+	require.ErrorIs(f.t, err, client.ErrNotFound)
+}
+
+// restoreSkewedRun restores the shard of the manifest of prefix from before change if isManifestEarlier is set,
+// and otherwise all other shards.
+func (f *fixture) restoreSkewedRun(prefix string, isManifestEarlier bool, change func()) {
+	manifestShardID := f.computeShardID(prefix + "/" + client.ManifestName)
+	f.restoreMetadata(f.copySkewedMetadata(change, func(shardID protocol.ShardID) bool {
+		return (shardID == manifestShardID) == isManifestEarlier
+	}))
+}
+
 func TestRecoveryRevivesNoManifestOfRemovedRun(t *testing.T) {
-	const key = "42/manifest.json"
+	for _, retention := range []time.Duration{0, time.Hour} {
+		t.Run(retention.String(), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.updateRetention(retention)
+				f.requirePublish(f.createRunDirectory(), bucketName, "42")
+				f.restoreSkewedRun("42", true, func() {
+					_, err := f.store.DeletePrefix(t.Context(), bucketName, "42/", client.DeletePrefixOptions{})
+					require.NoError(t, err)
+				})
+				f.requireNoManifest("42")
+			})
+		})
+	}
+}
+
+// The retained versions have the content of the files, but expire while the manifest stays.
+func TestRunCheckAcceptsNoVersionThatWasDeletedBeforeTheManifestsCommit(t *testing.T) {
+	for name, restoreRun := range map[string]func(f *fixture, directory string){
+		"publish": func(f *fixture, directory string) { f.requirePublish(directory, bucketName, "42") },
+		"undelete": func(f *fixture, _ string) {
+			_, err := f.store.UndeletePrefix(f.t.Context(), bucketName, "42", client.UndeletePrefixOptions{})
+			require.NoError(f.t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.updateRetention(time.Hour)
+				directory := f.createRunDirectory()
+				f.requirePublish(directory, bucketName, "42")
+				page, err := f.store.ListPage(t.Context(), bucketName, client.ListOptions{})
+				require.NoError(t, err)
+				for _, entry := range page.Entries {
+					_, err := f.store.Delete(t.Context(), bucketName, entry.Key, client.DeleteOptions{})
+					require.NoError(t, err)
+				}
+				time.Sleep(time.Second)
+				f.restoreSkewedRun("42", false, func() { restoreRun(f, directory) })
+				f.requireNoManifest("42")
+			})
+		})
+	}
+}
+
+func TestRunCheckKeepsRunWhoseDeletedFileIsRetained(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.updateRetention(time.Hour)
+		f.requirePublish(f.createRunDirectory(), bucketName, "42")
+		_, err := f.store.Delete(t.Context(), bucketName, "42/0.bam", client.DeleteOptions{})
+		require.NoError(t, err)
+		f.restoreMetadata(f.copyMetadata())
+		_, err = f.store.Download(t.Context(), bucketName, "42", t.TempDir(), client.DownloadOptions{})
+		require.NoError(t, err)
+	})
+}
+
+func TestRunCheckKeepsManifestThatWasCopiedWithoutFiles(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.requirePublish(f.createRunDirectory(), bucketName, "42")
-		removeRun := func() {
-			_, err := f.store.DeletePrefix(t.Context(), bucketName, "42/", client.DeletePrefixOptions{})
+		for _, key := range []string{"latest/manifest.json", "partial/manifest.json", "partial/0.bam"} {
+			reader, err := f.store.Get(t.Context(), bucketName, "42/"+path.Base(key), client.GetOptions{})
 			require.NoError(t, err)
+			options := client.PutOptions{SystemMetadata: reader.Info().SystemMetadata}
+			_, err = f.store.Put(t.Context(), bucketName, key, reader, options)
+			require.NoError(t, errors.Join(err, reader.Close()))
 		}
-		isManifestShard := func(shardID protocol.ShardID) bool { return shardID == f.computeShardID(key) }
-		f.restoreMetadata(f.copySkewedMetadata(removeRun, isManifestShard))
-		_, err := f.store.Stat(t.Context(), bucketName, key)
-		require.ErrorIs(t, err, client.ErrNotFound)
+		f.restoreMetadata(f.copyMetadata())
+		_, err := f.store.Stat(t.Context(), bucketName, "latest/manifest.json")
+		require.NoError(t, err)
+		f.requireNoManifest("partial")
+	})
+}
+
+func TestRunCheckRenamesManifestWithTheLongestKey(t *testing.T) {
+	const bucket = "once"
+	prefix := strings.Repeat("a", protocol.MaxKeyBytes-len("/"+client.ManifestName))
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(t.Context(), bucket, client.BucketOptions{IsWriteOnce: true}))
+		directory := f.createRunDirectory()
+		// The second manifest has a version of a recovered shard, which has more digits.
+		for range 2 {
+			f.requirePublish(directory, bucket, prefix)
+			f.requireCompleteRun(bucket, prefix)
+			_, err := f.store.Delete(t.Context(), bucket, prefix+"/0.bam", client.DeleteOptions{})
+			require.NoError(t, err)
+			f.restoreMetadata(f.copyMetadata())
+			_, err = f.store.Stat(t.Context(), bucket, prefix+"/"+client.ManifestName)
+			require.ErrorIs(t, err, client.ErrNotFound)
+			f.WaitUntilReady()
+		}
+	})
+}
+
+func TestRunCheckDoesNotEndWhileManifestIsUnreadable(t *testing.T) {
+	const key = "42/manifest.json"
+	configure := func(options *simcluster.Options) { options.StorageCount = 11 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.requirePublish(f.createDirectoryWithFiles(100), bucketName, "42")
+		_, err := f.store.Delete(t.Context(), bucketName, "42/0.bam", client.DeleteOptions{})
+		require.NoError(t, err)
+		// The files are inline, so the manifest has the only stripe.
+		holders := slices.DeleteFunc(f.ListNodes(config.RoleStorage), func(node *simcluster.Node) bool {
+			return f.readMetric(node, "cpstore_storage_fragments") == 0
+		})[:3]
+		source := f.copyMetadata()
+		powerOffNodes(holders)
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, f.recoverGroups(source), client.ErrUnreadable)
+		_, err = f.store.Stat(f.newContext(3*time.Second), bucketName, key)
+		require.ErrorContains(t, err, "has checked the runs")
+
+		f.startNodes(holders...)
+		f.WaitUntilReady()
+		require.NoError(t, f.recoverGroups(nil))
+		f.requireNoManifest("42")
+	})
+}
+
+// The run has more files than DeletePrefix deletes at once, so most deletes of its only page follow the recovery.
+func TestRemovalThatSpansRecoveryKeepsFilesOfRestoredManifest(t *testing.T) {
+	const host = "remover"
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.requirePublish(f.createDirectoryWithFiles(990), bucketName, "42")
+		source := f.copyMetadata()
+		clientConfig := f.NewClientConfig(host)
+		clientConfig.Timeout = 10 * time.Minute
+		remover, err := client.New(clientConfig)
+		require.NoError(t, err)
+		defer remover.Close()
+		isolated := make(chan struct{})
+		options := client.DeletePrefixOptions{Progress: func(progress client.Progress) {
+			// The manifest is the first.
+			if progress.DoneFileCount == 2 {
+				f.Network.Isolate(host)
+				close(isolated)
+			}
+		}}
+		results := make(chan error, 1)
+		go func() {
+			_, err := remover.DeletePrefix(t.Context(), bucketName, "42", options)
+			results <- err
+		}()
+		<-isolated
+		f.restoreMetadata(source)
+		f.Network.Heal()
+		err = <-results
+		f.requireCompleteRun(bucketName, "42")
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+
+		_, err = remover.DeletePrefix(t.Context(), bucketName, "42", client.DeletePrefixOptions{})
+		require.NoError(t, err)
 	})
 }
 
@@ -230,5 +398,39 @@ func TestUndeleteRefusesVersionThatRecoveryLeftUnreadable(t *testing.T) {
 		require.Equal(t, versionIDs[2], info.VersionID)
 		_, err = f.store.Undelete(ctx, bucket, "key", client.UndeleteOptions{VersionID: versionIDs[1]})
 		require.NoError(t, err)
+	})
+}
+
+// The copy has the manifest's earlier locations, or a manifest whose fragments no longer exist.
+func TestRunCheckEndsOnceUnreadableManifestsAreAdoptedOrRemoved(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 11
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		directory := f.createDirectoryWithFiles(100)
+		f.requirePublish(directory, bucketName, "moved")
+		var holderNumbers []int
+		for number := 1; len(holderNumbers) < 3; number++ {
+			if f.readMetric(f.GetNode(fmt.Sprint("storage-", number)), "cpstore_storage_fragments") > 0 {
+				holderNumbers = append(holderNumbers, number)
+			}
+		}
+		f.requirePublish(directory, bucketName, "reclaimed")
+		_, err := f.store.Delete(t.Context(), bucketName, "moved/0.bam", client.DeleteOptions{})
+		require.NoError(t, err)
+		source := f.copyMetadata()
+		_, err = f.store.DeletePrefix(t.Context(), bucketName, "reclaimed", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		f.retireStorageNodes(holderNumbers...)
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, f.recoverGroups(source), client.ErrUnreadable)
+
+		_, err = f.store.Delete(t.Context(), bucketName, "reclaimed/manifest.json", client.DeleteOptions{})
+		require.NoError(t, err)
+		f.WaitUntil(10*time.Minute, func() error { return f.recoverGroups(nil) })
+		f.requireNoManifest("moved")
 	})
 }

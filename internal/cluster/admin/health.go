@@ -86,6 +86,9 @@ func (s *Status) listProblems() (problems []string) {
 	if refusal != "" {
 		problems = append(problems, refusal)
 	}
+	if s.HasUncheckedRuns {
+		problems = append(problems, uncheckedRunsCause)
+	}
 	for _, divergence := range s.Divergences {
 		problems = append(problems, divergence.String())
 	}

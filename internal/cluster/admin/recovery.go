@@ -10,7 +10,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-const recountPollInterval = 250 * time.Millisecond
+const (
+	recountPollInterval = 250 * time.Millisecond
+	uncheckedRunsCause  = "'cpstore recover' has not finished its check of the runs; wait for it, or repeat it"
+)
 
 // ConfirmRecovery lets the recovered shards delete every fragment that they do not reference, and returns their number.
 // Unless isForced is set, it fails while a stripe may lack a fragment, since one of those could replace it.

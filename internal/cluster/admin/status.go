@@ -42,6 +42,8 @@ type Status struct {
 	UnconfirmedRecoveryShardCount uint32 `json:"unconfirmed_recovery_shard_count"`
 	// SearchingShardCount counts those of them that may yet find moved fragments on the reachable disks.
 	SearchingShardCount uint32 `json:"searching_shard_count"`
+	// HasUncheckedRuns means that no manifest is served until recover has checked the runs.
+	HasUncheckedRuns bool `json:"has_unchecked_runs,omitempty"`
 	// ReadOnlyShardCount counts the shards that refuse writes because their ID horizon is in the future.
 	ReadOnlyShardCount uint32 `json:"read_only_shard_count"`
 	// BalancingShardCount counts the groups that move a replica for balance, which does not reduce their redundancy.
@@ -199,6 +201,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 	status := &Status{
 		Epoch: view.Epoch(), ShardCount: view.Settings().GetShardCount(),
 		UnderReplicatedShardCount: details.UnderReplicatedShardCount, Details: details,
+		HasUncheckedRuns: view.HasUncheckedRuns(),
 	}
 	replicaCounts := map[protocol.NodeID]int{}
 	leaderCounts := map[protocol.NodeID]int{}

@@ -108,6 +108,9 @@ func (s *Status) listOutages() (outages []string) {
 	if s.UnreadableStripeCount > 0 {
 		outages = append(outages, s.describeUnreadable())
 	}
+	if s.HasUncheckedRuns {
+		outages = append(outages, "Reads and listings of manifests fail; "+uncheckedRunsCause)
+	}
 	if s.hasLostEveryGateway() {
 		outages = append(outages, "S3 requests fail: every gateway is down")
 	}

@@ -29,11 +29,13 @@ type Object struct {
 	ModifiedAt            time.Time
 	// Size is set only by a listing.
 	Size int64
+	// FenceMapEpoch is set by a Deleter, to the epoch of its map before it fenced the manifests above the object.
+	FenceMapEpoch uint64
 }
 
-// NewCondition returns the condition that o was neither replaced nor renewed.
+// NewCondition returns the condition that o was neither replaced nor renewed, and that no recovery has undone a fence.
 func (o Object) NewCondition() *protocol.Condition {
-	return &protocol.Condition{IfVersion: o.Version, IfRenewalIndex: &o.RenewalIndex}
+	return &protocol.Condition{IfVersion: o.Version, IfRenewalIndex: &o.RenewalIndex, FenceMapEpoch: o.FenceMapEpoch}
 }
 
 // IsManifestKey reports whether key has the name of a manifest.
@@ -70,6 +72,8 @@ const (
 type Deleter struct {
 	// Concurrency bounds the calls in flight.
 	Concurrency int
+	// GetMapEpoch returns the epoch of the caller's map. The deletes fail if that predates a recovery of a shard.
+	GetMapEpoch func() uint64
 	// Fence proposes a FenceManifest. An intent that it leaves open keeps the run.
 	Fence func(ctx context.Context, manifestKey string) (*protocol.FenceResult, error)
 	// SelectAction is called for a manifest only if no enclosing run is kept.
@@ -106,6 +110,7 @@ func (d *Deleter) DeleteObjects(ctx context.Context, objects []Object) error {
 // FenceObjects is the part of DeleteObjects that concerns the manifests.
 // It returns the objects that may be removed on the condition Object.NewCondition.
 func (d *Deleter) FenceObjects(ctx context.Context, objects []Object) (released []Object, _ error) {
+	mapEpoch := d.GetMapEpoch()
 	levels, parents := groupDirectories(objects)
 	// A nested manifest may be a file of an enclosing run, so its fence must observe it before that run's fence.
 	for _, level := range slices.Backward(levels) {
@@ -115,7 +120,9 @@ func (d *Deleter) FenceObjects(ctx context.Context, objects []Object) (released 
 		}
 	}
 	for _, level := range levels {
-		err := forEach(ctx, d.Concurrency, level, d.releaseDirectory)
+		err := forEach(ctx, d.Concurrency, level, func(ctx context.Context, target *directory) error {
+			return d.releaseDirectory(ctx, target, mapEpoch)
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -123,6 +130,7 @@ func (d *Deleter) FenceObjects(ctx context.Context, objects []Object) (released 
 	for _, object := range objects {
 		keptBy := parents[object.Key].keptBy
 		if keptBy == nil {
+			object.FenceMapEpoch = mapEpoch
 			released = append(released, object)
 		} else {
 			d.OnKept(object, keptBy.prefix+ManifestName)
@@ -160,19 +168,21 @@ func (d *Deleter) fenceDirectory(ctx context.Context, target *directory) (err er
 }
 
 // releaseDirectory deletes or ignores the manifest of target, or else sets keptBy. Its parent is already decided.
-func (d *Deleter) releaseDirectory(ctx context.Context, target *directory) error {
+func (d *Deleter) releaseDirectory(ctx context.Context, target *directory, mapEpoch uint64) error {
 	if (target.parent != nil) && (target.parent.keptBy != nil) {
 		target.keptBy = target.parent.keptBy
 		return nil
 	}
-	isReleased, err := d.releaseManifest(ctx, target.prefix+ManifestName, target.fence)
+	isReleased, err := d.releaseManifest(ctx, target.prefix+ManifestName, target.fence, mapEpoch)
 	if !isReleased {
 		target.keptBy = target
 	}
 	return err
 }
 
-func (d *Deleter) releaseManifest(ctx context.Context, key string, fence *protocol.FenceResult) (bool, error) {
+func (d *Deleter) releaseManifest(
+	ctx context.Context, key string, fence *protocol.FenceResult, mapEpoch uint64,
+) (bool, error) {
 	if fence.HasIntent {
 		return false, nil
 	}
@@ -181,7 +191,7 @@ func (d *Deleter) releaseManifest(ctx context.Context, key string, fence *protoc
 	}
 	manifest := Object{
 		Key: key, Version: fence.Version, RenewalIndex: fence.RenewalIndex,
-		ModifiedAt: time.UnixMilli(fence.ModifiedUnixMs),
+		ModifiedAt: time.UnixMilli(fence.ModifiedUnixMs), FenceMapEpoch: mapEpoch,
 	}
 	action, err := d.SelectAction(ctx, manifest)
 	if (err != nil) || (action != DeleteManifest) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -48,6 +49,8 @@ func TestDeleterFencesInnermostFirstAndDeletesOutermostFirst(t *testing.T) {
 			}
 			deleter := Deleter{
 				Concurrency: 1,
+				// The epoch advances with each fence.
+				GetMapEpoch: func() uint64 { return uint64(1 + len(calls)) },
 				Fence: func(_ context.Context, key string) (*protocol.FenceResult, error) {
 					calls = append(calls, "fence "+key)
 					return results[key], nil
@@ -56,6 +59,7 @@ func TestDeleterFencesInnermostFirstAndDeletesOutermostFirst(t *testing.T) {
 					return map[uint64]Action{1: test.outerAction, 2: DeleteManifest}[manifest.Version], nil
 				},
 				Delete: func(_ context.Context, object Object) (bool, error) {
+					assert.EqualValues(t, 1, object.NewCondition().FenceMapEpoch)
 					calls = append(calls, "delete "+object.Key)
 					return !test.isModified, nil
 				},

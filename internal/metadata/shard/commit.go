@@ -130,7 +130,8 @@ func (t *transaction) applyDelete(deletion *protocol.Delete) *protocol.Error {
 		if !t.meetsCondition(deletion.Condition, previous.GetObject()) {
 			return newFailedOutcome(previous)
 		}
-		marker := t.addDeleteMarker(previous)
+		isFenced := (deletion.Condition != nil) && (deletion.Condition.IfRenewalIndex != nil)
+		marker := t.addDeleteMarker(previous, isFenced && (t.getRevision() >= protocol.Revision3))
 		if previous != nil {
 			t.removeCurrent(previous)
 		}

@@ -188,11 +188,11 @@ func (t *transaction) retainVersion(previous *row.Version, next *protocol.Object
 }
 
 // addDeleteMarker precedes the deletion of previous, which may be nil. It returns nil if the bucket retains nothing.
-func (t *transaction) addDeleteMarker(previous *row.Version) *protocol.Object {
+func (t *transaction) addDeleteMarker(previous *row.Version, isRunRemoval bool) *protocol.Object {
 	if !t.getRetentionPolicy(t.command.BucketId).RetainsVersions() {
 		return nil
 	}
-	marker := &protocol.Object{Version: t.index, IsDeleteMarker: true}
+	marker := &protocol.Object{Version: t.index, IsDeleteMarker: true, IsRunRemoval: isRunRemoval}
 	t.extendHistory(previous, marker)
 	marker.ModifiedUnixMs = t.getEventUnixMs()
 	t.addRetained(&row.Version{Object: marker})
