@@ -64,7 +64,7 @@ func TestListingOpensKeyForReaderWithoutHead(t *testing.T) {
 
 func TestListingOfToolReopensOnlyReturnedKeys(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		f = f.withUserAgent(rcloneAgent)
+		f = f.withUserAgent(awsCopyAgent)
 		firstKey := "a"
 		for f.getLeader(firstKey) == f.getLeader("key") {
 			firstKey += "a"

@@ -105,7 +105,8 @@ func identifyTool(userAgent string) tool {
 			return newCopyTool(command)
 		}
 	case "rclone":
-		return newCopyTool(productName)
+		// rclone sends a HEAD before it copies in ranges. Its listing may belong to a job that reads other keys.
+		return tool{name: productName, rangeStep: protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN, usesListedSizes: true}
 	case "htslib":
 		return tool{name: productName}
 	case "aws-sdk-go":

@@ -30,8 +30,8 @@ command -v npm >/dev/null || fail "npm is not on PATH; it is needed to install t
 npm install --prefix "$tools_directory/js" --silent --no-audit --no-fund --ignore-scripts --save-exact \
 	@aws-sdk/{client-s3,lib-storage,s3-request-presigner}@3.1203.0 igv@3.8.10 typescript@5.9.3 @types/node@20
 
-debian_packages=(awscli chromium curl restic s3cmd s3fs samtools)
-if ! ls /usr/bin/{aws,chromium,curl,restic,s3cmd,s3fs,samtools} >/dev/null 2>&1; then
+debian_packages=(awscli bcftools chromium curl restic s3cmd s3fs samtools)
+if ! ls /usr/bin/{aws,bcftools,chromium,curl,restic,s3cmd,s3fs,samtools} >/dev/null 2>&1; then
 	command -v apt-get >/dev/null || fail "apt-get is not on PATH; install ${debian_packages[*]} into /usr/bin"
 	apt_get=(apt-get -o DPkg::Lock::Timeout=300)
 	if [[ $EUID -ne 0 ]]; then

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -33,6 +34,8 @@ type alternatingProxy struct {
 	hook           func()
 	remainingCount int
 	requestCount   int
+	// hasUnconditionalRange is set by a range without If-Match, which only the range guard protects.
+	hasUnconditionalRange atomic.Bool
 }
 
 func (p *alternatingProxy) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -44,6 +47,13 @@ func (p *alternatingProxy) RoundTrip(request *http.Request) (*http.Response, err
 	}
 	p.remainingCount--
 	p.requestCount++
+	for rangeName, conditionName := range map[string]string{
+		"Range": "If-Match", "X-Amz-Copy-Source-Range": "X-Amz-Copy-Source-If-Match",
+	} {
+		if (request.Header.Get(rangeName) != "") && (request.Header.Get(conditionName) == "") {
+			p.hasUnconditionalRange.Store(true)
+		}
+	}
 	request.URL.Host = p.gateways[p.requestCount%len(p.gateways)]
 	return http.DefaultTransport.RoundTrip(request)
 }
@@ -64,6 +74,8 @@ type transfer struct {
 	script string
 	// outputKey is set if the output is an object.
 	outputKey string
+	// sendsIfMatch is what docs/s3.md says of the tool's ranges.
+	sendsIfMatch bool
 	// generateVersion returns a content and the output for it. By default both are the same random bytes.
 	generateVersion func(f *fixture, index int) (content, output []byte)
 }
@@ -72,13 +84,15 @@ var transfers = map[string]transfer{
 	"aws-debian-cp":   {script: `/usr/bin/aws --endpoint-url $1 s3 cp $2 $3`},
 	"aws-debian-sync": {script: `/usr/bin/aws --endpoint-url $1 s3 sync ${2%/*} ${3%/*}`},
 	"aws-debian-copy": {script: `/usr/bin/aws --endpoint-url $1 s3 cp $2 ${2%/*}/copy`, outputKey: "run/copy"},
-	"aws-current-cp":  {script: `"$TOOLS"/clients/bin/aws --endpoint-url $1 s3 cp $2 $3`},
+	"aws-current-cp":  {script: `"$TOOLS"/clients/bin/aws --endpoint-url $1 s3 cp $2 $3`, sendsIfMatch: true},
 	"s5cmd-cp":        {script: `"$TOOLS"/clients/bin/s5cmd --endpoint-url $1 cp --part-size 6 $2 $3`},
 	"s5cmd-wildcard":  {script: `"$TOOLS"/clients/bin/s5cmd --endpoint-url $1 cp --part-size 6 "${2%/*}/*" ${3%/*}/`},
 	"rclone-copy": {script: `"$TOOLS"/clients/bin/rclone --s3-provider Other --s3-env-auth --s3-endpoint $1 \
 		--retries 1 --multi-thread-cutoff 6M --multi-thread-chunk-size 6M copyto :s3:${2#s3://} $3`},
+	"rclone-directory": {script: `"$TOOLS"/clients/bin/rclone --s3-provider Other --s3-env-auth --s3-endpoint $1 \
+		--retries 1 --multi-thread-cutoff 6M --multi-thread-chunk-size 6M copy :s3:$(dirname ${2#s3://}) ${3%/*}`},
 	"boto3-download": {script: `"$TOOLS"/boto3/bin/python -c "import boto3
-boto3.client('s3', endpoint_url='$1').download_file(*'${2#s3://}'.split('/', 1), '$3')"`},
+boto3.client('s3', endpoint_url='$1').download_file(*'${2#s3://}'.split('/', 1), '$3')"`, sendsIfMatch: true},
 	"pyarrow-read": {script: `"$TOOLS"/pyarrow/bin/python -c "import pyarrow.fs, shutil
 with pyarrow.fs.S3FileSystem(endpoint_override='$1').open_input_file('${2#s3://}') as source:
     with open('$3', 'wb') as output: shutil.copyfileobj(source, output, 6 << 20)"`},
@@ -199,5 +213,6 @@ func testOverwrites(f *fixture, tr transfer) {
 	f.Log(f.Name(), results)
 	assert.NotContains(f, results, "mixed")
 	assert.Equal(f, "new", results[0])
+	assert.Equal(f, tr.sendsIfMatch, !proxy.hasUnconditionalRange.Load(), "every range has If-Match")
 	assert.GreaterOrEqual(f, len(results), 4, "request count")
 }
