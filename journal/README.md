@@ -287,6 +287,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
 - [The spelling of a rack or machine cannot be corrected](bug-respelled-rack-is-refused.md)
 - [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
+- [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)
+- [A second rclone job let the first mix versions](bug-rclone-sends-no-if-match.md)
+- [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
 - [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)

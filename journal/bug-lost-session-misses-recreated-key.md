@@ -1,0 +1,15 @@
+# The range guard misses a recreated key after a lost session (open)
+
+Found by a model that read [the guard's safety argument](bug-range-guard-lost-pairs.md). A reader opens a key, the only metadata server restarts, and the key is deleted and
+written again. The reader's next range gets 206 from the new object.
+
+**Cause.** Without a session, the guard refuses only a key whose row shows an overwrite. A delete removes the row.
+
+| Option | Verdict |
+|---|---|
+| Refuse every key created since the loss, or since the shard's latest delete | Refuses keys that never had other content, and [bcftools](bug-tools-mishandle-refused-range.md) would lose records of those |
+| Record deletes in the session table | The fault that loses the session loses those too |
+| Find the delete among the stored outcomes | Their rows are ordered by write ID, so each lookup would scan a day of writes |
+| A tombstone for each deleted key, kept for an hour, that the next put turns into `content_changed_unix_ms` | Exact. Not built: it needs a new kind of row with an expiry queue, two more rows for each delete and a read for each new key |
+
+**Tests.** The known issue `s3/lost_session_misses_recreated_key`.
