@@ -41,6 +41,7 @@ func (c *Client) lookUpAndReopen(
 		request.ReopenLimit = protocol.ReopenLimit_REOPEN_LIMIT_SMALL
 	}
 	request.FallbackReaderId = access.FallbackReaderID
+	request.SignedUnixSeconds = access.SignedUnixSeconds
 	result, err := c.admitAndLookUp(ctx, t, request, onProvisional)
 	if (err == nil) && result.NeedsReopen {
 		return result, c.reopenSession(ctx, t, request.VersionId, result.Object)
@@ -78,6 +79,7 @@ func (c *Client) reopenSession(ctx context.Context, t target, versionID uint64, 
 	}
 	request := &protocol.LookupRequest{
 		ReaderId: access.ReaderID, ReadStep: access.Step, VersionId: versionID, OpenedObject: opened,
+		SignedUnixSeconds: access.SignedUnixSeconds,
 	}
 	_, err = c.lookUpKey(ctx, t, request, nil)
 	if errors.Is(err, ErrNotFound) {

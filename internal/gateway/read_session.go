@@ -26,7 +26,7 @@ func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep
 	toolName := identifyTool(c.request.UserAgent()).name
 	access := readsession.Access{
 		ReaderID: c.computeReaderID(toolName), Step: step, ComparesParts: c.query.Has("partNumber"),
-		IsAbandoned: c.isAbandoned,
+		IsAbandoned: c.isAbandoned, SignedUnixSeconds: c.getSignedUnixSeconds(),
 	}
 	isWholeGet := (c.operation.name == "GetObject") && (c.request.Header["Range"] == nil) && !access.ComparesParts
 	if isWholeGet && !c.hasETagCondition("If-Match") {
@@ -47,6 +47,14 @@ func (c *call) isAbandoned() bool {
 	return (c.ctx.Err() != nil) || connlimit.HasPeerClosed(c.request.Context())
 }
 
+// getSignedUnixSeconds returns 0 for a presigned URL, whose date does not order its uses.
+func (c *call) getSignedUnixSeconds() uint32 {
+	if c.authorization.IsPresigned {
+		return 0
+	}
+	return uint32(max(c.authorization.SignedAt.Unix(), 0))
+}
+
 // newOpenContext returns the context for a request that shows the client a version's attributes.
 func (c *call) newOpenContext() context.Context {
 	return c.newReadContext(c.versionID, protocol.ReadStep_READ_STEP_OPEN)
@@ -61,6 +69,7 @@ func (c *call) newListContext() context.Context {
 		UsesListedSizes:   reader.usesListedSizes,
 		OpensSmallObjects: reader.readsSmallRanges,
 		IsAbandoned:       c.isAbandoned,
+		SignedUnixSeconds: c.getSignedUnixSeconds(),
 	}
 	if reader.startsWithListing {
 		access.Step = protocol.ReadStep_READ_STEP_OPEN

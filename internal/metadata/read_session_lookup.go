@@ -92,6 +92,9 @@ func (l *lookup) prepareSession() (prepared sessionLookup, hasSession bool) {
 	prepared.rule.ComparesParts = request.ComparesParts
 	prepared.session.IsHighPriority = !rule.MayChangeContent || (object.Size > maxSmallObjectBytes)
 	prepared.session.FollowsListings = request.ReadStep == protocol.ReadStep_READ_STEP_LIST
+	if rule.MayChangeContent {
+		prepared.session.SignedUnixSeconds = request.SignedUnixSeconds
+	}
 	if request.FallbackReaderId != 0 {
 		prepared.fallbackID = r.newSession(request.FallbackReaderId, name, object).ID
 	}
@@ -101,7 +104,9 @@ func (l *lookup) prepareSession() (prepared sessionLookup, hasSession bool) {
 // listQueriedIDs returns the sessions for which another replica's state may change the answer.
 func (l sessionLookup) listQueriedIDs() []uint64 {
 	stored := l.server.readSessions.getTable().FindSession(l.session.ID)
-	if (stored.Version == l.session.Version) || (l.rule.MayChangeContent && !continuesLargeObject(l.request)) {
+	isUnconditionalOpen := l.rule.MayChangeContent && !continuesLargeObject(l.request) &&
+		!l.server.mayBeSuperseded(l.session.SignedUnixSeconds, l.response.Object)
+	if (stored.Version == l.session.Version) || isUnconditionalOpen {
 		return nil
 	}
 	return slices.DeleteFunc([]uint64{l.session.ID, l.fallbackID}, func(id uint64) bool { return id == 0 })
@@ -115,7 +120,12 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
 		l.rule.MayChangeContent = false
 	}
-	if l.rule.MayChangeContent && !stored.HasSameParts(l.session) && (l.request.OpenedObject == nil) {
+	isReopen := l.rule.MayChangeContent && !stored.HasSameParts(l.session)
+	if isReopen && l.session.IsSupersededBy(stored) {
+		// The client may have abandoned this request. Otherwise its next range is refused.
+		return readsession.Session{}, nil
+	}
+	if isReopen && (l.request.OpenedObject == nil) {
 		// The request may be late: its client may have abandoned it, and be reading an earlier version.
 		switch {
 		case l.request.AcceptsNeedsReopen:

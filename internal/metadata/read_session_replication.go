@@ -223,28 +223,30 @@ func (r *readSessions) mergeSessions(sessions []*protocol.ReadSession) {
 
 func encodeSession(session readsession.Session, nowSeconds uint32) *protocol.ReadSession {
 	return &protocol.ReadSession{
-		Id:               session.ID,
-		Version:          session.Version,
-		ContentHash:      session.ContentHash,
-		Crc64:            session.CRC64,
-		Size:             uint64(session.SizeBytes),
-		RemainingSeconds: max(session.ExpirySeconds, nowSeconds) - nowSeconds,
-		ShardId:          protocol.ShardID(session.ShardID),
-		IsHighPriority:   session.IsHighPriority,
-		FollowsListings:  session.FollowsListings,
+		Id:                session.ID,
+		Version:           session.Version,
+		ContentHash:       session.ContentHash,
+		Crc64:             session.CRC64,
+		Size:              uint64(session.SizeBytes),
+		RemainingSeconds:  max(session.ExpirySeconds, nowSeconds) - nowSeconds,
+		ShardId:           protocol.ShardID(session.ShardID),
+		IsHighPriority:    session.IsHighPriority,
+		FollowsListings:   session.FollowsListings,
+		SignedUnixSeconds: session.SignedUnixSeconds,
 	}
 }
 
 func decodeSession(session *protocol.ReadSession, nowSeconds uint32) readsession.Session {
 	return readsession.Session{
-		ID:              session.Id,
-		Version:         session.Version,
-		ContentHash:     session.ContentHash,
-		CRC64:           session.Crc64,
-		SizeBytes:       uint32(session.Size),
-		ExpirySeconds:   nowSeconds + session.RemainingSeconds,
-		ShardID:         uint16(session.ShardId),
-		IsHighPriority:  session.IsHighPriority,
-		FollowsListings: session.FollowsListings,
+		ID:                session.Id,
+		Version:           session.Version,
+		ContentHash:       session.ContentHash,
+		CRC64:             session.Crc64,
+		SizeBytes:         uint32(session.Size),
+		ExpirySeconds:     nowSeconds + session.RemainingSeconds,
+		ShardID:           uint16(session.ShardId),
+		IsHighPriority:    session.IsHighPriority,
+		FollowsListings:   session.FollowsListings,
+		SignedUnixSeconds: session.SignedUnixSeconds,
 	}
 }

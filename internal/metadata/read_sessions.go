@@ -102,6 +102,10 @@ func (s *Server) recordListing(
 	if !s.readSessions.isGuarded(request.BucketId) {
 		return nil
 	}
+	err := s.fetchListedSessions(ctx, request, entries)
+	if err != nil {
+		return err
+	}
 	sessionsByShard := map[protocol.ShardID][]readsession.Session{}
 	for _, entry := range entries {
 		stored := s.readSessions.recordListEntry(request, entry)
@@ -114,7 +118,41 @@ func (s *Server) recordListing(
 	for shardID, sessions := range sessionsByShard {
 		s.exchangeSessions(shardID, sessions, nil, func(_ int64, err error) { results <- err })
 	}
-	for range sessionsByShard {
+	return waitForExchanges(ctx, results, len(sessionsByShard))
+}
+
+// fetchListedSessions queries the other replicas for the sessions that may supersede a listing.
+func (s *Server) fetchListedSessions(
+	ctx context.Context, request *protocol.ListObjectsRequest, entries []*protocol.ListEntry,
+) error {
+	idsByShard := map[protocol.ShardID][]uint64{}
+	for _, entry := range entries {
+		if !s.mayBeSuperseded(request.SignedUnixSeconds, entry.Object) {
+			continue
+		}
+		session := s.readSessions.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
+		if s.readSessions.getTable().FindSession(session.ID).Version != session.Version {
+			shardID := protocol.ShardID(session.ShardID)
+			idsByShard[shardID] = append(idsByShard[shardID], session.ID)
+		}
+	}
+	results := make(chan error, len(idsByShard))
+	for shardID, ids := range idsByShard {
+		s.exchangeSessions(shardID, nil, ids, func(_ int64, err error) { results <- err })
+	}
+	return waitForExchanges(ctx, results, len(idsByShard))
+}
+
+// mayBeSuperseded reports whether an open with a later signature may have found other content than object.
+func (s *Server) mayBeSuperseded(signedUnixSeconds uint32, object *protocol.Object) bool {
+	changedUnixMs := object.GetContentChangedUnixMs()
+	return (signedUnixSeconds != 0) && (changedUnixMs != 0) &&
+		(changedUnixMs > s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli())
+}
+
+// waitForExchanges returns the first error among resultCount results.
+func waitForExchanges(ctx context.Context, results <-chan error, resultCount int) error {
+	for range resultCount {
 		select {
 		case err := <-results:
 			if err != nil {
@@ -137,6 +175,7 @@ func (r *readSessions) recordListEntry(
 	}
 	session := r.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
 	session.FollowsListings = true
+	session.SignedUnixSeconds = request.SignedUnixSeconds
 	mayCreate := request.OpensSmallObjects || (entry.Object.Size > maxSmallObjectBytes)
 	stored := r.getTable().FindSession(session.ID)
 	switch {

@@ -184,9 +184,10 @@ type ReadSession struct {
 	FollowsListings  bool                   `protobuf:"varint,8,opt,name=follows_listings,json=followsListings,proto3" json:"follows_listings,omitempty"`
 	Size             uint64                 `protobuf:"varint,210,opt,name=size,proto3" json:"size,omitempty"`
 	// Only in CopyReadSessionsResponse: the time until which the replica may have lost a session with this ID.
-	LostUnixMs    int64 `protobuf:"varint,211,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostUnixMs        int64  `protobuf:"varint,211,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
+	SignedUnixSeconds uint32 `protobuf:"varint,212,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadSession) Reset() {
@@ -285,6 +286,13 @@ func (x *ReadSession) GetSize() uint64 {
 func (x *ReadSession) GetLostUnixMs() int64 {
 	if x != nil {
 		return x.LostUnixMs
+	}
+	return 0
+}
+
+func (x *ReadSession) GetSignedUnixSeconds() uint32 {
+	if x != nil {
+		return x.SignedUnixSeconds
 	}
 	return 0
 }
@@ -649,6 +657,8 @@ type ListObjectsRequest struct {
 	Caller          *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// If set, the listing also starts the sessions of small objects. v0.3.0 ignores it.
 	OpensSmallObjects bool `protobuf:"varint,210,opt,name=opens_small_objects,json=opensSmallObjects,proto3" json:"opens_small_objects,omitempty"`
+	// As in LookupRequest.
+	SignedUnixSeconds uint32 `protobuf:"varint,211,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -786,6 +796,13 @@ func (x *ListObjectsRequest) GetOpensSmallObjects() bool {
 		return x.OpensSmallObjects
 	}
 	return false
+}
+
+func (x *ListObjectsRequest) GetSignedUnixSeconds() uint32 {
+	if x != nil {
+		return x.SignedUnixSeconds
+	}
+	return 0
 }
 
 type ListEntry struct {
@@ -2119,7 +2136,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\bdeadline\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\x125\n" +
 	"\x16follows_unanswered_try\x18\xbf\x01 \x01(\bR\x14followsUnansweredTry\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xc5\x02\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xf6\x02\n" +
 	"\vReadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -2131,7 +2148,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\x10follows_listings\x18\b \x01(\bR\x0ffollowsListings\x12\x13\n" +
 	"\x04size\x18\xd2\x01 \x01(\x04R\x04size\x12!\n" +
 	"\flost_unix_ms\x18\xd3\x01 \x01(\x03R\n" +
-	"lostUnixMs\"\x9a\x01\n" +
+	"lostUnixMs\x12/\n" +
+	"\x13signed_unix_seconds\x18\xd4\x01 \x01(\rR\x11signedUnixSeconds\"\x9a\x01\n" +
 	"\x17CopyReadSessionsRequest\x120\n" +
 	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x12 \n" +
 	"\vqueried_ids\x18\xd2\x01 \x03(\x06R\n" +
@@ -2159,7 +2177,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x98\x04\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xc9\x04\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -2177,7 +2195,8 @@ const file_metadata_proto_rawDesc = "" +
 	"isExactKey\x12+\n" +
 	"\x11requires_all_keys\x18\x96\x01 \x01(\bR\x0frequiresAllKeys\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12/\n" +
-	"\x13opens_small_objects\x18\xd2\x01 \x01(\bR\x11opensSmallObjects\"\x98\x02\n" +
+	"\x13opens_small_objects\x18\xd2\x01 \x01(\bR\x11opensSmallObjects\x12/\n" +
+	"\x13signed_unix_seconds\x18\xd3\x01 \x01(\rR\x11signedUnixSeconds\"\x98\x02\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +

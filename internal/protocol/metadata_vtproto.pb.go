@@ -58,6 +58,7 @@ func (m *ReadSession) CloneVT() *ReadSession {
 	r.FollowsListings = m.FollowsListings
 	r.Size = m.Size
 	r.LostUnixMs = m.LostUnixMs
+	r.SignedUnixSeconds = m.SignedUnixSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -234,6 +235,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.RequiresAllKeys = m.RequiresAllKeys
 	r.Caller = m.Caller.CloneVT()
 	r.OpensSmallObjects = m.OpensSmallObjects
+	r.SignedUnixSeconds = m.SignedUnixSeconds
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -838,6 +840,9 @@ func (this *ReadSession) EqualVT(that *ReadSession) bool {
 	if this.LostUnixMs != that.LostUnixMs {
 		return false
 	}
+	if this.SignedUnixSeconds != that.SignedUnixSeconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1107,6 +1112,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 		return false
 	}
 	if this.OpensSmallObjects != that.OpensSmallObjects {
+		return false
+	}
+	if this.SignedUnixSeconds != that.SignedUnixSeconds {
 		return false
 	}
 	if this.IsRunCheck != that.IsRunCheck {
@@ -1971,6 +1979,13 @@ func (m *ReadSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SignedUnixSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedUnixSeconds))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.LostUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostUnixMs))
 		i--
@@ -2420,6 +2435,13 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.SignedUnixSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedUnixSeconds))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.OpensSmallObjects {
 		i--
@@ -3880,6 +3902,9 @@ func (m *ReadSession) SizeVT() (n int) {
 	if m.LostUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostUnixMs))
 	}
+	if m.SignedUnixSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4063,6 +4088,9 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	}
 	if m.OpensSmallObjects {
 		n += 3
+	}
+	if m.SignedUnixSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
 	}
 	if m.IsRunCheck {
 		n += 3
@@ -4976,6 +5004,25 @@ func (m *ReadSession) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedUnixSeconds", wireType)
+			}
+			m.SignedUnixSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedUnixSeconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6280,6 +6327,25 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OpensSmallObjects = bool(v != 0)
+		case 211:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedUnixSeconds", wireType)
+			}
+			m.SignedUnixSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedUnixSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRunCheck", wireType)

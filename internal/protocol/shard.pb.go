@@ -26,8 +26,6 @@ type ReopenLimit int32
 
 const (
 	ReopenLimit_REOPEN_LIMIT_NONE ReopenLimit = 0
-	// The new content must not be longer than the opened one.
-	ReopenLimit_REOPEN_LIMIT_NOT_LONGER ReopenLimit = 1
 	// The opened content must be small.
 	ReopenLimit_REOPEN_LIMIT_SMALL ReopenLimit = 2
 )
@@ -36,13 +34,11 @@ const (
 var (
 	ReopenLimit_name = map[int32]string{
 		0: "REOPEN_LIMIT_NONE",
-		1: "REOPEN_LIMIT_NOT_LONGER",
 		2: "REOPEN_LIMIT_SMALL",
 	}
 	ReopenLimit_value = map[string]int32{
-		"REOPEN_LIMIT_NONE":       0,
-		"REOPEN_LIMIT_NOT_LONGER": 1,
-		"REOPEN_LIMIT_SMALL":      2,
+		"REOPEN_LIMIT_NONE":  0,
+		"REOPEN_LIMIT_SMALL": 2,
 	}
 )
 
@@ -2670,8 +2666,10 @@ type LookupRequest struct {
 	ReopenLimit   ReopenLimit `protobuf:"varint,213,opt,name=reopen_limit,json=reopenLimit,proto3,enum=cpstore.ReopenLimit" json:"reopen_limit,omitempty"`
 	// If reader_id has no session, a continuation adopts that of this reader.
 	FallbackReaderId uint64 `protobuf:"fixed64,214,opt,name=fallback_reader_id,json=fallbackReaderId,proto3" json:"fallback_reader_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The date of the reader's signature, or 0. An open moves no session that has seen an open with a later one.
+	SignedUnixSeconds uint32 `protobuf:"varint,215,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -2847,6 +2845,13 @@ func (x *LookupRequest) GetReopenLimit() ReopenLimit {
 func (x *LookupRequest) GetFallbackReaderId() uint64 {
 	if x != nil {
 		return x.FallbackReaderId
+	}
+	return 0
+}
+
+func (x *LookupRequest) GetSignedUnixSeconds() uint32 {
+	if x != nil {
+		return x.SignedUnixSeconds
 	}
 	return 0
 }
@@ -3145,7 +3150,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xba\x06\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xeb\x06\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3170,7 +3175,8 @@ const file_shard_proto_rawDesc = "" +
 	"\ropened_object\x18\xd3\x01 \x01(\v2\x0f.cpstore.ObjectR\fopenedObject\x12&\n" +
 	"\x0ecompares_parts\x18\xd4\x01 \x01(\bR\rcomparesParts\x128\n" +
 	"\freopen_limit\x18\xd5\x01 \x01(\x0e2\x14.cpstore.ReopenLimitR\vreopenLimit\x12-\n" +
-	"\x12fallback_reader_id\x18\xd6\x01 \x01(\x06R\x10fallbackReaderIdJ\x04\b\b\x10\t\"\x9f\x02\n" +
+	"\x12fallback_reader_id\x18\xd6\x01 \x01(\x06R\x10fallbackReaderId\x12/\n" +
+	"\x13signed_unix_seconds\x18\xd7\x01 \x01(\rR\x11signedUnixSecondsJ\x04\b\b\x10\t\"\x9f\x02\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +
@@ -3179,10 +3185,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
 	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12*\n" +
 	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12\"\n" +
-	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopen*Y\n" +
+	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopen*<\n" +
 	"\vReopenLimit\x12\x15\n" +
-	"\x11REOPEN_LIMIT_NONE\x10\x00\x12\x1b\n" +
-	"\x17REOPEN_LIMIT_NOT_LONGER\x10\x01\x12\x16\n" +
+	"\x11REOPEN_LIMIT_NONE\x10\x00\x12\x16\n" +
 	"\x12REOPEN_LIMIT_SMALL\x10\x02*~\n" +
 	"\bReadStep\x12\x12\n" +
 	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +

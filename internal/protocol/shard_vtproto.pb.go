@@ -1001,6 +1001,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.ComparesParts = m.ComparesParts
 	r.ReopenLimit = m.ReopenLimit
 	r.FallbackReaderId = m.FallbackReaderId
+	r.SignedUnixSeconds = m.SignedUnixSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2701,6 +2702,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.FallbackReaderId != that.FallbackReaderId {
+		return false
+	}
+	if this.SignedUnixSeconds != that.SignedUnixSeconds {
 		return false
 	}
 	if this.IsRunCheck != that.IsRunCheck {
@@ -5321,6 +5325,13 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.SignedUnixSeconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedUnixSeconds))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.FallbackReaderId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FallbackReaderId))
@@ -6686,6 +6697,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.FallbackReaderId != 0 {
 		n += 10
+	}
+	if m.SignedUnixSeconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
 	}
 	if m.IsRunCheck {
 		n += 3
@@ -12996,6 +13010,25 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FallbackReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 215:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SignedUnixSeconds", wireType)
+			}
+			m.SignedUnixSeconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SignedUnixSeconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRunCheck", wireType)

@@ -24,6 +24,7 @@ type Access struct {
 	// These set the fields of the same names in protocol.ListObjectsRequest and protocol.LookupRequest.
 	OpensSmallObjects, ComparesParts bool
 	FallbackReaderID                 uint64
+	SignedUnixSeconds                uint32
 	// ContinuesLargeObject selects REOPEN_LIMIT_SMALL.
 	ContinuesLargeObject bool
 	// IsAbandoned, if set, reports whether the reader has stopped waiting for the request.

@@ -10,7 +10,7 @@ const (
 	// IdleTimeout ends a session. A refused request does not count as activity.
 	IdleTimeout = time.Hour
 	// SessionBytes is the size of a Session.
-	SessionBytes = 48
+	SessionBytes = 56
 
 	// copyPeriodSeconds bounds the difference between the expiry of a session and that of its copies.
 	copyPeriodSeconds      = 60
@@ -33,7 +33,9 @@ type Session struct {
 	// SizeBytes is the object's size, clamped to the range from 1 to math.MaxUint32.
 	// It is 0 in a session that a server from before v0.4.0 has sent.
 	SizeBytes uint32
-	ShardID   uint16
+	// SignedUnixSeconds is the latest date of the reader's opens, on the reader's clock. 0 means unknown.
+	SignedUnixSeconds uint32
+	ShardID           uint16
 	// IsHighPriority marks a session that is likely to be continued. It is never cleared.
 	IsHighPriority bool
 	// FollowsListings means that a listing probably starts the reader's next download: a listing
@@ -65,9 +67,16 @@ func (s Session) MayExceedSize(limitBytes uint32) bool {
 	return s.SizeBytes > limitBytes
 }
 
+// IsSupersededBy reports whether the open for s was signed before one that stored has recorded.
+func (s Session) IsSupersededBy(stored Session) bool {
+	return (s.SignedUnixSeconds != 0) && (s.SignedUnixSeconds < stored.SignedUnixSeconds)
+}
+
 // isCoveredBy reports whether a replica that holds other needs no copy of s.
 func (s Session) isCoveredBy(other Session) bool {
-	return (s.Version == other.Version) && (s.IsHighPriority == other.IsHighPriority) &&
+	// Repeated gets of a small object cause no copies. Its first continuation sends the date.
+	hasDate := !s.IsHighPriority || (s.SignedUnixSeconds == other.SignedUnixSeconds)
+	return hasDate && (s.Version == other.Version) && (s.IsHighPriority == other.IsHighPriority) &&
 		(s.FollowsListings == other.FollowsListings) &&
 		(s.ExpirySeconds/copyPeriodSeconds == other.ExpirySeconds/copyPeriodSeconds)
 }
@@ -117,7 +126,7 @@ type Result int
 // The results of Table.Update.
 const (
 	Unchanged Result = iota
-	// Changed means that the session is new, or has a new version, expiry or priority for the same content.
+	// Changed means that the session is new, or has a new version, expiry, date or priority for the same content.
 	Changed
 	// Reopened means that the session has moved to another content.
 	Reopened
@@ -161,6 +170,7 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 	if rule.MayChangeContent {
 		stored.FollowsListings = session.FollowsListings
 	}
+	stored.SignedUnixSeconds = max(stored.SignedUnixSeconds, session.SignedUnixSeconds)
 	stored.ExpirySeconds = max(stored.ExpirySeconds, session.ExpirySeconds)
 	stored.IsHighPriority = stored.IsHighPriority || session.IsHighPriority
 	stored.IsReplicated = stored.IsReplicated && stored.isCoveredBy(previous)

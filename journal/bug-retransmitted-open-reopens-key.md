@@ -1,0 +1,23 @@
+# A retransmitted open request reopened a key in mid-read
+
+Found by the tester of recorded histories, a model. A reader abandons a HEAD, repeats it and reads a range. After an overwrite the first HEAD
+arrives, and its FIN one round trip later. The reader's next range had the new bytes.
+
+**Cause.** The [earlier fix](bug-abandoned-open-reopens-key.md) needs the client's close to arrive before the lookup ends.
+
+**Fix.** A session keeps the latest signed date of its opens and listings. One with an earlier date is answered, but does not move the session to other content.
+For a key that was overwritten within the last hour, the leader first fetches the session from a majority. That earlier fix rejected signed dates
+as its only test; here they can only prevent a reopen.
+
+**Safety.** A retry is signed after the request that it replaces, on the same clock. A majority has its date before the first continuation is answered.
+A live client whose open is ignored gets 412 for its next range, since the session keeps the old content.
+
+**Limits.** Only the close protects a reader whose retry has the same second or the same signature, or that uses a presigned URL.
+Gateways and metadata servers before v0.4.0 ignore the date.
+
+**Cost.** A session has 56 bytes instead of 48. Opening a large or continued object again in a later second, or first after an overwrite, takes one more round to a majority.
+If one reader spans hosts with different clocks, the slower host can get a needless 412 after an overwrite, for as long as their difference.
+
+**Rejected.** Sending an interim response and waiting for its TCP acknowledgement proves nothing behind a proxy, and waits for delayed acknowledgements.
+
+**Test.** `TestRetransmittedOpenReopensNoSession`.
