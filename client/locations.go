@@ -122,7 +122,9 @@ func (l *locations) lookUpVersion(ctx context.Context, offset, length uint64) (*
 	isSuperseded := l.isSuperseded
 	l.mutex.Unlock()
 	if !isSuperseded {
-		request := &protocol.LookupRequest{Offset: offset, Length: length, VersionId: uint64(l.versionID)}
+		request := &protocol.LookupRequest{
+			Offset: offset, Length: length, VersionId: uint64(l.versionID), IsRenewal: true,
+		}
 		response, err := l.client.lookUpKey(ctx, l.target, request, nil)
 		isGone := errors.Is(err, ErrNotFound) || errors.Is(err, ErrInvalidRange) || errors.Is(err, ErrBucketNotFound)
 		if !isGone && (err != nil || response.Object.GetVersion() == l.version) {

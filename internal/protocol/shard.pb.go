@@ -2668,8 +2668,10 @@ type LookupRequest struct {
 	FallbackReaderId uint64 `protobuf:"fixed64,214,opt,name=fallback_reader_id,json=fallbackReaderId,proto3" json:"fallback_reader_id,omitempty"`
 	// The date of the reader's signature, or 0. An open moves no session that has seen an open with a later one.
 	SignedUnixSeconds uint32 `protobuf:"varint,215,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set by the renewal of a read lease. An absent version is then NOT_FOUND even in a sealed bucket.
+	IsRenewal     bool `protobuf:"varint,290,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -2854,6 +2856,13 @@ func (x *LookupRequest) GetSignedUnixSeconds() uint32 {
 		return x.SignedUnixSeconds
 	}
 	return 0
+}
+
+func (x *LookupRequest) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
 }
 
 // LookupResponse grants a read lease, counted from when the request was sent.
@@ -3150,7 +3159,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xeb\x06\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\x8b\a\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3176,7 +3185,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x0ecompares_parts\x18\xd4\x01 \x01(\bR\rcomparesParts\x128\n" +
 	"\freopen_limit\x18\xd5\x01 \x01(\x0e2\x14.cpstore.ReopenLimitR\vreopenLimit\x12-\n" +
 	"\x12fallback_reader_id\x18\xd6\x01 \x01(\x06R\x10fallbackReaderId\x12/\n" +
-	"\x13signed_unix_seconds\x18\xd7\x01 \x01(\rR\x11signedUnixSecondsJ\x04\b\b\x10\t\"\x9f\x02\n" +
+	"\x13signed_unix_seconds\x18\xd7\x01 \x01(\rR\x11signedUnixSeconds\x12\x1e\n" +
+	"\n" +
+	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewalJ\x04\b\b\x10\t\"\x9f\x02\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +

@@ -1002,6 +1002,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.ReopenLimit = m.ReopenLimit
 	r.FallbackReaderId = m.FallbackReaderId
 	r.SignedUnixSeconds = m.SignedUnixSeconds
+	r.IsRenewal = m.IsRenewal
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2708,6 +2709,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.IsRunCheck != that.IsRunCheck {
+		return false
+	}
+	if this.IsRenewal != that.IsRenewal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5313,6 +5317,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRenewal {
+		i--
+		if m.IsRenewal {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsRunCheck {
 		i--
 		if m.IsRunCheck {
@@ -6702,6 +6718,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
 	}
 	if m.IsRunCheck {
+		n += 3
+	}
+	if m.IsRenewal {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -13049,6 +13068,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRunCheck = bool(v != 0)
+		case 290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRenewal", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRenewal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,8 @@ func (s *Shard) lookUpKey(
 	switch {
 	case r.err != nil:
 		return nil, r.err
+	case (version == nil) && request.IsRenewal:
+		return nil, newAbsentKeyError(request.Key)
 	case version == nil:
 		_, err := s.checkQueriedBucket(request.BucketId)
 		if err != nil {
