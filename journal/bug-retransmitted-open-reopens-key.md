@@ -20,4 +20,4 @@ If one reader spans hosts with different clocks, the slower host can get a needl
 
 **Rejected.** Sending an interim response and waiting for its TCP acknowledgement proves nothing behind a proxy, and waits for delayed acknowledgements.
 
-**Test.** `TestRetransmittedOpenReopensNoSession`.
+**Tests.** `TestRetransmittedOpenReopensNoSession`, and the known issue `known/late_open_with_equal_date` for the limit.
