@@ -35,6 +35,7 @@ type fixture struct {
 	tlsConfig *tls.Config
 	// user may read and write every bucket; administrator is not the cluster's first key.
 	user, administrator rpc.Credential
+	startTime           time.Time
 }
 
 func runWithAndWithoutTLS(t *testing.T, test func(*fixture)) {
@@ -43,6 +44,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(*fixture)) {
 		t.Run(fmt.Sprintf("tls=%t", isTLS), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
 				cluster := simcluster.Start(t, func(options *simcluster.Options) {
 					options.StorageCount = 6
 					options.GatewayCount = 1
@@ -50,6 +52,7 @@ func runWithAndWithoutTLS(t *testing.T, test func(*fixture)) {
 					options.ConfigureServer = func(server *config.Server) { server.HTTPAddress = server.Name + ":7401" }
 				})
 				f := &fixture{T: t, cluster: cluster, clientConfig: cluster.NewClientConfig("user")}
+				f.startTime = startTime
 				var err error
 				f.tlsConfig, err = config.Client(f.clientConfig).NewTLSConfig()
 				require.NoError(t, err)

@@ -45,7 +45,7 @@ func (f *fixture) readAuditLog(node *simcluster.Node) map[string]auditLine {
 			var line auditLine
 			require.NoError(f, json.Unmarshal([]byte(encoded), &line))
 			require.NotContains(f, lines, line.ID)
-			require.WithinDuration(f, time.Now(), line.Time, time.Minute)
+			require.WithinRange(f, line.Time, f.startTime, time.Now().Add(time.Second))
 			lines[line.ID] = line
 		}
 	}
