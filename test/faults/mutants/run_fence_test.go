@@ -33,7 +33,7 @@ var runFenceMutants = map[string]substitution{
 		"selected.IsLatest, err = r.client.renewVersion(ctx, selected.ObjectInfo, false)", "",
 	},
 	"renewal-condition": {shardFencePath, "if (condition.IfRenewalIndex != nil) &&", "if false &&"},
-	"version-condition": {"client/run_fence.go", "Condition{IfVersion: object.Version, ", "Condition{"},
+	"version-condition": {"client/run_fence.go", "IfVersion: object.Version, renewalIndex", "renewalIndex"},
 	"listing-before-fence": {
 		"client/delete_prefix.go", "return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)", `
 		if _, isFenced := d.ignoredVersions.LoadOrStore("fenced "+key, true); isFenced {
@@ -47,7 +47,8 @@ var runFenceMutants = map[string]substitution{
 	},
 	"enclosing-run": {"client/delete_prefix.go", "if ignoredVersion == manifest.Version {", "if ignoredVersion != 0 {"},
 	"replacement-fence": {
-		"client/undelete_commit.go", "FenceObjects(ctx, []runfence.Object{object})", "FenceObjects(ctx, nil)",
+		"client/undelete_commit.go",
+		"FenceObjects(ctx, []runfence.Object{newObservedObject(current)})", "FenceObjects(ctx, nil)",
 	},
 	"intent-directories": {"client/run_fence.go", "NewDirectorySet(paths)", "NewDirectorySet(paths[:0])"},
 	"expiry-epoch":       {"internal/expiry/pass.go", "command.ExpiryEpoch = p.confirmedEpoch", ""},
