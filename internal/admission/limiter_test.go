@@ -38,6 +38,7 @@ type model struct {
 // totals describes the operations that have ended.
 type totals struct {
 	successCount, refusalCount, errorCount int
+	successLatencySum                      time.Duration
 	maxLatency, maxRefusalLatency          time.Duration
 }
 
@@ -70,6 +71,7 @@ func (m *model) runOperation(ctx context.Context, limiter *Limiter) error {
 	switch {
 	case err == nil:
 		m.totals.successCount++
+		m.totals.successLatencySum += time.Since(startTime)
 	case errors.Is(err, ErrOverloaded):
 		m.totals.refusalCount++
 		m.totals.maxRefusalLatency = max(m.totals.maxRefusalLatency, time.Since(startTime))
@@ -144,6 +146,9 @@ func TestLastingOverloadBoundsWaitOfSlowClients(t *testing.T) {
 			during := m.runOpenLoop(t.Context(), limiters, 0.25, 10*time.Second)
 			require.Positive(t, during.refusalCount)
 			require.Less(t, during.maxLatency, 2*time.Second)
+			if lightLoadDuration > 0 {
+				require.Less(t, during.successLatencySum/time.Duration(during.successCount), 1500*time.Millisecond)
+			}
 		})
 	}
 }

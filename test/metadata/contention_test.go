@@ -90,8 +90,11 @@ func TestConditionalWritesRegrowTheWindow(t *testing.T) {
 	})
 }
 
+// bandwidthLimitedSize is the size of the puts that compete for the client's links.
+const bandwidthLimitedSize = 200_000
+
 func TestConditionalWritersOfOneClientTakeTurns(t *testing.T) {
-	for _, size := range []int{5, 20_000, 200_000} {
+	for _, size := range []int{5, 20_000, bandwidthLimitedSize} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) { requireTurnsOfOneClient(t, strings.Repeat("v", size)) })
 	}
 }
@@ -100,8 +103,10 @@ func requireTurnsOfOneClient(t *testing.T, content string) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.putObject("latest", 1)
 		f.Network.SetDefaultDelay(time.Millisecond)
-		for _, node := range f.ListNodes(config.RoleStorage) {
-			f.Network.SetBandwidth("client", node.Config.Name, 25_000_000)
+		if len(content) == bandwidthLimitedSize {
+			for _, node := range f.ListNodes(config.RoleStorage) {
+				f.Network.SetBandwidth("client", node.Config.Name, 25_000_000)
+			}
 		}
 		countSwaps := func(writerCount int) int64 {
 			endTime := time.Now().Add(5 * time.Second)
