@@ -16,6 +16,8 @@ type runStatus struct {
 	manifestVersionID VersionID
 	// publishedAt is when the manifest first became current. No undelete changes it.
 	publishedAt time.Time
+	// lastCommittedAt is when the manifest last became current, which may have been by an undelete.
+	lastCommittedAt time.Time
 	// isPublished means that the manifest is already current.
 	isPublished bool
 	// isExcluded means that the run conflicts with a current one, and so requires and restores nothing.

@@ -8,6 +8,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
@@ -56,7 +57,7 @@ func newPlannedRun(manifest VersionEntry, files []ManifestFile) plannedRun {
 	return plannedRun{
 		runStatus: &runStatus{
 			manifestVersionID: manifest.VersionID, isPublished: manifest.IsLatest,
-			publishedAt: cmp.Or(manifest.committedAt, manifest.ModifiedAt),
+			publishedAt: cmp.Or(manifest.committedAt, manifest.ModifiedAt), lastCommittedAt: manifest.ModifiedAt,
 		},
 		prefix: getManifestDirectory(manifest.Key), files: files, hasHistory: make([]bool, len(files)),
 	}
@@ -182,7 +183,7 @@ func (r *prefixRestoration) openRun(
 		return runs, nil
 	}
 	planned := newPlannedRun(manifest, run.Manifest.Files)
-	planned.isExcluded = r.contradictsSelectedRun(planned, runs)
+	planned.isExcluded = r.contradictsSelectedRun(planned, manifest.RetiredAt, runs)
 	if !planned.isExcluded {
 		err = r.checkCurrentRuns(ctx, planned, manifest, runs, currentKeys)
 	}
@@ -195,12 +196,17 @@ func (r *prefixRestoration) openRun(
 	return append(runs, planned), nil
 }
 
-// contradictsSelectedRun reports whether the caller has ruled out a deleted run, by the selection of an enclosing run
-// that has other content for one of its files and does not list its manifest.
-func (r *prefixRestoration) contradictsSelectedRun(run plannedRun, enclosingRuns []plannedRun) bool {
+// contradictsSelectedRun reports whether a deleted run is ruled out by an enclosing run that has other content for one
+// of its files and does not list its manifest. That run must be selected by this call, or undeleted after retiredAt.
+// A run above the prefix rules out none, since the caller has not asked for it.
+func (r *prefixRestoration) contradictsSelectedRun(
+	run plannedRun, retiredAt time.Time, enclosingRuns []plannedRun,
+) bool {
 	return !run.isPublished && slices.ContainsFunc(enclosingRuns, func(outer plannedRun) bool {
 		_, isListed := outer.findKey(run.prefix + ManifestName)
-		return r.isSelectedManifest(outer.prefix+ManifestName) && !isListed && (findDisagreement(outer, run) != "")
+		isNewer := (len(outer.prefix) >= len(r.prefix)) && retiredAt.Before(outer.lastCommittedAt)
+		isSelected := isNewer || r.isSelectedManifest(outer.prefix+ManifestName)
+		return isSelected && !isListed && (findDisagreement(outer, run) != "")
 	})
 }
 

@@ -95,6 +95,27 @@ func TestUndeletePrefixRestoresSelectedRunAfterDeleteOfConflictingManifest(t *te
 	})
 }
 
+func TestUndeletePrefixOmitsNestedRunThatSelectedRunHasReplaced(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		earlier := f.publishAndDelete("run", newRunFiles("lane/reads", "earlier"))
+		f.publishAndDelete("run/lane", newRunFiles("reads", "later", "index", "later"))
+		time.Sleep(time.Second)
+		_, err := f.store.UndeletePrefix(f.ctx, bucket, "run", selectRun(earlier))
+		require.NoError(t, err)
+		f.deletePrefix(bucket, "run")
+
+		for _, expectedKeys := range [][]string{{"run/lane/reads", "run/manifest.json"}, nil} {
+			keys, err := f.undeletePrefix(bucket, "run")
+			require.NoError(t, err)
+			require.ElementsMatch(t, expectedKeys, keys)
+		}
+		_, err = f.undeletePrefix(bucket, "run/lane")
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		f.requireDownload("run", newRunFiles("lane/reads", "earlier"))
+	})
+}
+
 func TestUndeletePrefixRestoresLaterRunIfSelectedRunLosesVersion(t *testing.T) {
 	for _, lostKey := range []string{"run/manifest.json", "run/notes"} {
 		for _, method := range []protocol.Method{protocol.Method_PROPOSE, protocol.Method_LOOKUP} {
