@@ -109,13 +109,16 @@ func (c *Client) admitAndStage(ctx context.Context, t target, data []byte) (*pro
 	if err != nil {
 		return nil, err
 	}
-	step, err := c.admitOperation(ctx, fragmentWrites, c.getLeaderResource(t, admission.Commits))
-	if err != nil {
-		return nil, err
-	}
-	stripe, err := c.stageStripe(ctx, t, data)
-	endStep(step, len(data), err)
-	return stripe, err
+	// The transfer window comes first, since the wait for admission has a timeout.
+	return runInWindow(ctx, len(data), func() (*protocol.Stripe, error) {
+		step, err := c.admitOperation(ctx, fragmentWrites, c.getLeaderResource(t, admission.Commits))
+		if err != nil {
+			return nil, err
+		}
+		stripe, err := c.stageStripe(ctx, t, data)
+		endStep(step, len(data), err)
+		return stripe, err
+	})
 }
 
 // readExtent counts only a reader's first read in the storage window, so that a long read blocks no new operation.

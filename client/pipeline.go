@@ -150,7 +150,9 @@ func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error 
 		return nil
 	}
 	for stageCount := 1; ; stageCount++ {
-		stripe, err := p.client.stageStripe(ctx, p.target, data.Bytes)
+		stripe, err := runInWindow(ctx, len(data.Bytes), func() (*protocol.Stripe, error) {
+			return p.client.stageStripe(ctx, p.target, data.Bytes)
+		})
 		if err != nil {
 			return err
 		}
@@ -199,9 +201,7 @@ func (p *partPipeline) renewPart(ctx context.Context) error {
 }
 
 func (c *Client) stageStripe(ctx context.Context, t target, data []byte) (*protocol.Stripe, error) {
-	stripe, err := runInWindow(ctx, len(data), func() (*protocol.Stripe, error) {
-		return c.transfer.Stage(ctx, c.newAttemptID(t), data)
-	})
+	stripe, err := c.transfer.Stage(ctx, c.newAttemptID(t), data)
 	if err == nil {
 		c.addWrittenBytes(len(data))
 	}

@@ -35,13 +35,22 @@ func (c slowConnection) Write(data []byte) (totalCount int, err error) {
 	return totalCount, nil
 }
 
-func (f *fixture) publishOverSlowLink(t *testing.T, fileCount, fileSize int, bytesPerSecond rate.Limit) {
+func (c slowConnection) Read(data []byte) (int, error) {
+	readCount, err := c.Conn.Read(data[:min(len(data), slowLinkPacketBytes)])
+	_ = c.uplink.WaitN(context.Background(), readCount) // A packet never exceeds the burst.
+	return readCount, err
+}
+
+func writeUniformRun(t *testing.T, fileCount, fileSize int) string {
 	run := fstest.MapFS{}
 	file := &fstest.MapFile{Data: testutil.GenerateBytes(fileSize)}
 	for index := range fileCount {
 		run[strconv.Itoa(index)] = file
 	}
-	uplink := rate.NewLimiter(bytesPerSecond, slowLinkPacketBytes)
+	return writeRun(t, run)
+}
+
+func (f *fixture) newSlowClient(uplink *rate.Limiter) *client.Client {
 	config := f.NewClientConfig("instrument")
 	dial := config.Dial
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -49,9 +58,14 @@ func (f *fixture) publishOverSlowLink(t *testing.T, fileCount, fileSize int, byt
 		return slowConnection{conn, uplink}, err
 	}
 	store, err := client.New(config)
-	require.NoError(t, err)
-	defer store.Close()
-	_, err = store.Publish(f.ctx, writeRun(t, run), bucket, "run", client.PublishOptions{})
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+func (f *fixture) publishOverSlowLink(t *testing.T, fileCount, fileSize int, bytesPerSecond rate.Limit) {
+	store := f.newSlowClient(rate.NewLimiter(bytesPerSecond, slowLinkPacketBytes))
+	_, err := store.Publish(f.ctx, writeUniformRun(t, fileCount, fileSize), bucket, "run", client.PublishOptions{})
 	require.NoError(t, err)
 }
 
@@ -61,4 +75,16 @@ func TestPublishOfManyFilesSucceedsOnASlowLink(t *testing.T) {
 
 func TestPublishOfLargeFilesSucceedsOnASlowLink(t *testing.T) {
 	runSlowInCluster(t, func(t *testing.T, f *fixture) { f.publishOverSlowLink(t, 4, 48<<20, 5_500_000) })
+}
+
+func TestRunWithHighConcurrencySucceedsOnASlowLink(t *testing.T) {
+	runSlowInCluster(t, func(t *testing.T, f *fixture) {
+		const concurrency = 256
+		store := f.newSlowClient(rate.NewLimiter(5_500_000, slowLinkPacketBytes))
+		directory := writeUniformRun(t, concurrency+32, 1<<20)
+		_, err := store.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{Concurrency: concurrency})
+		require.NoError(t, err)
+		_, err = store.Download(f.ctx, bucket, "run", t.TempDir(), client.DownloadOptions{Concurrency: concurrency})
+		require.NoError(t, err)
+	})
 }

@@ -9,6 +9,6 @@ Found by the tester of runs, a model.
 **Fix.** All transfers of one run share a window of stripe bytes. It starts at the 72 MiB of a single put, and grows by the size of each stripe that completes promptly.
 A stripe's timeout starts once it has room. Reads of a run use the same window.
 
-**Cost.** A run needs a few round trips to reach its full rate. The window does not shrink if the link slows down later.
+**Cost.** A run needs a few round trips to reach its full rate. A [later fix](bug-run-window-never-shrinks.md) lets the window shrink.
 
 **Tests.** `TestPublishOfLargeFilesSucceedsOnASlowLink` fails without the window.

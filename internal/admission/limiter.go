@@ -68,6 +68,7 @@ func GetKeyID(ctx context.Context) string {
 }
 
 // WithoutQueueBound gives the operations of ctx a queue that refuses none. The caller must bound their number.
+// They wait for each other, so a wait times out only if none of them was answered within Limiter.Timeout.
 func WithoutQueueBound(ctx context.Context) context.Context { return WithKeyID(ctx, unboundedKeyID) }
 
 // Step is one round of requests, such as a lookup or the staging of a stripe. It holds a slot in each of its windows
@@ -193,6 +194,10 @@ func (l *Limiter) acquireSlotLocked(
 	}
 	l.detectOverloadLocked(keyID, now)
 	err := l.waitForSlotLocked(ctx, w, keyID, arrivalTime)
+	isQueueServed := (keyID == unboundedKeyID) && (time.Since(l.boundsByKey[keyID].answerTime) < l.Timeout)
+	if errors.Is(err, context.DeadlineExceeded) && (ctx.Err() == nil) && isQueueServed {
+		return l.acquireSlotLocked(ctx, keyID, resource, arrivalTime)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -153,6 +153,33 @@ func TestLastingOverloadBoundsWaitOfSlowClients(t *testing.T) {
 	}
 }
 
+func TestUnboundedQueueTimesOutOnlyWithoutAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := &Limiter{Timeout: 3 * time.Second}
+		ctx := WithoutQueueBound(t.Context())
+		reads := Resource{Kind: FragmentReads}
+		// Later steps have priority, and keep the window full. A slow answer delays its probe for maxProbeInterval.
+		slowStep := limiter.StartStep(ctx, reads)
+		time.Sleep(maxProbeInterval)
+		limiter.windows[reads].admissionTime = time.Now()
+		for range 2 * initialLimit {
+			defer limiter.StartStep(ctx, reads).ReleaseSlots()
+		}
+		slowStep.RecordAnswer(0)
+		go func() {
+			for range 4 {
+				step := limiter.StartStep(ctx, Resource{Kind: Lookups})
+				time.Sleep(time.Second)
+				step.RecordAnswer(0)
+			}
+		}()
+		startTime := time.Now()
+		_, err := limiter.AdmitOperation(ctx, reads, Resource{})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Equal(t, 3*limiter.Timeout, time.Since(startTime))
+	})
+}
+
 func TestOperationIsNotRefusedAtNextWindowAfterLongWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := newLimiters(1)[0]
