@@ -62,7 +62,7 @@ type publication struct {
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
-// In a write-once bucket, it first waits for a Publish of another directory to the same prefix.
+// In a write-once bucket, it first waits for a Publish of another directory to the same or an overlapping prefix.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
@@ -131,7 +131,7 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	}
 	key := joinKey(p.prefix, ManifestName)
 	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, sourceID, create)
-	if (sourceID != 0) && p.hasConflicts() {
+	if (sourceID != 0) && (p.hasConflicts() || errors.Is(err, errEnclosingPrefixClaimed)) {
 		p.releaseClaim(ctx)
 	}
 	return run, err
@@ -158,15 +158,12 @@ func (p *publication) createRun(ctx context.Context, condition Condition) (RunIn
 	return p.commitManifest(ctx, condition)
 }
 
-// storeFiles completes p.manifest, or finds conflicts. In a write-once bucket it looks for them before any upload.
+// storeFiles completes p.manifest, or finds conflicts.
 func (p *publication) storeFiles(ctx context.Context) error {
 	p.manifest = p.scan.manifest
 	p.manifest.Files = slices.Clone(p.manifest.Files)
 	if p.isWriteOnce() {
-		err := forEachFile(ctx, p.manifest.Files, p.options.Concurrency, p.findConflict)
-		if (err != nil) || p.hasConflicts() {
-			return err
-		}
+		return p.storeWriteOnceFiles(ctx)
 	}
 	return processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
 }
@@ -279,7 +276,7 @@ func (p *publication) findOrUpload(ctx context.Context, file *ManifestFile, addB
 		return info, err
 	}
 	if !stored.hasSameContent(*file) {
-		return info, p.newConflictError(stored, "delete the object and publish again to restore it")
+		return info, p.explainReplacement(ctx, stored)
 	}
 	file.Version = stored.Version
 	return info, nil

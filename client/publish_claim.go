@@ -4,23 +4,30 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // In a write-once bucket, two publishers that each stored one of the other's keys could never finish. So the
 // manifest's intent is claimed for one source directory at a time, and its holder stores nothing after a conflict.
+// Overlapping runs have different intents. Each publisher opens its own before it looks for the other's, so at least
+// one of them finds the other. The nested one then releases its claim, and the enclosing one waits with its claim.
 // No safety property depends on the claim.
 
 const claimPollInterval = time.Second
 
 var errPrefixClaimed = fmt.Errorf("%w: another directory is being published to the prefix", ErrUnavailable)
+
+var errEnclosingPrefixClaimed = fmt.Errorf("%w, as a part of an enclosing run", errPrefixClaimed)
 
 // isWriteOnce requires that the bucket has been resolved.
 func (p *publication) isWriteOnce() bool {
@@ -45,14 +52,73 @@ func (p *publication) commitRunWhenUnclaimed(ctx context.Context) (RunInfo, erro
 			return run, err
 		}
 		if tryIndex == 0 {
-			p.client.logger.Warn("waiting until the publish of another directory ends, or is idle for stage_timeout",
-				"bucket", p.bucket, "prefix", p.prefix)
+			p.logWait(p.prefix)
 		}
 		sleepErr := async.Sleep(ctx, claimPollInterval)
 		if sleepErr != nil {
 			return RunInfo{}, fmt.Errorf("%w: %w", err, sleepErr)
 		}
 	}
+}
+
+func (p *publication) logWait(prefix string) {
+	p.client.logger.Warn("waiting until the publish of another directory ends, or is idle for stage_timeout",
+		"bucket", p.bucket, "prefix", prefix)
+}
+
+// waitForOverlappingRuns requires the open intent of the prefix. It fails with errEnclosingPrefixClaimed if an
+// enclosing intent has files below the prefix, and otherwise waits for the intents in the run's own directories.
+func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
+	if !p.client.supportsRunFence() {
+		return nil
+	}
+	prefix := joinKey(p.prefix, "")
+	for directory := range runfence.ListDirectories(prefix) {
+		if (directory == "") || (directory == prefix) {
+			continue
+		}
+		hasIntent, err := p.hasIntent(ctx, directory, prefix[len(directory):])
+		if err != nil {
+			return err
+		}
+		if hasIntent {
+			return errEnclosingPrefixClaimed
+		}
+	}
+	nestedDirectories := map[string]ManifestFile{}
+	for _, file := range p.manifest.Files {
+		for directory := range runfence.ListDirectories(prefix + file.Path) {
+			if len(directory) > len(prefix) {
+				nestedDirectories[directory] = ManifestFile{Path: directory}
+			}
+		}
+	}
+	waitForEntry := func(ctx context.Context, entry *ManifestFile) error { return p.waitForIntent(ctx, entry.Path) }
+	return forEachFile(ctx, slices.Collect(maps.Values(nestedDirectories)), p.options.Concurrency, waitForEntry)
+}
+
+// waitForIntent returns once the manifest of directory has no open intent.
+func (p *publication) waitForIntent(ctx context.Context, directory string) error {
+	for tryIndex := 0; ; tryIndex++ {
+		hasIntent, err := p.hasIntent(ctx, directory, "")
+		if !hasIntent {
+			return err
+		}
+		if tryIndex == 0 {
+			p.logWait(directory)
+		}
+		err = async.Sleep(ctx, claimPollInterval)
+		if err != nil {
+			return fmt.Errorf("%w: wait for the publish to %q: %w", ErrUnavailable, directory, err)
+		}
+	}
+}
+
+// hasIntent reports whether the manifest of directory has an open intent with files below subdirectory.
+func (p *publication) hasIntent(ctx context.Context, directory, subdirectory string) (bool, error) {
+	request := &protocol.FenceManifest{KeepsIntent: true, Subdirectory: subdirectory}
+	fence, err := p.client.proposeFence(ctx, p.bucket, directory+ManifestName, request)
+	return fence.GetHasIntent(), err
 }
 
 // releaseClaim spares the source of the stored objects a wait. After a failure, the intent times out instead.

@@ -8,6 +8,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -83,4 +84,67 @@ func TestClaimOfInterruptedPublisherTimesOut(t *testing.T) {
 		_, err = f.store.Publish(f.ctx, copied, writeOnceBucket, "run", client.PublishOptions{})
 		require.NoError(t, err)
 	})
+}
+
+func TestPublisherUploadsNothingAfterConflictWithDeletedKey(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		_, err := f.store.Put(f.ctx, writeOnceBucket, "run/file-20", newStream([]byte("first")), client.PutOptions{})
+		require.NoError(t, err)
+		f.deletePrefix(writeOnceBucket, "run")
+		options := client.PublishOptions{Concurrency: 1}
+		_, err = f.store.Publish(f.ctx, writeNumberedRun(t, 0, "other"), writeOnceBucket, "run", options)
+		require.ErrorIs(t, err, client.ErrPreconditionFailed)
+
+		startTime := time.Now()
+		var latest client.Progress
+		options.Progress = func(progress client.Progress) {
+			assert.GreaterOrEqual(t, progress.DoneBytes, latest.DoneBytes)
+			latest = progress
+		}
+		_, err = f.store.Publish(f.ctx, writeNumberedRun(t, 0, "first"), writeOnceBucket, "run", options)
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 10*time.Second, "the failed publisher must release its claim")
+		expected := client.Progress{DoneBytes: 200, TotalBytes: 200, DoneFileCount: 40, TotalFileCount: 40}
+		require.Equal(t, expected, latest)
+		require.NoError(t, f.verifyStoredRun(writeOnceBucket, "run"))
+	})
+}
+
+func TestOneOfRacingPublishersWinsNestedWriteOncePrefixes(t *testing.T) {
+	// The key of each map is the prefix. The first publisher pauses after the file a.
+	firstFiles := map[string]fstest.MapFS{
+		"run": newRunFiles("lane/a", "first", "lane/b", "first"), "run/lane": newRunFiles("a", "first", "b", "first"),
+	}
+	secondFiles := map[string]fstest.MapFS{"run": newRunFiles("lane/b", "other"), "run/lane": newRunFiles("b", "other")}
+	for firstPrefix, secondPrefix := range map[string]string{"run": "run/lane", "run/lane": "run"} {
+		t.Run(firstPrefix, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				bucketOptions := client.BucketOptions{IsWriteOnce: true}
+				require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, bucketOptions))
+				first := writeRun(t, firstFiles[firstPrefix])
+				second := writeRun(t, secondFiles[secondPrefix])
+				var secondErr error
+				var publishers sync.WaitGroup
+				startSecond := sync.OnceFunc(func() {
+					publishers.Go(func() {
+						var options client.PublishOptions
+						_, secondErr = f.store.Publish(f.ctx, second, writeOnceBucket, secondPrefix, options)
+					})
+					time.Sleep(10 * time.Second)
+					// A sibling of the nested prefix waits for neither.
+					f.publishFiles(writeOnceBucket, "run/other", newRunFiles("a", "sibling"))
+				})
+				options := client.PublishOptions{Concurrency: 1, Progress: func(progress client.Progress) {
+					if progress.DoneFileCount == 1 {
+						startSecond()
+					}
+				}}
+				_, err := f.store.Publish(f.ctx, first, writeOnceBucket, firstPrefix, options)
+				publishers.Wait()
+				require.NoError(t, err)
+				require.ErrorIs(t, secondErr, client.ErrPreconditionFailed)
+			})
+		})
+	}
 }

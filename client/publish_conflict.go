@@ -8,12 +8,12 @@ import (
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
 	publishedAdvice  = "the prefix is already published, so use a new one"
 	otherRunAdvice   = "it %s to the published run of %q, so use a new prefix"
+	writeOnceAdvice  = "a write-once bucket never accepts other content under the key, so use a new prefix"
 	openIntentAdvice = "it may belong to the unfinished run of %q, so use a new prefix"
 )
 
@@ -48,20 +48,17 @@ func (e *PublishConflictError) Unwrap() error { return ErrPreconditionFailed }
 
 // checkNoRemovedRun detects before the first upload that a write-once bucket would refuse the manifest.
 func (p *publication) checkNoRemovedRun(ctx context.Context) error {
-	c := p.client
-	return c.runWithKey(ctx, "publish", p.bucket, joinKey(p.prefix, ManifestName), func(t target) error {
-		if !c.router.View().Bucket(t.bucketID).GetIsWriteOnce() {
-			return nil
-		}
-		_, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{DetectsTombstone: true}, nil)
-		switch {
-		case errors.Is(err, ErrPreconditionFailed):
-			return errRunWasRemoved
-		case errors.Is(err, ErrNotFound):
-			return nil
-		}
-		return err
-	})
+	if !p.isWriteOnce() {
+		return nil
+	}
+	err := p.lookUpWriteOnceKey(ctx, ManifestName)
+	switch {
+	case errors.Is(err, ErrPreconditionFailed):
+		return errRunWasRemoved
+	case errors.Is(err, ErrNotFound):
+		return nil
+	}
+	return err
 }
 
 func (p *publication) hasConflicts() bool {
@@ -93,10 +90,27 @@ func (p *publication) recordIfConflicting(ctx context.Context, stored *ManifestF
 	if err != nil || local.hasSameContent(*stored) {
 		return err
 	}
+	p.recordConflict(*stored)
+	return nil
+}
+
+func (p *publication) recordConflict(stored ManifestFile) {
 	p.conflictMutex.Lock()
 	defer p.conflictMutex.Unlock()
-	p.conflicts = append(p.conflicts, *stored)
-	return nil
+	p.conflicts = append(p.conflicts, stored)
+}
+
+// explainReplacement returns the error for an object that has replaced the content of a complete entry.
+func (p *publication) explainReplacement(ctx context.Context, stored ManifestFile) error {
+	if p.isWriteOnce() {
+		return p.newConflictError(stored, writeOnceAdvice)
+	}
+	err := p.checkOtherRuns(ctx, []ManifestFile{stored})
+	if err != nil {
+		return err
+	}
+	const advice = "delete the object if it still has version %d, and publish again to restore it"
+	return p.newConflictError(stored, fmt.Sprintf(advice, stored.Version))
 }
 
 // explainConflicts returns the error for p.conflicts. It advises a delete only where that can help.
@@ -110,10 +124,9 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 		return err
 	}
 	if p.isWriteOnce() {
-		const advice = "a write-once bucket never accepts other content under the key, so use a new prefix"
-		return p.newConflictError(p.conflicts[0], advice)
+		return p.newConflictError(p.conflicts[0], writeOnceAdvice)
 	}
-	err = p.checkOtherRuns(ctx)
+	err = p.checkOtherRuns(ctx, p.conflicts)
 	if err != nil {
 		return err
 	}
@@ -142,9 +155,9 @@ func (p *publication) fenceAndReadRun(ctx context.Context, manifestKey string, s
 }
 
 // checkOtherRuns fails if a conflicting object is, or may be, a part of a run at, above or below the prefix.
-func (p *publication) checkOtherRuns(ctx context.Context) error {
+func (p *publication) checkOtherRuns(ctx context.Context, conflicts []ManifestFile) error {
 	filesByDirectory := map[string][]ManifestFile{}
-	for _, stored := range p.conflicts {
+	for _, stored := range conflicts {
 		key := joinKey(p.prefix, stored.Path)
 		for directory := range runfence.ListDirectories(key) {
 			manifestKey := directory + ManifestName
@@ -156,7 +169,11 @@ func (p *publication) checkOtherRuns(ctx context.Context) error {
 				files = run.Manifest.Files
 				filesByDirectory[directory] = files
 			}
-			_, isListed := findFile(files, key[len(directory):])
+			listed, isListed := findFile(files, key[len(directory):])
+			if directory == joinKey(p.prefix, "") {
+				// The run of the prefix gains from the delete if it lists other content.
+				isListed = isListed && haveSameBytes(listed, stored)
+			}
 			switch {
 			case isListed, (key == manifestKey) && (len(files) > 0):
 				return p.newConflictError(stored, fmt.Sprintf(otherRunAdvice, "belongs", manifestKey))

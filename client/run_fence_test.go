@@ -97,6 +97,28 @@ func TestPublishAdvisesNoDeleteOfAnotherRunsFile(t *testing.T) {
 	})
 }
 
+func TestRepeatedPublishAdvisesNoDeleteOfAnotherRunsFile(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, newRunFiles("lane/reads", "earlier"))
+		_, err := f.publishRun(directory, "run")
+		require.NoError(t, err)
+		require.NoError(t, f.deleteKey("run/lane/reads"))
+		f.publishFiles(bucket, "run/lane", newRunFiles("reads", "later"))
+		_, err = f.publishRun(directory, "run")
+		require.ErrorContains(t, err, `belongs to the published run of "run/lane/manifest.json"`)
+
+		require.NoError(t, f.deleteKey("run/lane/manifest.json"))
+		openIntent := func() uint64 {
+			operation := &protocol.Command_OpenIntent{OpenIntent: &protocol.OpenIntent{}}
+			return f.proposeCommand("run/lane/manifest.json", &protocol.Command{Operation: operation}).IntentIndex
+		}
+		intentIndex := openIntent()
+		_, err = f.publishRun(directory, "run")
+		require.ErrorContains(t, err, "delete the object")
+		require.NotEqual(t, intentIndex, openIntent(), "the intent still admits a delayed commit")
+	})
+}
+
 func TestClientWithMapOfRevision2DeletesNoRunAndBypassesNoFence(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		old := f.putData("run/reads", []byte("reads"))
