@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	publishedAdvice  = "the prefix is already published, so use a new one"
-	otherRunAdvice   = "it %s to the published run of %q, so use a new prefix"
-	writeOnceAdvice  = "a write-once bucket never accepts other content under the key, so use a new prefix"
+	publishedAdvice = "the prefix is already published, so use a new one"
+	otherRunAdvice  = "it %s to the published run of %q, so use a new prefix"
+	writeOnceAdvice = "a write-once bucket never accepts other content under the key, even if the key is absent, " +
+		"so use a new prefix"
 	openIntentAdvice = "it may belong to the unfinished run of %q, so use a new prefix"
 )
 
