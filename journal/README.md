@@ -253,6 +253,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Admin commands were silently weaker under leaders of v0.2.0](bug-mixed-release-admin-commands.md)
 - [A server-side move committed a truncated copy](bug-multipart-copy-truncated.md)
 - [A self-copy in parts restored old content](bug-multipart-self-copy-lost-write.md)
+- [Publishers of nested write-once prefixes could block each other](bug-nested-publishers-block-prefix.md)
 - [A self-copy of the null version lost a concurrent put](bug-null-version-self-copy-lost-write.md)
 - [A replaced flash disk deleted the live index on its replacement](bug-old-flash-deletes-new-index.md)
 - [A gateway of v0.2.0 read and deleted the wrong version](bug-old-gateway-ignores-version-id.md)
@@ -269,6 +270,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [`publish` committed a manifest after a removal had deleted its files](bug-publish-commits-manifest-after-rm.md)
 - [`publish` exited with "object not found" during a removal](bug-publish-exits-3-during-rm.md)
 - [Publishing a run again left its unreadable files unreadable](bug-publish-keeps-unreadable-files.md)
+- [A conflict with a deleted key left a write-once prefix unusable](bug-publish-misses-deleted-write-once-key.md)
 - [After a restore, an upload committed parts whose fragments were gone](bug-publish-resumes-reclaimed-upload.md)
 - [Publish stored the remains of an unfinished download below the top level](bug-publish-stores-unfinished-download.md)
 - [`publish` timed out on a link of 7 MB/s](bug-publish-times-out-on-slow-link.md)
@@ -283,12 +285,14 @@ Start with [the commit protocol](commit-protocol.md).
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
 - [A reload of `disk_classes` took the disk offline for 10 s](bug-reload-takes-disk-offline.md)
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
+- [A repeated `publish` advised deleting a file of another run](bug-repeated-publish-advises-harmful-delete.md)
 - [A repeated `publish` succeeded without a manifest](bug-repeated-publish-succeeds-without-manifest.md)
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
 - [The spelling of a rack or machine cannot be corrected](bug-respelled-rack-is-refused.md)
 - [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
 - [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)
 - [A second rclone job let the first mix versions](bug-rclone-sends-no-if-match.md)
+- [`publish` still timed out at 6 MB/s, and with a high concurrency](bug-run-window-never-shrinks.md)
 - [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
@@ -340,6 +344,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [An uncommitted put replaced a saved version](bug-uncommitted-put-replaces-saved-version.md)
 - [`undelete --recursive` restored no run if one manifest expired meanwhile](bug-undelete-aborts-on-expired-manifest.md)
 - [`undelete --recursive` destroyed the null version that it should restore](bug-undelete-destroys-null-version.md)
+- [A plain `undelete --recursive` failed after `--version-id` had selected the run](bug-undelete-fails-after-selected-run.md)
 - [`undelete --recursive` ignored the run above its prefix](bug-undelete-ignores-enclosing-manifest.md)
 - [`undelete --recursive` succeeded without restoring a nested run](bug-undelete-omits-nested-run.md)
 - [`undelete --recursive` overwrote a current nested run](bug-undelete-overwrites-current-nested-run.md)
