@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -37,12 +38,21 @@ func (c *Client) lookUpAndReopen(
 	request.DefersReopen = access.Step == protocol.ReadStep_READ_STEP_OPEN
 	request.AcceptsNeedsReopen = request.DefersReopen && c.supportsOpenedObject()
 	request.ComparesParts = access.ComparesParts
+	request.IgnoresSize = access.IgnoresSize
 	if access.ContinuesLargeObject {
 		request.ReopenLimit = protocol.ReopenLimit_REOPEN_LIMIT_SMALL
 	}
 	request.FallbackReaderId = access.FallbackReaderID
 	request.SignedUnixSeconds = access.SignedUnixSeconds
 	result, err := c.admitAndLookUp(ctx, t, request, onProvisional)
+	if (err == nil) && result.NeedsReopen && (access.ReopenDelay != 0) {
+		// The session stays as it is meanwhile, so the reader's concurrent lookups wait too.
+		err = async.Sleep(ctx, access.ReopenDelay)
+		if err != nil {
+			return lookupResult{}, fmt.Errorf("%w: %w", ErrUnavailable, err)
+		}
+		result, err = c.admitAndLookUp(ctx, t, request, nil)
+	}
 	if (err == nil) && result.NeedsReopen {
 		return result, c.reopenSession(ctx, t, request.VersionId, result.Object)
 	}
@@ -79,6 +89,7 @@ func (c *Client) reopenSession(ctx context.Context, t target, versionID uint64, 
 	}
 	request := &protocol.LookupRequest{
 		ReaderId: access.ReaderID, ReadStep: access.Step, VersionId: versionID, OpenedObject: opened,
+		IgnoresSize:       access.IgnoresSize,
 		SignedUnixSeconds: access.SignedUnixSeconds,
 	}
 	_, err = c.lookUpKey(ctx, t, request, nil)

@@ -292,6 +292,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
 - [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)
 - [A second rclone job let the first mix versions](bug-rclone-sends-no-if-match.md)
+- [A reader kept an old size although it had reopened the key](bug-reader-uses-old-size.md)
+- [s3fs-fuse used the kernel's old size (open for appends)](bug-s3fs-fuse-stale-size.md)
 - [`publish` still timed out at 6 MB/s, and with a high concurrency](bug-run-window-never-shrinks.md)
 - [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)

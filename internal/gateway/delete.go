@@ -69,6 +69,12 @@ type deletion struct {
 }
 
 func (c *call) deleteKey(request deletion) (outcome client.Outcome, err error) {
+	if request.versionID == 0 {
+		err = c.checkMoveSource(request.key)
+		if err != nil {
+			return outcome, err
+		}
+	}
 	switch {
 	case (request.attributes != attributeCondition{}) && !hasFixedContent(request.versionID):
 		err = apierror.NotImplemented.Errorf("a condition on size or modification time needs a numeric version ID")

@@ -74,7 +74,7 @@ func (c *call) isVersionPinned() bool {
 func (c *call) sendVersion(requested *client.Range, step protocol.ReadStep) error {
 	options := client.GetOptions{VersionID: c.versionID, Range: requested, IncludeParts: c.query.Has("partNumber")}
 	var otherContentUnixMs int64
-	ctx := recordOtherContentTime(c.newReadContext(c.versionID, step), &otherContentUnixMs)
+	ctx := recordOtherContentTime(c.newGetContext(step, requested), &otherContentUnixMs)
 	reader, err := c.Client.Get(ctx, c.bucket, c.key, options)
 	if errors.Is(err, client.ErrInvalidRange) {
 		// Conditions take precedence over the range, and they need the object's attributes.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -57,7 +58,34 @@ func (c *call) getSignedUnixSeconds() uint32 {
 
 // newOpenContext returns the context for a request that shows the client a version's attributes.
 func (c *call) newOpenContext() context.Context {
-	return c.newReadContext(c.versionID, protocol.ReadStep_READ_STEP_OPEN)
+	ctx := c.newReadContext(c.versionID, protocol.ReadStep_READ_STEP_OPEN)
+	access := readsession.GetAccess(ctx)
+	access.ReopenDelay = identifyTool(c.request.UserAgent()).attributeTimeout
+	return readsession.WithAccess(ctx, access)
+}
+
+// newGetContext returns the context for a GetObject request. requested may be nil.
+func (c *call) newGetContext(step protocol.ReadStep, requested *client.Range) context.Context {
+	ctx := c.newReadContext(c.versionID, step)
+	access := readsession.GetAccess(ctx)
+	reader := identifyTool(c.request.UserAgent())
+	access.IgnoresSize = reader.cutsWholeGets ||
+		(reader.cachesSizes && (requested != nil) && (requested.Length != reader.chunkBytes))
+	return readsession.WithAccess(ctx, access)
+}
+
+// checkMoveSource refuses a delete by a tool whose latest GET of key may have been cut to the size of an earlier
+// version. "mc mv" deletes right after its GET, while "mc rm" first sends a HEAD or a listing.
+func (c *call) checkMoveSource(key string) error {
+	reader := identifyTool(c.request.UserAgent())
+	if !reader.cutsWholeGets || (c.Router.View().Settings().Revision < protocol.Revision3) {
+		return nil
+	}
+	_, err := c.Client.Stat(c.newReadContext(0, protocol.ReadStep_READ_STEP_CHECK_SIZE), c.bucket, key)
+	if errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return err
 }
 
 // newListContext returns the context for a listing.

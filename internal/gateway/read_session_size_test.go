@@ -1,6 +1,12 @@
 package gateway_test
 
-import "testing"
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
 
 func TestListingOfAnotherRcloneJobDoesNotReopenKey(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
@@ -14,6 +20,96 @@ func TestListingOfAnotherRcloneJobDoesNotReopenKey(t *testing.T) {
 		f.requireRefusal(laterRange)
 		// A transfer without a HEAD succeeds at its next attempt.
 		f.sendListing()
+		f.requireContinuation(content)
+	})
+}
+
+func TestListedSizeIsNotUsedInRestoredContent(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		// A key from the time of the start would be refused for a possible loss of sessions.
+		time.Sleep(10 * time.Second)
+		f = f.withUserAgent(cppSDKAgent)
+		f.overwriteSmallKey(1)
+		f.send("HEAD /runs/key", nil).requireOK()
+		f.withUserAgent("writer").put("/runs/key", make([]byte, 500))
+		f.sendListing()
+		f.getLeader("key").PowerOff()
+		f.overwriteSmallKey(1)
+		f.requireRefusal("Range: bytes=0-499")
+		f.send("HEAD /runs/key", nil).requireOK()
+		f.requireContinuation(make([]byte, 200))
+	})
+}
+
+func TestShortRangeDoesNotValidateCachedSizeOfS3fs(t *testing.T) {
+	const firstChunk = "Range: bytes=0-52428799"
+	for _, opening := range []string{"HEAD /runs/key", "GET /runs/key", "GET /runs?list-type=2"} {
+		t.Run(opening, func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				f = f.withUserAgent("aiobotocore/3.1.0 md/Botocore#1.43.1")
+				f.overwriteKey()
+				f.sendListing()
+				content := f.overwriteKey()
+				f.send("GET /runs/key", nil, firstRange).requireStatus(http.StatusPartialContent)
+				f.getLeader("key").PowerOff()
+				f.withUserAgent("writer").put("/runs/key", content)
+				f.requireContinuation(content)
+				f.requireRefusal(firstChunk)
+				f.send(opening, nil).requireOK()
+				f.send("GET /runs/key", nil, firstRange).requireStatus(http.StatusPartialContent)
+				f.send("GET /runs/key", nil, firstChunk).requireStatus(http.StatusPartialContent)
+			})
+		})
+	}
+}
+
+func TestMoveOfMcKeepsSourceThatChangedBeforeGet(t *testing.T) {
+	for _, opening := range []string{"HEAD /runs/key", "GET /runs?list-type=2"} {
+		t.Run(opening, func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				mc := f.withUserAgent("MinIO (linux; amd64) minio-go/v7.0.90 mc/RELEASE.2025-08-13T08-35-41Z")
+				deleteKey := func() []string {
+					body := []byte("<Delete><Object><Key>key</Key></Object></Delete>")
+					return mc.send("POST /runs?delete", body).requireOK().findElements("Code")
+				}
+				f.overwriteSmallKey(1)
+				mc.send(opening, nil).requireOK()
+				content := f.overwriteKey()
+				mc.requireContent("/runs/key", content)
+				require.Equal(f, []string{"PreconditionFailed"}, deleteKey())
+				f.requireContent("/runs/key", content)
+
+				// An overwrite alone does not fail "mc rm", nor does an absent key.
+				mc.send(opening, nil).requireOK()
+				f.overwriteKey()
+				require.Empty(f, deleteKey())
+				f.requireAbsent("/runs/key")
+				require.Empty(f, deleteKey())
+			})
+		})
+	}
+}
+
+func TestHeadOfS3fsFuseOutlastsKernelAttributeCache(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f = f.withUserAgent("s3fs/1.90 (commit hash unknown; GnuTLS)")
+		measureHead := func() time.Duration {
+			startTime := time.Now()
+			f.send("HEAD /runs/key", nil).requireOK()
+			return time.Since(startTime)
+		}
+		f.overwriteSmallKey(1)
+		require.Less(f, measureHead(), time.Second)
+		content := f.overwriteKey()
+		durations := make(chan time.Duration, 1)
+		go func() {
+			defer close(durations)
+			time.Sleep(50 * time.Millisecond)
+			durations <- measureHead()
+		}()
+		require.Greater(f, measureHead(), time.Second)
+		require.Greater(f, <-durations, time.Second, "a concurrent open")
+		require.Less(f, measureHead(), time.Second)
 		f.requireContinuation(content)
 	})
 }

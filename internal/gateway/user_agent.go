@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -82,10 +83,19 @@ type tool struct {
 	usesListedSizes, readsSmallRanges bool
 	// startsWithListing means that a listing may be the only request before a transfer, so it reopens keys.
 	startsWithListing bool
+	// cachesSizes means that the tool keeps the size from an earlier request, whatever a range's response says.
+	cachesSizes bool
+	// cutsWholeGets means that the tool keeps only as many bytes of a whole GET as its HEAD or listing had.
+	cutsWholeGets bool
+	// attributeTimeout is how long the tool's caller may use an old size after the tool has sent a new HEAD.
+	attributeTimeout time.Duration
 }
 
 // s3fsChunkBytes is the default block size of s3fs for Python.
 const s3fsChunkBytes = 50 << 20
+
+// fuseAttributeTimeout is libfuse's default attr_timeout of 1 s, with a margin for the kernel's timer.
+const fuseAttributeTimeout = 1100 * time.Millisecond
 
 // newCopyTool describes a tool that starts each transfer with either a HEAD or a listing.
 func newCopyTool(name string) tool {
@@ -116,13 +126,18 @@ func identifyTool(userAgent string) tool {
 		// pyarrow reads a whole object as the range from 0 to the size that its HEAD returned.
 		return tool{rangeStep: protocol.ReadStep_READ_STEP_CONTINUE, usesListedSizes: true, readsSmallRanges: true}
 	case "s3fs":
-		// s3fs-fuse sends a HEAD when a file is opened.
-		return tool{rangeStep: protocol.ReadStep_READ_STEP_CONTINUE}
+		// s3fs-fuse sends a HEAD when a file is opened, but does not pass the new size to the kernel.
+		return tool{rangeStep: protocol.ReadStep_READ_STEP_CONTINUE, attributeTimeout: fuseAttributeTimeout}
 	case "polars":
 		return tool{rangeStep: protocol.ReadStep_READ_STEP_CONTINUE, probesFirstByte: true}
 	case "aiobotocore":
 		// s3fs for Python has no product of its own, and caches the sizes of a listing.
-		return tool{chunkBytes: s3fsChunkBytes, usesListedSizes: true, startsWithListing: true}
+		return tool{chunkBytes: s3fsChunkBytes, usesListedSizes: true, startsWithListing: true, cachesSizes: true}
+	}
+	if strings.HasPrefix(productName, "MinIO ") && (findProduct(userAgent, "mc/") != "") {
+		return tool{
+			name: "mc", usesListedSizes: true, readsSmallRanges: true, startsWithListing: true, cutsWholeGets: true,
+		}
 	}
 	return tool{}
 }

@@ -168,7 +168,8 @@ func (r *readSessions) mergeAnswers(answers []*protocol.ReadSession) {
 	table := r.getTable()
 	for _, answer := range answers {
 		stored := table.FindSession(answer.Id)
-		if (answer.RemainingSeconds != 0) && ((stored.ID == 0) || (answer.Version > stored.Version)) {
+		clearsOldSize := (answer.Version == stored.Version) && stored.MayUseOldSize && !answer.MayUseOldSize
+		if (answer.RemainingSeconds != 0) && ((stored.ID == 0) || (answer.Version > stored.Version) || clearsOldSize) {
 			table.Update(decodeSession(answer, table.GetSeconds()), openRule)
 		}
 	}

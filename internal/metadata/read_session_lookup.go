@@ -18,6 +18,9 @@ var (
 
 const restartAdvice = "restart the read with a HEAD request, or send If-Match"
 
+var errOldSize = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+	"the key was overwritten, and this reader may have used the size of an earlier version; %s", restartAdvice)
+
 // sessionLookup is a successful lookup that takes part in a read session.
 type sessionLookup struct {
 	*lookup
@@ -90,6 +93,7 @@ func (l *lookup) prepareSession() (prepared sessionLookup, hasSession bool) {
 	object := cmp.Or(request.OpenedObject, l.response.Object)
 	prepared = sessionLookup{lookup: l, rule: rule, session: r.newSession(request.ReaderId, name, object)}
 	prepared.rule.ComparesParts = request.ComparesParts
+	prepared.rule.IgnoresSize = request.IgnoresSize
 	prepared.session.IsHighPriority = !rule.MayChangeContent || (object.Size > maxSmallObjectBytes)
 	prepared.session.FollowsListings = request.ReadStep == protocol.ReadStep_READ_STEP_LIST
 	if rule.MayChangeContent {
@@ -106,7 +110,8 @@ func (l sessionLookup) listQueriedIDs() []uint64 {
 	stored := l.server.readSessions.getTable().FindSession(l.session.ID)
 	isUnconditionalOpen := l.rule.MayChangeContent && !continuesLargeObject(l.request) &&
 		!l.server.mayBeSuperseded(l.session.SignedUnixSeconds, l.response.Object)
-	if (stored.Version == l.session.Version) || isUnconditionalOpen {
+	isCurrent := (stored.Version == l.session.Version) && !stored.MayUseOldSize
+	if isCurrent || isUnconditionalOpen {
 		return nil
 	}
 	return slices.DeleteFunc([]uint64{l.session.ID, l.fallbackID}, func(id uint64) bool { return id == 0 })
@@ -117,10 +122,17 @@ func (l sessionLookup) listQueriedIDs() []uint64 {
 func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session, error) {
 	table := l.server.readSessions.getTable()
 	stored := table.FindSession(l.session.ID)
+	if l.request.ReadStep == protocol.ReadStep_READ_STEP_CHECK_SIZE {
+		if stored.MayUseOldSize {
+			return readsession.Session{}, errOldSize
+		}
+		return readsession.Session{}, nil
+	}
+	clearsOldSize := stored.MayUseOldSize && !l.rule.IgnoresSize
 	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
 		l.rule.MayChangeContent = false
 	}
-	isReopen := l.rule.MayChangeContent && !stored.HasSameParts(l.session)
+	isReopen := l.rule.MayChangeContent && (!stored.HasSameParts(l.session) || clearsOldSize)
 	if isReopen && l.session.IsSupersededBy(stored) {
 		// The client may have abandoned this request. Otherwise its next range is refused.
 		return readsession.Session{}, nil
@@ -144,6 +156,9 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 		}
 	}
 	stored, result := table.Update(l.session, l.rule)
+	if (result == readsession.Refused) && stored.MayUseOldSize {
+		return readsession.Session{}, errOldSize
+	}
 	if result == readsession.Refused {
 		return readsession.Session{}, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"this reader opened version %d, and the key now has version %d with other content; %s",

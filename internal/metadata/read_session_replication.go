@@ -232,6 +232,7 @@ func encodeSession(session readsession.Session, nowSeconds uint32) *protocol.Rea
 		ShardId:           protocol.ShardID(session.ShardID),
 		IsHighPriority:    session.IsHighPriority,
 		FollowsListings:   session.FollowsListings,
+		MayUseOldSize:     session.MayUseOldSize,
 		SignedUnixSeconds: session.SignedUnixSeconds,
 	}
 }
@@ -247,6 +248,7 @@ func decodeSession(session *protocol.ReadSession, nowSeconds uint32) readsession
 		ShardID:           uint16(session.ShardId),
 		IsHighPriority:    session.IsHighPriority,
 		FollowsListings:   session.FollowsListings,
+		MayUseOldSize:     session.MayUseOldSize,
 		SignedUnixSeconds: session.SignedUnixSeconds,
 	}
 }

@@ -32,6 +32,7 @@ var (
 		protocol.ReadStep_READ_STEP_LIST:             openRule,
 		protocol.ReadStep_READ_STEP_CONTINUE:         {},
 		protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN: {MayCreate: true},
+		protocol.ReadStep_READ_STEP_CHECK_SIZE:       {},
 	}
 )
 
@@ -181,13 +182,18 @@ func (r *readSessions) recordListEntry(
 	switch {
 	case request.ReadStep == protocol.ReadStep_READ_STEP_NONE:
 		updated, _ = r.getTable().Update(session, readsession.Rule{MayCreate: mayCreate, MayChangeContent: true})
-	case !stored.HasSameContent(session):
+	case !stored.HasSameContent(session) || stored.MayUseOldSize:
 		entry.NeedsReopen = stored.FollowsListings || (request.ReadStep == protocol.ReadStep_READ_STEP_OPEN)
+		if !entry.NeedsReopen && request.UsesListedSizes && (r.getView().Settings().Revision >= protocol.Revision3) {
+			// The reader now holds the sizes of two contents, so it may continue in neither.
+			session.FollowsListings = false
+			updated, _ = r.getTable().Update(session, readsession.Rule{MayChangeContent: true, IgnoresSize: true})
+		}
 	case mayCreate:
 		if !request.UsesListedSizes {
 			session.Version = 0
 		}
-		updated, _ = r.getTable().Update(session, readsession.Rule{MayCreate: true})
+		updated, _ = r.getTable().Update(session, readsession.Rule{MayCreate: true, IgnoresSize: true})
 	}
 	return updated
 }

@@ -185,6 +185,7 @@ type ReadSession struct {
 	Size             uint64                 `protobuf:"varint,210,opt,name=size,proto3" json:"size,omitempty"`
 	// Only in CopyReadSessionsResponse: the time until which the replica may have lost a session with this ID.
 	LostUnixMs        int64  `protobuf:"varint,211,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
+	MayUseOldSize     bool   `protobuf:"varint,230,opt,name=may_use_old_size,json=mayUseOldSize,proto3" json:"may_use_old_size,omitempty"`
 	SignedUnixSeconds uint32 `protobuf:"varint,212,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -288,6 +289,13 @@ func (x *ReadSession) GetLostUnixMs() int64 {
 		return x.LostUnixMs
 	}
 	return 0
+}
+
+func (x *ReadSession) GetMayUseOldSize() bool {
+	if x != nil {
+		return x.MayUseOldSize
+	}
+	return false
 }
 
 func (x *ReadSession) GetSignedUnixSeconds() uint32 {
@@ -2136,7 +2144,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\bdeadline\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\x125\n" +
 	"\x16follows_unanswered_try\x18\xbf\x01 \x01(\bR\x14followsUnansweredTry\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xf6\x02\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xa0\x03\n" +
 	"\vReadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -2148,7 +2156,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\x10follows_listings\x18\b \x01(\bR\x0ffollowsListings\x12\x13\n" +
 	"\x04size\x18\xd2\x01 \x01(\x04R\x04size\x12!\n" +
 	"\flost_unix_ms\x18\xd3\x01 \x01(\x03R\n" +
-	"lostUnixMs\x12/\n" +
+	"lostUnixMs\x12(\n" +
+	"\x10may_use_old_size\x18\xe6\x01 \x01(\bR\rmayUseOldSize\x12/\n" +
 	"\x13signed_unix_seconds\x18\xd4\x01 \x01(\rR\x11signedUnixSeconds\"\x9a\x01\n" +
 	"\x17CopyReadSessionsRequest\x120\n" +
 	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x12 \n" +

@@ -58,6 +58,7 @@ func (m *ReadSession) CloneVT() *ReadSession {
 	r.FollowsListings = m.FollowsListings
 	r.Size = m.Size
 	r.LostUnixMs = m.LostUnixMs
+	r.MayUseOldSize = m.MayUseOldSize
 	r.SignedUnixSeconds = m.SignedUnixSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -841,6 +842,9 @@ func (this *ReadSession) EqualVT(that *ReadSession) bool {
 		return false
 	}
 	if this.SignedUnixSeconds != that.SignedUnixSeconds {
+		return false
+	}
+	if this.MayUseOldSize != that.MayUseOldSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1978,6 +1982,18 @@ func (m *ReadSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayUseOldSize {
+		i--
+		if m.MayUseOldSize {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.SignedUnixSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedUnixSeconds))
@@ -3905,6 +3921,9 @@ func (m *ReadSession) SizeVT() (n int) {
 	if m.SignedUnixSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
 	}
+	if m.MayUseOldSize {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5027,6 +5046,26 @@ func (m *ReadSession) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayUseOldSize", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayUseOldSize = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

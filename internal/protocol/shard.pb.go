@@ -82,6 +82,8 @@ const (
 	ReadStep_READ_STEP_CONTINUE_OR_OPEN ReadStep = 3
 	// Like READ_STEP_OPEN, but later listings may move the session too.
 	ReadStep_READ_STEP_LIST ReadStep = 4
+	// From Revision3, fails with PRECONDITION_FAILED if the session has may_use_old_size. It changes no session.
+	ReadStep_READ_STEP_CHECK_SIZE ReadStep = 5
 )
 
 // Enum value maps for ReadStep.
@@ -92,6 +94,7 @@ var (
 		2: "READ_STEP_CONTINUE",
 		3: "READ_STEP_CONTINUE_OR_OPEN",
 		4: "READ_STEP_LIST",
+		5: "READ_STEP_CHECK_SIZE",
 	}
 	ReadStep_value = map[string]int32{
 		"READ_STEP_NONE":             0,
@@ -99,6 +102,7 @@ var (
 		"READ_STEP_CONTINUE":         2,
 		"READ_STEP_CONTINUE_OR_OPEN": 3,
 		"READ_STEP_LIST":             4,
+		"READ_STEP_CHECK_SIZE":       5,
 	}
 )
 
@@ -2662,8 +2666,10 @@ type LookupRequest struct {
 	// If set, the step opens this version, which an earlier reply has returned, instead of the current one.
 	OpenedObject *Object `protobuf:"bytes,211,opt,name=opened_object,json=openedObject,proto3" json:"opened_object,omitempty"`
 	// If set, a continuation needs the same part boundaries too.
-	ComparesParts bool        `protobuf:"varint,212,opt,name=compares_parts,json=comparesParts,proto3" json:"compares_parts,omitempty"`
-	ReopenLimit   ReopenLimit `protobuf:"varint,213,opt,name=reopen_limit,json=reopenLimit,proto3,enum=cpstore.ReopenLimit" json:"reopen_limit,omitempty"`
+	ComparesParts bool `protobuf:"varint,212,opt,name=compares_parts,json=comparesParts,proto3" json:"compares_parts,omitempty"`
+	// Selects readsession.Rule.IgnoresSize.
+	IgnoresSize bool        `protobuf:"varint,230,opt,name=ignores_size,json=ignoresSize,proto3" json:"ignores_size,omitempty"`
+	ReopenLimit ReopenLimit `protobuf:"varint,213,opt,name=reopen_limit,json=reopenLimit,proto3,enum=cpstore.ReopenLimit" json:"reopen_limit,omitempty"`
 	// If reader_id has no session, a continuation adopts that of this reader.
 	FallbackReaderId uint64 `protobuf:"fixed64,214,opt,name=fallback_reader_id,json=fallbackReaderId,proto3" json:"fallback_reader_id,omitempty"`
 	// The date of the reader's signature, or 0. An open moves no session that has seen an open with a later one.
@@ -2833,6 +2839,13 @@ func (x *LookupRequest) GetOpenedObject() *Object {
 func (x *LookupRequest) GetComparesParts() bool {
 	if x != nil {
 		return x.ComparesParts
+	}
+	return false
+}
+
+func (x *LookupRequest) GetIgnoresSize() bool {
+	if x != nil {
+		return x.IgnoresSize
 	}
 	return false
 }
@@ -3159,7 +3172,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\x8b\a\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xaf\a\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3182,7 +3195,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstone\x121\n" +
 	"\x14accepts_needs_reopen\x18\xd2\x01 \x01(\bR\x12acceptsNeedsReopen\x125\n" +
 	"\ropened_object\x18\xd3\x01 \x01(\v2\x0f.cpstore.ObjectR\fopenedObject\x12&\n" +
-	"\x0ecompares_parts\x18\xd4\x01 \x01(\bR\rcomparesParts\x128\n" +
+	"\x0ecompares_parts\x18\xd4\x01 \x01(\bR\rcomparesParts\x12\"\n" +
+	"\fignores_size\x18\xe6\x01 \x01(\bR\vignoresSize\x128\n" +
 	"\freopen_limit\x18\xd5\x01 \x01(\x0e2\x14.cpstore.ReopenLimitR\vreopenLimit\x12-\n" +
 	"\x12fallback_reader_id\x18\xd6\x01 \x01(\x06R\x10fallbackReaderId\x12/\n" +
 	"\x13signed_unix_seconds\x18\xd7\x01 \x01(\rR\x11signedUnixSeconds\x12\x1e\n" +
@@ -3199,13 +3213,14 @@ const file_shard_proto_rawDesc = "" +
 	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopen*<\n" +
 	"\vReopenLimit\x12\x15\n" +
 	"\x11REOPEN_LIMIT_NONE\x10\x00\x12\x16\n" +
-	"\x12REOPEN_LIMIT_SMALL\x10\x02*~\n" +
+	"\x12REOPEN_LIMIT_SMALL\x10\x02*\x98\x01\n" +
 	"\bReadStep\x12\x12\n" +
 	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +
 	"\x0eREAD_STEP_OPEN\x10\x01\x12\x16\n" +
 	"\x12READ_STEP_CONTINUE\x10\x02\x12\x1e\n" +
 	"\x1aREAD_STEP_CONTINUE_OR_OPEN\x10\x03\x12\x12\n" +
-	"\x0eREAD_STEP_LIST\x10\x04B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x0eREAD_STEP_LIST\x10\x04\x12\x18\n" +
+	"\x14READ_STEP_CHECK_SIZE\x10\x05B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once

@@ -999,6 +999,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.AcceptsNeedsReopen = m.AcceptsNeedsReopen
 	r.OpenedObject = m.OpenedObject.CloneVT()
 	r.ComparesParts = m.ComparesParts
+	r.IgnoresSize = m.IgnoresSize
 	r.ReopenLimit = m.ReopenLimit
 	r.FallbackReaderId = m.FallbackReaderId
 	r.SignedUnixSeconds = m.SignedUnixSeconds
@@ -2706,6 +2707,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.SignedUnixSeconds != that.SignedUnixSeconds {
+		return false
+	}
+	if this.IgnoresSize != that.IgnoresSize {
 		return false
 	}
 	if this.IsRunCheck != that.IsRunCheck {
@@ -5341,6 +5345,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.IgnoresSize {
+		i--
+		if m.IgnoresSize {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.SignedUnixSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedUnixSeconds))
 		i--
@@ -6716,6 +6732,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.SignedUnixSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
+	}
+	if m.IgnoresSize {
+		n += 3
 	}
 	if m.IsRunCheck {
 		n += 3
@@ -13048,6 +13067,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresSize", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IgnoresSize = bool(v != 0)
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRunCheck", wireType)

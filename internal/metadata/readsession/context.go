@@ -10,6 +10,7 @@ package readsession
 
 import (
 	"context"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -22,11 +23,13 @@ type Access struct {
 	// UsesListedSizes means that the reader plans its ranges from a listing, unless it opens the key again.
 	UsesListedSizes bool
 	// These set the fields of the same names in protocol.ListObjectsRequest and protocol.LookupRequest.
-	OpensSmallObjects, ComparesParts bool
-	FallbackReaderID                 uint64
-	SignedUnixSeconds                uint32
+	OpensSmallObjects, ComparesParts, IgnoresSize bool
+	FallbackReaderID                              uint64
+	SignedUnixSeconds                             uint32
 	// ContinuesLargeObject selects REOPEN_LIMIT_SMALL.
 	ContinuesLargeObject bool
+	// ReopenDelay is how long a lookup waits, and then starts again, if it would move the session to other content.
+	ReopenDelay time.Duration
 	// IsAbandoned, if set, reports whether the reader has stopped waiting for the request.
 	IsAbandoned func() bool
 	// OnLookup, if set, receives the object that the first lookup has found.

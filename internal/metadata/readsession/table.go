@@ -41,6 +41,9 @@ type Session struct {
 	// FollowsListings means that a listing probably starts the reader's next download: a listing
 	// has opened the session, or a refusal has ended the previous download.
 	FollowsListings bool
+	// MayUseOldSize means that the session has moved to this content, but the reader may still plan with the size
+	// of an earlier one. Once it is false for a version, it stays false.
+	MayUseOldSize bool
 	// IsReplicated means that a majority of the shard's replicas has acknowledged this state.
 	IsReplicated bool
 }
@@ -77,7 +80,7 @@ func (s Session) isCoveredBy(other Session) bool {
 	// Repeated gets of a small object cause no copies. Its first continuation sends the date.
 	hasDate := !s.IsHighPriority || (s.SignedUnixSeconds == other.SignedUnixSeconds)
 	return hasDate && (s.Version == other.Version) && (s.IsHighPriority == other.IsHighPriority) &&
-		(s.FollowsListings == other.FollowsListings) &&
+		(s.FollowsListings == other.FollowsListings) && (s.MayUseOldSize == other.MayUseOldSize) &&
 		(s.ExpirySeconds/copyPeriodSeconds == other.ExpirySeconds/copyPeriodSeconds)
 }
 
@@ -111,9 +114,15 @@ type Rule struct {
 	MayChangeContent bool
 	// ComparesParts takes the same bytes in other parts for another content.
 	ComparesParts bool
+	// IgnoresSize is for a request that does not replace the size that the reader holds. It is
+	// accepted despite MayUseOldSize, never clears that, and sets it if it changes the content.
+	IgnoresSize bool
 }
 
 func (r Rule) acceptsContent(stored, session Session) bool {
+	if stored.MayUseOldSize && !r.IgnoresSize {
+		return false
+	}
 	if r.ComparesParts {
 		return stored.HasSameParts(session)
 	}
@@ -130,7 +139,7 @@ const (
 	Changed
 	// Reopened means that the session has moved to another content.
 	Reopened
-	// Refused means that the stored session has another content, and that the rule forbids a change.
+	// Refused means that the stored session has another content or MayUseOldSize, and that the rule forbids a change.
 	Refused
 )
 
@@ -163,6 +172,13 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 		stored.Version = session.Version
 		stored.ContentHash = session.ContentHash
 		stored.CRC64 = session.CRC64
+		stored.MayUseOldSize = session.MayUseOldSize
+		if rule.IgnoresSize {
+			stored.MayUseOldSize = previous.MayUseOldSize || !previous.HasSameContent(session)
+		}
+	}
+	if (session.Version == stored.Version) && !rule.IgnoresSize {
+		stored.MayUseOldSize = stored.MayUseOldSize && session.MayUseOldSize
 	}
 	if (session.Version == stored.Version) && (stored.SizeBytes == 0) {
 		stored.SizeBytes = session.SizeBytes
