@@ -295,6 +295,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A reader kept an old size although it had reopened the key](bug-reader-uses-old-size.md)
 - [s3fs-fuse used the kernel's old size (open for appends)](bug-s3fs-fuse-stale-size.md)
 - [`publish` still timed out at 6 MB/s, and with a high concurrency](bug-run-window-never-shrinks.md)
+- [With a damaged block in each replica, the salvages destroyed a whole shard](bug-salvage-destroys-every-replica.md)
 - [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)

@@ -20,8 +20,8 @@ none to lose. If the store fails to open, its configurations are unknown. A peer
 replica, so it is no learner that waits for the local rows. When the salvage is refused, an EIO changes no file, and a checksum error
 moves the whole store to `quarantine/`.
 
-A salvage still does not ask whether that voter can read its own copy. If every replica of one shard has a damaged block, each discards
-its rows in turn. That exceeds the minority of faults which a group tolerates.
+A salvage still does not ask whether that voter can read its own copy. So it [retains the tables](bug-salvage-destroys-every-replica.md)
+of a damaged replica until a snapshot has replaced them.
 
 ## Cost
 

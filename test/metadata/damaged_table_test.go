@@ -71,3 +71,61 @@ func TestBitErrorsOnTwoServersCostNoStore(t *testing.T) {
 		f.putObjects()
 	})
 }
+
+// listStoredKeys returns the keys of the objects whose contents are in a table in any directory of node's Raft store.
+func (f *fixture) listStoredKeys(node *simcluster.Node) (keys []string) {
+	const directory = simcluster.DataDirectory + "/store/raft/"
+	fileSystem := node.GetFileSystem()
+	databaseNames, err := fileSystem.List(directory)
+	require.NoError(f.t, err)
+	var tables []byte
+	for _, databaseName := range databaseNames {
+		names, _ := fileSystem.List(directory + databaseName) // It may be a file.
+		for _, name := range names {
+			if strings.HasSuffix(name, ".sst") {
+				table, err := filesystem.ReadFile(fileSystem, directory+databaseName+"/"+name)
+				require.NoError(f.t, err)
+				tables = append(tables, table...)
+			}
+		}
+	}
+	for key, content := range f.contents {
+		if bytes.Contains(tables, content) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func TestBitErrorsInEveryReplicaOfShardDestroyNoRow(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putDistinctInlineObjects()
+		time.Sleep(time.Second)
+		const damagedKey = "inline-50"
+		nodes := f.listMetadataNodes()
+		for _, node := range nodes {
+			require.NoError(t, node.Shutdown())
+			flipBitInTables(t, node, f.contents[damagedKey])
+		}
+		delete(f.contents, damagedKey)
+		expectedKeys := f.listStoredKeys(nodes[0])
+		require.Len(t, expectedKeys, len(f.contents))
+		f.startNodes(nodes...)
+		exitCount := 0
+		for range 60 {
+			time.Sleep(2 * time.Second)
+			for _, node := range nodes {
+				if (node.GetRunning() == nil) || (node.GetRunning().Err() != nil) {
+					exitCount++
+					node.Kill()
+					f.startNodes(node)
+				}
+			}
+		}
+		require.Equal(t, len(nodes), exitCount)
+		for _, node := range nodes {
+			require.NoError(t, node.Shutdown())
+			require.ElementsMatch(t, expectedKeys, f.listStoredKeys(node))
+		}
+	})
+}

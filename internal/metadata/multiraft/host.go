@@ -116,6 +116,7 @@ func Open(options Options) (*Host, error) {
 	h.tasks.Go(h.watchSpace)
 	h.tasks.Go(h.countHangTicks)
 	h.tasks.Go(h.compactWhileFull)
+	h.tasks.Go(h.reclaimRetainedDatabases)
 	return h, nil
 }
 

@@ -16,7 +16,7 @@ import (
 const (
 	// damagedDirectoryName holds the database from ScheduleSalvage until its copy is durable.
 	damagedDirectoryName = "damaged"
-	// salvagedDirectoryName holds it during its deletion.
+	// salvagedDirectoryName holds it until the copy has taken its place. See retained_tables.go for the rest.
 	salvagedDirectoryName = "salvaged"
 	// copyDirectoryName holds the new database until it is complete. No replica runs on it.
 	copyDirectoryName = "copy"
@@ -82,7 +82,8 @@ func (h *Host) finishSalvage() error {
 	if err != nil {
 		return err
 	}
-	return fileSystem.RemoveAll(h.getPath(salvagedDirectoryName))
+	retainedName := fmt.Sprintf("%s%016x", retainedDirectoryPrefix, newRandomID())
+	return fileSystem.Rename(h.getPath(salvagedDirectoryName), h.getPath(retainedName))
 }
 
 // copyDamagedDatabase completes the copy, and records that by renaming its source.

@@ -2,6 +2,7 @@ package multiraft
 
 // A salvage copies the rows in key order, and empties each table of the source once the copy has all of its keys. So it
 // fits into the disk's reserve. The copy's own last key is the only record of the progress, and cannot be ahead of it.
+// A table with rows of a damaged replica is never emptied: see retained_tables.go.
 
 import (
 	"bytes"
@@ -28,6 +29,8 @@ type databaseCopy struct {
 	copiedKey []byte
 	// emptiedKey is the copiedKey up to which this process has emptied the source's tables.
 	emptiedKey []byte
+	// damagedSpans holds the key range of each damaged replica up to copiedKey.
+	damagedSpans []pebble.KeyRange
 }
 
 // copyReplicas leaves each replica with all of its rows, or with none and a damage record.
@@ -55,18 +58,22 @@ func (c *databaseCopy) copyReplicas() error {
 }
 
 func (c *databaseCopy) copyReplica(replica raftlog.Replica) error {
-	if bytes.Compare(c.copiedKey, getGroupSpan(replica.GroupID).End) >= 0 {
-		return nil
-	}
+	span := getGroupSpan(replica.GroupID)
 	damagedID, err := readReplicaRecord(c.host.db, makeDamageKey(replica.GroupID))
-	for isDone := damagedID == replica.ReplicaID; (err == nil) && !isDone; {
-		isDone, err = c.copyStep(replica)
+	isDamaged := damagedID == replica.ReplicaID
+	if isDamaged {
+		c.damagedSpans = append(c.damagedSpans, span)
+	}
+	isDone := isDamaged || (bytes.Compare(c.copiedKey, span.End) >= 0)
+	for isFirstStep := true; (err == nil) && !isDone; isFirstStep = false {
+		isDone, err = c.copyStep(replica, isFirstStep)
 	}
 	return err
 }
 
 // copyStep opens the source each time, because Pebble keeps tables open, and an open file keeps its space.
-func (c *databaseCopy) copyStep(replica raftlog.Replica) (isDone bool, err error) {
+// The first step reads all remaining rows of replica, so that damage is found before any of its tables is emptied.
+func (c *databaseCopy) copyStep(replica raftlog.Replica, isFirstStep bool) (isDone bool, err error) {
 	h := c.host
 	options := h.makeDatabaseOptions()
 	options.ReadOnly = true
@@ -83,9 +90,17 @@ func (c *databaseCopy) copyStep(replica raftlog.Replica) (isDone bool, err error
 	tables := &incomingSnapshot{host: h}
 	defer tables.discard()
 	span := getGroupSpan(replica.GroupID)
-	isDone, err = c.readRows(source, span, tables)
+	if bytes.Compare(c.copiedKey, span.Start) >= 0 {
+		span.Start = append(slices.Clip(c.copiedKey), 0)
+	}
+	if isFirstStep {
+		err = verifyRows(source, span)
+	}
+	if err == nil {
+		isDone, err = c.readRows(source, span, tables)
+	}
 	if errors.Is(err, ErrUnreadableTable) || pebble.IsCorruptionError(err) {
-		h.options.Logger.Error("discarding the rows of a damaged replica", "group_id", replica.GroupID, "error", err)
+		h.options.Logger.Error("a damaged replica is not copied", "group_id", replica.GroupID, "error", err)
 		return true, c.recordDamage(replica, source)
 	}
 	if err == nil {
@@ -97,13 +112,26 @@ func (c *databaseCopy) copyStep(replica raftlog.Replica) (isDone bool, err error
 	return isDone, c.finishStep(source, tables.lastKey, h.db.Ingest(context.Background(), tables.paths))
 }
 
-// readRows writes one step of the rows in span that follow copiedKey to tables. isDone means that none is left.
+// verifyRows returns the first error in reading the rows in span.
+func verifyRows(source *pebble.DB, span pebble.KeyRange) error {
+	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid(); iterator.Next() {
+		_, err := iterator.ValueAndErr()
+		if err != nil {
+			_ = iterator.Close() // It repeats err.
+			return err
+		}
+	}
+	return iterator.Close()
+}
+
+// readRows writes one step of the rows in span to tables. isDone means that none is left.
 func (c *databaseCopy) readRows(
 	source *pebble.DB, span pebble.KeyRange, tables *incomingSnapshot,
 ) (isDone bool, err error) {
-	if bytes.Compare(c.copiedKey, span.Start) >= 0 {
-		span.Start = append(slices.Clip(c.copiedKey), 0)
-	}
 	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 	if err != nil {
 		return false, err
@@ -144,6 +172,7 @@ func (c *databaseCopy) recordDamage(replica raftlog.Replica, source *pebble.DB) 
 		return err
 	}
 	_, err = c.host.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, getGroupSpan(replica.GroupID))
+	c.damagedSpans = append(c.damagedSpans, getGroupSpan(replica.GroupID))
 	return c.finishStep(source, key, err)
 }
 
@@ -156,7 +185,7 @@ func (c *databaseCopy) finishStep(source *pebble.DB, lastKey []byte, ingestErr e
 		return err
 	}
 	c.copiedKey = lastKey
-	largestKeys, err := listLargestKeys(source)
+	largestKeys, err := listLargestKeys(source, c.damagedSpans)
 	if err != nil {
 		return err
 	}
@@ -175,17 +204,29 @@ func (c *databaseCopy) finishStep(source *pebble.DB, lastKey []byte, ingestErr e
 }
 
 // listLargestKeys maps the name of each table file to the largest key of the tables that it backs.
-func listLargestKeys(db *pebble.DB) (map[string][]byte, error) {
+// It omits each file with a table that overlaps one of omittedSpans.
+func listLargestKeys(db *pebble.DB, omittedSpans []pebble.KeyRange) (map[string][]byte, error) {
 	levels, err := db.SSTables()
 	if err != nil {
 		return nil, err
 	}
 	largestKeys := map[string][]byte{}
+	var omittedNames []string
 	for _, table := range slices.Concat(levels...) {
 		name := table.BackingSSTNum.String() + ".sst"
 		if bytes.Compare(table.Largest.UserKey, largestKeys[name]) > 0 {
 			largestKeys[name] = table.Largest.UserKey
 		}
+		overlapsTable := func(span pebble.KeyRange) bool {
+			return (bytes.Compare(table.Smallest.UserKey, span.End) < 0) &&
+				(bytes.Compare(table.Largest.UserKey, span.Start) >= 0)
+		}
+		if slices.ContainsFunc(omittedSpans, overlapsTable) {
+			omittedNames = append(omittedNames, name)
+		}
+	}
+	for _, name := range omittedNames {
+		delete(largestKeys, name)
 	}
 	return largestKeys, nil
 }

@@ -34,6 +34,8 @@ type salvageFixture struct {
 	memory *filesystem.Memory
 	// values holds the expected rows of each group, in order.
 	values [salvagedGroupCount][]string
+	// retainedValues holds the intact rows of the damaged replica.
+	retainedValues []string
 }
 
 func openSalvageHost(fileSystem vfs.FS) (*Host, error) {
@@ -80,6 +82,7 @@ func (f *salvageFixture) damageTable() {
 		return bytes.ReplaceAll(table, marker, make([]byte, len(marker)))
 	})
 	require.NoError(f.t, ScheduleSalvage(f.memory, "data/raft"))
+	f.retainedValues = slices.Delete(values, len(values)-5, len(values)-4)
 	f.values[damagedGroupID] = nil
 }
 
@@ -92,6 +95,21 @@ func (f *salvageFixture) requireRows(memory *filesystem.Memory) {
 		values := readHistory(f.t, host, groupID)
 		require.True(f.t, slices.Equal(f.values[groupID], values), "group %d has %d rows", groupID, len(values))
 		require.Equal(f.t, values == nil, host.getGroup(groupID).damage != nil)
+	}
+	var tables []byte
+	for _, directory := range listRetainedDirectories(f.t, memory) {
+		names, err := memory.List(directory)
+		require.NoError(f.t, err)
+		for _, name := range names {
+			if strings.HasSuffix(name, ".sst") {
+				table, err := filesystem.ReadFile(memory, directory+"/"+name)
+				require.NoError(f.t, err)
+				tables = append(tables, table...)
+			}
+		}
+	}
+	for index, value := range f.retainedValues {
+		require.True(f.t, bytes.Contains(tables, []byte(value)), "row %d of the damaged replica is lost", index)
 	}
 }
 

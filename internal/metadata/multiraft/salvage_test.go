@@ -3,6 +3,7 @@ package multiraft
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -37,6 +38,17 @@ func (c *testCluster) isInitialized(nodeID protocol.NodeID, groupID protocol.Gro
 	return status.IsInitialized
 }
 
+func listRetainedDirectories(t *testing.T, fileSystem vfs.FS) (paths []string) {
+	names, err := fileSystem.List("data/raft")
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, retainedDirectoryPrefix) {
+			paths = append(paths, "data/raft/"+name)
+		}
+	}
+	return paths
+}
+
 func startSalvageCluster(t *testing.T) *testCluster {
 	c := startCluster(t, 3, 3, 3)
 	c.commitEntries(20, 1000)
@@ -65,6 +77,25 @@ func TestDamagedReplicasAreRestoredWithOrWithoutLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTablesOfDamagedReplicaAreRetainedUntilItIsRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSalvageCluster(t)
+		c.crash(2, 3)
+		for salvageCount := 1; salvageCount <= 2; salvageCount++ {
+			c.damageFirstGroup(1)
+			c.restart(1)
+			time.Sleep(time.Minute)
+			require.Len(t, listRetainedDirectories(t, c.nodes[0].memory), salvageCount)
+		}
+		c.restart(2)
+		c.restart(3)
+		c.commitEntries(3, 10)
+		c.requireConvergence(1, 2, 3)
+		time.Sleep(2 * retainedCheckInterval)
+		require.Empty(t, listRetainedDirectories(t, c.nodes[0].memory))
+	})
 }
 
 // Only nodes 1 and 2 have the last entries. Those of node 1 are in its log, or only in its lost rows.
