@@ -27,8 +27,10 @@ type snapshotBudget struct {
 	replacedBytes uint64
 }
 
-func (h *Host) computeSnapshotBudget(g *group) (budget snapshotBudget, err error) {
-	err = h.runInLoop(func() error {
+func (h *Host) computeSnapshotBudget(g *group) (snapshotBudget, error) {
+	// This is no result variable, since the command may still run after runInLoop has failed.
+	var budget snapshotBudget
+	err := h.runInLoop(func() error {
 		isNew := (g.damage == nil) && !g.configuration.isInitialized() && (g.GroupID != protocol.ControlGroupID)
 		budget.isOptional = isNew || h.loop.hasQuorumBelow(g, spaceLevelFull)
 		return nil
