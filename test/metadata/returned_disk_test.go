@@ -2,7 +2,9 @@ package metadata_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,19 +58,24 @@ func (s *diskSwapper) swapSequentially() {
 	}
 }
 
-// waitForRepairAfterSwap tolerates one problem: puts are refused while too many disks are provisional.
+// waitForRepairAfterSwap is requireHealthWithin(time.Minute), with the poll interval and the healthy period of
+// admin.WaitUntilHealthy. It tolerates one problem: puts are refused while too many disks are provisional.
 func (f *fixture) waitForRepairAfterSwap() {
-	f.WaitUntil(time.Minute, func() error {
-		status, err := admin.WaitUntilHealthy(f.newContext(3*time.Second), f.router)
-		if (err == nil) || (status == nil) {
-			return err
+	f.t.Helper()
+	ctx := f.newContext(time.Minute)
+	var problems []string
+	for healthyTime := time.Now(); ; time.Sleep(250 * time.Millisecond) {
+		status, err := admin.GetStatus(ctx, f.router)
+		require.NoError(f.t, errors.Join(err, ctx.Err()), "the last problems were %q", problems)
+		problems = slices.DeleteFunc(status.ListProblems(), func(problem string) bool {
+			return (problem == status.DescribePutRefusal()) && strings.Contains(problem, "displaced")
+		})
+		if len(problems) > 0 {
+			healthyTime = time.Now()
+		} else if time.Since(healthyTime) >= 2*time.Second {
+			return
 		}
-		refusal := status.DescribePutRefusal()
-		if strings.Contains(refusal, "displaced") && strings.HasSuffix(err.Error(), "not healthy: "+refusal) {
-			return nil
-		}
-		return err
-	})
+	}
 }
 
 func (f *fixture) setRebalancingPaused(isPaused bool) {

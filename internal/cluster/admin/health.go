@@ -41,7 +41,7 @@ func WaitUntilHealthy(ctx context.Context, router *routing.Router) (*Status, err
 		case err != nil:
 			return lastStatus, fmt.Errorf("the cluster is not healthy: %s", strings.Join(lastProblems, ", "))
 		}
-		lastStatus, lastProblems = status, status.listProblems()
+		lastStatus, lastProblems = status, status.ListProblems()
 		if len(lastProblems) > 0 {
 			healthyTime = time.Now()
 		} else if time.Since(healthyTime) >= healthyPeriod {
@@ -51,7 +51,8 @@ func WaitUntilHealthy(ctx context.Context, router *routing.Router) (*Status, err
 	}
 }
 
-func (s *Status) listProblems() (problems []string) {
+// ListProblems describes what keeps WaitUntilHealthy from returning.
+func (s *Status) ListProblems() (problems []string) {
 	addCount := func(description string, count uint64) {
 		if count > 0 {
 			problems = append(problems, fmt.Sprintf("%d %s", count, description))
