@@ -34,6 +34,8 @@ type fakeCluster struct {
 	network *simnet.Network
 	// leaderID is 0 during an election.
 	leaderID atomic.Uint32
+	// lacksLease means that the leader has no generation lease.
+	lacksLease atomic.Bool
 	// onPropose, if set, decides the leader's answer to PROPOSE.
 	onPropose    func(ctx context.Context, nodeID protocol.NodeID) error
 	proposeCount atomic.Int64
@@ -117,7 +119,9 @@ func (c *fakeCluster) startServer(nodeID protocol.NodeID) {
 	rpc.Handle(server, protocol.Method_GET_MAP, rpc.AccessKey,
 		func(_ context.Context, _ *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {
 			c.getMapCount.Add(1)
-			return c.getView(0).Delta(request.KnownEpoch), c.checkLeader(nodeID)
+			delta := c.getView(0).Delta(request.KnownEpoch).CloneVT()
+			delta.IsGenerationUnconfirmed = c.lacksLease.Load()
+			return delta, c.checkLeader(nodeID)
 		})
 	rpc.Handle(server, protocol.Method_PROPOSE, rpc.AccessKey,
 		func(ctx context.Context, _ *rpc.Call, _ *protocol.ProposeRequest) (rpc.Message, error) {

@@ -262,7 +262,8 @@ func (r *Router) Authorize(
 func (r *Router) IsAdmin(keyID string) bool { return r.View().IsAdmin(keyID) }
 
 // GetSecrets implements rpc.ServerOptions.GetSecrets for a router with the node credential. It calls a key
-// unknown (UNAUTHENTICATED) only after a rate-limited refresh, and returns UNAVAILABLE if that fails.
+// unknown (UNAUTHENTICATED) only after a rate-limited refresh from a leader with the generation lease, and
+// returns UNAVAILABLE if that fails.
 // Its errors omit an unknown key's ID, which may be a secret in the wrong field.
 func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error) {
 	if keyID == protocol.NodeKeyID && r.options.Credential.KeyID == protocol.NodeKeyID {
@@ -274,7 +275,11 @@ func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error)
 	}
 	view := r.View()
 	if view == nil || view.Key(keyID) == nil {
-		_, err := r.awaitRefresh(ctx, r.lazyRefresh)
+		isUnconfirmed, err := r.awaitRefresh(ctx, r.lazyRefresh)
+		if (err == nil) && isUnconfirmed && (r.View().Key(keyID) == nil) {
+			// A later generation of the control group may have created the key.
+			err = errGenerationUnconfirmed
+		}
 		if err != nil {
 			err = protocol.Errorf(protocol.Code_UNAVAILABLE, "cannot read the cluster map: %v", err)
 			return nil, cmp.Or(r.GetUnformedClusterError(), err)

@@ -88,6 +88,11 @@ func TestGetSecrets(t *testing.T) {
 		_, err = router.GetSecrets(t.Context(), "user")
 		require.ErrorContains(t, err, "revoked")
 
+		cluster.lacksLease.Store(true)
+		_, err = router.GetSecrets(t.Context(), "other")
+		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
+		cluster.lacksLease.Store(false)
+
 		cluster.leaderID.Store(0)
 		_, err = router.GetSecrets(t.Context(), "other")
 		testutil.RequireCode(t, protocol.Code_UNAVAILABLE, err)
