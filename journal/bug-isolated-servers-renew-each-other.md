@@ -11,6 +11,7 @@ succeeds without revealing it. Otherwise no message can tell stopped servers fro
 
 **Rejected.** Dropping the renewal by peers needs no statement. But a cluster whose metadata servers are all up would then serve no listing and no inline object while most storage servers are down.
 
-**Cost.** One flag for a restore at new addresses. A false statement brings the bug back.
+**Cost.** One flag for a restore at new addresses. A false statement brings the bug back, and so do
+[addresses that lead to replacements only outside the partition](bug-repointed-names-keep-old-generation.md).
 
 **Tests.** `TestRecoveryRefusesWhileAllMetadataServersMayRun` fails without the check. The tester's script now stops at that refusal.
