@@ -232,6 +232,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A starting metadata server could panic in its lease renewal](bug-lease-renewal-panics.md)
 - [A server that missed `recover` answered "bucket not found"](bug-leftover-server-serves-empty-map.md)
 - [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
+- [The recovery of lost commits put objects into another bucket](bug-lost-commit-recovery-mixes-buckets.md)
 - [A checksum type in lower case was refused](bug-lowercase-checksum-type-refused.md)
 - [`maintenance start` ignored a lost server after a control failover](bug-maintenance-after-control-failover.md)
 - [`maintenance start` counted a diverged replica as usable](bug-maintenance-counts-diverged-replica.md)
@@ -287,7 +288,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
 - [A repeated `publish` advised deleting a file of another run](bug-repeated-publish-advises-harmful-delete.md)
 - [A repeated `publish` succeeded without a manifest](bug-repeated-publish-succeeds-without-manifest.md)
+- [A replaced control leader could make a node call a valid key unknown](bug-replaced-leader-denies-new-key.md)
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
+- [Replacements with the old host names pass the check for running servers (open)](bug-repointed-names-keep-old-generation.md)
 - [The spelling of a rack or machine cannot be corrected](bug-respelled-rack-is-refused.md)
 - [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
 - [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)

@@ -43,6 +43,7 @@ fence skip A's last acknowledged entries. A recovery from A now ignores them, an
   that recent, they are overwritten unreported. The known scenario kills A at once: in three runs, 0, 2 and 11 of 24 keys had the older version afterwards, and the others were refused.
   A's disk is then the same as if B had crashed before it synced those entries, so A cannot refuse. The remedy would be to acknowledge a write only once every
   voter has its entry, or a quorum has synced its commit index. That adds a round and a sync to each commit while a replica is down or slow, and was not built.
+- `recover` [refuses](bug-lost-commit-recovery-mixes-buckets.md) to continue from A if the control group has lost commits.
 - The suspension lasts only while A runs. If A stops, B and C answer again after 3 s, which is also how an operator chooses their history.
 - A's replica is deleted unexamined if the group has replaced it meanwhile. A snapshot hides the conflict after 256 further terms.
 - If the rollback also forgot an election, both histories can have the same terms. Only the state comparison then reports it.

@@ -551,8 +551,10 @@ type ReplicaReport struct {
 	IsInMinority bool `protobuf:"varint,8,opt,name=is_in_minority,json=isInMinority,proto3" json:"is_in_minority,omitempty"`
 	// It has committed entries that the other replicas have lost and replaced.
 	HasLostCommits bool `protobuf:"varint,9,opt,name=has_lost_commits,json=hasLostCommits,proto3" json:"has_lost_commits,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With has_lost_commits: the buckets that have been deleted although this replica has objects of them.
+	DeletedBucketNames []string `protobuf:"bytes,10,rep,name=deleted_bucket_names,json=deletedBucketNames,proto3" json:"deleted_bucket_names,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -646,6 +648,13 @@ func (x *ReplicaReport) GetHasLostCommits() bool {
 		return x.HasLostCommits
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetDeletedBucketNames() []string {
+	if x != nil {
+		return x.DeletedBucketNames
+	}
+	return nil
 }
 
 // RecoverGroupsRequest starts a new generation of shards. It skips those that were recovered after known_epoch, and
@@ -993,7 +1002,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\rapplied_epoch\x18\x03 \x01(\x04R\fappliedEpoch\x122\n" +
 	"\breplicas\x18\x04 \x03(\v2\x16.cpstore.ReplicaReportR\breplicas\x12>\n" +
 	"\x10unapplied_deltas\x18\x05 \x03(\v2\x13.cpstore.ClusterMapR\x0funappliedDeltas\x12A\n" +
-	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\"\xbf\x02\n" +
+	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\"\xf1\x02\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1006,7 +1015,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\a \x01(\bR\thasLeader\x12$\n" +
 	"\x0eis_in_minority\x18\b \x01(\bR\fisInMinority\x12(\n" +
-	"\x10has_lost_commits\x18\t \x01(\bR\x0ehasLostCommits\"\xc9\x01\n" +
+	"\x10has_lost_commits\x18\t \x01(\bR\x0ehasLostCommits\x120\n" +
+	"\x14deleted_bucket_names\x18\n" +
+	" \x03(\tR\x12deletedBucketNames\"\xc9\x01\n" +
 	"\x14RecoverGroupsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12:\n" +

@@ -220,6 +220,11 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 		copy(tmpContainer, rhs)
 		r.OutgoingVoterIds = tmpContainer
 	}
+	if rhs := m.DeletedBucketNames; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DeletedBucketNames = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -651,6 +656,15 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 	}
 	if this.HasLostCommits != that.HasLostCommits {
 		return false
+	}
+	if len(this.DeletedBucketNames) != len(that.DeletedBucketNames) {
+		return false
+	}
+	for i, vx := range this.DeletedBucketNames {
+		vy := that.DeletedBucketNames[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1323,6 +1337,15 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DeletedBucketNames) > 0 {
+		for iNdEx := len(m.DeletedBucketNames) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.DeletedBucketNames[iNdEx])
+			copy(dAtA[i:], m.DeletedBucketNames[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DeletedBucketNames[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
 	if m.HasLostCommits {
 		i--
 		if m.HasLostCommits {
@@ -1922,6 +1945,12 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	}
 	if m.HasLostCommits {
 		n += 2
+	}
+	if len(m.DeletedBucketNames) > 0 {
+		for _, s := range m.DeletedBucketNames {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3415,6 +3444,38 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostCommits = bool(v != 0)
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedBucketNames", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeletedBucketNames = append(m.DeletedBucketNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

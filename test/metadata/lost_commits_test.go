@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -15,6 +16,11 @@ import (
 // That server has recorded only the first as committed.
 func (f *fixture) loseCommit(key string) (holder *simcluster.Node) {
 	f.putObjects()
+	return f.loseCommitBetween(key, func() {}, func() {})
+}
+
+// loseCommitBetween also rolls back the changes of beforeRollback, and calls afterRollback while the holder is down.
+func (f *fixture) loseCommitBetween(key string, beforeRollback, afterRollback func()) (holder *simcluster.Node) {
 	holder = f.GetLeader(f.computeShardID(key))
 	others := f.listOtherMetadataNodes(holder)
 	others[1].PowerOff()
@@ -22,6 +28,7 @@ func (f *fixture) loseCommit(key string) (holder *simcluster.Node) {
 	// The storage servers learn no later sync count.
 	f.separateHosts(listHostNames(holder, others[0]), listHostNames(f.ListNodes("storage")...))
 	oldDisk := others[0].GetFileSystem().Clone()
+	beforeRollback()
 	f.putObject(key, 100)
 	time.Sleep(200 * time.Millisecond)
 	f.putObject(key, 200)
@@ -35,6 +42,7 @@ func (f *fixture) loseCommit(key string) (holder *simcluster.Node) {
 	// An abort makes the leader save its term starts, which contradict the lost entries.
 	_, err = f.store.Resolve(f.newContext(time.Minute), bucketName, key, f.store.NewWriteID())
 	require.NoError(f.t, err)
+	afterRollback()
 
 	f.startNodes(holder)
 	time.Sleep(20 * time.Second)
@@ -66,5 +74,39 @@ func TestLostCommitsCanBeGivenUp(t *testing.T) {
 		f.emptyNodes(holder)
 		f.waitForNewStore(holder, storeID)
 		f.requireContents()
+	})
+}
+
+func TestRecoveryRefusesLostCommitsOfControlGroup(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		createBucket := func(name string) {
+			require.NoError(t, f.store.CreateBucket(f.newContext(time.Minute), name, client.BucketOptions{}))
+			time.Sleep(time.Second)
+		}
+		holder := f.loseCommitBetween("lost", func() { createBucket("private") }, func() {
+			f.store = f.NewClient("later")
+			createBucket("public")
+		})
+		require.ErrorContains(t, f.recoverGroups(nil), "the control group cannot be recovered")
+
+		holder.PowerOff()
+		_, err := f.readObject(f.newContext(time.Minute), "lost")
+		require.ErrorIs(t, err, client.ErrNotFound)
+	})
+}
+
+func TestRecoveryRefusesToDeleteLostCommitsWithTheirBucket(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.loseCommitBetween("lost", func() {}, func() {
+			require.NoError(t, f.store.DeleteBucket(f.newContext(time.Minute), bucketName))
+			require.NoError(t, f.store.CreateBucket(f.newContext(time.Minute), bucketName, client.BucketOptions{}))
+		})
+		require.ErrorContains(t, f.recoverGroups(nil), `buckets ["`+bucketName+`"] were deleted after the rollback`)
+
+		options := f.newRecoveryOptions(nil)
+		options.DiscardsDamagedReplicas = true
+		require.NoError(t, recovery.RecoverGroups(f.newContext(10*time.Minute), options))
+		_, err := f.readObject(f.newContext(time.Minute), "lost")
+		require.ErrorIs(t, err, client.ErrNotFound)
 	})
 }

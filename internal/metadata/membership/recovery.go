@@ -59,6 +59,18 @@ func (m *Member) handleGetReplicas(
 	if err != nil {
 		return nil, err
 	}
+	for _, report := range response.Replicas {
+		if report.HasLostCommits && (report.GroupId != protocol.ControlGroupID) {
+			machine := shard.New(report.GroupId, shard.Options{KeyPrefix: multiraft.KeyPrefix(report.GroupId)})
+			err = host.ReadRows(func(rows pebble.Reader) (err error) {
+				report.DeletedBucketNames, err = machine.ListLostDeletions(rows, m.options.Router.View().Buckets())
+				return err
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
 	entries, err := host.ReadUnappliedCommands(protocol.ControlGroupID)
 	if err != nil {
 		return nil, err

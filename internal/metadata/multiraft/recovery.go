@@ -71,6 +71,17 @@ func (h *Host) describeFencedReplica(report *protocol.ReplicaReport) error {
 	return errors.Join(minorityErr, holderErr)
 }
 
+// ReadRows calls read with a snapshot of the database, which stays open meanwhile.
+func (h *Host) ReadRows(read func(pebble.Reader) error) error {
+	if !h.beginTask() {
+		return errStopped
+	}
+	defer h.tasks.Done()
+	snapshot := h.db.NewSnapshot()
+	defer snapshot.Close()
+	return read(snapshot)
+}
+
 // HasQuorum reports whether the counted replicas can elect a leader in the configuration of report.
 func HasQuorum(report *protocol.ReplicaReport, isCounted func(replicaID uint64) bool) bool {
 	members := configuration{voters: report.VoterIds, outgoingVoters: report.OutgoingVoterIds}

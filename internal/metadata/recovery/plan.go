@@ -100,7 +100,30 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 	if err != nil {
 		return nil, err
 	}
-	return plan, errors.Join(c.checkUnusableReplicas(plan), c.checkLostServersAreStopped(s))
+	return plan, errors.Join(c.checkUnusableReplicas(plan), c.checkLostCommits(s), c.checkLostServersAreStopped(s))
+}
+
+// checkLostCommits fails if the replicas with lost commits contradict the map. That map continues the other history,
+// since every node has followed it after the rollback.
+func (c *coordinator) checkLostCommits(s *survey) error {
+	const advice = "see 'Commits were lost' in docs/operations.md"
+	holders := s.listLostCommitHolders(protocol.ControlGroupID)
+	if len(holders) > 0 {
+		return fmt.Errorf("the control group cannot be recovered from %q: the cluster map has lost its commits, and "+
+			"may have given their bucket and disk IDs to others; %s", holders[0].server.name, advice)
+	}
+	var bucketNames []string
+	for _, group := range s.view.Groups() {
+		for _, holder := range s.listLostCommitHolders(group.Id) {
+			bucketNames = append(bucketNames, holder.DeletedBucketNames...)
+		}
+	}
+	if (len(bucketNames) == 0) || c.DiscardsDamagedReplicas {
+		return nil
+	}
+	slices.Sort(bucketNames)
+	return fmt.Errorf("buckets %q were deleted after the rollback, but a replica with lost commits has objects of "+
+		"them; give up those objects with --discard-damaged-replicas, or %s", slices.Compact(bucketNames), advice)
 }
 
 // checkUnusableReplicas fails if the plan gives up entries that a server which answers has, unless that is allowed.

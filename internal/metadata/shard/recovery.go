@@ -137,14 +137,33 @@ func (s *Shard) changeRows(db *pebble.DB, bucketID protocol.BucketID, change fun
 	return batch.Commit(pebble.NoSync)
 }
 
+// ListLostDeletions returns the names of the buckets whose objects RecordRecovery would delete from the rows in source.
+func (s *Shard) ListLostDeletions(source pebble.Reader, buckets []*protocol.Bucket) (names []string, err error) {
+	err = s.Load(source)
+	if err != nil {
+		return nil, err
+	}
+	for _, bucket := range buckets {
+		counters := s.buckets[bucket.Id]
+		if s.hasMissedDeletion(bucket) && (counters.GetObjectCount()+countRetainedRows(counters) > 0) {
+			names = append(names, bucket.Name)
+		}
+	}
+	return names, nil
+}
+
+// hasMissedDeletion relies on every write to the bucket's successor, which reports the deletion to the shard.
+func (s *Shard) hasMissedDeletion(bucket *protocol.Bucket) bool {
+	return bucket.GetLastDeletionEpoch() > s.stats.sealStates[bucket.Id].deletionEpoch
+}
+
 // repeatLostDeletion empties a bucket that was deleted after the copy was taken, and seals it unless it has been
 // created again. The bucket was empty at its deletion, and its successor may have other readers.
 func (s *Shard) repeatLostDeletion(db *pebble.DB, bucket *protocol.Bucket) error {
-	// Every write to the successor reports the deletion to the shard.
-	state := s.stats.sealStates[bucket.Id]
-	if bucket.GetLastDeletionEpoch() <= state.deletionEpoch {
+	if !s.hasMissedDeletion(bucket) {
 		return nil
 	}
+	state := s.stats.sealStates[bucket.Id]
 	counters := s.buckets[bucket.Id]
 	for firstKey := ""; counters.GetObjectCount()+countRetainedRows(counters) > 0; {
 		err := s.changeRows(db, bucket.Id, func(t *transaction) { firstKey = t.purgeObjects(firstKey) })
