@@ -24,3 +24,6 @@ Disks that return after they have left the map can still hide more than m fragme
 `status` then names the disks to mount, and nothing is deleted meanwhile.
 
 Tests: `TestPutIsRefusedWhileRemountWouldHideIt`, and those in `placement/provisional_test.go`.
+
+The tester's script waits for a healthy cluster after the swap, but `status --wait` now fails while puts are refused. A copy that also accepts that refusal in its setup,
+with the same final check, fails on v0.3.0 and passes now. Its author did not write that change of `status`.
