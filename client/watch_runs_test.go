@@ -147,7 +147,8 @@ func TestSkipExistingReportsCommitsDuringASlowStart(t *testing.T) {
 				earlier.Close()
 				f.putData("before", nil)
 				resume := delayRequests(f)
-				time.AfterFunc(500*time.Millisecond, func() { f.putData("during", nil) })
+				// The start of a watch is uncertain by one request's transit, which is at most 1 s.
+				time.AfterFunc(1001*time.Millisecond, func() { f.putData("during", nil) })
 				time.AfterFunc(6*time.Second, resume)
 				watcher, err := store.Watch(f.ctx, bucket, client.WatchOptions{SkipExisting: true})
 				require.NoError(t, err)

@@ -10,4 +10,5 @@
 - **Cost:** The field `watch_age_ns`, and 24 bytes for each entry of the change log. A watch whose start spans a leader's restart
   fails, as does a start of over 1 s before revision 3.
 - **Test:** `TestSkipExistingReportsCommitsDuringASlowStart`, `TestSkipExistingFailsIfTheChangeLogBeginsAfterTheCall`,
-  `TestIndexAtATimeIsFoundOnlyWithinTheWindow`.
+  `TestIndexAtATimeIsFoundOnlyWithinTheWindow`. The first committed 0.5 s after the call, inside that uncertainty, and failed 2 of 240 runs.
+  It now commits just beyond the bound of 1 s, and still fails if slow requests are not repeated.
