@@ -111,12 +111,18 @@ func (c *Client) checkRecoveredRun(
 			return err
 		}
 		missingFiles, err := c.listMissingFiles(ctx, run)
-		if err != nil {
+		if (err != nil) || (len(missingFiles) == 0) {
 			return err
 		}
 		lostIndex, err := c.findLostFile(ctx, run, missingFiles)
-		if (err != nil) || (lostIndex < 0) {
+		if err != nil {
 			return err
+		}
+		if lostIndex < 0 {
+			result.Problem = fmt.Sprintf("%d of %d files are deleted but retained, such as %q",
+				len(missingFiles), len(run.Manifest.Files), missingFiles[0].Path)
+			report(result)
+			return nil
 		}
 		// Publish makes its manifests immutable.
 		if !run.ManifestInfo.IsImmutable && (len(missingFiles) == len(run.Manifest.Files)) {
@@ -180,11 +186,11 @@ func (c *Client) findLostFile(ctx context.Context, run RunInfo, missingFiles []M
 	return -1, nil
 }
 
-// isRetainedForRun reports whether the published version of file is retained, and was removed by a write of that key
-// alone while manifest was current. Then neither its put nor a delete of manifest is lost, and the run still downloads.
+// isRetainedForRun reports whether the published version of file is retained, and only unfenced deletes have followed
+// it, after the commit of manifest. Then the run still downloads, and the key holds no other content.
+// It cannot tell whether a recovery has lost an unfenced delete of manifest.
 func (c *Client) isRetainedForRun(ctx context.Context, manifest ObjectInfo, file ManifestFile) (bool, error) {
 	key := getManifestDirectory(manifest.Key) + file.Path
-	var successor VersionEntry
 	for entry, err := range c.ListKeyVersions(ctx, manifest.Bucket, key, MaxPageSize) {
 		if err != nil {
 			return false, err
@@ -192,9 +198,11 @@ func (c *Client) isRetainedForRun(ctx context.Context, manifest ObjectInfo, file
 		isPublished := (entry.Version == file.Version) || (uint64(entry.VersionID) == file.Version)
 		if isPublished && entry.mayHoldFile(file) {
 			// One that was retired before the manifest was undeleted lacks its own undelete.
-			return !successor.isRunRemoval && (entry.IsLatest || !entry.RetiredAt.Before(manifest.ModifiedAt)), nil
+			return entry.IsLatest || !entry.RetiredAt.Before(manifest.ModifiedAt), nil
 		}
-		successor = entry
+		if !entry.IsDeleteMarker || entry.isRunRemoval {
+			return false, nil
+		}
 	}
 	return false, nil
 }

@@ -6,12 +6,13 @@
 - **Cause.** [The check](bug-restored-manifest-lacks-files.md) took every absent file for lost, deleted without a tombstone, and always lengthened the key.
 - **Fix.**
   - The delete leaves its tombstone. `publish` finds the renamed copy, and commits those bytes under an intent.
-  - A file counts as present if its published version is retained, was retired after the manifest became current, and has no delete marker with `is_run_removal`.
+  - A file counts as present if its published version is retained, was retired after the manifest became current, and only delete markers without `is_run_removal` follow it.
   - A manifest that is not immutable and has none of its files is reported and kept.
   - A long key gets a name that is no longer than `manifest.json`.
-- **Safety argument.** A recovery separates a file from its manifest in two ways. If it lost the file's put, the published version is not retained. If it lost the file's
-  undelete, that version was retired before the manifest's undelete. Otherwise it lost the manifest's delete, and then a fenced deleter has removed the file, which its marker
-  records. A wrong clock can only rename a manifest, or keep an undeleted one whose run downloads. No write bypasses a tombstone any more.
+- **Safety argument.** A recovery separates a file from its manifest in three ways. If it lost the file's put, the published version is not retained. If it lost the file's
+  undelete, that version was retired before the manifest's undelete. Otherwise it lost the manifest's delete or overwrite. That shows if a fenced deleter has removed the file,
+  which its marker records, or if the key was written again. After unfenced deletes alone it [does not show](bug-run-check-keeps-manifest-above-other-run.md#still-open).
+  A wrong clock can only rename a manifest, or keep an undeleted one whose run downloads. No write bypasses a tombstone any more.
 - **Rejected.** To count every retained file revives the manifest of a removed run, whose files then expire. To compare the manifest's versions with the lost
   range of the log misjudges copies, whose versions belong to other shards.
 - **Cost.** A run that S3 tools or v0.2.0 wrote keeps its manifest if it has lost all its files. A file that a user deleted and that is not retained leaves no trace,

@@ -231,6 +231,28 @@ func TestRunCheckAcceptsNoVersionThatWasDeletedBeforeTheManifestsCommit(t *testi
 	}
 }
 
+// Unfenced deletes remove the first run, so no marker has is_run_removal.
+func TestRecoveryRevivesNoManifestAboveAnotherRun(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.updateRetention(time.Hour)
+		directory := f.createRunDirectory()
+		f.requirePublish(directory, bucketName, "42")
+		page, err := f.store.ListPage(t.Context(), bucketName, client.ListOptions{})
+		require.NoError(t, err)
+		f.restoreSkewedRun("42", true, func() {
+			for _, entry := range slices.Backward(page.Entries) {
+				_, err := f.store.Delete(t.Context(), bucketName, entry.Key, client.DeleteOptions{})
+				require.NoError(t, err)
+				if name := path.Base(entry.Key); name != client.ManifestName {
+					require.NoError(t, os.WriteFile(filepath.Join(directory, name), []byte("newer"), 0o600))
+				}
+			}
+			f.requirePublish(directory, bucketName, "42")
+		})
+		f.requireNoManifest("42")
+	})
+}
+
 func TestRunCheckKeepsRunWhoseDeletedFileIsRetained(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.updateRetention(time.Hour)
