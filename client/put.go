@@ -154,9 +154,7 @@ func (c *Client) Stage(
 
 func (s *StagedObject) stage(ctx context.Context, bucket, key string, source io.Reader) (*StagedObject, error) {
 	startTime := time.Now()
-	stopRenewal := s.client.startIssueTimeRenewal(ctx, bucket, key, s.options.Identity)
 	err := s.stageVerifiedSource(ctx, bucket, key, source)
-	s.options.Identity = stopRenewal()
 	s.stageDuration = time.Since(startTime)
 	if err != nil {
 		return nil, wrapError("put", bucket, key, s.convertError(ctx, err))

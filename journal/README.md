@@ -335,8 +335,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [--skip-existing reported old runs after a restart](bug-skip-existing-reports-old-runs.md)
 - [Slow commits nearly stopped shard time](bug-slow-commits-stop-shard-time.md)
 - [On a slow link, a put that got 503 still replaced a later put](bug-slow-link-put-replaces-later-put.md)
+- [A slow retry committed a second time](bug-slow-retry-commits-twice.md)
 - [With slow syncs, leaders handed over and no election completed](bug-slow-syncs-leave-no-leader.md)
-- [An upload that outlasted `write_id_retention` failed](bug-slow-upload-expires-id.md)
+- [An upload that outlasted `write_id_retention` fails (open)](bug-slow-upload-expires-id.md)
 - [If-Modified-Since got 304 for changed content](bug-stale-not-modified.md)
 - [A metadata disk on which each sync took 15 s was never replaced](bug-stalling-disk-is-never-replaced.md)
 - [SIGHUP to `cpstore start` killed every node of the machine](bug-start-sighup.md)

@@ -1,17 +1,14 @@
-# An upload that outlasted `write_id_retention` failed
+# An upload that outlasts `write_id_retention` fails (open)
 
-Found by the tester of the S3 gateway, a model. An SDK's PutObject got 500 after its last byte, on its first try.
+Found by the tester of the S3 gateway, a model. An SDK's PutObject gets 500 after its last byte, on its first try.
 
-**Cause.** The write ID that the gateway derives from the invocation ID was dated by the request's signature.
+**Cause.** The write ID that the gateway derives from the invocation ID is dated by the request's signature.
 
-**Fix.** During the upload of a write with an `IdempotencyKey` and an `IssuedAt`, the client queries its outcome every quarter of the retention.
-If there is none, the issue time moves to the start of that query.
+**Tried.** The client queried the outcome every quarter of the retention during the upload, and moved the issue time to the start of each query that found none.
+That let [a slow retry commit a second time](bug-slow-retry-commits-twice.md), which is worse than a failed upload, so it was reverted.
+Dating the commit by the present time has the same defect.
 
-**Safety.** The query fails if an outcome may have been dropped. One that is recorded later is kept for the retention from then,
-so the commit finds it or gets `ErrWriteIDExpired`. Dating the commit by the present time would instead let a slow retry commit a second time.
+**Not tried.** Query at the start too, end the renewal for good at the first recorded outcome, and make `GetOutcome` compare with `computeOldestWriteMs`, as the commit does.
+This needs a proof that no outcome is recorded and dropped between two successful queries, whatever the clocks, and also on servers of earlier releases.
 
-**Limit.** A retry of a committed write that itself outlasts the retention still gets 500, as does such an upload with `x-cpstore-write-id`.
-
-**Cost.** One timer per put with an invocation ID.
-
-**Test.** `TestUploadOutlastsWriteIDRetention`.
+**Test.** The scenario `s3/slow_upload_expires_id`, which is expected to fail. A fix must also pass `TestSlowRetryDoesNotCommitTwice`.
