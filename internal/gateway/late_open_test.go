@@ -21,6 +21,37 @@ func TestRetransmittedOpenReopensNoSession(t *testing.T) {
 	}
 }
 
+func TestSupersededOpenIsNotContinuedInRestoredContent(t *testing.T) {
+	for _, opening := range []string{"HEAD /runs/key", "GET /runs?list-type=2"} {
+		for _, hasFailover := range []bool{false, true} {
+			t.Run(fmt.Sprint(opening, hasFailover), func(t *testing.T) {
+				runWithGateways(t, func(f *fixture) { f.checkSupersededOpen(opening, hasFailover) })
+			})
+		}
+	}
+}
+
+func (f *fixture) checkSupersededOpen(opening string, hasFailover bool) {
+	reader := f.withUserAgent(awsCopyAgent)
+	superseded := reader.newRequest(opening, nil)
+	reader.sign(superseded, sigv4.UnsignedPayload)
+	time.Sleep(10 * time.Second)
+	content := f.overwriteKey()
+	reader.send(opening, nil).requireOK()
+
+	f.overwriteKey()
+	reader.roundTrip(superseded).requireOK()
+	if hasFailover {
+		f.getLeader("key").PowerOff()
+	}
+	reader.requireRefusal(laterRange)
+	f.withUserAgent("writer").put("/runs/key", content)
+	reader.requireRefusal(laterRange)
+
+	reader.send(opening, nil).requireOK()
+	reader.requireContinuation(content)
+}
+
 func (f *fixture) checkRetransmittedOpen(opening string, isolatedIndex int) {
 	reader := f.withUserAgent(awsCopyAgent)
 	f.overwriteKey()

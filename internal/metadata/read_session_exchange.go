@@ -169,8 +169,11 @@ func (r *readSessions) mergeAnswers(answers []*protocol.ReadSession) {
 	for _, answer := range answers {
 		stored := table.FindSession(answer.Id)
 		clearsOldSize := (answer.Version == stored.Version) && stored.MayUseOldSize && !answer.MayUseOldSize
-		if (answer.RemainingSeconds != 0) && ((stored.ID == 0) || (answer.Version > stored.Version) || clearsOldSize) {
-			table.Update(decodeSession(answer, table.GetSeconds()), openRule)
+		session := decodeSession(answer, table.GetSeconds())
+		addsAmbiguity := (answer.Version == stored.Version) && session.IsAmbiguous() && !stored.IsAmbiguous()
+		isNewer := (answer.Version > stored.Version) || (answer.SignedUnixSeconds > stored.SignedUnixSeconds)
+		if (answer.RemainingSeconds != 0) && ((stored.ID == 0) || isNewer || clearsOldSize || addsAmbiguity) {
+			table.Update(session, openRule)
 		}
 	}
 }

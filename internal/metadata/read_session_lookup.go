@@ -21,6 +21,10 @@ const restartAdvice = "restart the read with a HEAD request, or send If-Match"
 var errOldSize = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 	"the key was overwritten, and this reader may have used the size of an earlier version; %s", restartAdvice)
 
+var errAmbiguousSession = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+	"the key was overwritten, and this reader opened it with a signature older than that of a previous open; "+
+		"check the client's clock, and %s", restartAdvice)
+
 // sessionLookup is a successful lookup that takes part in a read session.
 type sessionLookup struct {
 	*lookup
@@ -123,6 +127,9 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 	table := l.server.readSessions.getTable()
 	stored := table.FindSession(l.session.ID)
 	if l.request.ReadStep == protocol.ReadStep_READ_STEP_CHECK_SIZE {
+		if stored.IsAmbiguous() {
+			return readsession.Session{}, errAmbiguousSession
+		}
 		if stored.MayUseOldSize {
 			return readsession.Session{}, errOldSize
 		}
@@ -134,8 +141,12 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 	}
 	isReopen := l.rule.MayChangeContent && (!stored.HasSameParts(l.session) || clearsOldSize)
 	if isReopen && l.session.IsSupersededBy(stored) {
-		// The client may have abandoned this request. Otherwise its next range is refused.
-		return readsession.Session{}, nil
+		if stored.HasSameParts(l.session) || (l.session.Version <= stored.Version) {
+			return readsession.Session{}, nil
+		}
+		// The client has either abandoned this request or a clock that is behind, so it may continue in no content.
+		stored, _ = table.Update(stored.MakeAmbiguous(l.session), openRule)
+		return stored, nil
 	}
 	if isReopen && (l.request.OpenedObject == nil) {
 		// The request may be late: its client may have abandoned it, and be reading an earlier version.
@@ -156,6 +167,9 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 		}
 	}
 	stored, result := table.Update(l.session, l.rule)
+	if (result == readsession.Refused) && stored.IsAmbiguous() {
+		return readsession.Session{}, errAmbiguousSession
+	}
 	if (result == readsession.Refused) && stored.MayUseOldSize {
 		return readsession.Session{}, errOldSize
 	}

@@ -26,7 +26,7 @@ type Session struct {
 	ID uint64
 	// Version is 0 if the reader has only listed the key, and accepts any content.
 	Version uint64
-	// ContentHash is a hash of Object.checksum, and CRC64 is Object.crc64.
+	// ContentHash is a hash of Object.checksum, and CRC64 is Object.crc64. See also IsAmbiguous.
 	ContentHash, CRC64 uint64
 	// ExpirySeconds is the value of Table.GetSeconds at which the session ends.
 	ExpirySeconds uint32
@@ -75,12 +75,30 @@ func (s Session) IsSupersededBy(stored Session) bool {
 	return (s.SignedUnixSeconds != 0) && (s.SignedUnixSeconds < stored.SignedUnixSeconds)
 }
 
+// IsAmbiguous reports whether the reader may be reading either of two contents. Both hashes are then 0, so they
+// match no object, and only an open of a higher version replaces them.
+func (s Session) IsAmbiguous() bool { return (s.Version != 0) && (s.ContentHash == 0) }
+
+// MakeAmbiguous returns the state of s after an open that is answered, but that the reader may have abandoned.
+// opened.Version must exceed s.Version. The result replaces every lower version, and another open replaces it.
+func (s Session) MakeAmbiguous(opened Session) Session {
+	s.Version = opened.Version - 1
+	s.ContentHash = 0
+	s.CRC64 = 0
+	s.SizeBytes = max(s.SizeBytes, opened.SizeBytes)
+	s.ExpirySeconds = opened.ExpirySeconds
+	s.IsHighPriority = s.IsHighPriority || opened.IsHighPriority
+	s.IsReplicated = false
+	return s
+}
+
 // isCoveredBy reports whether a replica that holds other needs no copy of s.
 func (s Session) isCoveredBy(other Session) bool {
 	// Repeated gets of a small object cause no copies. Its first continuation sends the date.
 	hasDate := !s.IsHighPriority || (s.SignedUnixSeconds == other.SignedUnixSeconds)
 	return hasDate && (s.Version == other.Version) && (s.IsHighPriority == other.IsHighPriority) &&
 		(s.FollowsListings == other.FollowsListings) && (s.MayUseOldSize == other.MayUseOldSize) &&
+		(s.IsAmbiguous() == other.IsAmbiguous()) &&
 		(s.ExpirySeconds/copyPeriodSeconds == other.ExpirySeconds/copyPeriodSeconds)
 }
 
@@ -144,7 +162,7 @@ const (
 )
 
 // Update merges session into the stored session with the same ID, and returns the latter.
-// The higher version wins, so updates may arrive in any order.
+// The higher version wins, and within one version the ambiguous session, so updates may arrive in any order.
 func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 	nowSeconds := t.GetSeconds()
 	set := &t.sets[session.ID%uint64(len(t.sets))]
@@ -166,8 +184,9 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 		return *stored, Refused
 	}
 	previous := *stored
+	isNewer := (session.Version > stored.Version) || ((session.Version == stored.Version) && session.IsAmbiguous())
 	// Only an open may change the part boundaries.
-	if (session.Version > stored.Version) && (rule.MayChangeContent || stored.HasSameParts(session)) {
+	if isNewer && (rule.MayChangeContent || stored.HasSameParts(session)) {
 		stored.SizeBytes = session.SizeBytes
 		stored.Version = session.Version
 		stored.ContentHash = session.ContentHash
