@@ -208,6 +208,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A metadata server with a hung disk was never replaced](bug-hung-metadata-disk-is-never-replaced.md)
 - [A leader whose disk reads hung kept its shards](bug-hung-reads-keep-leadership.md)
 - [Idle connections took all descriptors of a gateway](bug-idle-connections-exhaust-descriptors.md)
+- [An ignored open let a download mix two versions](bug-ignored-open-mixes-versions.md)
 - [Forms and links committed a body that failed its digest](bug-ignored-upload-checksums.md)
 - [Conditions of S3 writes were ignored](bug-ignored-write-conditions.md)
 - [One flipped bit in an index's MANIFEST made a storage server panic at every start](bug-index-manifest-crash-loop.md)

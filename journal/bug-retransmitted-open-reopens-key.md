@@ -10,7 +10,7 @@ For a key that was overwritten within the last hour, the leader first fetches th
 as its only test; here they can only prevent a reopen.
 
 **Safety.** A retry is signed after the request that it replaces, on the same clock. A majority has its date before the first continuation is answered.
-A live client whose open is ignored gets 412 for its next range, since the session keeps the old content.
+A live client can send an earlier date too, so such an open [makes the session ambiguous](bug-ignored-open-mixes-versions.md), and the next range gets 412 in any content.
 
 **Limits.** Only the close protects a reader whose retry has the same second or the same signature, or that uses a presigned URL.
 Gateways and metadata servers before v0.4.0 ignore the date.
