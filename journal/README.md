@@ -318,6 +318,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
 - [The check of the runs renamed manifests that had lost nothing](bug-run-check-renames-intact-run.md)
+- [The check of the runs kept a manifest above another run's files](bug-run-check-keeps-manifest-above-other-run.md)
 - [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
 - [s3cmd could not copy in parts](bug-s3cmd-multipart-copy-refused.md)
 - [s3fs-fuse read a truncated new version](bug-s3fs-fuse-truncated-read.md)
