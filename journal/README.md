@@ -234,6 +234,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A server that missed `recover` answered "bucket not found"](bug-leftover-server-serves-empty-map.md)
 - [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
 - [The recovery of lost commits put objects into another bucket](bug-lost-commit-recovery-mixes-buckets.md)
+- [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)
 - [A checksum type in lower case was refused](bug-lowercase-checksum-type-refused.md)
 - [`maintenance start` ignored a lost server after a control failover](bug-maintenance-after-control-failover.md)
 - [`maintenance start` counted a diverged replica as usable](bug-maintenance-counts-diverged-replica.md)
@@ -282,7 +283,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [A damaged metadata server could not rebuild its store on a disk over half full](bug-quarantine-fills-metadata-disk.md)
 - [Two racing publishers left a write-once prefix unusable](bug-racing-publishers-block-prefix.md)
 - [The range guard forgot readers](bug-range-guard-lost-pairs.md)
+- [A second rclone job let the first mix versions](bug-rclone-sends-no-if-match.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
+- [A reader kept an old size although it had reopened the key](bug-reader-uses-old-size.md)
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
 - [A reload of `disk_classes` took the disk offline for 10 s](bug-reload-takes-disk-offline.md)
@@ -294,13 +297,6 @@ Start with [the commit protocol](commit-protocol.md).
 - [Replacements with the old host names pass the check for running servers (open)](bug-repointed-names-keep-old-generation.md)
 - [The spelling of a rack or machine cannot be corrected](bug-respelled-rack-is-refused.md)
 - [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
-- [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)
-- [A second rclone job let the first mix versions](bug-rclone-sends-no-if-match.md)
-- [A reader kept an old size although it had reopened the key](bug-reader-uses-old-size.md)
-- [s3fs-fuse used the kernel's old size (open for appends)](bug-s3fs-fuse-stale-size.md)
-- [`publish` still timed out at 6 MB/s, and with a high concurrency](bug-run-window-never-shrinks.md)
-- [With a damaged block in each replica, the salvages destroyed a whole shard](bug-salvage-destroys-every-replica.md)
-- [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
 - [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)
@@ -317,12 +313,15 @@ Start with [the commit protocol](commit-protocol.md).
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
-- [The check of the runs renamed manifests that had lost nothing](bug-run-check-renames-intact-run.md)
 - [The check of the runs kept a manifest above another run's files](bug-run-check-keeps-manifest-above-other-run.md)
+- [The check of the runs renamed manifests that had lost nothing](bug-run-check-renames-intact-run.md)
+- [`publish` still timed out at 6 MB/s, and with a high concurrency](bug-run-window-never-shrinks.md)
 - [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
 - [s3cmd could not copy in parts](bug-s3cmd-multipart-copy-refused.md)
+- [s3fs-fuse used the kernel's old size (open for appends)](bug-s3fs-fuse-stale-size.md)
 - [s3fs-fuse read a truncated new version](bug-s3fs-fuse-truncated-read.md)
 - [s3fs for Python mixed or truncated a download](bug-s3fs-truncated-download.md)
+- [With a damaged block in each replica, the salvages destroyed a whole shard](bug-salvage-destroys-every-replica.md)
 - [Under sustained writes, the scrubber never returned to old data](bug-scrub-never-wraps.md)
 - [A reader lost its fragments while a deletion of its bucket was undecided](bug-sealed-bucket-expires-reader.md)
 - [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
@@ -339,7 +338,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [On a slow link, a put that got 503 still replaced a later put](bug-slow-link-put-replaces-later-put.md)
 - [A slow retry committed a second time](bug-slow-retry-commits-twice.md)
 - [With slow syncs, leaders handed over and no election completed](bug-slow-syncs-leave-no-leader.md)
-- [An upload that outlasted `write_id_retention` fails (open)](bug-slow-upload-expires-id.md)
+- [An upload that outlasts `write_id_retention` fails (open)](bug-slow-upload-expires-id.md)
 - [If-Modified-Since got 304 for changed content](bug-stale-not-modified.md)
 - [A metadata disk on which each sync took 15 s was never replaced](bug-stalling-disk-is-never-replaced.md)
 - [SIGHUP to `cpstore start` killed every node of the machine](bug-start-sighup.md)
@@ -348,6 +347,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A suffix range of an empty object got 416](bug-suffix-of-empty-object-refused.md)
 - [A retry of PutObjectTagging tagged a later version](bug-tagging-retry-applied-twice.md)
 - [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
+- [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
 - [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
 - [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
 - [An uncommitted put replaced a saved version](bug-uncommitted-put-replaces-saved-version.md)
