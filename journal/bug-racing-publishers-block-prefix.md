@@ -17,3 +17,9 @@ Other buckets have no claim: there, the advised deletes free the prefix.
 **Rejected.** Committing the files in path order needs no wait, but takes one round trip per file. Letting the first file decide fails if the runs share it.
 
 **Tests.** `TestOneOfRacingPublishersWinsWriteOncePrefix`, `TestConflictingPublisherLeavesWriteOncePrefixResumable`, `TestClaimOfInterruptedPublisherTimesOut`.
+
+## Other buckets (open)
+
+`TestKnownIssueRacingPublishersBothFail` lets each publisher store one of two keys. Neither may replace the other's object, which a manifest
+may be about to list. A claim in every bucket was rejected: each resumption from another host or path would wait for `stage_timeout`,
+to prevent an error that names its remedy and loses nothing.

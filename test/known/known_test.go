@@ -4,6 +4,7 @@
 //
 // Each is a scenario on real processes, testdata/AREA/NAME.py, and is listed in testdata/scenarios.txt. It asserts the
 // right behaviour, and exits with 0 if that holds, with 1 if the bug shows, and otherwise if the scenario broke.
+// A bug that needs exact timing has a simulated scenario instead, in known_issues_test.go beside its package's fixture.
 package known
 
 import (
