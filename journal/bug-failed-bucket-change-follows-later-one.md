@@ -15,3 +15,12 @@ of an absent one, are reads. They do not see a change that is in the leader's lo
 **Cost.** One more round trip per client, control leader and minute. A 5xx status can come up to 30 s later.
 
 **Tests.** `TestFailedDeletionOnSlowLinkLeavesLaterCreation`, `TestBucketUpdateWaitsForDeletionInProgress`.
+
+## The limits, reproduced (open)
+
+In both tests `DeleteBucket` returns `ErrOutcomeUnknown`, an S3 CreateBucket then succeeds, and the empty bucket disappears.
+
+| Test | Option | Why it was rejected |
+|---|---|---|
+| `TestKnownIssueCancelledDeletionFollowsLaterCreation` | Return only at the proposal deadline | A cancelled call would block until its deadline |
+| `TestKnownIssueCreationMissesUncommittedDeletion` | Order each CreateBucket in the control group's log | rclone creates the bucket before each upload, and puts must continue while that group is down |
