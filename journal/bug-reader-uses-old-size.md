@@ -28,3 +28,4 @@ S3 store, `mv` deletes a version that is stored after its GET. A HEAD or a whole
 [a second process](bug-two-processes-mix-ranges.md).
 
 **Tests.** `TestShortRangeDoesNotValidateCachedSizeOfS3fs`, `TestMoveOfMcKeepsSourceThatChangedBeforeGet`, `TestListedSizeIsNotUsedInRestoredContent`.
+The known issue `s3/s3fs_uses_listed_size_after_head` gets 51 of 52 MiB after such a HEAD, and a refusal without it.
