@@ -234,6 +234,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A server that missed `recover` answered "bucket not found"](bug-leftover-server-serves-empty-map.md)
 - [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
 - [The recovery of lost commits put objects into another bucket](bug-lost-commit-recovery-mixes-buckets.md)
+- [After a lost session, `mc mv` deleted a source that it had truncated](bug-lost-session-lets-mc-delete-source.md)
 - [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)
 - [A checksum type in lower case was refused](bug-lowercase-checksum-type-refused.md)
 - [`maintenance start` ignored a lost server after a control failover](bug-maintenance-after-control-failover.md)

@@ -8,6 +8,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const (
+	mcAgent    = "MinIO (linux; amd64) minio-go/v7.0.90 mc/RELEASE.2025-08-13T08-35-41Z"
+	s3fsAgent  = "aiobotocore/3.1.0 md/Botocore#1.43.1"
+	firstChunk = "Range: bytes=0-52428799"
+)
+
+// deleteInBatch sends DeleteObjects for key, and returns the error codes.
+func (f *fixture) deleteInBatch(key string) []string {
+	body := []byte("<Delete><Object><Key>" + key + "</Key></Object></Delete>")
+	return f.send("POST /runs?delete", body).requireOK().findElements("Code")
+}
+
 func TestListingOfAnotherRcloneJobDoesNotReopenKey(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		f = f.withUserAgent(rcloneAgent)
@@ -42,11 +54,10 @@ func TestListedSizeIsNotUsedInRestoredContent(t *testing.T) {
 }
 
 func TestShortRangeDoesNotValidateCachedSizeOfS3fs(t *testing.T) {
-	const firstChunk = "Range: bytes=0-52428799"
 	for _, opening := range []string{"HEAD /runs/key", "GET /runs/key", "GET /runs?list-type=2"} {
 		t.Run(opening, func(t *testing.T) {
 			runWithGateways(t, func(f *fixture) {
-				f = f.withUserAgent("aiobotocore/3.1.0 md/Botocore#1.43.1")
+				f = f.withUserAgent(s3fsAgent)
 				f.overwriteKey()
 				f.sendListing()
 				content := f.overwriteKey()
@@ -67,24 +78,20 @@ func TestMoveOfMcKeepsSourceThatChangedBeforeGet(t *testing.T) {
 	for _, opening := range []string{"HEAD /runs/key", "GET /runs?list-type=2"} {
 		t.Run(opening, func(t *testing.T) {
 			runWithGateways(t, func(f *fixture) {
-				mc := f.withUserAgent("MinIO (linux; amd64) minio-go/v7.0.90 mc/RELEASE.2025-08-13T08-35-41Z")
-				deleteKey := func() []string {
-					body := []byte("<Delete><Object><Key>key</Key></Object></Delete>")
-					return mc.send("POST /runs?delete", body).requireOK().findElements("Code")
-				}
+				mc := f.withUserAgent(mcAgent)
 				f.overwriteSmallKey(1)
 				mc.send(opening, nil).requireOK()
 				content := f.overwriteKey()
 				mc.requireContent("/runs/key", content)
-				require.Equal(f, []string{"PreconditionFailed"}, deleteKey())
+				require.Equal(f, []string{"PreconditionFailed"}, mc.deleteInBatch("key"))
 				f.requireContent("/runs/key", content)
 
 				// An overwrite alone does not fail "mc rm", nor does an absent key.
 				mc.send(opening, nil).requireOK()
 				f.overwriteKey()
-				require.Empty(f, deleteKey())
+				require.Empty(f, mc.deleteInBatch("key"))
 				f.requireAbsent("/runs/key")
-				require.Empty(f, deleteKey())
+				require.Empty(f, mc.deleteInBatch("key"))
 			})
 		})
 	}
@@ -111,5 +118,52 @@ func TestHeadOfS3fsFuseOutlastsKernelAttributeCache(t *testing.T) {
 		require.Greater(f, <-durations, time.Second, "a concurrent open")
 		require.Less(f, measureHead(), time.Second)
 		f.requireContinuation(content)
+	})
+}
+
+func TestMoveOfMcKeepsChangedSourceAfterLostSession(t *testing.T) {
+	for _, nextRequest := range []string{"get", "delete"} {
+		t.Run("restart before "+nextRequest, func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				mc := f.withUserAgent(mcAgent)
+				f.overwriteSmallKey(1)
+				f.put("/runs/unchanged", []byte("content"))
+				mc.send("HEAD /runs/key", nil).requireOK()
+				time.Sleep(2 * time.Second)
+				if nextRequest == "get" {
+					f.restartMetadataServers()
+				}
+				content := f.overwriteKey()
+				mc.requireContent("/runs/key", content)
+				mc.requireContent("/runs/unchanged", []byte("content"))
+				if nextRequest == "delete" {
+					f.restartMetadataServers()
+				}
+				require.Equal(f, []string{"PreconditionFailed"}, mc.deleteInBatch("key"))
+				f.requireContent("/runs/key", content)
+				require.Empty(f, mc.deleteInBatch("unchanged"))
+
+				// "mc rm" sends a HEAD first.
+				time.Sleep(time.Minute)
+				mc.send("HEAD /runs/key", nil).requireOK()
+				f.overwriteKey()
+				require.Empty(f, mc.deleteInBatch("key"))
+				f.requireAbsent("/runs/key")
+			})
+		})
+	}
+}
+
+func TestShortRangeAfterLostSessionDoesNotValidateCachedSizeOfS3fs(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f = f.withUserAgent(s3fsAgent)
+		f.overwriteKey()
+		f.sendListing()
+		f.restartMetadataServers()
+		f.overwriteKey()
+		f.send("GET /runs/key", nil, firstRange).requireStatus(http.StatusPartialContent)
+		f.requireRefusal(firstChunk)
+		f.sendListing()
+		f.send("GET /runs/key", nil, firstChunk).requireStatus(http.StatusPartialContent)
 	})
 }

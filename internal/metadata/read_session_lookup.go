@@ -25,6 +25,10 @@ var errAmbiguousSession = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 	"the key was overwritten, and this reader opened it with a signature older than that of a previous open; "+
 		"check the client's clock, and %s", restartAdvice)
 
+var errLostSession = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+	"the key was overwritten within the last hour, and an eviction or a restart of the metadata servers "+
+		"may have lost which version this reader opened; %s", restartAdvice)
+
 // sessionLookup is a successful lookup that takes part in a read session.
 type sessionLookup struct {
 	*lookup
@@ -133,6 +137,9 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 		if stored.MayUseOldSize {
 			return readsession.Session{}, errOldSize
 		}
+		if l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
+			return readsession.Session{}, errLostSession
+		}
 		return readsession.Session{}, nil
 	}
 	clearsOldSize := stored.MayUseOldSize && !l.rule.IgnoresSize
@@ -166,6 +173,7 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 			return readsession.Session{}, err
 		}
 	}
+	l.session.MayUseOldSize = l.rule.IgnoresSize && l.mayHaveLostOtherContent(stored, peerLostUnixMs)
 	stored, result := table.Update(l.session, l.rule)
 	if (result == readsession.Refused) && stored.IsAmbiguous() {
 		return readsession.Session{}, errAmbiguousSession
@@ -184,8 +192,7 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 // restoreSession handles a continuation whose stored session is absent or below the current version. If a later
 // session may have been lost, it fails for a recently overwritten key, and otherwise starts the session again.
 func (l sessionLookup) restoreSession(stored readsession.Session, peerLostUnixMs int64) error {
-	s := l.server
-	table := s.readSessions.getTable()
+	table := l.server.readSessions.getTable()
 	fallback := table.FindSession(l.fallbackID)
 	if (stored.ID == 0) && (fallback.ID != 0) {
 		fallback.ID = l.session.ID
@@ -193,25 +200,42 @@ func (l sessionLookup) restoreSession(stored readsession.Session, peerLostUnixMs
 		table.Update(fallback, openRule)
 		return nil
 	}
+	if l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
+		return errLostSession
+	}
+	_, mayBeLost := l.findSessionLoss(stored, peerLostUnixMs)
+	if mayBeLost {
+		table.Update(l.session, readsession.Rule{MayCreate: true})
+	}
+	return nil
+}
+
+// findSessionLoss reports whether a later session than stored may have been lost while the key existed.
+// The last request of such a session followed oldestUnixMs.
+func (l sessionLookup) findSessionLoss(
+	stored readsession.Session, peerLostUnixMs int64,
+) (oldestUnixMs int64, mayBeLost bool) {
+	s := l.server
 	object := l.response.Object
 	lostUnixMs := max(peerLostUnixMs, s.getLossUnixMs(protocol.ShardID(l.session.ShardID), l.session.ID))
-	oldestUnixMs := s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli()
+	oldestUnixMs = s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli()
 	if stored.ID != 0 {
 		// The reader has opened no later version before its last request in stored.
-		remainingSeconds := int64(stored.ExpirySeconds) - int64(table.GetSeconds())
+		remainingSeconds := int64(stored.ExpirySeconds) - int64(s.readSessions.getTable().GetSeconds())
 		oldestUnixMs += (remainingSeconds - 1) * 1000
 	}
-	if (lostUnixMs < oldestUnixMs) || (lostUnixMs < cmp.Or(object.FirstVersionUnixMs, object.ModifiedUnixMs)) {
-		return nil
+	return oldestUnixMs, lostUnixMs >= max(oldestUnixMs, cmp.Or(object.FirstVersionUnixMs, object.ModifiedUnixMs))
+}
+
+// mayHaveLostOtherContent reports whether a lost session may have held other content than the current version.
+func (l sessionLookup) mayHaveLostOtherContent(stored readsession.Session, peerLostUnixMs int64) bool {
+	if stored.Version >= l.session.Version {
+		return false
 	}
+	oldestUnixMs, mayBeLost := l.findSessionLoss(stored, peerLostUnixMs)
+	object := l.response.Object
 	// No row records a change of only the part boundaries.
 	mayHaveOtherParts := l.rule.ComparesParts && (object.FirstVersionUnixMs != 0) &&
 		(object.ModifiedUnixMs > oldestUnixMs)
-	if (object.ContentChangedUnixMs > oldestUnixMs) || mayHaveOtherParts {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"the key was overwritten within the last hour, and an eviction or a restart of the metadata servers "+
-				"may have lost which version this reader opened; %s", restartAdvice)
-	}
-	table.Update(l.session, readsession.Rule{MayCreate: true})
-	return nil
+	return mayBeLost && ((object.ContentChangedUnixMs > oldestUnixMs) || mayHaveOtherParts)
 }

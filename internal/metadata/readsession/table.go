@@ -193,7 +193,7 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 		stored.CRC64 = session.CRC64
 		stored.MayUseOldSize = session.MayUseOldSize
 		if rule.IgnoresSize {
-			stored.MayUseOldSize = previous.MayUseOldSize || !previous.HasSameContent(session)
+			stored.MayUseOldSize = session.MayUseOldSize || previous.MayUseOldSize || !previous.HasSameContent(session)
 		}
 	}
 	if (session.Version == stored.Version) && !rule.IgnoresSize {
