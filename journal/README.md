@@ -349,6 +349,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A retry of PutObjectTagging tagged a later version](bug-tagging-retry-applied-twice.md)
 - [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
 - [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
+- [An aborted write appeared after a recovery, if the log had been truncated](bug-truncated-log-hides-term-start.md)
 - [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
 - [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
 - [An uncommitted put replaced a saved version](bug-uncommitted-put-replaces-saved-version.md)

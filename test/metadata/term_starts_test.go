@@ -115,3 +115,54 @@ func TestRecoveryCommitsNoWriteWhoseFragmentsWereReclaimed(t *testing.T) {
 		})
 	}
 }
+
+// recoverAfterAbortedPut lets only a leader log a put, and stops it. The other servers elect a leader, run advanceLog,
+// abort the put and are lost. It returns the error of a Stat of the key after the recovery.
+func (f *fixture) recoverAfterAbortedPut(advanceLog func(electLeader func())) error {
+	const key = "key"
+	time.Sleep(10 * time.Second)
+	f.putFullStripes("key-", 20)
+	survivor := f.GetLeader(f.computeShardID(key))
+	others := f.listOtherMetadataNodes(survivor)
+	time.Sleep(time.Second)
+	powerOffNodes(others)
+	options := client.PutOptions{Identity: client.Identity{WriteID: f.store.NewWriteID()}}
+	_, err := f.store.Put(f.newContext(3*time.Second), bucketName, key, strings.NewReader("aborted"), options)
+	require.ErrorIs(f.t, err, client.ErrOutcomeUnknown)
+	survivor.PowerOff()
+	electLeader := func() {
+		powerOffNodes(others)
+		f.startNodes(others...)
+		_, err := f.store.Stat(f.t.Context(), bucketName, key)
+		require.ErrorIs(f.t, err, client.ErrNotFound)
+	}
+	electLeader()
+	advanceLog(electLeader)
+	outcome, err := f.store.Resolve(f.t.Context(), bucketName, key, options.WriteID)
+	require.NoError(f.t, err)
+	require.Equal(f.t, client.OutcomeAborted, outcome.Kind)
+
+	f.emptyNodes(others...)
+	f.startNodes(survivor)
+	time.Sleep(5 * time.Second)
+	require.NoError(f.t, f.recoverGroups(nil))
+	f.requireContents()
+	_, err = f.store.Stat(f.t.Context(), bucketName, key)
+	return err
+}
+
+func TestRecoveryCommitsNoAbortedWriteAfterLogTruncation(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		err := f.recoverAfterAbortedPut(func(electLeader func()) {
+			// These fill several log segments. They reclaim nothing, so this leader saves no term start.
+			for index := range 200 {
+				_, err := f.putContent(fmt.Sprint("inline-", index), testutil.GenerateBytes(1000), client.PutOptions{})
+				require.NoError(t, err)
+			}
+			// A full segment is kept for an absent replica for 10 minutes.
+			time.Sleep(11 * time.Minute)
+			electLeader()
+		})
+		require.ErrorIs(t, err, client.ErrNotFound)
+	})
+}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// ListTermStarts returns the earliest known entry of each term in the log of a group. All of them are committed,
-// because the call fails unless this host is the established leader of leaderTerm.
+// ListTermStarts returns the earliest known entry of each term of a group, also in the truncated part of its log.
+// All of them are committed, because the call fails unless this host is the established leader of leaderTerm.
 func (h *Host) ListTermStarts(groupID protocol.GroupID, leaderTerm uint64) ([]*protocol.TermStart, error) {
 	var starts []*protocol.TermStart
 	err := h.runInLoop(func() error {
@@ -24,6 +25,36 @@ func (h *Host) ListTermStarts(groupID protocol.GroupID, leaderTerm uint64) ([]*p
 	})
 	if err != nil {
 		return nil, err
+	}
+	truncatedStarts, err := h.readAppliedTermStarts(groupID, starts[len(starts)-1].Index)
+	if err != nil {
+		return nil, err
+	}
+	return append(starts, truncatedStarts...), nil
+}
+
+// readAppliedTermStarts returns the positions below endIndex that recordTermStart has stored.
+func (h *Host) readAppliedTermStarts(groupID protocol.GroupID, endIndex uint64) ([]*protocol.TermStart, error) {
+	if !h.beginTask() {
+		return nil, errStopped
+	}
+	defer h.tasks.Done()
+	var starts []*protocol.TermStart
+	for termByte := range math.MaxUint8 + 1 {
+		record, err := readComparisonRecord(h.db, append(makeTermStartPrefix(groupID), byte(termByte)))
+		if err != nil {
+			return nil, err
+		}
+		if record == nil {
+			continue
+		}
+		start := &protocol.TermStart{GroupId: groupID, Term: record.ReadUint(), Index: record.ReadUint()}
+		if record.Err != nil {
+			return nil, record.Err
+		}
+		if start.Index < endIndex {
+			starts = append(starts, start)
+		}
 	}
 	return starts, nil
 }
