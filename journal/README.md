@@ -170,6 +170,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [One damaged bit in the control group's copy made the whole backup unusable](bug-damaged-control-copy.md)
 - [Small gets of an unreadable stripe read gigabytes](bug-damaged-stripe-verified-endlessly.md)
 - [A get's deadline hid `ErrUnreadable`](bug-deadline-hides-unreadable.md)
+- [A delete during an opening request let a reader mix two contents](bug-delete-during-reopen-mixes-ranges.md)
 - [A replica that differed from all others kept leading](bug-diverged-leader-keeps-serving.md)
 - [A download that was killed during its moves could not be repeated on another host](bug-download-cannot-restart-after-marker.md)
 - [A download could not be repeated after two kills on different hosts](bug-download-cannot-restart-after-two-kills.md)

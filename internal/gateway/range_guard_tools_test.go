@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -36,6 +37,34 @@ func TestAbandonedRequestReopensNoSession(t *testing.T) {
 		require.NoError(f, err)
 		require.ErrorIs(f, statKey(protocol.ReadStep_READ_STEP_CONTINUE, false), client.ErrPreconditionFailed)
 	})
+}
+
+func TestDeleteDuringOpenDoesNotSkipReopen(t *testing.T) {
+	for _, ignoresSize := range []bool{false, true} {
+		t.Run(fmt.Sprint("ignoresSize=", ignoresSize), func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				statKey := func(step protocol.ReadStep, isAbandoned func() bool) error {
+					access := readsession.Access{
+						ReaderID: 7, Step: step, IsAbandoned: isAbandoned, IgnoresSize: ignoresSize,
+					}
+					_, err := f.store.Stat(readsession.WithAccess(f.Context(), access), bucket, "key")
+					return err
+				}
+				f.overwriteSmallKey(1)
+				require.NoError(f, statKey(protocol.ReadStep_READ_STEP_OPEN, nil))
+				f.overwriteSmallKey(2)
+				// IsAbandoned runs between the two lookups of a reopen.
+				require.NoError(f, statKey(protocol.ReadStep_READ_STEP_OPEN, func() bool {
+					f.deletePath("/runs/key")
+					return false
+				}))
+				f.overwriteSmallKey(1)
+				require.ErrorIs(f, statKey(protocol.ReadStep_READ_STEP_CONTINUE, nil), client.ErrPreconditionFailed)
+				f.overwriteSmallKey(2)
+				require.NoError(f, statKey(protocol.ReadStep_READ_STEP_CONTINUE, nil))
+			})
+		})
+	}
 }
 
 func (f *fixture) uploadTwoParts(content []byte, firstPartBytes int) {

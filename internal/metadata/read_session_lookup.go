@@ -29,7 +29,7 @@ var errLostSession = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 	"the key was overwritten within the last hour, and an eviction or a restart of the metadata servers "+
 		"may have lost which version this reader opened; %s", restartAdvice)
 
-// sessionLookup is a successful lookup that takes part in a read session.
+// sessionLookup is a lookup that takes part in a read session. It has a response unless reopensDeletedKey.
 type sessionLookup struct {
 	*lookup
 	rule readsession.Rule
@@ -70,8 +70,10 @@ func (c *lookupCall) checkSessions() {
 func (c *lookupCall) updateSessions(lookups []sessionLookup, peerLostUnixMs int64) {
 	var unreplicated []readsession.Session
 	for _, l := range lookups {
-		var stored readsession.Session
-		stored, l.err = l.updateSession(peerLostUnixMs)
+		stored, err := l.updateSession(peerLostUnixMs)
+		if err != nil {
+			l.err = err
+		}
 		if (stored.ID != 0) && !stored.IsReplicated {
 			unreplicated = append(unreplicated, stored)
 		}
@@ -85,9 +87,17 @@ func (c *lookupCall) updateSessions(lookups []sessionLookup, peerLostUnixMs int6
 	})
 }
 
+// reopensDeletedKey reports whether the key was deleted after the reply that returned opened_object.
+// The reader still receives that object, so its session must move.
+func (l *lookup) reopensDeletedKey() bool {
+	request := l.request
+	return (request.OpenedObject != nil) && (protocol.GetCode(l.err) == protocol.Code_NOT_FOUND) &&
+		rulesByStep[request.ReadStep].MayChangeContent && !continuesLargeObject(request)
+}
+
 func (l *lookup) prepareSession() (prepared sessionLookup, hasSession bool) {
 	request := l.request
-	if (request.WaitMs != 0) || (request.ReaderId == 0) || (l.err != nil) {
+	if (request.WaitMs != 0) || (request.ReaderId == 0) || ((l.err != nil) && !l.reopensDeletedKey()) {
 		return prepared, false
 	}
 	r := l.server.readSessions
@@ -98,7 +108,7 @@ func (l *lookup) prepareSession() (prepared sessionLookup, hasSession bool) {
 		return prepared, false
 	}
 	name := objectName{request.BucketId, request.Key}
-	object := cmp.Or(request.OpenedObject, l.response.Object)
+	object := cmp.Or(request.OpenedObject, l.response.GetObject())
 	prepared = sessionLookup{lookup: l, rule: rule, session: r.newSession(request.ReaderId, name, object)}
 	prepared.rule.ComparesParts = request.ComparesParts
 	prepared.rule.IgnoresSize = request.IgnoresSize
@@ -116,7 +126,7 @@ func (l *lookup) prepareSession() (prepared sessionLookup, hasSession bool) {
 // listQueriedIDs returns the sessions for which another replica's state may change the answer.
 func (l sessionLookup) listQueriedIDs() []uint64 {
 	stored := l.server.readSessions.getTable().FindSession(l.session.ID)
-	isUnconditionalOpen := l.rule.MayChangeContent && !continuesLargeObject(l.request) &&
+	isUnconditionalOpen := l.rule.MayChangeContent && !continuesLargeObject(l.request) && (l.err == nil) &&
 		!l.server.mayBeSuperseded(l.session.SignedUnixSeconds, l.response.Object)
 	isCurrent := (stored.Version == l.session.Version) && !stored.MayUseOldSize
 	if isCurrent || isUnconditionalOpen {
@@ -216,7 +226,8 @@ func (l sessionLookup) findSessionLoss(
 	stored readsession.Session, peerLostUnixMs int64,
 ) (oldestUnixMs int64, mayBeLost bool) {
 	s := l.server
-	object := l.response.Object
+	object := l.response.GetObject()
+	createdUnixMs := cmp.Or(object.GetFirstVersionUnixMs(), object.GetModifiedUnixMs())
 	lostUnixMs := max(peerLostUnixMs, s.getLossUnixMs(protocol.ShardID(l.session.ShardID), l.session.ID))
 	oldestUnixMs = s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli()
 	if stored.ID != 0 {
@@ -224,7 +235,7 @@ func (l sessionLookup) findSessionLoss(
 		remainingSeconds := int64(stored.ExpirySeconds) - int64(s.readSessions.getTable().GetSeconds())
 		oldestUnixMs += (remainingSeconds - 1) * 1000
 	}
-	return oldestUnixMs, lostUnixMs >= max(oldestUnixMs, cmp.Or(object.FirstVersionUnixMs, object.ModifiedUnixMs))
+	return oldestUnixMs, lostUnixMs >= max(oldestUnixMs, createdUnixMs)
 }
 
 // mayHaveLostOtherContent reports whether a lost session may have held other content than the current version.
@@ -233,6 +244,9 @@ func (l sessionLookup) mayHaveLostOtherContent(stored readsession.Session, peerL
 		return false
 	}
 	oldestUnixMs, mayBeLost := l.findSessionLoss(stored, peerLostUnixMs)
+	if l.reopensDeletedKey() {
+		return mayBeLost
+	}
 	object := l.response.Object
 	// No row records a change of only the part boundaries.
 	mayHaveOtherParts := l.rule.ComparesParts && (object.FirstVersionUnixMs != 0) &&
