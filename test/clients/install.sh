@@ -27,8 +27,8 @@ create_environment s3fs s3fs=2026.9.0
 create_environment pyarrow pyarrow=25.0.0
 
 command -v npm >/dev/null || fail "npm is not on PATH; it is needed to install the JavaScript SDK and igv.js"
-npm install --prefix "$tools_directory/js" --silent --no-audit --no-fund --ignore-scripts --save-exact \
-	@aws-sdk/{client-s3,lib-storage,s3-request-presigner}@3.1203.0 igv@3.8.10 typescript@5.9.3 @types/node@20
+cp -r "$(dirname "$0")/js" "$tools_directory"
+npm ci --prefix "$tools_directory/js" --loglevel error --no-audit --no-fund --ignore-scripts
 
 debian_packages=(awscli bcftools chromium curl restic s3cmd s3fs samtools)
 if ! ls /usr/bin/{aws,bcftools,chromium,curl,restic,s3cmd,s3fs,samtools} >/dev/null 2>&1; then
