@@ -80,3 +80,23 @@ func TestDrainFinishesOnlyAfterTheConfirmation(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+func TestHealthCheckWaitsForDrainBeforeTheConfirmation(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 9
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 40)
+		f.restoreMetadata(f.copyMetadata())
+		f.waitForHealthyStatus()
+		require.NoError(t, admin.DrainNode(t.Context(), f.router, "storage-9"))
+		status, err := admin.GetStatus(t.Context(), f.router)
+		require.NoError(t, err)
+		require.Contains(t, status.ListProblems(), "storage-9 is draining")
+
+		status = f.waitForHealthyStatus()
+		require.Len(t, status.Drains, 1)
+		require.Equal(t, "all copied; waiting for the recovery to be confirmed", status.Drains[0].Description)
+	})
+}

@@ -27,6 +27,8 @@ type DrainProgress struct {
 	Description string `json:"description"`
 
 	epoch uint64
+	// awaitsConfirmation means that all fragments are copied, and a recovery is unconfirmed.
+	awaitsConfirmation bool
 }
 
 // FormatTarget returns a text such as "storage-1" or "disk 7 of storage-1".
@@ -80,6 +82,7 @@ func (s *Status) describeDrain(
 		drain.Description = "waiting for the shards to count what is left"
 	case (drain.RemainingFragmentCount == 0) && (s.UnconfirmedRecoveryShardCount > 0):
 		drain.Description = "all copied; waiting for the recovery to be confirmed"
+		drain.awaitsConfirmation = true
 	case drain.RemainingFragmentCount == 0:
 		readLease := time.Duration(view.Settings().ReadLeaseMs) * time.Millisecond
 		drain.Description = fmt.Sprintf("all copied; waiting for readers of the old copies (read_lease %s)", readLease)

@@ -59,7 +59,13 @@ func (s *Status) ListProblems() (problems []string) {
 		}
 	}
 	// The check precedes the confirmation of a recovery, and no drain of a disk finishes before that.
+	// Until then, the check waits only for the copying.
 	awaitsDrains := s.UnconfirmedRecoveryShardCount == 0
+	for _, drain := range s.Drains {
+		if !awaitsDrains && !drain.IsFinished && !drain.awaitsConfirmation {
+			problems = append(problems, drain.FormatTarget()+" is draining")
+		}
+	}
 	for _, node := range s.Nodes {
 		if (node.State == "draining") && !awaitsDrains {
 			continue
