@@ -41,6 +41,21 @@ previous one, and gives the runs that found the mutant. A run has ten rounds. Th
 
 After a detection, the final checks waited 150 s for a stuck shard, and a simulation with diverged replicas ran for minutes. `--stop-after` skips them.
 
+## The detection of lost commits masked the mutant for appends
+
+The mutant elects a leader with an outdated configuration, whose appends contradict the commits of other replicas. Those replicas now
+[suspend the group](bug-short-rollback-loses-commits.md), mostly before a client observes the loss. The harness then reports a
+violation of progress, which does not count, since the removal of the commit index from votes can cause one too. One run had missed
+the mutant for 20 seeds. It now lacks that detection as well, and must still violate durability or linearizability.
+
+| Simulated mutant | Runs | Detected | Only another violation | No violation |
+|---|---|---|---|---|
+| with the detection of lost commits | 20 | 1 | 2, of progress | 17 |
+| without it | 19 | 4 | 1 | 14 |
+
+That one run exceeded 10 min in its final checks, with tracing on a loaded machine, and wrote no report. The simulation of this mutant
+therefore skips them after a violation of watch or progress too. Such a seed counts as missed.
+
 ## Wrong guesses
 
 - Bursts alone found nothing, probably because the acknowledgements of a write and of the step then arrive together, so that no write

@@ -243,15 +243,24 @@ var mutants = []mutant{
 		},
 	},
 	{
-		name:             "commit-index-in-appends",
-		faultKinds:       "replica-move",
-		simulatedFlags:   []string{"-duration=0s", "-shards=48"},
+		name:       "commit-index-in-appends",
+		faultKinds: "replica-move",
+		// Diverged replicas retransmit continuously, so the final checks of a missed seed could exceed -test.timeout.
+		simulatedFlags: []string{
+			"-duration=0s", "-shards=48", "-stop-after=durability,linearizability,watch,progress",
+		},
 		processFlags:     []string{"--duration=0s", "--shards=64", "--workers=2"},
 		needsManySeeds:   true,
 		expectedPromises: []history.Promise{history.Durability, history.Linearizability},
 		substitutions: []substitution{
 			// Votes also spread the commit index. Without a lost server, their part protects only against this bug.
 			ignoreCommitIndexInVotes,
+			// The detection of lost commits suspends the diverged group, mostly before a client can observe the loss.
+			{
+				"internal/metadata/multiraft/lost_commits.go",
+				"contradictsCommits(position logPosition) bool {",
+				"contradictsCommits(position logPosition) bool { if true { return false }",
+			},
 			{
 				"internal/metadata/multiraft/commit_index.go",
 				"max(leader.appendCommitIndex, g.lastControlEntryIndex)", "leader.appendCommitIndex",
