@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -94,5 +95,43 @@ func TestQuarantinedStoreIsKeptAfterARecovery(t *testing.T) {
 		require.NoError(t, err)
 		f.fillDiskBesideQuarantine(nodes[0])
 		require.True(t, hasQuarantinedDatabase(nodes[0]))
+	})
+}
+
+func countQuarantinedDatabases(t *testing.T, node *simcluster.Node) (count int) {
+	names, err := node.GetFileSystem().List(simcluster.DataDirectory)
+	require.NoError(t, err)
+	for _, name := range names {
+		_, err := node.GetFileSystem().Stat(simcluster.DataDirectory + "/" + name + "/raft/state")
+		if (err == nil) && strings.HasPrefix(name, "quarantine") {
+			count++
+		}
+	}
+	return count
+}
+
+// The first store predates a recovery, so it may have the last copy of a commit. The next two are redundant.
+func TestEarlierQuarantinedStoreIsDeletedOnlyIfRedundant(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		time.Sleep(time.Second)
+		nodes := f.listMetadataNodes()[:2]
+		f.removeRaftLogs(nodes...)
+		f.startNodes(nodes...)
+		require.NoError(t, f.recoverGroups(nil))
+		f.WaitUntilReady()
+		_, err := admin.ConfirmRecovery(f.newContext(time.Minute), f.router, false)
+		require.NoError(t, err)
+		for range 2 {
+			f.requireHealthWithin(3 * time.Minute)
+			storeID := f.getStoreID(nodes[0])
+			f.removeRaftLogs(nodes[0])
+			f.startNodes(nodes[0])
+			f.waitForNewStore(nodes[0], storeID)
+		}
+		require.Equal(t, 3, countQuarantinedDatabases(t, nodes[0]))
+		f.fillDiskBesideQuarantine(nodes[0])
+		require.False(t, hasQuarantinedDatabase(nodes[0]))
+		require.Equal(t, 1, countQuarantinedDatabases(t, nodes[0]))
 	})
 }

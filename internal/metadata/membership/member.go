@@ -29,7 +29,7 @@ var errUnusableStore = errors.New("the metadata store is unusable")
 type Options struct {
 	// Node has the server's name, role, address and failure domains.
 	Node *protocol.Node
-	// Directory holds the store and at most one quarantined store.
+	// Directory holds the store and the quarantined stores.
 	Directory string
 	FS        vfs.FS
 	// InitialAddresses lists the metadata servers at cluster creation, identically on each.

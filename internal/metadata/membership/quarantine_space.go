@@ -25,30 +25,34 @@ const (
 // reclaimQuarantineSpace returns once no quarantined Raft store is left, or ctx ends. The directory and its record
 // stay, as the proof that the cluster exists.
 func (m *Member) reclaimQuarantineSpace(ctx context.Context) {
-	raftName := m.options.FS.PathJoin(quarantineDirectoryName, raftDirectoryName)
 	failureLog := rate.Sometimes{Interval: waitLogInterval}
 	for m.hasQuarantine && (async.Sleep(ctx, quarantineCheckInterval) == nil) {
 		if !m.host.GetSpace().IsFull() && (len(m.host.ListRefusedGroups()) == 0) {
 			continue
 		}
-		exists, err := m.hasDirectory(raftName)
-		if exists {
-			err = m.deleteRedundantQuarantine(ctx, m.joinPath(raftName))
+		names, err := m.listQuarantines()
+		for _, name := range names {
+			err = errors.Join(err, m.deleteRedundantQuarantine(ctx, name))
 		}
 		if (err == nil) || (ctx.Err() != nil) {
 			return
 		}
 		failureLog.Do(func() {
-			m.options.Logger.Error("the metadata disk is full, and the quarantined store is kept",
-				"directory", m.joinPath(raftName), "error", err)
+			m.options.Logger.Error("the metadata disk is full, and the quarantined store is kept", "error", err)
 		})
 	}
 }
 
-func (m *Member) deleteRedundantQuarantine(ctx context.Context, path string) error {
-	err := m.checkQuarantineIsRedundant(ctx)
-	if err != nil {
+// deleteRedundantQuarantine returns nil once the directory called name has no Raft store.
+func (m *Member) deleteRedundantQuarantine(ctx context.Context, name string) error {
+	exists, err := m.hasDirectory(m.options.FS.PathJoin(name, raftDirectoryName))
+	if !exists {
 		return err
+	}
+	path := m.joinPath(name, raftDirectoryName)
+	err = m.checkQuarantineIsRedundant(ctx, name)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
 	}
 	m.options.Logger.Warn("deleting the quarantined metadata store, since its space is needed", "directory", path)
 	return m.options.FS.RemoveAll(path)
@@ -56,8 +60,8 @@ func (m *Member) deleteRedundantQuarantine(ctx context.Context, path string) err
 
 // checkQuarantineIsRedundant requires that each group has a leader in the generation that the quarantined store knew.
 // Such a leader has every committed entry.
-func (m *Member) checkQuarantineIsRedundant(ctx context.Context) error {
-	record, err := readRecord(m.options.FS, m.joinPath(quarantineDirectoryName))
+func (m *Member) checkQuarantineIsRedundant(ctx context.Context, name string) error {
+	record, err := readRecord(m.options.FS, m.joinPath(name))
 	if err != nil {
 		return fmt.Errorf("its cluster is unknown: %w", err)
 	}

@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"math/rand/v2"
+	"regexp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -25,6 +28,9 @@ const (
 	version1FileName = "membership"
 )
 
+// quarantineNamePattern excludes a copy that an operator has made under a similar name.
+var quarantineNamePattern = regexp.MustCompile("^" + quarantineDirectoryName + "(-[0-9a-f]{16})?$")
+
 func (m *Member) joinPath(names ...string) string {
 	return m.options.FS.PathJoin(append([]string{m.options.Directory}, names...)...)
 }
@@ -40,9 +46,12 @@ func (m *Member) hasDirectory(name string) (bool, error) {
 // openStore opens the store, or creates one.
 func (m *Member) openStore() error {
 	hasStore, storeErr := m.hasDirectory(storeDirectoryName)
-	hasQuarantine, quarantineErr := m.hasDirectory(quarantineDirectoryName)
 	raftDirectory := m.joinPath(storeDirectoryName, raftDirectoryName)
-	err := errors.Join(storeErr, quarantineErr, filesystem.CreateDirectory(m.options.FS, raftDirectory))
+	err := errors.Join(storeErr, filesystem.CreateDirectory(m.options.FS, raftDirectory))
+	if err != nil {
+		return err
+	}
+	quarantineNames, err := m.listQuarantines()
 	if err != nil {
 		return err
 	}
@@ -52,7 +61,7 @@ func (m *Member) openStore() error {
 	}
 	m.mutex.Lock()
 	m.isStoreNew = !hasStore
-	m.hasQuarantine = hasQuarantine
+	m.hasQuarantine = len(quarantineNames) > 0
 	m.record = record
 	m.mutex.Unlock()
 
@@ -90,14 +99,35 @@ func (m *Member) closeHost() error {
 	return host.Close()
 }
 
-// quarantineStore moves the store aside, in place of an earlier quarantined one.
+// listQuarantines returns the directory names of the latest and all earlier quarantined stores.
+func (m *Member) listQuarantines() ([]string, error) {
+	names, err := m.options.FS.List(m.options.Directory)
+	return slices.DeleteFunc(names, func(name string) bool { return !quarantineNamePattern.MatchString(name) }), err
+}
+
+// renameEarlierQuarantine frees quarantineDirectoryName. The store there may have the last copy of a commit.
+func (m *Member) renameEarlierQuarantine() error {
+	exists, err := m.hasDirectory(quarantineDirectoryName)
+	if !exists {
+		return err
+	}
+	name := fmt.Sprintf("%s-%016x", quarantineDirectoryName, rand.Uint64())
+	err = m.options.FS.Rename(m.joinPath(quarantineDirectoryName), m.joinPath(name))
+	if err != nil {
+		return err
+	}
+	m.options.Logger.Warn("keeping an earlier quarantined metadata store", "directory", m.joinPath(name))
+	return filesystem.SyncDirectory(m.options.FS, m.options.Directory)
+}
+
+// quarantineStore moves the store aside. It deletes nothing.
 func (m *Member) quarantineStore(cause error) error {
 	quarantineDirectory := m.joinPath(quarantineDirectoryName)
 	// The close error of an unusable store is only logged: it must not prevent the replacement.
 	m.options.Logger.Error(
 		"quarantining the metadata store", "directory", quarantineDirectory, "error", errors.Join(cause, m.closeHost()),
 	)
-	err := m.options.FS.RemoveAll(quarantineDirectory)
+	err := m.renameEarlierQuarantine()
 	if err != nil {
 		return err
 	}
