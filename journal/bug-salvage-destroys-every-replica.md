@@ -32,7 +32,6 @@ replica stays damaged until it is moved, or the operator deletes them.
 
 - The shard is unavailable, although every row may be intact somewhere. No command reads retained tables. A merge must skip a block without
   exposing the older versions that it shadows, at a common applied index. It was not attempted. `known/every_replica_damaged` shows this.
-- A sector that fails between a replica's scan and its copy still costs that replica the rows which were already copied.
 - A quarantine takes the retained tables along, and they are then [deleted with it](bug-quarantine-fills-metadata-disk.md).
 
 ## Tests

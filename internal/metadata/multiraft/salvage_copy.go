@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
@@ -168,12 +169,35 @@ func (c *databaseCopy) recordDamage(replica raftlog.Replica, source *pebble.DB) 
 	if err == nil {
 		err = tables.closeTable()
 	}
+	if err == nil {
+		err = c.retainCopiedTables(getGroupSpan(replica.GroupID))
+	}
 	if err != nil {
 		return err
 	}
 	_, err = c.host.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, getGroupSpan(replica.GroupID))
 	c.damagedSpans = append(c.damagedSpans, getGroupSpan(replica.GroupID))
 	return c.finishStep(source, key, err)
+}
+
+// retainCopiedTables durably links the copy's tables that overlap span into the source's directory. If a read fails
+// after the first step of a replica, they hold the only copy of the rows whose source tables have been emptied.
+func (c *databaseCopy) retainCopiedTables(span pebble.KeyRange) error {
+	h := c.host
+	fileSystem := h.options.FS
+	levels, err := h.db.SSTables(pebble.WithKeyRangeFilter(span.Start, span.End))
+	if err != nil {
+		return err
+	}
+	for _, table := range slices.Concat(levels...) {
+		path := fileSystem.PathJoin(h.getPath(copyDirectoryName), table.BackingSSTNum.String()+".sst")
+		linkName := fmt.Sprintf("copied-%016x.sst", newRandomID())
+		err := vfs.LinkOrCopy(fileSystem, path, fileSystem.PathJoin(h.getPath(damagedDirectoryName), linkName))
+		if err != nil {
+			return err
+		}
+	}
+	return filesystem.SyncDirectory(fileSystem, h.getPath(damagedDirectoryName))
 }
 
 // finishStep follows an ingestion that ends with lastKey. If that is durable, it empties the tables which it completes.

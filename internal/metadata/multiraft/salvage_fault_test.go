@@ -210,3 +210,41 @@ func TestNoPrefixOfSalvagedManifestHasPartOfAReplica(t *testing.T) {
 		require.NoError(t, host.Close())
 	}
 }
+
+// The table fails only after the first tables of its replica have been copied and emptied.
+func TestTransientReadErrorDuringCopyDestroysNoRow(t *testing.T) {
+	const rowCount = 300
+	f := newSalvageFixture(t, rowCount)
+	require.NoError(t, ScheduleSalvage(f.memory, "data/raft"))
+	f.retainedValues = f.values[damagedGroupID]
+	f.values[damagedGroupID] = nil
+	emptiedPath := f.findSourceTable(f.retainedValues[rowCount/4])
+	failingPath := f.findSourceTable(f.retainedValues[rowCount*3/4])
+	host, err := openSalvageHost(errorfs.Wrap(f.memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if (operation.Kind != errorfs.OpFileReadAt) || (operation.Path != failingPath) {
+			return nil
+		}
+		info, err := f.memory.Stat(emptiedPath)
+		if (err == nil) && (info.Size() == 0) {
+			return syscall.EIO
+		}
+		return err
+	})))
+	require.NoError(t, err)
+	require.NoError(t, host.Close())
+	f.requireRows(f.memory.CrashClone())
+}
+
+// findSourceTable returns the path of the table in damagedDirectoryName that contains value.
+func (f *salvageFixture) findSourceTable(value string) string {
+	const directory = "data/raft/" + damagedDirectoryName
+	names, err := f.memory.List(directory)
+	require.NoError(f.t, err)
+	index := slices.IndexFunc(names, func(name string) bool {
+		contents, err := filesystem.ReadFile(f.memory, directory+"/"+name)
+		require.NoError(f.t, err)
+		return bytes.Contains(contents, []byte(value))
+	})
+	require.GreaterOrEqual(f.t, index, 0)
+	return directory + "/" + names[index]
+}

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"slices"
 	"syscall"
@@ -23,7 +24,10 @@ func (s *Store) isBadSectorError(err error) bool {
 }
 
 // salvagePages is ReadAt from a page boundary, with zeros in place of each page that has a bad sector.
-func (s *Store) salvagePages(file filesystem.DataFile, data []byte, offset int64) (int, error) {
+// It calls onBadSector with the offset of each such page.
+func (s *Store) salvagePages(
+	file filesystem.DataFile, data []byte, offset int64, onBadSector func(offset int64),
+) (int, error) {
 	count, err := file.ReadAt(data, offset)
 	if !errors.Is(err, syscall.EIO) {
 		return count, err
@@ -33,6 +37,7 @@ func (s *Store) salvagePages(file filesystem.DataFile, data []byte, offset int64
 		pageBytes, err := file.ReadAt(page, offset+int64(count))
 		if s.isBadSectorError(err) {
 			s.options.Logger.Warn("skipping a bad sector", "offset", offset+int64(count), "error", err)
+			onBadSector(offset + int64(count))
 			clear(page)
 		} else if err != nil {
 			return count + pageBytes, err
@@ -58,6 +63,63 @@ func (s *Store) salvageSyncedFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	contents := make([]byte, size)
-	_, err = s.salvagePages(file, contents, 0)
+	_, err = s.salvagePages(file, contents, 0, func(int64) {})
 	return contents, err
+}
+
+// salvageSegmentPages is salvagePages for a segment. During recovery, it adds the bad sectors to UnreadablePages.
+func (s *Store) salvageSegmentPages(
+	segmentID uint32, file filesystem.DataFile, data []byte, offset int64,
+) (int, error) {
+	return s.salvagePages(file, data, offset, func(pageOffset int64) {
+		x := s.index
+		position := newPosition(segmentID, uint32(pageOffset/pageSize))
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
+		if !s.isRecovered.Load() && !slices.Contains(x.state.UnreadablePages, position) {
+			x.state.UnreadablePages = append(x.state.UnreadablePages, position)
+			x.markChangedLocked()
+		}
+	})
+}
+
+// removeUnreadablePages removes the pages of a segment that lie in used, since their fragments are indexed.
+func (x *index) removeUnreadablePages(segmentID uint32, used []pageRange) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.state.UnreadablePages = slices.DeleteFunc(x.state.UnreadablePages, func(position Position) bool {
+		return (position.getSegmentID() == segmentID) && slices.ContainsFunc(used, func(pages pageRange) bool {
+			return (pages.start <= position.getPage()) && (position.getPage() < pages.end)
+		})
+	})
+}
+
+// hasUnreadablePage reports whether a segment may hold a fragment that the index lacks. The read error may have been
+// transient, so such a segment is neither summarized nor unlinked, and only its deleted fragments are punched.
+func (x *index) hasUnreadablePage(segmentID uint32) bool {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.hasUnreadablePageLocked(segmentID)
+}
+
+func (x *index) hasUnreadablePageLocked(segmentID uint32) bool {
+	return slices.ContainsFunc(x.state.UnreadablePages, func(position Position) bool {
+		return position.getSegmentID() == segmentID
+	})
+}
+
+// checkUnreadablePages returns ErrIndexCorrupt if a page that an earlier recovery has skipped can now be read.
+func (s *Store) checkUnreadablePages() error {
+	if s.options.IsReadOnly {
+		return nil
+	}
+	for _, position := range s.index.state.UnreadablePages {
+		path := s.getFilePath(segmentsDirectory, position.getSegmentID())
+		err := s.options.FS.ReadUncachedAt(path, make([]byte, pageSize), getOffset(position.getPage()))
+		if err == nil {
+			return fmt.Errorf("%w: it was built without page %d of segment %d, which is readable again",
+				ErrIndexCorrupt, position.getPage(), position.getSegmentID())
+		}
+	}
+	return nil
 }

@@ -116,3 +116,71 @@ func TestVerifyReadsTheDevice(t *testing.T) {
 		testutil.RequireCode(t, protocol.Code_CORRUPT, err)
 	})
 }
+
+// Each run fails two consecutive reads of a segment: that of a range, and that of the range's first page.
+func TestTransientReadErrorDuringRecoveryDestroysNoFragment(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(6, 100)
+		writeEach(t, store, fragments[:2]...)
+		time.AfterFunc(time.Second, holdSegmentSyncs(memory))
+		require.NoError(t, errors.Join(writeAll(store, fragments[2:]...)...))
+		crashed := memory.CrashClone()
+		withoutIndex := crashed.Clone()
+		require.NoError(t, withoutIndex.RemoveAll(store.joinPath(indexDirectory)))
+		for _, original := range []*filesystem.Memory{crashed, withoutIndex} {
+			for failedIndex, hasFailed := int64(1), true; hasFailed; failedIndex++ {
+				failing := original.Clone()
+				var readCount atomic.Int64
+				failing.SetFaultHook(func(operation filesystem.Operation, path string) error {
+					if (operation != filesystem.OperationRead) || !strings.Contains(path, segmentsDirectory+"/") {
+						return nil
+					}
+					index := readCount.Add(1)
+					if (index == failedIndex) || (index == failedIndex+1) {
+						return syscall.EIO
+					}
+					return nil
+				})
+				recovered := openTestStore(t, failing)
+				failing.SetFaultHook(nil)
+				hasFailed = readCount.Load() >= failedIndex
+				time.Sleep(2 * summaryScanDelay)
+				var missing []Fragment
+				for _, fragment := range fragments {
+					_, err := recovered.Verify(fragment.ID)
+					if err != nil {
+						missing = append(missing, fragment)
+						continue
+					}
+					require.NoError(t, recovered.Delete(listIDs(fragment)))
+				}
+				time.Sleep(2 * compactionDelay)
+				require.NoError(t, recovered.Close())
+
+				reopened := openTestStore(t, failing)
+				defer reopened.Close()
+				requirePresence(t, reopened, true, missing...)
+				require.EqualValues(t, len(missing), reopened.GetStats().FragmentCount)
+			}
+		}
+	})
+}
+
+func TestPermanentBadSectorCausesNoRebuild(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(2, 100)
+		writeEach(t, store, fragments...)
+		path, _, dataOffset := findPage(t, store, fragments[1])
+		damaged := memory.CrashClone()
+		require.NoError(t, damaged.DamageSector(path, dataOffset))
+		require.NoError(t, openTestStore(t, damaged).Close())
+
+		options := newOptions(damaged)
+		options.OnRebuildProgress = func(*Store, int, int) error { return errors.New("unexpected rebuild") }
+		reopened, err := Open(options)
+		require.NoError(t, err)
+		defer reopened.Close()
+		require.Len(t, reopened.index.state.UnreadablePages, 1)
+		requirePresence(t, reopened, true, fragments[0])
+	})
+}

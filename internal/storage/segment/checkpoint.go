@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -44,6 +45,9 @@ type checkpointState struct {
 	RetainsHoles bool
 	// Retained is indexed by segment ID. Only the maintainer changes it.
 	Retained map[uint32]retainedSpace
+	// UnreadablePages holds the pages that recovery could not read, and that may belong to fragments which the index
+	// lacks. It is constant once the store is recovered.
+	UnreadablePages []Position `json:",omitempty"`
 }
 
 // checkpoint is a consistent copy of the index's changes.
@@ -117,6 +121,7 @@ func (x *index) beginCheckpoint() checkpoint {
 	x.state.CheckpointID = rand.Uint64()
 	frozen.state.CheckpointID = x.state.CheckpointID
 	frozen.state.Retained = maps.Clone(x.state.Retained)
+	frozen.state.UnreadablePages = slices.Clone(x.state.UnreadablePages)
 	for segmentID := range x.changedSegments {
 		frozen.segments[segmentID] = x.segments[segmentID]
 		if x.segments[segmentID].fragmentCount == 0 {

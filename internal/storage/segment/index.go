@@ -247,9 +247,10 @@ func (x *index) getUsage(segmentID uint32) segmentUsage {
 	return x.segments[segmentID]
 }
 
-// isRemovable reports whether a segment is sealed and has no live fragment.
+// isRemovable reports whether a segment is sealed, and has no live fragment and no unreadable page.
 func (x *index) isRemovable(segmentID uint32) bool {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return x.isSealedLocked(segmentID) && (x.segments[segmentID].fragmentCount == 0)
+	return x.isSealedLocked(segmentID) && (x.segments[segmentID].fragmentCount == 0) &&
+		!x.hasUnreadablePageLocked(segmentID)
 }

@@ -121,7 +121,8 @@ func (m *maintainer) planHoles(deadCopies []tombstone) ([]pageRange, error) {
 		count := countPrefix(deadCopies, func(l tombstone) bool { return l.headerPage == first.headerPage })
 		var err error
 		// Reading a header costs a hard disk a seek, so there a header that outlives its first record stays.
-		if !m.store.isHardDisk() || first.dataPage == first.headerPage+1 {
+		readsHeader := !m.store.isHardDisk() || (first.dataPage == first.headerPage+1)
+		if readsHeader && !m.store.index.hasUnreadablePage(first.segmentID) {
 			start := newPosition(first.segmentID, first.headerPage)
 			err = m.store.scanGroups(start, first.headerPage+1, func(g group) (bool, error) {
 				live, err := m.store.findLiveRecords(g, 1)

@@ -14,6 +14,9 @@ func (m *maintainer) recoverStore() error {
 	s := m.store
 	x := m.store.index
 	segmentIDs, err := s.listDurableSegments()
+	if err == nil {
+		err = s.checkUnreadablePages()
+	}
 	if err != nil {
 		return err
 	}

@@ -63,6 +63,12 @@ func (m *maintainer) replaySegment(start Position) error {
 		// A hard disk keeps many dead headers, and each would cost a seek.
 		return s.isHardDisk() && s.index.state.IsRebuilding && (pages.end-pages.start == 1)
 	})
+	s.index.removeUnreadablePages(segmentID, used[1:])
+	if s.index.hasUnreadablePage(segmentID) {
+		s.options.Logger.Warn("a segment with an unreadable page may hold fragments that the index lacks; "+
+			"it is kept, and the page is read again when the disk is next opened", "segment", segmentID)
+		unused = nil
+	}
 	err = m.punchHoles(segmentID, unused)
 	if (err != nil) && !filesystem.IsFull(err) {
 		return err
@@ -214,14 +220,14 @@ func (s *Store) checkRecord(r recoveredRecord) (isStored bool, err error) {
 	block := buffer.Get(checksum.BlockSize)
 	defer block.Release()
 	if r.check == checkForHole {
-		_, err = s.salvagePages(file, block.Bytes[:pageSize], getOffset(r.dataPage))
+		_, err = s.salvageSegmentPages(r.segmentID, file, block.Bytes[:pageSize], getOffset(r.dataPage))
 		if (err != nil) || !bytes.Equal(block.Bytes[:pageSize], zeroPage[:]) {
 			return err == nil, ignoreEOF(err)
 		}
 	}
 	for blockIndex := range checksum.CountBlocks(int(r.size)) {
 		offset, size := BlockRange{First: uint32(blockIndex), Count: 1}.locate(r.location)
-		_, err = s.salvagePages(file, block.Bytes[:getOffset(countPages(size))], offset)
+		_, err = s.salvageSegmentPages(r.segmentID, file, block.Bytes[:getOffset(countPages(size))], offset)
 		if (err != nil) || (checksum.VerifyBlocks(r.table, r.seed, blockIndex, block.Bytes[:size]) != nil) {
 			return false, ignoreEOF(err)
 		}

@@ -64,13 +64,18 @@ func (m *maintainer) listRewriteSources() []uint32 {
 	yields := map[uint32]float64{}
 	for segmentID, retained := range x.state.Retained {
 		isDue := isSpaceLow || now.Sub(retained.Since) >= rewriteDelay
-		if isDue && m.rewriteFailedAt[segmentID].IsZero() {
+		if isDue && m.canRewriteLocked(segmentID) {
 			yields[segmentID] = float64(retained.DeletedBytes) / float64(x.segments[segmentID].storedBytes+1)
 		}
 	}
 	return slices.SortedFunc(maps.Keys(yields), func(a, b uint32) int {
 		return cmp.Or(cmp.Compare(yields[b], yields[a]), cmp.Compare(a, b))
 	})
+}
+
+// canRewriteLocked excludes a segment that a rewrite would fail to unlink.
+func (m *maintainer) canRewriteLocked(segmentID uint32) bool {
+	return m.rewriteFailedAt[segmentID].IsZero() && !m.store.index.hasUnreadablePageLocked(segmentID)
 }
 
 func (m *maintainer) listSmallSegmentsLocked() []uint32 {
@@ -80,7 +85,7 @@ func (m *maintainer) listSmallSegmentsLocked() []uint32 {
 		isSmall := usage.fragmentCount > 0 && getOffset(usage.endPage)*mergeCount < m.store.options.SegmentBytes
 		isSealed := x.isSealedLocked(segmentID)
 		isIdle := time.Since(usage.changedAt) >= compactionDelay
-		if isSmall && isSealed && isIdle && m.rewriteFailedAt[segmentID].IsZero() {
+		if isSmall && isSealed && isIdle && m.canRewriteLocked(segmentID) {
 			smallIDs = append(smallIDs, segmentID)
 		}
 	}

@@ -100,7 +100,8 @@ func (s *Store) scanGroups(start Position, endPage uint32, visit func(group) (bo
 	defer chunk.Release()
 	return s.files.use(segmentID, func(file filesystem.DataFile) error {
 		for page, pageCount := start.getPage(), uint32(1); page < endPage; {
-			count, err := s.salvagePages(file, chunk.Bytes[:min(pageCount, endPage-page)*pageSize], getOffset(page))
+			data := chunk.Bytes[:min(pageCount, endPage-page)*pageSize]
+			count, err := s.salvageSegmentPages(segmentID, file, data, getOffset(page))
 			if err != nil && !errors.Is(err, io.EOF) {
 				return err
 			}

@@ -104,7 +104,7 @@ func (z *summarizer) saveMissingSummaries(ctx context.Context) error {
 	batch := map[uint32][]byte{}
 	var batchBytes int
 	for _, segmentID := range s.index.listSealedSegments() {
-		if exists[s.formatFileName(segmentID)] {
+		if exists[s.formatFileName(segmentID)] || s.index.hasUnreadablePage(segmentID) {
 			continue
 		}
 		maxBytes := s.index.getUsage(segmentID).computeMaxSummaryBytes()
