@@ -290,6 +290,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A reader kept an old size although it had reopened the key](bug-reader-uses-old-size.md)
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
+- [A download continued in the version that a recovery restored (open)](bug-recovery-reverts-open-key.md)
 - [A reload of `disk_classes` took the disk offline for 10 s](bug-reload-takes-disk-offline.md)
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
 - [A repeated `publish` advised deleting a file of another run](bug-repeated-publish-advises-harmful-delete.md)
@@ -327,6 +328,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Under sustained writes, the scrubber never returned to old data](bug-scrub-never-wraps.md)
 - [A reader lost its fragments while a deletion of its bucket was undecided](bug-sealed-bucket-expires-reader.md)
 - [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
+- [A second quarantine deleted the first](bug-second-quarantine-deletes-first.md)
 - [A self-copy reverted acknowledged tags](bug-self-copy-reverts-tags.md)
 - [A literal semicolon in a query got 400](bug-semicolon-in-presigned-url.md)
 - [Acknowledged tags were lost beside an overwrite](bug-set-tags-lost-to-overwrite.md)
@@ -350,6 +352,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A retry of PutObjectTagging tagged a later version](bug-tagging-retry-applied-twice.md)
 - [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
 - [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
+- [A transient read error during recovery destroyed intact data](bug-transient-read-error-destroys-data.md)
 - [An aborted write appeared after a recovery, if the log had been truncated](bug-truncated-log-hides-term-start.md)
 - [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
 - [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
