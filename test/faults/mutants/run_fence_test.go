@@ -74,7 +74,8 @@ func TestRunFenceMutantsAreDetected(t *testing.T) {
 			flags := []string{"-test.run=TestRunsSurviveRacingCommands", "-round-count=10000"}
 			output := testcluster.RunCommand(t, exec.Command(executable, flags...))
 			violations := runViolation.FindAllString(output.Stdout, -1)
-			require.NotEmpty(t, violations, "%.3000s", output.Stdout)
+			require.NotEmpty(t, violations,
+				"exit code %d\n%.3000s\n%.3000s", output.ExitCode, output.Stdout, output.Stderr)
 			t.Log(violations)
 		})
 	}
