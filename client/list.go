@@ -106,7 +106,7 @@ func newListRequest(
 		ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
 		OpensSmallObjects: access.OpensSmallObjects, IsRunCheck: protocol.IsRunCheck(ctx),
 		Caller: protocol.GetCaller(ctx), RequiresAllKeys: options.requiresAllKeys,
-		SignedUnixSeconds: access.SignedUnixSeconds,
+		SignedUnixSeconds: access.SignedUnixSeconds, OpensOverwrittenObjects: access.OpensOverwrittenObjects,
 	}, nil
 }
 

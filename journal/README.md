@@ -305,6 +305,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)
 - [A retention was accepted beside a gateway of v0.2.0](bug-retention-beside-old-gateway.md)
 - [A retransmitted open request reopened a key in mid-read](bug-retransmitted-open-reopens-key.md)
+- [A retried GET mixed two versions after a lost session](bug-retried-get-after-lost-session.md)
 - [A retried GET mixed two versions after the upgrade](bug-retried-get-after-upgrade.md)
 - [A retry after a cut body mixed two versions](bug-retried-get-mixes-versions.md)
 - [Replaced disks that returned together hid acknowledged puts](bug-returned-disks-hide-puts.md)

@@ -99,6 +99,8 @@ func (c *call) newListContext() context.Context {
 		IsAbandoned:       c.isAbandoned,
 		SignedUnixSeconds: c.getSignedUnixSeconds(),
 	}
+	// Without a session, the tool's first GET of an overwritten key would look like a retry that has lost one.
+	access.OpensOverwrittenObjects = repeatsWholeGets(c.request.UserAgent())
 	if reader.startsWithListing {
 		access.Step = protocol.ReadStep_READ_STEP_OPEN
 	}

@@ -245,3 +245,34 @@ func TestRestartedReplicaReportsLossUntilItHasFetchedAllCopies(t *testing.T) {
 		f.requireRefusal(laterRange)
 	})
 }
+
+func TestRepeatedGetIsRefusedAfterLostSession(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		for _, userAgent := range []string{awsCopyAgent, boto3Agent + " m/b,G,N"} {
+			reader := f.withUserAgent(userAgent)
+			content := f.overwriteKey()
+			reader.send("HEAD /runs/key", nil).requireOK()
+			reader.requireContent("/runs/key", content)
+			f.restartMetadataServers()
+			f.overwriteSmallKey(1)
+			reader.requireRefusal()
+
+			reader.send("HEAD /runs/key", nil).requireOK()
+			reader.send("GET /runs/key", nil).requireOK()
+		}
+	})
+}
+
+// "aws s3 sync" sends no HEAD, so only its listing distinguishes its first GET from a retry.
+func TestWholeGetAfterListingIsServedDespiteLostSessions(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		reader := f.withUserAgent(awsCopyAgent)
+		f.overwriteSmallKey(1)
+		f.restartMetadataServers()
+		time.Sleep(5 * time.Second)
+		f.overwriteSmallKey(2)
+		reader.sendListing()
+		f.overwriteSmallKey(3)
+		reader.requireContent("/runs/key", append(make([]byte, 999), 3))
+	})
+}

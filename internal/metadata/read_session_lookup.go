@@ -153,6 +153,10 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 		return readsession.Session{}, nil
 	}
 	clearsOldSize := stored.MayUseOldSize && !l.rule.IgnoresSize
+	if continuesLargeObject(l.request) && l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
+		// The lost session may have been that of a large object, whatever the current size.
+		return readsession.Session{}, errLostSession
+	}
 	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
 		l.rule.MayChangeContent = false
 	}

@@ -109,7 +109,7 @@ func (s *Server) recordListing(
 	}
 	sessionsByShard := map[protocol.ShardID][]readsession.Session{}
 	for _, entry := range entries {
-		stored := s.readSessions.recordListEntry(request, entry)
+		stored := s.readSessions.recordListEntry(request, entry, s.isRecentlyOverwritten(entry.Object))
 		if (stored.ID != 0) && !stored.IsReplicated {
 			shardID := protocol.ShardID(stored.ShardID)
 			sessionsByShard[shardID] = append(sessionsByShard[shardID], stored)
@@ -146,8 +146,13 @@ func (s *Server) fetchListedSessions(
 
 // mayBeSuperseded reports whether an open with a later signature may have found other content than object.
 func (s *Server) mayBeSuperseded(signedUnixSeconds uint32, object *protocol.Object) bool {
+	return (signedUnixSeconds != 0) && s.isRecentlyOverwritten(object)
+}
+
+// isRecentlyOverwritten reports whether the key's content has changed within readsession.IdleTimeout.
+func (s *Server) isRecentlyOverwritten(object *protocol.Object) bool {
 	changedUnixMs := object.GetContentChangedUnixMs()
-	return (signedUnixSeconds != 0) && (changedUnixMs != 0) &&
+	return (changedUnixMs != 0) &&
 		(changedUnixMs > s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli())
 }
 
@@ -169,7 +174,7 @@ func waitForExchanges(ctx context.Context, results <-chan error, resultCount int
 // recordListEntry returns the session that it has started or extended, or the zero value. It only marks
 // an entry that needs a reopen, because the client discards the entries beyond its merged page.
 func (r *readSessions) recordListEntry(
-	request *protocol.ListObjectsRequest, entry *protocol.ListEntry,
+	request *protocol.ListObjectsRequest, entry *protocol.ListEntry, isRecentlyOverwritten bool,
 ) (updated readsession.Session) {
 	if entry.Object == nil {
 		return updated
@@ -177,7 +182,8 @@ func (r *readSessions) recordListEntry(
 	session := r.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
 	session.FollowsListings = true
 	session.SignedUnixSeconds = request.SignedUnixSeconds
-	mayCreate := request.OpensSmallObjects || (entry.Object.Size > maxSmallObjectBytes)
+	mayCreate := request.OpensSmallObjects || (entry.Object.Size > maxSmallObjectBytes) ||
+		(request.OpensOverwrittenObjects && isRecentlyOverwritten)
 	stored := r.getTable().FindSession(session.ID)
 	switch {
 	case request.ReadStep == protocol.ReadStep_READ_STEP_NONE:

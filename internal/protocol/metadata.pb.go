@@ -667,8 +667,10 @@ type ListObjectsRequest struct {
 	OpensSmallObjects bool `protobuf:"varint,210,opt,name=opens_small_objects,json=opensSmallObjects,proto3" json:"opens_small_objects,omitempty"`
 	// As in LookupRequest.
 	SignedUnixSeconds uint32 `protobuf:"varint,211,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Like opens_small_objects, but only for objects whose content has changed within the idle timeout of a session.
+	OpensOverwrittenObjects bool `protobuf:"varint,212,opt,name=opens_overwritten_objects,json=opensOverwrittenObjects,proto3" json:"opens_overwritten_objects,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -811,6 +813,13 @@ func (x *ListObjectsRequest) GetSignedUnixSeconds() uint32 {
 		return x.SignedUnixSeconds
 	}
 	return 0
+}
+
+func (x *ListObjectsRequest) GetOpensOverwrittenObjects() bool {
+	if x != nil {
+		return x.OpensOverwrittenObjects
+	}
+	return false
 }
 
 type ListEntry struct {
@@ -2186,7 +2195,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xc9\x04\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x86\x05\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
@@ -2205,7 +2214,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\x11requires_all_keys\x18\x96\x01 \x01(\bR\x0frequiresAllKeys\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12/\n" +
 	"\x13opens_small_objects\x18\xd2\x01 \x01(\bR\x11opensSmallObjects\x12/\n" +
-	"\x13signed_unix_seconds\x18\xd3\x01 \x01(\rR\x11signedUnixSeconds\"\x98\x02\n" +
+	"\x13signed_unix_seconds\x18\xd3\x01 \x01(\rR\x11signedUnixSeconds\x12;\n" +
+	"\x19opens_overwritten_objects\x18\xd4\x01 \x01(\bR\x17opensOverwrittenObjects\"\x98\x02\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +

@@ -237,6 +237,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.Caller = m.Caller.CloneVT()
 	r.OpensSmallObjects = m.OpensSmallObjects
 	r.SignedUnixSeconds = m.SignedUnixSeconds
+	r.OpensOverwrittenObjects = m.OpensOverwrittenObjects
 	if rhs := m.ShardIds; rhs != nil {
 		tmpContainer := make([]ShardID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1119,6 +1120,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 		return false
 	}
 	if this.SignedUnixSeconds != that.SignedUnixSeconds {
+		return false
+	}
+	if this.OpensOverwrittenObjects != that.OpensOverwrittenObjects {
 		return false
 	}
 	if this.IsRunCheck != that.IsRunCheck {
@@ -2449,6 +2453,18 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i--
 		dAtA[i] = 0x10
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.OpensOverwrittenObjects {
+		i--
+		if m.OpensOverwrittenObjects {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xa0
 	}
@@ -4110,6 +4126,9 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	}
 	if m.SignedUnixSeconds != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
+	}
+	if m.OpensOverwrittenObjects {
+		n += 3
 	}
 	if m.IsRunCheck {
 		n += 3
@@ -6385,6 +6404,26 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 212:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpensOverwrittenObjects", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OpensOverwrittenObjects = bool(v != 0)
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRunCheck", wireType)

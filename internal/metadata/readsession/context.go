@@ -23,9 +23,9 @@ type Access struct {
 	// UsesListedSizes means that the reader plans its ranges from a listing, unless it opens the key again.
 	UsesListedSizes bool
 	// These set the fields of the same names in protocol.ListObjectsRequest and protocol.LookupRequest.
-	OpensSmallObjects, ComparesParts, IgnoresSize bool
-	FallbackReaderID                              uint64
-	SignedUnixSeconds                             uint32
+	OpensSmallObjects, OpensOverwrittenObjects, ComparesParts, IgnoresSize bool
+	FallbackReaderID                                                       uint64
+	SignedUnixSeconds                                                      uint32
 	// ContinuesLargeObject selects REOPEN_LIMIT_SMALL.
 	ContinuesLargeObject bool
 	// ReopenDelay is how long a lookup waits, and then starts again, if it would move the session to other content.
