@@ -116,20 +116,43 @@ func (s *Server) handleReadBackupLog(
 		return nil, err
 	}
 	after := request.After
-	response := &protocol.ReadBackupLogResponse{Latest: latest, LastIndex: after.GetIndex()}
-	isSameLog := (after != nil) && (after.RecoveryEpoch == latest.RecoveryEpoch) && (after.Index <= latest.Index)
-	response.NeedsSnapshot = !isSameLog
-	if response.NeedsSnapshot || (after.Index == latest.Index) {
+	if (after == nil) || (after.RecoveryEpoch != latest.RecoveryEpoch) || (after.Index > latest.Index) {
+		return &protocol.ReadBackupLogResponse{Latest: latest, NeedsSnapshot: true}, nil
+	}
+	response, err := s.readBackupLog(request, latest)
+	if errors.Is(err, multiraft.ErrLogTruncated) {
+		return &protocol.ReadBackupLogResponse{Latest: latest, NeedsSnapshot: true}, nil
+	}
+	return response, err
+}
+
+// readBackupLog returns the first entries in (request.After.Index, latest.Index]. The backup decides whether they
+// continue its copy.
+func (s *Server) readBackupLog(
+	request *protocol.ReadBackupLogRequest, latest *protocol.BackupPoint,
+) (_ *protocol.ReadBackupLogResponse, err error) {
+	afterIndex := request.After.Index
+	response := &protocol.ReadBackupLogResponse{Latest: latest, LastIndex: afterIndex}
+	response.TrustedReplicaIds, err = s.host.ListTrustedReplicas(request.GroupId)
+	if err != nil {
+		return nil, err
+	}
+	response.PreviousEntry, err = s.host.ReadFingerprint(request.GroupId, afterIndex)
+	if err != nil {
+		return nil, err
+	}
+	if afterIndex == latest.Index {
+		response.LastEntry = response.PreviousEntry
 		return response, nil
 	}
 	maxBytes := uint64(min(request.MaxBytes, maxBackupLogBytes))
-	entries, count, err := s.host.ExportEntries(request.GroupId, after.Index+1, latest.Index, maxBytes)
-	if errors.Is(err, multiraft.ErrLogTruncated) {
-		response.NeedsSnapshot = true
-		return response, nil
+	entries, count, err := s.host.ExportEntries(request.GroupId, afterIndex+1, latest.Index, maxBytes)
+	if err != nil {
+		return nil, err
 	}
 	response.Entries = entries
 	response.LastIndex += uint64(count)
+	response.LastEntry, err = s.host.ReadFingerprint(request.GroupId, response.LastIndex)
 	return response, err
 }
 
@@ -163,6 +186,8 @@ func (s *Server) startBackupTransfer(
 	if err != nil {
 		return 0, err
 	}
+	// The ID is read before the rows, so those of a replaced replica never carry the ID of its successor.
+	status, _ := s.host.GetStatus(request.GroupId)
 	export, err := s.host.ExportRows(request.GroupId)
 	if err != nil {
 		return 0, err
@@ -182,8 +207,17 @@ func (s *Server) startBackupTransfer(
 		release()
 		return 0, protocol.Errorf(protocol.Code_UNAVAILABLE, "the control group has not stored the cluster map yet")
 	}
+	// A copy without a fingerprint is valid, but is not extended.
+	lastEntry, err := s.host.ReadFingerprint(request.GroupId, export.Index)
+	if (err != nil) && !errors.Is(err, multiraft.ErrLogTruncated) {
+		release()
+		return 0, err
+	}
 	transferID = rand.Uint64() | 1
-	header := &protocol.ReadBackupSnapshotResponse{NodeId: transfers.nodeID, TransferId: transferID, Point: point}
+	header := &protocol.ReadBackupSnapshotResponse{
+		NodeId: transfers.nodeID, TransferId: transferID, Point: point,
+		LastEntry: lastEntry, ReplicaId: status.ReplicaID,
+	}
 	chunks := make(chan backupChunk)
 	transfers.chunksByID.Store(transferID, chunks)
 	s.workers.Go(func() {

@@ -109,6 +109,60 @@ func (x *BackupPoint) GetTerm() uint64 {
 	return 0
 }
 
+// EntryFingerprint distinguishes the entries that two histories of a group have committed at one index.
+type EntryFingerprint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Of the entry's data, because a rollback can reuse a term. 0 if the log holds only the term.
+	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryFingerprint) Reset() {
+	*x = EntryFingerprint{}
+	mi := &file_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryFingerprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryFingerprint) ProtoMessage() {}
+
+func (x *EntryFingerprint) ProtoReflect() protoreflect.Message {
+	mi := &file_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryFingerprint.ProtoReflect.Descriptor instead.
+func (*EntryFingerprint) Descriptor() ([]byte, []int) {
+	return file_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EntryFingerprint) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *EntryFingerprint) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // ReadBackupLogRequest asks a group's leader for the committed entries that follow a copy.
 type ReadBackupLogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -124,7 +178,7 @@ type ReadBackupLogRequest struct {
 
 func (x *ReadBackupLogRequest) Reset() {
 	*x = ReadBackupLogRequest{}
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -136,7 +190,7 @@ func (x *ReadBackupLogRequest) String() string {
 func (*ReadBackupLogRequest) ProtoMessage() {}
 
 func (x *ReadBackupLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[1]
+	mi := &file_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -149,7 +203,7 @@ func (x *ReadBackupLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupLogRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{1}
+	return file_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadBackupLogRequest) GetGenesisId() uint64 {
@@ -187,15 +241,20 @@ type ReadBackupLogResponse struct {
 	// The log does not continue the copy.
 	NeedsSnapshot bool `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	// The entries up to last_index, as in docs/formats/backup.md. Empty if there are none.
-	Entries       []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries   []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
+	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Of the entries at after.index and at last_index. A server of v0.3.0 sets neither.
+	PreviousEntry *EntryFingerprint `protobuf:"bytes,5,opt,name=previous_entry,json=previousEntry,proto3" json:"previous_entry,omitempty"`
+	LastEntry     *EntryFingerprint `protobuf:"bytes,6,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	// The group's replicas, except those that are known to be in the minority. Empty from a server of v0.3.0.
+	TrustedReplicaIds []uint64 `protobuf:"varint,7,rep,packed,name=trusted_replica_ids,json=trustedReplicaIds,proto3" json:"trusted_replica_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadBackupLogResponse) Reset() {
 	*x = ReadBackupLogResponse{}
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +266,7 @@ func (x *ReadBackupLogResponse) String() string {
 func (*ReadBackupLogResponse) ProtoMessage() {}
 
 func (x *ReadBackupLogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[2]
+	mi := &file_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +279,7 @@ func (x *ReadBackupLogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupLogResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupLogResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{2}
+	return file_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadBackupLogResponse) GetLatest() *BackupPoint {
@@ -251,6 +310,27 @@ func (x *ReadBackupLogResponse) GetLastIndex() uint64 {
 	return 0
 }
 
+func (x *ReadBackupLogResponse) GetPreviousEntry() *EntryFingerprint {
+	if x != nil {
+		return x.PreviousEntry
+	}
+	return nil
+}
+
+func (x *ReadBackupLogResponse) GetLastEntry() *EntryFingerprint {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
+func (x *ReadBackupLogResponse) GetTrustedReplicaIds() []uint64 {
+	if x != nil {
+		return x.TrustedReplicaIds
+	}
+	return nil
+}
+
 // ReadBackupSnapshotRequest starts a transfer of a group's rows at its leader, or continues one at the same server.
 type ReadBackupSnapshotRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -264,7 +344,7 @@ type ReadBackupSnapshotRequest struct {
 
 func (x *ReadBackupSnapshotRequest) Reset() {
 	*x = ReadBackupSnapshotRequest{}
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +356,7 @@ func (x *ReadBackupSnapshotRequest) String() string {
 func (*ReadBackupSnapshotRequest) ProtoMessage() {}
 
 func (x *ReadBackupSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[3]
+	mi := &file_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +369,7 @@ func (x *ReadBackupSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{3}
+	return file_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReadBackupSnapshotRequest) GetGenesisId() uint64 {
@@ -322,15 +402,19 @@ type ReadBackupSnapshotResponse struct {
 	// The state that the transfer's rows make up.
 	Point *BackupPoint `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`
 	// As in docs/formats/backup.md.
-	Rows          []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
-	IsLast        bool   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	Rows   []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	IsLast bool   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// Of the entry at point.index. A server of v0.3.0 sets neither this nor replica_id.
+	LastEntry *EntryFingerprint `protobuf:"bytes,7,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
+	// The replica whose rows are read.
+	ReplicaId     uint64 `protobuf:"varint,8,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadBackupSnapshotResponse) Reset() {
 	*x = ReadBackupSnapshotResponse{}
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +426,7 @@ func (x *ReadBackupSnapshotResponse) String() string {
 func (*ReadBackupSnapshotResponse) ProtoMessage() {}
 
 func (x *ReadBackupSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[4]
+	mi := &file_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +439,7 @@ func (x *ReadBackupSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*ReadBackupSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{4}
+	return file_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadBackupSnapshotResponse) GetNodeId() NodeID {
@@ -400,6 +484,20 @@ func (x *ReadBackupSnapshotResponse) GetIsLast() bool {
 	return false
 }
 
+func (x *ReadBackupSnapshotResponse) GetLastEntry() *EntryFingerprint {
+	if x != nil {
+		return x.LastEntry
+	}
+	return nil
+}
+
+func (x *ReadBackupSnapshotResponse) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 // ReportBackupRequest tells a shard's leader what a backup holds.
 type ReportBackupRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -415,7 +513,7 @@ type ReportBackupRequest struct {
 
 func (x *ReportBackupRequest) Reset() {
 	*x = ReportBackupRequest{}
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +525,7 @@ func (x *ReportBackupRequest) String() string {
 func (*ReportBackupRequest) ProtoMessage() {}
 
 func (x *ReportBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_backup_proto_msgTypes[5]
+	mi := &file_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +538,7 @@ func (x *ReportBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReportBackupRequest) Descriptor() ([]byte, []int) {
-	return file_backup_proto_rawDescGZIP(), []int{5}
+	return file_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReportBackupRequest) GetGenesisId() uint64 {
@@ -482,25 +580,32 @@ const file_backup_proto_rawDesc = "" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\"\n" +
 	"\rshard_time_ms\x18\x04 \x01(\x04R\vshardTimeMs\x128\n" +
 	"\x18has_unconfirmed_recovery\x18\x05 \x01(\bR\x16hasUnconfirmedRecovery\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"\x99\x01\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"B\n" +
+	"\x10EntryFingerprint\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x99\x01\n" +
 	"\x14ReadBackupLogRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.cpstore.BackupPointR\x05after\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"\xa5\x01\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"\xd1\x02\n" +
 	"\x15ReadBackupLogResponse\x12,\n" +
 	"\x06latest\x18\x01 \x01(\v2\x14.cpstore.BackupPointR\x06latest\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12\x18\n" +
 	"\aentries\x18\x03 \x01(\fR\aentries\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x04 \x01(\x04R\tlastIndex\"v\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12@\n" +
+	"\x0eprevious_entry\x18\x05 \x01(\v2\x19.cpstore.EntryFingerprintR\rpreviousEntry\x128\n" +
+	"\n" +
+	"last_entry\x18\x06 \x01(\v2\x19.cpstore.EntryFingerprintR\tlastEntry\x12.\n" +
+	"\x13trusted_replica_ids\x18\a \x03(\x04R\x11trustedReplicaIds\"v\n" +
 	"\x19ReadBackupSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vtransfer_id\x18\x03 \x01(\x06R\n" +
-	"transferId\"\xcb\x01\n" +
+	"transferId\"\xa4\x02\n" +
 	"\x1aReadBackupSnapshotResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -508,7 +613,11 @@ const file_backup_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12*\n" +
 	"\x05point\x18\x04 \x01(\v2\x14.cpstore.BackupPointR\x05point\x12\x12\n" +
 	"\x04rows\x18\x05 \x01(\fR\x04rows\x12\x17\n" +
-	"\ais_last\x18\x06 \x01(\bR\x06isLast\"\x9a\x01\n" +
+	"\ais_last\x18\x06 \x01(\bR\x06isLast\x128\n" +
+	"\n" +
+	"last_entry\x18\a \x01(\v2\x19.cpstore.EntryFingerprintR\tlastEntry\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\b \x01(\x04R\treplicaId\"\x9a\x01\n" +
 	"\x13ReportBackupRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +
@@ -528,25 +637,29 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_backup_proto_goTypes = []any{
 	(*BackupPoint)(nil),                // 0: cpstore.BackupPoint
-	(*ReadBackupLogRequest)(nil),       // 1: cpstore.ReadBackupLogRequest
-	(*ReadBackupLogResponse)(nil),      // 2: cpstore.ReadBackupLogResponse
-	(*ReadBackupSnapshotRequest)(nil),  // 3: cpstore.ReadBackupSnapshotRequest
-	(*ReadBackupSnapshotResponse)(nil), // 4: cpstore.ReadBackupSnapshotResponse
-	(*ReportBackupRequest)(nil),        // 5: cpstore.ReportBackupRequest
+	(*EntryFingerprint)(nil),           // 1: cpstore.EntryFingerprint
+	(*ReadBackupLogRequest)(nil),       // 2: cpstore.ReadBackupLogRequest
+	(*ReadBackupLogResponse)(nil),      // 3: cpstore.ReadBackupLogResponse
+	(*ReadBackupSnapshotRequest)(nil),  // 4: cpstore.ReadBackupSnapshotRequest
+	(*ReadBackupSnapshotResponse)(nil), // 5: cpstore.ReadBackupSnapshotResponse
+	(*ReportBackupRequest)(nil),        // 6: cpstore.ReportBackupRequest
 }
 var file_backup_proto_depIdxs = []int32{
 	0, // 0: cpstore.ReadBackupLogRequest.after:type_name -> cpstore.BackupPoint
 	0, // 1: cpstore.ReadBackupLogResponse.latest:type_name -> cpstore.BackupPoint
-	0, // 2: cpstore.ReadBackupSnapshotResponse.point:type_name -> cpstore.BackupPoint
-	0, // 3: cpstore.ReportBackupRequest.followed:type_name -> cpstore.BackupPoint
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 2: cpstore.ReadBackupLogResponse.previous_entry:type_name -> cpstore.EntryFingerprint
+	1, // 3: cpstore.ReadBackupLogResponse.last_entry:type_name -> cpstore.EntryFingerprint
+	0, // 4: cpstore.ReadBackupSnapshotResponse.point:type_name -> cpstore.BackupPoint
+	1, // 5: cpstore.ReadBackupSnapshotResponse.last_entry:type_name -> cpstore.EntryFingerprint
+	0, // 6: cpstore.ReportBackupRequest.followed:type_name -> cpstore.BackupPoint
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -560,7 +673,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync/atomic"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
@@ -87,7 +89,7 @@ func (c *groupCopier) markDamaged(group Group, cause error) {
 }
 
 // updateCopy extends the current copy with the group's log and commits it. It returns errNeedsSnapshot if that is
-// impossible, or if the extended log has grown too large.
+// impossible, if the extended log has grown too large, or if the snapshot's source is no longer trusted.
 func (c *groupCopier) updateCopy(ctx context.Context) error {
 	base := c.current
 	if base.exists() {
@@ -108,14 +110,29 @@ func (c *groupCopier) updateCopy(ctx context.Context) error {
 		c.markDamaged(base.Group, err)
 		return errNeedsSnapshot
 	}
+	if errors.Is(err, errLostCommits) {
+		return cmp.Or(c.archiveLostCommits(), err)
+	}
 	if err != nil {
 		return err
 	}
 	err = c.commitCopy(ctx, extended)
-	if (err == nil) && (extended.Log.SizeBytes > max(extended.Snapshot.SizeBytes/2, minReplacedLogBytes)) {
+	isLogTooLarge := extended.Log.SizeBytes > max(extended.Snapshot.SizeBytes/2, minReplacedLogBytes)
+	if (err == nil) && (isLogTooLarge || extended.hasUntrustedSource) {
 		return errNeedsSnapshot
 	}
 	return err
+}
+
+// archiveLostCommits preserves the current copy, which may be the last one of acknowledged writes.
+func (c *groupCopier) archiveLostCommits() error {
+	path, err := c.directory.archiveCopy(c.groupID)
+	if err != nil {
+		return fmt.Errorf("archive the commits that the group has lost in %s: %w", path, err)
+	}
+	c.Logger.Error("the group has lost commits that its copy holds; replacing the copy",
+		"group", formatGroupName(c.groupID), "index", c.current.Index, "archive", path)
+	return nil
 }
 
 func (c *groupCopier) commitCopy(ctx context.Context, next groupCopy) error {

@@ -176,6 +176,52 @@ func (d *directory) newReader() *Reader {
 	return &Reader{Manifest: d.manifest, fileSystem: d.fileSystem, directory: d.path}
 }
 
+// archiveCopy returns the path of a subdirectory that is a backup with the group's durable copy. A new archive holds
+// every group, so one serves all the groups that a rollback has affected.
+func (d *directory) archiveCopy(groupID protocol.GroupID) (string, error) {
+	// The mutex keeps saveChanges from removing the files of d.manifest.
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for sequence := 1; ; sequence++ {
+		path := d.getPath(fmt.Sprint("lost-commits-", sequence))
+		archived, err := readManifest(d.fileSystem, path)
+		if errors.Is(err, fs.ErrNotExist) {
+			return path, d.writeArchiveLocked(path)
+		}
+		if err != nil {
+			return path, err
+		}
+		if archived.Groups[groupID].Log == d.manifest.Groups[groupID].Log {
+			return path, filesystem.SyncDirectory(d.fileSystem, path)
+		}
+	}
+}
+
+// writeArchiveLocked writes the manifest last, and replaces the files of an interrupted call.
+func (d *directory) writeArchiveLocked(path string) error {
+	err := filesystem.CreateDirectory(d.fileSystem, path)
+	if err != nil {
+		return err
+	}
+	for _, group := range d.manifest.Groups {
+		for _, name := range group.listFileNames() {
+			targetPath := d.fileSystem.PathJoin(path, name)
+			err = d.fileSystem.Remove(targetPath)
+			if (err == nil) || errors.Is(err, fs.ErrNotExist) {
+				err = vfs.LinkOrCopy(d.fileSystem, d.getPath(name), targetPath)
+			}
+			if (err != nil) && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	err = filesystem.SyncDirectory(d.fileSystem, path)
+	if err != nil {
+		return err
+	}
+	return writeManifest(d.fileSystem, path, d.manifest)
+}
+
 // commitGroup returns once a durable manifest names group, whose files must be synced. It needs runManifestWriter.
 func (d *directory) commitGroup(ctx context.Context, groupID protocol.GroupID, group Group) error {
 	d.mutex.Lock()

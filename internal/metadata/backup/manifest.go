@@ -37,6 +37,10 @@ type Group struct {
 	Index uint64 `json:"index"`
 	// Term is that of a committed entry at or before Index.
 	Term uint64 `json:"term"`
+	// LastEntry identifies the entry at Index. It is zero if unknown, as with a backup or a server of v0.3.0.
+	LastEntry Fingerprint `json:"last_entry,omitzero"`
+	// SourceReplicaID is that of the replica whose rows Snapshot holds, or 0 if unknown.
+	SourceReplicaID uint64 `json:"source_replica_id,string,omitzero"`
 	// Time is a cluster time. The copy includes every write that was acknowledged before it.
 	Time time.Time `json:"time"`
 	// RecoveryEpoch is the Recovery.epoch of the group that was copied, or 0. Indexes compare only within one.
@@ -45,6 +49,21 @@ type Group struct {
 	ShardTimeMs uint64 `json:"shard_time_ms,omitzero"`
 	Snapshot    File   `json:"snapshot"`
 	Log         File   `json:"log"`
+}
+
+// Fingerprint is the stored form of protocol.EntryFingerprint.
+type Fingerprint struct {
+	Term     uint64 `json:"term"`
+	Checksum uint64 `json:"checksum,string"`
+}
+
+func newFingerprint(entry *protocol.EntryFingerprint) Fingerprint {
+	return Fingerprint{Term: entry.GetTerm(), Checksum: entry.GetChecksum()}
+}
+
+// matchesEntry compares the terms and, if both are known, the checksums.
+func (f Fingerprint) matchesEntry(entry *protocol.EntryFingerprint) bool {
+	return (f.Term == entry.Term) && ((f.Checksum == entry.Checksum) || (f.Checksum == 0) || (entry.Checksum == 0))
 }
 
 // File describes the committed prefix of a record file.

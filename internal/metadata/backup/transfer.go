@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -12,6 +14,7 @@ import (
 
 var (
 	errNeedsSnapshot = errors.New("the copy needs a new snapshot")
+	errLostCommits   = fmt.Errorf("%w: the group has lost commits that it holds", errNeedsSnapshot)
 	// errUnconfirmedRecovery keeps the copy from which the recovery could be repeated.
 	errUnconfirmedRecovery = errors.New("the copy from before the group's recovery is kept until " +
 		"'cpstore confirm-recovery'; to back up the recovered state now, use another directory")
@@ -20,6 +23,9 @@ var (
 // groupCopy is a copy whose files are synced. The zero value stands for no copy.
 type groupCopy struct {
 	Group
+	// hasUntrustedSource means that the replica with SourceReplicaID has diverged, or has left the group and so is no
+	// longer compared with the others. readLog sets it.
+	hasUntrustedSource bool
 }
 
 func (g *groupCopy) exists() bool { return g.Snapshot.Name != "" }
@@ -56,6 +62,8 @@ func (c *groupCopier) readLog(ctx context.Context, base groupCopy) (_ groupCopy,
 	// Later responses do not move the target, so the loop ends under any load.
 	target := response.Latest
 	extended.setPoint(target)
+	trustedIDs := response.TrustedReplicaIds
+	extended.hasUntrustedSource = (len(trustedIDs) > 0) && !slices.Contains(trustedIDs, base.SourceReplicaID)
 	if len(response.Entries) == 0 {
 		return extended, nil
 	}
@@ -66,6 +74,7 @@ func (c *groupCopier) readLog(ctx context.Context, base groupCopy) (_ groupCopy,
 	for err == nil {
 		err = writer.appendRecord(response.Entries)
 		extended.Index = response.LastIndex
+		extended.LastEntry = newFingerprint(response.LastEntry)
 		extended.Log = writer.File
 		c.addProgress(0, len(response.Entries))
 		if (err != nil) || (extended.Index >= target.GetIndex()) {
@@ -89,10 +98,29 @@ func (c *groupCopier) requestEntries(ctx context.Context, base groupCopy) (*prot
 	if err == nil {
 		err = c.checkRecovery(response.Latest)
 	}
-	if (err == nil) && response.NeedsSnapshot {
-		err = errNeedsSnapshot
+	if err == nil {
+		err = base.checkContinuation(response)
 	}
 	return response, err
+}
+
+// checkContinuation returns an error that matches errNeedsSnapshot unless the log in response continues g.
+func (g *groupCopy) checkContinuation(response *protocol.ReadBackupLogResponse) error {
+	switch {
+	case (g.RecoveryEpoch == response.Latest.GetRecoveryEpoch()) && (g.Index > response.Latest.GetIndex()):
+		return errLostCommits
+	case response.NeedsSnapshot:
+		return errNeedsSnapshot
+	case response.PreviousEntry == nil:
+		// The entries of a server of v0.3.0 reset LastEntry, so the first upgraded leader causes a snapshot.
+		return nil
+	case g.LastEntry.Term == 0:
+		return errNeedsSnapshot
+	case !g.LastEntry.matchesEntry(response.PreviousEntry):
+		return errLostCommits
+	default:
+		return nil
+	}
 }
 
 // checkRecovery returns errUnconfirmedRecovery if the state at point must not replace the saved copy.
@@ -138,6 +166,8 @@ func (c *groupCopier) readRows(ctx context.Context, writer *recordWriter, next *
 		return err
 	}
 	next.setPoint(chunk.Point)
+	next.LastEntry = newFingerprint(chunk.LastEntry)
+	next.SourceReplicaID = chunk.ReplicaId
 	var logReadTime time.Time
 	for {
 		err = writer.appendRecord(chunk.Rows)

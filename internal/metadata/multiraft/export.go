@@ -2,8 +2,10 @@ package multiraft
 
 import (
 	"errors"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
@@ -75,6 +77,62 @@ func (h *Host) ExportEntries(
 		return nil, 0, errors.Join(ErrLogTruncated, err)
 	}
 	return appendEntries(codec.AppendUints(nil, firstIndex), entries), len(entries), nil
+}
+
+// ReadFingerprint identifies the entry at index, which must be applied. It returns ErrLogTruncated if the log does not
+// hold even its term.
+func (h *Host) ReadFingerprint(groupID protocol.GroupID, index uint64) (*protocol.EntryFingerprint, error) {
+	fingerprint := new(protocol.EntryFingerprint)
+	var entryRange raftlog.Range
+	var hasData bool
+	err := h.runInLoop(func() (err error) {
+		g := h.getGroup(groupID)
+		if (g == nil) || (g.node == nil) {
+			return newNoReplicaError(groupID)
+		}
+		fingerprint.Term, err = g.log.Term(index)
+		hasData = index > g.getTruncatedIndex()
+		if (err == nil) && hasData {
+			entryRange, err = g.log.GetRange(index, index+1)
+		}
+		if err != nil {
+			return ErrLogTruncated
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	if hasData {
+		entries, err := entryRange.ReadEntries(math.MaxUint64)
+		if err != nil {
+			return nil, errors.Join(ErrLogTruncated, err)
+		}
+		fingerprint.Checksum = xxh3.Hash(entries[0].Data) | 1
+	}
+	return fingerprint, nil
+}
+
+// ListTrustedReplicas returns the IDs in a group's configuration, except those of peers that have reported being in
+// the minority.
+func (h *Host) ListTrustedReplicas(groupID protocol.GroupID) ([]uint64, error) {
+	var replicaIDs []uint64
+	err := h.runInLoop(func() error {
+		g := h.getGroup(groupID)
+		if (g == nil) || (g.node == nil) {
+			return newNoReplicaError(groupID)
+		}
+		for _, replicaID := range g.configuration.replicaIDs {
+			if (replicaID == g.ReplicaID) || !g.exchange.received[replicaID].isInMinority {
+				replicaIDs = append(replicaIDs, replicaID)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return replicaIDs, nil
 }
 
 func newNoReplicaError(groupID protocol.GroupID) error {
