@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -61,9 +60,9 @@ type Watcher struct {
 	err error
 }
 
-// objectVersion identifies a reported object. Versions are unique within a shard.
+// objectVersion identifies a reported object.
 type objectVersion struct {
-	shardID protocol.ShardID
+	key     string
 	version uint64
 }
 
@@ -202,10 +201,9 @@ func (w *Watcher) ReadObjects(ctx context.Context) ([]ObjectInfo, error) {
 func (w *Watcher) appendUnreported(objects, received []ObjectInfo) []ObjectInfo {
 	for _, object := range received {
 		shardID := w.cursor.computeShardID(object.Key)
-		_, isReported := slices.BinarySearch(w.cursor.Shards[shardID].ReportedVersions, object.Version)
-		if !isReported {
+		if !w.cursor.Shards[shardID].hasReported(object.Key, object.Version) {
 			objects = append(objects, object)
-			w.latestObjects = append(w.latestObjects, objectVersion{shardID, object.Version})
+			w.latestObjects = append(w.latestObjects, objectVersion{object.Key, object.Version})
 		}
 	}
 	return objects

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 
@@ -44,8 +45,9 @@ type shardPosition struct {
 	NextIndex    uint64 `json:"next_index"`
 	ScanEndIndex uint64 `json:"scan_end_index,omitzero"`
 	ScanKey      string `json:"scan_key,omitzero"`
-	// ReportedVersions holds the reported versions from NextIndex on, sorted. Clones share it, so it is immutable.
-	ReportedVersions []uint64 `json:"reported_versions,omitempty"`
+	// ReportedVersions maps a key to its latest reported version from NextIndex on. That covers the key's earlier
+	// versions too, which a scan omits but a change log may still have. Clones share it, so it is immutable.
+	ReportedVersions map[string]uint64 `json:"reported_versions,omitempty"`
 	// PendingManifests is immutable too.
 	PendingManifests []pendingManifest `json:"pending_manifests,omitempty"`
 }
@@ -179,10 +181,14 @@ func (c *watchCursor) newRequest(shardIDs []protocol.ShardID) *protocol.WatchObj
 
 func (c *watchCursor) setPositions(positions []*protocol.WatchPosition) {
 	for _, position := range positions {
-		reportedVersions := c.Shards[position.ShardId].ReportedVersions
-		coveredCount, _ := slices.BinarySearch(reportedVersions, position.NextIndex)
+		reportedVersions := maps.Clone(c.Shards[position.ShardId].ReportedVersions)
+		maps.DeleteFunc(reportedVersions, func(_ string, version uint64) bool { return version < position.NextIndex })
+		if len(reportedVersions) == 0 {
+			// An emptied map keeps its capacity, also in clones.
+			reportedVersions = nil
+		}
 		c.Shards[position.ShardId] = shardPosition{
-			position.NextIndex, position.ScanEndIndex, position.ScanKey, reportedVersions[coveredCount:],
+			position.NextIndex, position.ScanEndIndex, position.ScanKey, reportedVersions,
 			c.Shards[position.ShardId].PendingManifests,
 		}
 	}
@@ -207,18 +213,27 @@ func (s *shardPosition) removePending(isMatch func(pendingManifest) bool) (isRem
 	return isRemoved
 }
 
-// addReportedVersions makes the cursor cover objects, without a change of its positions.
+// hasReported reports whether ReportedVersions has that version of key, or a later one.
+func (s *shardPosition) hasReported(key string, version uint64) bool {
+	return version <= s.ReportedVersions[key]
+}
+
+// addReportedVersions makes the cursor cover objects and the earlier versions of their keys,
+// without a change of its positions. objects must be in the order of their reports.
 func (c *watchCursor) addReportedVersions(objects []objectVersion) {
-	versionsByShard := map[protocol.ShardID][]uint64{}
+	versionsByShard := map[protocol.ShardID]map[string]uint64{}
 	for _, object := range objects {
-		versionsByShard[object.shardID] = append(versionsByShard[object.shardID], object.version)
+		shardID := c.computeShardID(object.key)
+		if versionsByShard[shardID] == nil {
+			versionsByShard[shardID] = maps.Collect(maps.All(c.Shards[shardID].ReportedVersions))
+		}
+		versionsByShard[shardID][object.key] = object.version
 	}
 	for shardID, versions := range versionsByShard {
-		versions = append(versions, c.Shards[shardID].ReportedVersions...)
-		slices.Sort(versions)
-		c.Shards[shardID].ReportedVersions = versions
-		c.Shards[shardID].removePending(func(candidate pendingManifest) bool {
-			return slices.Contains(versions, candidate.Version)
+		position := &c.Shards[shardID]
+		position.ReportedVersions = versions
+		position.removePending(func(candidate pendingManifest) bool {
+			return position.hasReported(candidate.Key, candidate.Version)
 		})
 	}
 }

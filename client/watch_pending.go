@@ -33,7 +33,7 @@ func (p *watchPoller) updatePending(result watchResult) {
 	for _, candidate := range result.pending {
 		p.cursor.removePending(candidate.Key, func(version uint64) bool { return version < candidate.Version })
 		position := &p.cursor.Shards[p.cursor.computeShardID(candidate.Key)]
-		if !slices.Contains(position.ReportedVersions, candidate.Version) {
+		if !position.hasReported(candidate.Key, candidate.Version) {
 			position.PendingManifests = append(slices.Clip(position.PendingManifests), candidate)
 			p.startRechecks(candidate)
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strconv"
 	"testing"
 	"time"
 
@@ -303,5 +304,36 @@ func TestWatchOfRunsReportsNoPendingManifestAfterALaterOne(t *testing.T) {
 		require.Equal(t, []string{"copy/manifest.json"}, f.readKeysWithin(watcher, 3*time.Second))
 		f.Network.Heal()
 		require.Empty(t, f.readKeys(watcher))
+	})
+}
+
+func TestPartialCursorOfAScanCoversTheEarlierVersionsOfAKey(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		options := client.WatchOptions{SkipExisting: true, CursorFile: filepath.Join(t.TempDir(), "cursor")}
+		f.startWatcher(options).Close()
+		leader := f.getShardLeader("0")
+		var keys []string
+		for index := 0; len(keys) < 2; index++ {
+			key := strconv.Itoa(index)
+			if f.getShardLeader(key) == leader {
+				keys = append(keys, key)
+				f.putData(key, []byte("earlier"))
+				f.putData(key, []byte("later"))
+			}
+		}
+		// Only the change log of the restarted leader loses the commits.
+		require.NoError(t, leader.Shutdown())
+		require.NoError(t, leader.Start())
+		time.Sleep(2 * time.Minute)
+		watcher := f.startWatcher(options)
+		time.Sleep(time.Second)
+		objects, err := watcher.ReadObjects(f.ctx)
+		require.NoError(t, err)
+		require.Len(t, objects, len(keys), "a scan reports only current versions")
+		require.NoError(t, watcher.SavePartialCursor(1))
+		watcher.Close()
+
+		leader.Kill()
+		require.Equal(t, []string{objects[1].Key, objects[1].Key}, f.readKeys(f.startWatcher(options)))
 	})
 }
