@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -136,7 +137,27 @@ func (p *putCommand) putObject(
 	if err != nil {
 		return err
 	}
+	if !p.options.WriteID.IsZero() && (len(info.UserMetadata) > 0) {
+		// An earlier put with this write ID may have committed other metadata.
+		info.UserMetadata, err = p.fetchStoredMetadata(ctx, store, info)
+		if err != nil {
+			fmt.Fprintf(p.stderr, "cpstore: warning: the put is committed, but its metadata is not shown: %v\n", err)
+		}
+	}
 	return p.printObject(info)
+}
+
+// fetchStoredMetadata fails unless the version of info is current. It preserves the trace of the put.
+func (p *putCommand) fetchStoredMetadata(
+	ctx context.Context, store *client.Client, info client.ObjectInfo,
+) (map[string]string, error) {
+	putTrace := p.tracing.trace
+	stored, err := store.Stat(ctx, info.Bucket, info.Key)
+	p.tracing.trace = putTrace
+	if (err == nil) && (stored.Version != info.Version) {
+		return nil, fmt.Errorf("version %d has been replaced by version %d", info.Version, stored.Version)
+	}
+	return stored.UserMetadata, err
 }
 
 func (p *putCommand) putPath(

@@ -27,3 +27,20 @@ func TestWriteIDHasClusterTime(t *testing.T) {
 		require.Contains(t, output.stderr, "this machine's clock")
 	})
 }
+
+func TestRepeatedPutPrintsOnlyStoredMetadata(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		writeID := client.NewWriteID().String()
+		putWithMetadata := func(metadata string) (result objectResult) {
+			f.decodeResult(&result, "put", "-", "runs/key", "--write-id", writeID, "--metadata", metadata)
+			return result
+		}
+		expected := putWithMetadata("attempt=1")
+		require.Equal(t, map[string]string{"attempt": "1"}, expected.UserMetadata)
+		require.Equal(t, expected, putWithMetadata("attempt=2"))
+
+		f.runCommand(exitSuccess, "put", "-", "runs/key", "--metadata", "writer=other")
+		expected.UserMetadata = nil
+		require.Equal(t, expected, putWithMetadata("attempt=3"))
+	})
+}
