@@ -235,6 +235,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A starting metadata server could panic in its lease renewal](bug-lease-renewal-panics.md)
 - [A server that missed `recover` answered "bucket not found"](bug-leftover-server-serves-empty-map.md)
 - [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
+- [A listing hides a lost read session (open)](bug-listing-hides-lost-session.md)
 - [The recovery of lost commits put objects into another bucket](bug-lost-commit-recovery-mixes-buckets.md)
 - [After a lost session, `mc mv` deleted a source that it had truncated](bug-lost-session-lets-mc-delete-source.md)
 - [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)
