@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"io"
 	"strings"
 	"testing"
 
@@ -22,9 +21,10 @@ func (f *fixture) copyObject(sourceKey, destinationKey string) client.ObjectInfo
 	reader, err := f.store.Get(f.ctx, bucket, sourceKey, client.GetOptions{})
 	require.NoError(f.t, err)
 	defer reader.Close()
-	content, err := io.ReadAll(reader)
+	options := client.PutOptions{Size: reader.Info().Size, SystemMetadata: reader.Info().SystemMetadata}
+	info, err := f.store.Put(f.ctx, bucket, destinationKey, reader, options)
 	require.NoError(f.t, err)
-	return f.putData(destinationKey, content)
+	return info
 }
 
 func TestPublishProtectsObjectsThatItFinds(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -110,7 +111,7 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 		if err != nil {
 			return RunInfo{}, err
 		}
-		return run, p.renewManifest(ctx, run)
+		return p.confirmManifest(ctx, run)
 	case !errors.Is(err, ErrNotFound):
 		return RunInfo{}, err
 	}
@@ -166,6 +167,24 @@ func (p *publication) storeFiles(ctx context.Context) error {
 		return p.storeWriteOnceFiles(ctx)
 	}
 	return processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
+}
+
+// confirmManifest renews an existing manifest, and rewrites it if it lacks the content type that a watch selects.
+func (p *publication) confirmManifest(ctx context.Context, run RunInfo) (RunInfo, error) {
+	info := run.ManifestInfo
+	err := p.renewManifest(ctx, run)
+	if (err != nil) || strings.HasPrefix(info.SystemMetadata["Content-Type"], manifestContentType) {
+		return run, err
+	}
+	run.ManifestInfo, err = p.client.copyManifest(ctx, info, info.Key, Condition{IfVersion: info.Version})
+	switch {
+	case errors.Is(err, ErrPermissionDenied):
+		return RunInfo{}, fmt.Errorf("rewrite %q, because its content type is not %s: %w",
+			info.Key, manifestContentType, err)
+	case errors.Is(err, ErrNotFound) || isVersionReplaced(err, info.Version):
+		return RunInfo{}, errCommitInterrupted
+	}
+	return run, err
 }
 
 // renewManifest confirms that the manifest of run is still current, and that no earlier removal will delete it.
@@ -476,5 +495,5 @@ func (p *publication) commitManifest(ctx context.Context, condition Condition) (
 	if err != nil {
 		return RunInfo{}, err
 	}
-	return published, p.renewManifest(ctx, published)
+	return p.confirmManifest(ctx, published)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -243,7 +244,7 @@ func (c *Client) renameManifest(ctx context.Context, bucket string, manifest run
 	return newKey, err
 }
 
-// copyManifest puts the bytes and attributes of a current version at newKey.
+// copyManifest puts the bytes and attributes of a current version at newKey, with manifestContentType.
 func (c *Client) copyManifest(
 	ctx context.Context, source ObjectInfo, newKey string, condition Condition,
 ) (ObjectInfo, error) {
@@ -253,8 +254,10 @@ func (c *Client) copyManifest(
 	}
 	defer reader.Close()
 	attributes := reader.Info()
+	systemMetadata := maps.Collect(maps.All(attributes.SystemMetadata))
+	systemMetadata["Content-Type"] = manifestContentType
 	return c.Put(ctx, source.Bucket, newKey, reader, PutOptions{
-		Condition: condition, Size: attributes.Size, IsImmutable: true,
-		SystemMetadata: attributes.SystemMetadata, UserMetadata: attributes.UserMetadata, Tags: attributes.Tags,
+		Condition: condition, Size: attributes.Size, IsImmutable: true, TagsSourceVersion: condition.IfVersion,
+		SystemMetadata: systemMetadata, UserMetadata: attributes.UserMetadata, Tags: attributes.Tags,
 	})
 }
