@@ -103,7 +103,7 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 // commitRun is one try to create the run, or to confirm the published one.
 func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	p.writtenVersions.Clear()
-	run, err := p.client.readManifest(ctx, p.bucket, p.prefix)
+	run, err := p.readPublishedRun(ctx)
 	switch {
 	case err == nil:
 		// No deleter passes a current manifest, so this needs no intent.
@@ -134,6 +134,15 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, sourceID, create)
 	if (sourceID != 0) && (p.hasConflicts() || errors.Is(err, errEnclosingPrefixClaimed)) {
 		p.releaseClaim(ctx)
+	}
+	return run, err
+}
+
+// readPublishedRun fails with ErrPreconditionFailed if the manifest's key holds an invalid manifest.
+func (p *publication) readPublishedRun(ctx context.Context) (RunInfo, error) {
+	run, err := p.client.readManifest(ctx, p.bucket, p.prefix)
+	if errors.Is(err, ErrInvalidManifest) {
+		return RunInfo{}, fmt.Errorf("%w: the manifest's key holds other content: %w", ErrPreconditionFailed, err)
 	}
 	return run, err
 }
@@ -481,7 +490,7 @@ func (p *publication) commitManifest(ctx context.Context, condition Condition) (
 		return newRunInfo(p.manifest, info), putErr
 	}
 	// Another publisher was first. That is a success if it published the same content.
-	published, err := p.client.readManifest(ctx, p.bucket, p.prefix)
+	published, err := p.readPublishedRun(ctx)
 	if errors.Is(err, ErrNotFound) {
 		return RunInfo{}, errCommitInterrupted
 	}

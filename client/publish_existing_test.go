@@ -40,3 +40,18 @@ func TestPublishSetsTheContentTypeOfAnExistingManifest(t *testing.T) {
 		require.True(t, stored.IsImmutable)
 	})
 }
+
+func TestPublishOverAForeignManifestFailsItsPrecondition(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, fstest.MapFS{"reads": {Data: []byte("reads")}})
+		foreign := []byte(`{"name": "QC report"}`)
+		_, concurrentErr := f.publishWithPause(directory, "run", func() { f.putData("run/manifest.json", foreign) })
+		_, existingErr := f.publishRun(directory, "run")
+		for _, err := range []error{existingErr, concurrentErr} {
+			require.ErrorIs(t, err, client.ErrPreconditionFailed)
+			require.ErrorIs(t, err, client.ErrInvalidManifest)
+			require.ErrorContains(t, err, "run/manifest.json")
+		}
+		f.requireContent("run/manifest.json", foreign)
+	})
+}
