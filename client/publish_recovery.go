@@ -49,7 +49,7 @@ func (p *publication) isLostByRecovery(ctx context.Context, info ObjectInfo) (bo
 	switch {
 	case errors.Is(err, ErrNotFound) || errors.Is(err, ErrPreconditionFailed):
 		return false, nil
-	case errors.Is(err, ErrUnreadable) || errors.Is(err, ErrChecksumMismatch):
+	case isContentUnreadable(err):
 		return true, nil
 	}
 	return false, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strconv"
@@ -37,7 +38,7 @@ type RecoveredRun struct {
 
 // CheckRecoveredRuns is for cpstore's own commands, and not part of the supported API. It renames each current
 // manifest that lacks a file, and needs the node credential. It may call report concurrently.
-// If a manifest is unreadable, it checks the others and then fails with ErrUnreadable.
+// If a manifest or a file that it must compare is unreadable, it checks the other runs and fails with ErrUnreadable.
 func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRun)) error {
 	var unreadableCount atomic.Int64
 	countAndReport := func(run RecoveredRun) {
@@ -61,8 +62,8 @@ func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRu
 		}
 	}
 	if unreadableCount.Load() > 0 {
-		return fmt.Errorf("%w: %d manifests cannot be read, and all others are checked; start every storage server, "+
-			"wait until 'cpstore status' shows that no shard is searching, and remove those that stay unreadable",
+		return fmt.Errorf("%w: %d runs cannot be read, and all others are checked; start every storage server, "+
+			"wait until 'cpstore status' shows that no shard is searching, and remove the objects that stay unreadable",
 			ErrUnreadable, unreadableCount.Load())
 	}
 	return nil
@@ -101,22 +102,18 @@ func (c *Client) checkRecoveredRun(
 ) error {
 	for manifest.Version != 0 {
 		run, err := c.readCurrentRun(ctx, bucket, manifest.Key)
-		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key}
-		result.IsUnreadable = errors.Is(err, ErrUnreadable) || errors.Is(err, ErrChecksumMismatch)
+		var missingFiles []ManifestFile
+		var lostIndex int
+		if (err == nil) && hasManifestContentType(run.ManifestInfo) {
+			missingFiles, lostIndex, err = c.checkRunFiles(ctx, run)
+		}
+		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, IsUnreadable: isContentUnreadable(err)}
 		if result.IsUnreadable || errors.Is(err, errLaterFormat) {
 			result.Problem = err.Error()
 			report(result)
 			return nil
 		}
-		if (err != nil) || !hasManifestContentType(run.ManifestInfo) {
-			return err
-		}
-		missingFiles, err := c.listMissingFiles(ctx, run)
 		if (err != nil) || (len(missingFiles) == 0) {
-			return err
-		}
-		lostIndex, err := c.findLostFile(ctx, run, missingFiles)
-		if err != nil {
 			return err
 		}
 		if lostIndex < 0 {
@@ -154,18 +151,57 @@ func (c *Client) checkRecoveredRun(
 	return nil
 }
 
+func isContentUnreadable(err error) bool {
+	return errors.Is(err, ErrUnreadable) || errors.Is(err, ErrChecksumMismatch)
+}
+
+// checkRunFiles returns the files that run is known to lack, and findLostFile's index for them.
+// It reads the unverified files until one is lost. An unreadable one is an error only if no file is lost.
+func (c *Client) checkRunFiles(ctx context.Context, run RunInfo) (missingFiles []ManifestFile, lostIndex int, _ error) {
+	missingFiles, unverifiedFiles, err := c.listMissingFiles(ctx, run)
+	if err != nil {
+		return nil, -1, err
+	}
+	lostIndex, err = c.findLostFile(ctx, run, missingFiles)
+	if (err != nil) || (lostIndex >= 0) {
+		return missingFiles, lostIndex, err
+	}
+	var unreadableErr error
+	for _, file := range unverifiedFiles {
+		key := getManifestDirectory(run.ManifestInfo.Key) + file.Path
+		err := c.readRunFile(ctx, run.ManifestInfo.Bucket, key, newContentVerifier(file, DigestSelection{}), io.Discard)
+		switch {
+		case errors.Is(err, ErrVersionChanged):
+			return append(missingFiles, file), len(missingFiles), nil
+		case isContentUnreadable(err):
+			unreadableErr = fmt.Errorf("compare the multipart object %q with the manifest: %w", key, err)
+		case err != nil:
+			return nil, -1, err
+		}
+	}
+	return missingFiles, -1, unreadableErr
+}
+
 // listMissingFiles returns the files of the run whose keys are absent or contradict the manifest.
-func (c *Client) listMissingFiles(ctx context.Context, run RunInfo) (missingFiles []ManifestFile, _ error) {
+// unverifiedFiles are multipart objects with the listed size, of which only a read shows the content.
+func (c *Client) listMissingFiles(
+	ctx context.Context, run RunInfo,
+) (missingFiles, unverifiedFiles []ManifestFile, _ error) {
 	prefix := getManifestDirectory(run.ManifestInfo.Key)
 	files := run.Manifest.Files
 	isPresent := make([]bool, len(files))
 	for entry, err := range c.List(ctx, run.ManifestInfo.Bucket, ListOptions{Prefix: prefix}) {
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		index, isListed := slices.BinarySearchFunc(files, entry.Key[len(prefix):], compareFilePath)
-		if isListed {
-			isPresent[index] = checkRunObject(entry.ObjectInfo, nil, files[index]) == nil
+		if !isListed {
+			continue
+		}
+		isPresent[index] = checkRunObject(entry.ObjectInfo, nil, files[index]) == nil
+		// Even the listed version shows nothing, since the versions of a copied manifest belong to other keys.
+		if isPresent[index] && (entry.PartCount > 0) {
+			unverifiedFiles = append(unverifiedFiles, files[index])
 		}
 	}
 	for index, file := range files {
@@ -173,7 +209,7 @@ func (c *Client) listMissingFiles(ctx context.Context, run RunInfo) (missingFile
 			missingFiles = append(missingFiles, file)
 		}
 	}
-	return missingFiles, nil
+	return missingFiles, unverifiedFiles, nil
 }
 
 // findLostFile returns the index of the first of missingFiles that a recovery may have separated from run, or -1.

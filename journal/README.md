@@ -319,6 +319,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
+- [The check of the runs kept a manifest above other multipart content](bug-run-check-accepts-other-multipart-content.md)
 - [The check of the runs kept a manifest above another run's files](bug-run-check-keeps-manifest-above-other-run.md)
 - [The check of the runs renamed manifests that had lost nothing](bug-run-check-renames-intact-run.md)
 - [`publish` still timed out at 6 MB/s, and with a high concurrency](bug-run-window-never-shrinks.md)

@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -454,5 +455,96 @@ func TestRunCheckEndsOnceUnreadableManifestsAreAdoptedOrRemoved(t *testing.T) {
 		require.NoError(t, err)
 		f.WaitUntil(10*time.Minute, func() error { return f.recoverGroups(nil) })
 		f.requireNoManifest("moved")
+	})
+}
+
+// replaceWithMultipart deletes key, and stores content there as a multipart object.
+func (f *fixture) replaceWithMultipart(key string, content []byte) {
+	ctx := f.t.Context()
+	_, err := f.store.Delete(ctx, bucketName, key, client.DeleteOptions{})
+	require.NoError(f.t, err)
+	upload, err := f.store.CreateUpload(ctx, bucketName, key, client.UploadOptions{})
+	require.NoError(f.t, err)
+	source := bytes.NewReader(content)
+	staged, err := f.store.StagePart(ctx, bucketName, key, upload.UploadID, 1, source, client.PartOptions{})
+	require.NoError(f.t, err)
+	part, err := staged.Finish(ctx, client.CommitOptions{})
+	require.NoError(f.t, err)
+	parts := []client.PartInfo{part}
+	_, err = f.store.CompleteUpload(ctx, bucketName, key, upload.UploadID, parts, client.CompleteOptions{})
+	require.NoError(f.t, err)
+}
+
+// publishMultipartRuns publishes a run at each prefix, and replaces its only striped file, 0.bam, by a multipart object
+// of the same size. That has the listed content, except at the prefix "other".
+func (f *fixture) publishMultipartRuns(prefixes ...string) {
+	directory := f.createDirectoryWithFiles(2)
+	for _, prefix := range prefixes {
+		content := testutil.GenerateBytes(stripedSize)
+		require.NoError(f.t, os.WriteFile(filepath.Join(directory, "0.bam"), content, 0o600))
+		f.requirePublish(directory, bucketName, prefix)
+		if prefix == "other" {
+			content[0]++
+		}
+		f.replaceWithMultipart(prefix+"/0.bam", content)
+	}
+}
+
+func TestRunCheckComparesContentOfMultipartFiles(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		f.publishMultipartRuns("same", "other")
+		f.restoreMetadata(f.copyMetadata())
+		f.requireCompleteRun(bucketName, "same")
+		f.requireNoManifest("other")
+	})
+}
+
+func TestRunCheckDoesNotEndWhileMultipartFileIsUnreadable(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 11
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.publishMultipartRuns("same")
+		// The replaced version is reclaimed meanwhile, so the multipart object has the only stripe.
+		time.Sleep(30 * time.Second)
+		holders := slices.DeleteFunc(f.ListNodes(config.RoleStorage), func(node *simcluster.Node) bool {
+			return f.readMetric(node, "cpstore_storage_fragments") == 0
+		})[:3]
+		source := f.copyMetadata()
+		powerOffNodes(holders)
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, f.recoverGroups(source), client.ErrUnreadable)
+
+		f.startNodes(holders...)
+		f.WaitUntilReady()
+		require.NoError(t, f.recoverGroups(nil))
+		f.requireCompleteRun(bucketName, "same")
+	})
+}
+
+func TestRunCheckEndsOnceReclaimedMultipartFileIsRemoved(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		deleteKeys := func(keys ...string) {
+			for _, key := range keys {
+				_, err := f.store.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
+				require.NoError(t, err)
+			}
+		}
+		f.publishMultipartRuns("complete", "incomplete")
+		deleteKeys("incomplete/1.bam")
+		source := f.copyMetadata()
+		deleteKeys("complete/0.bam", "incomplete/0.bam")
+		time.Sleep(30 * time.Second)
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, f.recoverGroups(source), client.ErrUnreadable)
+
+		// The absent file decides the other run, although its multipart file stays unreadable.
+		deleteKeys("complete/0.bam")
+		require.NoError(t, f.recoverGroups(nil))
+		f.requireNoManifest("complete")
+		f.requireNoManifest("incomplete")
 	})
 }
