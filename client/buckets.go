@@ -61,7 +61,9 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 	retentionMs, err := encodeRetention(options.Retention)
 	err = cmp.Or(convertInvalid(protocol.ValidateBucketName(name)), err)
 	if err == nil {
+		var knownEpoch uint64
 		err = c.changeBuckets(ctx, protocol.Method_CREATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
+			knownEpoch = view.Epoch()
 			request := &protocol.CreateBucketRequest{
 				Name: name, RequestId: c.newBucketRequestID(ctx), KnownEpoch: view.Epoch(),
 				IsWriteOnce: options.IsWriteOnce, IsRangeGuardDisabled: options.IsRangeGuardDisabled,
@@ -72,8 +74,26 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 			}
 			return request, nil
 		})
+		err = c.convertCreationError(ctx, err, name, knownEpoch)
 	}
 	return wrapError("create bucket", name, "", err)
+}
+
+// convertCreationError is convertUnrecordedChangeError for a bucket's creation. ErrBucketExists is final
+// unless a bucket of that name, which may have held the request ID, was deleted after knownEpoch.
+func (c *Client) convertCreationError(ctx context.Context, err error, name string, knownEpoch uint64) error {
+	converted := convertUnrecordedChangeError(err)
+	if !errors.Is(err, ErrBucketExists) || !errors.Is(converted, ErrOutcomeUnknown) {
+		return converted
+	}
+	wasDeleted := func(bucket *protocol.Bucket) bool {
+		return (bucket.Name == name) && (bucket.GetLastDeletionEpoch() > knownEpoch)
+	}
+	view, refreshErr := c.refreshView(ctx)
+	if (refreshErr != nil) || slices.ContainsFunc(view.Buckets(), wasDeleted) {
+		return converted
+	}
+	return err
 }
 
 // newBucketRequestID returns an ID that only the retries of a creation share.
@@ -106,20 +126,21 @@ func (c *Client) storeBucketUpdate(ctx context.Context, name string, update Buck
 	ctx, cancel := c.limitStep(ctx)
 	defer cancel()
 	for retryIndex := 0; ; retryIndex++ {
-		knownEpoch, err := c.tryBucketUpdate(ctx, name, update)
-		if !errors.Is(err, ErrPreconditionFailed) {
+		knownView, err := c.tryBucketUpdate(ctx, name, update)
+		if !errors.Is(err, ErrPreconditionFailed) || (knownView == nil) {
 			return err
 		}
+		isRecorded := (protocol.GetBucketChangeID(ctx) != 0) && (knownView.Settings().Revision >= protocol.Revision3)
 		// An unanswered try may have been applied, and its repetition would undo the other update.
 		refusal, _ := errors.AsType[*remoteError](err)
-		if (refusal != nil) && refusal.hasUnansweredTry && (protocol.GetBucketChangeID(ctx) == 0) {
-			return err
+		if (refusal != nil) && refusal.hasUnansweredTry && !isRecorded {
+			return convertUnrecordedChangeError(err)
 		}
 		view, refreshErr := c.refreshView(ctx)
 		if refreshErr != nil {
 			return refreshErr
 		}
-		if view.BucketByName(name).GetEpoch() <= knownEpoch {
+		if view.BucketByName(name).GetEpoch() <= knownView.Epoch() {
 			return err
 		}
 		// If ctx ends, the next try reports that.
@@ -127,10 +148,12 @@ func (c *Client) storeBucketUpdate(ctx context.Context, name string, update Buck
 	}
 }
 
-func (c *Client) tryBucketUpdate(ctx context.Context, name string, update BucketUpdate) (knownEpoch uint64, err error) {
+func (c *Client) tryBucketUpdate(
+	ctx context.Context, name string, update BucketUpdate,
+) (knownView *clustermap.View, err error) {
 	err = c.changeBuckets(ctx, protocol.Method_UPDATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
 		bucket, err := findChangedBucket(ctx, view, name)
-		knownEpoch = view.Epoch()
+		knownView = view
 		request := &protocol.UpdateBucketRequest{
 			BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), IsRangeGuardDisabled: update.IsRangeGuardDisabled,
 			ChangeId: protocol.GetBucketChangeID(ctx),
@@ -141,7 +164,7 @@ func (c *Client) tryBucketUpdate(ctx context.Context, name string, update Bucket
 		return request, cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
 			checkBucketSettingSupport(view))
 	})
-	return knownEpoch, err
+	return knownView, err
 }
 
 // findChangedBucket is findBucket, but prefers a bucket or tombstone that an earlier try of the change has reached.

@@ -97,3 +97,62 @@ func TestUnansweredSettingsUpdateLeavesLaterUpdate(t *testing.T) {
 		require.False(t, isPaused())
 	})
 }
+
+// runWithLostReply returns the result of change, whose reply is lost. overtake runs once isApplied holds for the
+// bucket with the given name, and before the client's retry.
+func (f *fixture) runWithLostReply(
+	name string, change func(*client.Client) error, isApplied func(client.BucketInfo) bool, overtake func(),
+) error {
+	const host = "first"
+	store := f.newClient(host)
+	_, err := store.GetBucket(f.ctx, bucket)
+	require.NoError(f.t, err)
+	for _, node := range f.ListNodes(config.RoleMetadata) {
+		f.Network.SetDelay(node.Config.Name, host, 100*time.Millisecond)
+	}
+	results := make(chan error, 1)
+	go func() { results <- change(store) }()
+	require.Eventually(f.t, func() bool {
+		info, err := f.store.GetBucket(f.ctx, name)
+		return (err == nil) && isApplied(info)
+	}, time.Minute, time.Millisecond)
+	f.Network.Isolate(host)
+	f.Network.ResetConnections(host)
+	overtake()
+	f.Network.Heal()
+	return <-results
+}
+
+func TestOvertakenBucketUpdateWithLostReplyHasUnknownOutcome(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		setRetention := func(store *client.Client, retention time.Duration) error {
+			update := client.BucketUpdate{Retention: &retention, MayShortenRetention: true}
+			return store.UpdateBucket(f.ctx, bucket, update)
+		}
+		err := f.runWithLostReply(bucket,
+			func(store *client.Client) error { return setRetention(store, time.Hour) },
+			func(info client.BucketInfo) bool { return info.Retention == time.Hour },
+			func() { require.NoError(t, setRetention(f.store, 2*time.Hour)) },
+		)
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.NotErrorIs(t, err, client.ErrPreconditionFailed)
+		info, err := f.store.GetBucket(f.ctx, bucket)
+		require.NoError(t, err)
+		require.Equal(t, 2*time.Hour, info.Retention)
+	})
+}
+
+func TestOvertakenBucketCreationWithLostReplyHasUnknownOutcome(t *testing.T) {
+	const name = "scratch"
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		createBucket := func(store *client.Client) error {
+			return store.CreateBucket(f.ctx, name, client.BucketOptions{})
+		}
+		err := f.runWithLostReply(name, createBucket, func(client.BucketInfo) bool { return true }, func() {
+			require.NoError(t, f.store.DeleteBucket(f.ctx, name))
+			require.NoError(t, createBucket(f.store))
+		})
+		require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+		require.ErrorIs(t, createBucket(f.store), client.ErrBucketExists)
+	})
+}

@@ -157,6 +157,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Clocks that are ahead together leave shards read-only (open)](bug-clock-jump-makes-shards-read-only.md)
 - [One slow put cut a client's conditional writes to a tenth for good](bug-commit-window-never-regrows.md)
 - [Overlapping changes of one bucket got 412](bug-concurrent-bucket-changes-get-412.md)
+- [An applied change of a bucket was reported as refused](bug-applied-bucket-change-reported-as-refused.md)
 - [A run of `recover` acted on an outdated survey](bug-concurrent-recover-deletes-shards.md)
 - [Two runs of `recover` left the cluster down for good](bug-concurrent-recover-splits-map.md)
 - [Two concurrent recursive undeletes restored no manifest](bug-concurrent-undeletes-restore-no-manifest.md)
