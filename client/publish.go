@@ -126,13 +126,20 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
+	if p.isWriteOnce() && !p.isStored {
+		// An enclosing publisher waits for the intent of the prefix, so a try must not open or prolong that.
+		err = p.checkEnclosingIntents(ctx)
+		if err != nil {
+			return RunInfo{}, err
+		}
+	}
 	create := func(condition Condition) (err error) {
 		run, err = p.createRun(ctx, condition)
 		return err
 	}
 	key := joinKey(p.prefix, ManifestName)
 	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, sourceID, create)
-	if (sourceID != 0) && (p.hasConflicts() || errors.Is(err, errEnclosingPrefixClaimed)) {
+	if (sourceID != 0) && p.hasConflicts() {
 		p.releaseClaim(ctx)
 	}
 	return run, err

@@ -20,7 +20,8 @@ import (
 // In a write-once bucket, two publishers that each stored one of the other's keys could never finish. So the
 // manifest's intent is claimed for one source directory at a time, and its holder stores nothing after a conflict.
 // Overlapping runs have different intents. Each publisher opens its own before it looks for the other's, so at least
-// one of them finds the other. The nested one then releases its claim, and the enclosing one waits with its claim.
+// one of them finds the other. The enclosing one waits with its claim. The nested one lets its claim time out, and
+// does not release it, since a running publisher of the same directory may share it.
 // No safety property depends on the claim.
 
 const claimPollInterval = time.Second
@@ -66,9 +67,8 @@ func (p *publication) logWait(prefix string) {
 		"bucket", p.bucket, "prefix", prefix)
 }
 
-// waitForOverlappingRuns requires the open intent of the prefix. It fails with errEnclosingPrefixClaimed if an
-// enclosing intent has files below the prefix, and otherwise waits for the intents in the run's own directories.
-func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
+// checkEnclosingIntents fails with errEnclosingPrefixClaimed if an enclosing intent has files below the prefix.
+func (p *publication) checkEnclosingIntents(ctx context.Context) error {
 	if !p.client.supportsRunFence() {
 		return nil
 	}
@@ -85,6 +85,17 @@ func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 			return errEnclosingPrefixClaimed
 		}
 	}
+	return nil
+}
+
+// waitForOverlappingRuns requires the open intent of the prefix.
+// It is checkEnclosingIntents, and then waits for the intents in the run's own directories.
+func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
+	err := p.checkEnclosingIntents(ctx)
+	if (err != nil) || !p.client.supportsRunFence() {
+		return err
+	}
+	prefix := joinKey(p.prefix, "")
 	nestedDirectories := map[string]ManifestFile{}
 	for _, file := range p.manifest.Files {
 		for directory := range runfence.ListDirectories(prefix + file.Path) {

@@ -148,3 +148,58 @@ func TestOneOfRacingPublishersWinsNestedWriteOncePrefixes(t *testing.T) {
 		})
 	}
 }
+
+func TestSecondPublisherOfNestedDirectoryKeepsClaimOfFirst(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		nested := writeRun(t, newRunFiles("a", "first", "b", "first"))
+		enclosing := writeRun(t, newRunFiles("lane/b", "other"))
+		var enclosingErr, secondErr error
+		var publishers sync.WaitGroup
+		startOthers := sync.OnceFunc(func() {
+			publishers.Go(func() {
+				_, enclosingErr = f.store.Publish(f.ctx, enclosing, writeOnceBucket, "run", client.PublishOptions{})
+			})
+			time.Sleep(3 * time.Second)
+			publishers.Go(func() {
+				_, secondErr = f.store.Publish(f.ctx, nested, writeOnceBucket, "run/lane", client.PublishOptions{})
+			})
+			time.Sleep(5 * time.Second)
+		})
+		options := client.PublishOptions{Concurrency: 1, Progress: func(progress client.Progress) {
+			if progress.DoneFileCount == 1 {
+				startOthers()
+			}
+		}}
+		_, err := f.store.Publish(f.ctx, nested, writeOnceBucket, "run/lane", options)
+		publishers.Wait()
+		require.NoError(t, err)
+		require.NoError(t, secondErr)
+		require.ErrorIs(t, enclosingErr, client.ErrPreconditionFailed)
+	})
+}
+
+func TestWaitingNestedPublisherDoesNotProlongAbandonedClaim(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		nested := writeRun(t, newRunFiles("a", "same"))
+		enclosing := writeRun(t, newRunFiles("lane/a", "same"))
+		interruptedContext, interrupt := context.WithCancel(f.ctx)
+		defer interrupt()
+		options := client.PublishOptions{Progress: func(client.Progress) { interrupt() }}
+		_, err := f.store.Publish(interruptedContext, nested, writeOnceBucket, "run/lane", options)
+		require.ErrorIs(t, err, context.Canceled)
+
+		ctx, cancel := context.WithTimeout(f.ctx, 6*time.Minute)
+		defer cancel()
+		var publisher sync.WaitGroup
+		publisher.Go(func() {
+			_, err := f.store.Publish(ctx, enclosing, writeOnceBucket, "run", client.PublishOptions{})
+			assert.NoError(t, err)
+		})
+		time.Sleep(3 * time.Second)
+		_, err = f.store.Publish(ctx, nested, writeOnceBucket, "run/lane", client.PublishOptions{})
+		publisher.Wait()
+		require.NoError(t, err)
+	})
+}

@@ -262,6 +262,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A server-side move committed a truncated copy](bug-multipart-copy-truncated.md)
 - [A self-copy in parts restored old content](bug-multipart-self-copy-lost-write.md)
 - [Publishers of nested write-once prefixes could block each other](bug-nested-publishers-block-prefix.md)
+- [A second publisher of a nested directory released the first one's claim](bug-second-publisher-releases-live-claim.md)
 - [A self-copy of the null version lost a concurrent put](bug-null-version-self-copy-lost-write.md)
 - [A replaced flash disk deleted the live index on its replacement](bug-old-flash-deletes-new-index.md)
 - [A gateway of v0.2.0 read and deleted the wrong version](bug-old-gateway-ignores-version-id.md)

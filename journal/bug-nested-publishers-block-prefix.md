@@ -5,7 +5,7 @@ Suspected by the tester of the client's fixes, a model, and reproduced in a simu
 **Cause.** The [claim](bug-racing-publishers-block-prefix.md) belongs to one manifest key, but the two runs share files.
 
 **Fix.** Once its own intent is open, a publisher looks for intents above it with files below its prefix, and for intents in its own directories. Of two overlapping
-publishers, at least one thus finds the other. The nested one releases its claim and tries again; the enclosing one waits with its claim. A holder waits only
+publishers, at least one thus finds the other. The nested one tries again ([without releasing its claim](bug-second-publisher-releases-live-claim.md)); the enclosing one waits with its claim. A holder waits only
 for deeper prefixes, so no cycle arises.
 
 **Safety.** The new requests are fences with `keeps_intent`, which change nothing. Every commit has the conditions that it had before.
