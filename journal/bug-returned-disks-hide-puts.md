@@ -27,3 +27,7 @@ Tests: `TestPutIsRefusedWhileRemountWouldHideIt`, and those in `placement/provis
 
 The tester's script waits for a healthy cluster after the swap, but `status --wait` now fails while puts are refused. A copy that also accepts that refusal in its setup,
 with the same final check, fails on v0.3.0 and passes now. Its author did not write that change of `status`.
+
+A second reader, a model, found the copy equally strict: it failed 3 of 3 runs on v0.3.0 and passed 3 of 3 on `b660302e`, and both controls passed.
+With six servers every put is now refused, so the final check reads nothing. The reader's variant with seven servers has accepted puts, and also
+failed 3 of 3 on v0.3.0 and passed 3 of 3 on `b660302e`. One of those runs acknowledged only 8 of 20 puts, for an unknown reason.
