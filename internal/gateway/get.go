@@ -40,19 +40,25 @@ func (c *call) headObject() error {
 //
 // A restart never opens a read session: the client may have abandoned this request, and be reading ranges of the old
 // version through another gateway. So a range that opens one fails with 503, and the client's retry opens it.
+// A whole GET restarts as a continuation, and fails likewise if the content has changed.
 func (c *call) getObject() error {
 	requested := parseRange(c.request.Header.Get("Range"))
 	step := c.selectGetStep(requested)
 	initialHeader := maps.Clone(c.response.Header())
 	initialReservationCount := len(c.reservations)
+	var wholeGetErr error
 	for restartCount := 0; ; restartCount++ {
 		err := c.sendVersion(requested, step)
+		if (wholeGetErr != nil) && errors.Is(err, client.ErrPreconditionFailed) {
+			return wholeGetErr
+		}
 		canRestart := errors.Is(err, client.ErrReadLeaseExpired) && (c.status == 0) && !c.isVersionPinned()
 		if !canRestart || (restartCount == maxGetRestarts) {
 			return err
 		}
 		if (requested == nil) && !c.query.Has("partNumber") {
-			step = protocol.ReadStep_READ_STEP_NONE
+			step = protocol.ReadStep_READ_STEP_CONTINUE
+			wholeGetErr = err
 		} else if step != protocol.ReadStep_READ_STEP_CONTINUE {
 			return err
 		}

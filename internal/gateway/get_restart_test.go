@@ -77,7 +77,41 @@ func TestRestartOfAbandonedGetReopensNoSession(t *testing.T) {
 		time.Sleep(15 * readLease)
 		f.cluster.Network.Heal()
 		abandoned.receive()
-		abandonedWhole.receive().requireOK()
+		abandonedWhole.receive().requireStatus(http.StatusServiceUnavailable)
 		retrying.send(line, nil, "Range: bytes=100-199").requireStatus(http.StatusPreconditionFailed)
 	})
+}
+
+// The reader's session stays at the first content, so other content would escape the range guard.
+func TestRestartOfWholeGetReturnsNoOtherContent(t *testing.T) {
+	const readLease = time.Second
+	configure := func(options *simcluster.Options) { options.Settings.ReadLease.Duration = readLease }
+	retryStatuses := map[string]int{
+		boto3Agent + " m/b,G,N": http.StatusPreconditionFailed,
+		mcAgent:                 http.StatusOK,
+		htslibAgent:             http.StatusOK,
+	}
+	for userAgent, retryStatus := range retryStatuses {
+		t.Run(userAgent, func(t *testing.T) {
+			runWithOptions(t, "http", configure, func(f *fixture) {
+				data := testutil.GenerateBytes(2 << 20)
+				f.put("/runs/key", data[1:])
+				reader := f.withUserAgent(userAgent)
+				reader.send("HEAD /runs/key", nil).requireOK()
+				gatewayName := f.cluster.ListNodes(config.RoleGateway)[0].Config.Name
+				for _, node := range f.cluster.ListNodes(config.RoleStorage) {
+					f.cluster.Network.Block(gatewayName, node.Config.Name)
+				}
+				stalled := reader.dial().sendHeader("GET /runs/key")
+				time.Sleep(100 * time.Millisecond)
+				f.cluster.Network.Isolate(gatewayName)
+				f.withUserAgent("writer").viaGateway(1).put("/runs/key", data)
+				time.Sleep(15 * readLease)
+				f.cluster.Network.Heal()
+
+				require.Equal(f, http.StatusServiceUnavailable, stalled.receive().status)
+				reader.send("GET /runs/key", nil).requireStatus(retryStatus)
+			})
+		})
+	}
 }
