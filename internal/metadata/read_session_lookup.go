@@ -148,14 +148,14 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 			return readsession.Session{}, errOldSize
 		}
 		if l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
-			return readsession.Session{}, errLostSession
+			return readsession.Session{}, l.explainLoss(stored)
 		}
 		return readsession.Session{}, nil
 	}
 	clearsOldSize := stored.MayUseOldSize && !l.rule.IgnoresSize
 	if continuesLargeObject(l.request) && l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
 		// The lost session may have been that of a large object, whatever the current size.
-		return readsession.Session{}, errLostSession
+		return readsession.Session{}, l.explainLoss(stored)
 	}
 	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
 		l.rule.MayChangeContent = false
@@ -215,7 +215,7 @@ func (l sessionLookup) restoreSession(stored readsession.Session, peerLostUnixMs
 		return nil
 	}
 	if l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
-		return errLostSession
+		return l.explainLoss(stored)
 	}
 	_, mayBeLost := l.findSessionLoss(stored, peerLostUnixMs)
 	if mayBeLost {
@@ -246,6 +246,9 @@ func (l sessionLookup) findSessionLoss(
 func (l sessionLookup) mayHaveLostOtherContent(stored readsession.Session, peerLostUnixMs int64) bool {
 	if stored.Version >= l.session.Version {
 		return false
+	}
+	if l.mayHaveOpenedBeforeRecovery(stored) {
+		return true
 	}
 	oldestUnixMs, mayBeLost := l.findSessionLoss(stored, peerLostUnixMs)
 	if l.reopensDeletedKey() {

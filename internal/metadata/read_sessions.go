@@ -81,14 +81,16 @@ func newReadSessions(getView func() *clustermap.View, cacheBytes int64) *readSes
 
 // newSession returns a low-priority session that starts now.
 func (r *readSessions) newSession(readerID uint64, name objectName, object *protocol.Object) readsession.Session {
+	shardID := r.computeShardID(name)
+	seed := readerID + uint64(name.bucketID) + uint64(r.getRecoveryUnixMs(shardID))
 	return readsession.Session{
-		ID:            xxh3.HashStringSeed(name.key, readerID+uint64(name.bucketID)),
+		ID:            xxh3.HashStringSeed(name.key, seed),
 		Version:       object.Version,
 		ContentHash:   xxh3.Hash(object.Checksum),
 		CRC64:         object.Crc64,
 		ExpirySeconds: r.getTable().GetSeconds() + uint32(readsession.IdleTimeout/time.Second),
 		SizeBytes:     uint32(min(max(object.Size, 1), math.MaxUint32)),
-		ShardID:       uint16(protocol.ComputeShardID(name.bucketID, name.key, r.getView().Settings().ShardCount)),
+		ShardID:       uint16(shardID),
 	}
 }
 
@@ -109,7 +111,9 @@ func (s *Server) recordListing(
 	}
 	sessionsByShard := map[protocol.ShardID][]readsession.Session{}
 	for _, entry := range entries {
-		stored := s.readSessions.recordListEntry(request, entry, s.isRecentlyOverwritten(entry.Object))
+		opensAnySize := (request.OpensOverwrittenObjects && s.isRecentlyOverwritten(entry.Object)) ||
+			(request.UsesListedSizes && s.isRecentlyRecovered(objectName{request.BucketId, entry.Key}))
+		stored := s.readSessions.recordListEntry(request, entry, opensAnySize)
 		if (stored.ID != 0) && !stored.IsReplicated {
 			shardID := protocol.ShardID(stored.ShardID)
 			sessionsByShard[shardID] = append(sessionsByShard[shardID], stored)
@@ -174,7 +178,7 @@ func waitForExchanges(ctx context.Context, results <-chan error, resultCount int
 // recordListEntry returns the session that it has started or extended, or the zero value. It only marks
 // an entry that needs a reopen, because the client discards the entries beyond its merged page.
 func (r *readSessions) recordListEntry(
-	request *protocol.ListObjectsRequest, entry *protocol.ListEntry, isRecentlyOverwritten bool,
+	request *protocol.ListObjectsRequest, entry *protocol.ListEntry, opensAnySize bool,
 ) (updated readsession.Session) {
 	if entry.Object == nil {
 		return updated
@@ -182,8 +186,7 @@ func (r *readSessions) recordListEntry(
 	session := r.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
 	session.FollowsListings = true
 	session.SignedUnixSeconds = request.SignedUnixSeconds
-	mayCreate := request.OpensSmallObjects || (entry.Object.Size > maxSmallObjectBytes) ||
-		(request.OpensOverwrittenObjects && isRecentlyOverwritten)
+	mayCreate := request.OpensSmallObjects || (entry.Object.Size > maxSmallObjectBytes) || opensAnySize
 	stored := r.getTable().FindSession(session.ID)
 	switch {
 	case request.ReadStep == protocol.ReadStep_READ_STEP_NONE:

@@ -1162,7 +1162,9 @@ type Recovery struct {
 	// Shards only: a manifest of any shard may lack its files, so none is served until recover has cleared this.
 	HasUncheckedRuns bool `protobuf:"varint,8,opt,name=has_unchecked_runs,json=hasUncheckedRuns,proto3" json:"has_unchecked_runs,omitempty"`
 	// Shards only: a replica that is fenced skips the entries that these exclude. The confirmation clears the field.
-	TermStarts    []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	TermStarts []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// The time of the recovery, or 0 if it preceded Revision3.
+	UnixMs        int64 `protobuf:"varint,21,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1251,6 +1253,13 @@ func (x *Recovery) GetTermStarts() []*TermStart {
 		return x.TermStarts
 	}
 	return nil
+}
+
+func (x *Recovery) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 // TermStart is the earliest known committed entry of a Raft term.
@@ -2356,7 +2365,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
-	" \x03(\rR\x11shardRequestRates\"\xbc\x02\n" +
+	" \x03(\rR\x11shardRequestRates\"\xd5\x02\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2367,7 +2376,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x0esurveyed_index\x18\a \x01(\x04R\rsurveyedIndex\x12,\n" +
 	"\x12has_unchecked_runs\x18\b \x01(\bR\x10hasUncheckedRuns\x123\n" +
 	"\vterm_starts\x18\x14 \x03(\v2\x12.cpstore.TermStartR\n" +
-	"termStartsJ\x04\b\x02\x10\x03\"u\n" +
+	"termStarts\x12\x17\n" +
+	"\aunix_ms\x18\x15 \x01(\x03R\x06unixMsJ\x04\b\x02\x10\x03\"u\n" +
 	"\tTermStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
@@ -39,4 +40,73 @@ func TestOverwriteIsRefusedAfterRecoveryOnSurvivorWithoutSession(t *testing.T) {
 		testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, err)
 		require.ErrorContains(t, err, "may have lost")
 	})
+}
+
+func TestReadOfVersionLostByRecoveryIsNotContinued(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObject("key", 100)
+		source := f.copyMetadata()
+		f.putObject("key", 200)
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_OPEN))
+		f.restoreMetadata(source)
+		err := f.lookUpInSession(protocol.ReadStep_READ_STEP_CONTINUE)
+		testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, err)
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_OPEN))
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_CONTINUE))
+	})
+}
+
+// The survivor has missed both the overwrite and the reopen, so its session matches the restored version.
+func TestSurvivorDropsSessionsFromBeforeRecovery(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		f.putObject("key", 100)
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_OPEN))
+		time.Sleep(2 * time.Second)
+		survivor := f.listOtherMetadataNodes(f.GetLeader(f.computeShardID("key")))[0]
+		lost := f.listOtherMetadataNodes(survivor)
+		for _, node := range lost {
+			f.Network.Block(node.Config.Name, survivor.Config.Name)
+		}
+		f.putObject("key", 200)
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_OPEN))
+		powerOffNodes(lost)
+		f.emptyNodes(lost...)
+		f.Network.Heal()
+		require.NoError(t, f.recoverGroups(nil))
+		err := f.lookUpInSession(protocol.ReadStep_READ_STEP_CONTINUE)
+		testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, err)
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_OPEN))
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_CONTINUE))
+	})
+}
+
+func TestRecoveryRefusesUnknownReaderUntilListingOrTimeout(t *testing.T) {
+	remedies := map[string]func(*fixture){
+		"listing": func(f *fixture) {
+			shardID := f.computeShardID("key")
+			listing := &protocol.ListObjectsRequest{
+				BucketId: f.bucketID, Limit: 1, ShardIds: []protocol.ShardID{shardID},
+				ReaderId: 7, ReadStep: protocol.ReadStep_READ_STEP_LIST, UsesListedSizes: true,
+			}
+			require.NoError(f.t, f.router.CallGroup(f.newContext(time.Minute), shardID, rpc.Request{
+				Method: protocol.Method_LIST_OBJECTS, Message: listing, Response: &protocol.ListObjectsResponse{},
+			}))
+		},
+	}
+	if !testing.Short() {
+		remedies["timeout"] = func(*fixture) { time.Sleep(readsession.IdleTimeout) }
+	}
+	for name, applyRemedy := range remedies {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.putObject("key", 100)
+				f.restoreMetadata(f.copyMetadata())
+				err := f.lookUpInSession(protocol.ReadStep_READ_STEP_CONTINUE)
+				testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, err)
+				applyRemedy(f)
+				require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_CONTINUE))
+			})
+		})
+	}
 }

@@ -110,6 +110,10 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 		// The clock matters only if every node has lost the map with the previous recovery.
 		FirstIndex: max(previousIndex+recoveryIndexGap, uint64(max(now.Unix(), 0))*maxEntriesPerSecond),
 	}
+	if d.Settings.Revision >= protocol.Revision3 {
+		// A server of an earlier revision would ignore the field, and so compute other IDs for read sessions.
+		group.Recovery.UnixMs = now.UnixMilli()
+	}
 	group.Replicas = []*protocol.Replica{{Id: protocol.NewReplicaID(node.Id, replicaSequence), StoreId: node.StoreId}}
 	group.PreferredLeaderNodeId = node.Id
 	// A replica of an earlier revision would resolve a lost write as aborted.
