@@ -294,6 +294,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A reader kept an old size although it had reopened the key](bug-reader-uses-old-size.md)
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
+- [A read continued in the version that a recovery restored](bug-recovery-mixes-ranges.md)
 - [A download continued in the version that a recovery restored (open)](bug-recovery-reverts-open-key.md)
 - [A reload of `disk_classes` took the disk offline for 10 s](bug-reload-takes-disk-offline.md)
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
@@ -303,6 +304,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
 - [Replacements with the old host names pass the check for running servers (open)](bug-repointed-names-keep-old-generation.md)
 - [The spelling of a rack or machine cannot be corrected](bug-respelled-rack-is-refused.md)
+- [A restarted whole GET bypassed the range guard](bug-restarted-get-skips-range-guard.md)
 - [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
