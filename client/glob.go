@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/bmatcuk/doublestar/v4"
 )
@@ -105,16 +106,16 @@ func splitElements(pattern string) (elements []string) {
 	return append(elements, pattern[startOffset:])
 }
 
-func (s globSet) matchesPath(localPath string) bool {
+func (s globSet) matchesPath(localPath string, isDirectory bool) bool {
 	if len(s) == 0 {
 		return false
 	}
 	names := strings.Split(localPath, "/")
-	return slices.ContainsFunc(s, func(elements []string) bool { return matchElements(elements, names) })
+	return slices.ContainsFunc(s, func(elements []string) bool { return matchElements(elements, names, isDirectory) })
 }
 
 // matchElements returns to the latest anyDepthElement after a mismatch, and lets that consume one more name.
-func matchElements(elements, names []string) bool {
+func matchElements(elements, names []string, isDirectory bool) bool {
 	elementIndex, nameIndex := 0, 0
 	retryElementIndex, retryNameIndex := -1, 0
 	for nameIndex < len(names) {
@@ -123,7 +124,7 @@ func matchElements(elements, names []string) bool {
 		case hasElement && (elements[elementIndex] == anyDepthElement):
 			elementIndex++
 			retryElementIndex, retryNameIndex = elementIndex, nameIndex
-		case hasElement && doublestar.MatchUnvalidated(elements[elementIndex], names[nameIndex]):
+		case hasElement && matchName(elements[elementIndex], names[nameIndex]):
 			elementIndex++
 			nameIndex++
 		case retryElementIndex >= 0:
@@ -133,6 +134,36 @@ func matchElements(elements, names []string) bool {
 			return false
 		}
 	}
-	needsName := func(element string) bool { return element != anyDepthElement }
+	// The separator before a trailing anyDepthElement requires a directory.
+	needsName := func(element string) bool { return !isDirectory || (element != anyDepthElement) }
 	return !slices.ContainsFunc(elements[elementIndex:], needsName)
+}
+
+// matchName treats each byte that is not UTF-8 as a distinct character. doublestar would decode
+// them all as U+FFFD, so they are mapped to a block of code points that neither argument uses.
+func matchName(element, name string) bool {
+	if utf8.ValidString(element) && utf8.ValidString(name) {
+		return doublestar.MatchUnvalidated(element, name)
+	}
+	const blockSize = 256
+	blockStart := utf8.MaxRune + 1 - blockSize
+	isInBlock := func(character rune) bool { return character/blockSize == blockStart/blockSize }
+	for strings.ContainsFunc(element+name, isInBlock) {
+		blockStart -= blockSize
+	}
+	return doublestar.MatchUnvalidated(mapInvalidBytes(element, blockStart), mapInvalidBytes(name, blockStart))
+}
+
+// mapInvalidBytes replaces each byte that is not UTF-8 by the code point blockStart plus its value.
+func mapInvalidBytes(text string, blockStart rune) string {
+	var mapped strings.Builder
+	for text != "" {
+		character, size := utf8.DecodeRuneInString(text)
+		if (character == utf8.RuneError) && (size == 1) {
+			character = blockStart + rune(text[0])
+		}
+		mapped.WriteRune(character)
+		text = text[size:]
+	}
+	return mapped.String()
 }

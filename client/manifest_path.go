@@ -56,11 +56,12 @@ func unescapeText(text string, isEscaped bool) string {
 }
 
 // coversPath reports whether localPath or one of its parents matches.
-func (s globSet) coversPath(localPath string) bool {
+func (s globSet) coversPath(localPath string, isDirectory bool) bool {
 	for ; localPath != "."; localPath = path.Dir(localPath) {
-		if s.matchesPath(localPath) {
+		if s.matchesPath(localPath, isDirectory) {
 			return true
 		}
+		isDirectory = true
 	}
 	return false
 }
@@ -72,8 +73,10 @@ func (m Manifest) selectEntries(include, exclude globSet) Manifest {
 		return m
 	}
 	isSelected := map[string]bool{".": true}
-	for localPath := range m.listEntries() {
-		if (len(include) > 0 && !include.coversPath(localPath)) || exclude.coversPath(localPath) {
+	for localPath, shape := range m.listEntries() {
+		isDirectory := shape.entryType == typeDirectory
+		isIncluded := (len(include) == 0) || include.coversPath(localPath, isDirectory)
+		if !isIncluded || exclude.coversPath(localPath, isDirectory) {
 			continue
 		}
 		for ; !isSelected[localPath]; localPath = path.Dir(localPath) {

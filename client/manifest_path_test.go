@@ -49,11 +49,13 @@ func TestGlobs(t *testing.T) {
 		"Data[!_]*": false, "Data[.-0]L001": false, "Data/L001[^x]*": false, "{Data*,b}{,.gz}": true, "{,x}": false,
 		"{x,Data/{L001,L002}}/*": true, "{x,Data/L002}/*": false, `L00[{1,]`: true, `\{Data,x\}`: false,
 		"**/**/L001/**": true, "**/Data/**/Data": false, "**/{,.gz}": false, "Data/{,x}/L001": false,
-		"{,x}/Data": false,
+		"{,x}/Data": false, "**/*.gz/**": false, "**": true,
+		"S\xb51*": true, "S?1*": true, "S[\xb0-\xb9]1*": true, "S[!\xb6]1*": true,
+		"S\xb61*": false, "S\ufffd1*": false, "S\U0010ffb51*": false,
 	} {
 		globs, err := parseGlobs([]string{glob})
 		require.NoError(t, err)
-		require.Equal(t, expected, globs.coversPath(localPath), glob)
+		require.Equal(t, expected, globs.coversPath(localPath, false), glob)
 	}
 	for _, glob := range []string{"", "/", "[", "{a", strings.Repeat("{a,b}", 64)} {
 		_, err := parseGlobs([]string{glob})

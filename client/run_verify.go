@@ -84,7 +84,8 @@ func (v *verification) scanAndCompare(ctx context.Context, local localRun, inclu
 		return err
 	}
 	v.problems = slices.DeleteFunc(v.scan.problems, func(problem RunProblem) bool {
-		return len(include) > 0 && !include.coversPath(problem.Path)
+		// The path may be an unreadable directory that holds included files.
+		return len(include) > 0 && !include.coversPath(problem.Path, true)
 	})
 	v.problems = append(v.problems, compareStructure(v.scan.manifest.selectEntries(include, nil), expected)...)
 	return nil

@@ -90,7 +90,7 @@ func (s *directoryScan) addEntries(ctx context.Context, parentPath string, entri
 	for _, entry := range entries {
 		localPath := path.Join(parentPath, entry.Name())
 		switch {
-		case s.exclude.matchesPath(localPath):
+		case s.exclude.matchesPath(localPath, entry.IsDir()):
 		case s.manifest.countEntries()+len(s.problems) >= maxManifestEntryCount:
 			return fmt.Errorf("%w: it exceeds the limit of %d entries", ErrInvalidArgument, maxManifestEntryCount)
 		case localfile.IsReservedPath(localPath):

@@ -133,3 +133,20 @@ func TestRemoveRecursiveDeletesOnlyWholePathElements(t *testing.T) {
 		f.runCommand(exitSuccess, "verify", "runs/42")
 	})
 }
+
+func TestExcludeOmitsOnlyMatchingEntries(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRunDirectory(t)
+		for _, name := range []string{"Thumbnail_List.txt", "M\xfcller", "M\xf6ller"} {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+		}
+		depthFlag := "--exclude=Thumbnail_*/**"
+		nameFlag := "--exclude=M\xfcller"
+		f.runCommand(exitSuccess, "publish", directory, "runs/42", depthFlag, nameFlag)
+		f.runCommand(exitSuccess, "verify", "runs/42", directory, depthFlag, nameFlag)
+		for _, name := range []string{"Thumbnail_Images", "M\xfcller"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
+		}
+		f.runCommand(exitSuccess, "verify", "runs/42", directory)
+	})
+}
