@@ -231,6 +231,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A delayed change undid a confirmed bucket setting](bug-late-change-undoes-confirmed-setting.md)
 - [Late deletes of a removal damaged a later run](bug-late-deletes-damage-republished-run.md)
 - [A delayed manifest followed the delete that `publish` had advised](bug-late-manifest-follows-advised-delete.md)
+- [A leader's crash lost the reopen by a reader's own put](bug-leader-crash-loses-own-reopen.md)
 - [A leader's crash let downloads mix versions](bug-leader-crash-mixes-ranges.md)
 - [The generation lease refuses reads within the boundary of P1 (open)](bug-lease-refuses-reads.md)
 - [A starting metadata server could panic in its lease renewal](bug-lease-renewal-panics.md)

@@ -276,3 +276,20 @@ func TestWholeGetAfterListingIsServedDespiteLostSessions(t *testing.T) {
 		reader.requireContent("/runs/key", append(make([]byte, 999), 3))
 	})
 }
+
+func TestReopenByOwnWriteSurvivesCrashRightAfterReply(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		paths := f.openKeysOfAllShards()
+		f.overwriteSmallKey(1)
+		f.send("HEAD /runs/key", nil).requireOK()
+		time.Sleep(10 * time.Second)
+		leader := f.getLeader("key")
+		content := make([]byte, 500)
+		// The earlier reopens would delay a background copy of the last one.
+		for _, path := range append(paths, "/runs/key") {
+			f.put(path, content)
+		}
+		leader.PowerOff()
+		f.requireContinuation(content)
+	})
+}

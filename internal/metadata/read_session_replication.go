@@ -20,9 +20,7 @@ const (
 	// minSessionRoundInterval bounds the rate of the background copies.
 	minSessionRoundInterval = 20 * time.Millisecond
 	// fullCopyInterval is far shorter than the time for which a replica must be healthy to get its leadership back.
-	fullCopyInterval = 500 * time.Millisecond
-	// Changes beyond maxQueuedSessions in one round are not copied.
-	maxQueuedSessions     = 64 << 10
+	fullCopyInterval      = 500 * time.Millisecond
 	maxSessionsPerMessage = 4096
 	sessionMessageTimeout = 5 * time.Second
 	// sessionHandOverTimeout bounds the delay that the copies add to a graceful shutdown.
@@ -41,15 +39,6 @@ type fullCopyStamp struct{ leadershipChangeCount, replicaID, startID uint64 }
 // sessionBatches holds sessions by the ID of the receiving node.
 type sessionBatches map[protocol.NodeID][]readsession.Session
 
-func (r *readSessions) queueSession(session readsession.Session) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.changedSessions) < maxQueuedSessions {
-		r.changedSessions = append(r.changedSessions, session)
-	}
-	async.Notify(r.hasChanges)
-}
-
 func (r *readSessions) reportLeaderChange() { async.Notify(r.hasNewLeader) }
 
 // runSessionReplication copies sessions until the server stops.
@@ -62,8 +51,6 @@ func (s *Server) runSessionReplication() {
 	for async.Sleep(s.ctx, minSessionRoundInterval) == nil {
 		var batches sessionBatches
 		select {
-		case <-s.readSessions.hasChanges:
-			batches = s.takeChangedSessions()
 		case <-s.readSessions.hasNewLeader:
 			batches = s.planFullCopies(stamps)
 		case <-ticker.C:
@@ -83,26 +70,6 @@ func (s *Server) handOverReadSessions(ctx context.Context) {
 	var calls sync.WaitGroup
 	s.startSessionCopies(ctx, s.planFullCopies(map[sessionReplica]fullCopyStamp{}), &calls)
 	calls.Wait()
-}
-
-func (s *Server) takeChangedSessions() sessionBatches {
-	r := s.readSessions
-	r.mutex.Lock()
-	sessions := r.changedSessions
-	r.changedSessions = nil
-	r.mutex.Unlock()
-
-	view := r.getView()
-	localNodeID := view.NodeByName(s.options.Node.Name).GetId()
-	batches := sessionBatches{}
-	for _, session := range sessions {
-		for _, replica := range view.Group(protocol.GroupID(session.ShardID)).GetReplicas() {
-			if replica.NodeID() != localNodeID {
-				batches[replica.NodeID()] = append(batches[replica.NodeID()], session)
-			}
-		}
-	}
-	return batches
 }
 
 func (r *readSessions) dropFailedStamps(stamps map[sessionReplica]fullCopyStamp) {

@@ -47,16 +47,14 @@ type readSessions struct {
 	// tableID differs between the starts of a server.
 	tableID uint64
 
-	// These wake runSessionReplication.
-	hasChanges, hasNewLeader chan struct{}
+	// hasNewLeader wakes runSessionReplication.
+	hasNewLeader chan struct{}
 
 	mutex sync.Mutex
 	// queues holds the exchanges that wait for the call in flight to a node. Guarded by mutex.
 	queues map[protocol.NodeID][]*sessionExchange
 	// histories and its values are guarded by mutex.
 	histories map[protocol.ShardID]*sessionHistory
-	// changedSessions are the reopens for which no request waits. Guarded by mutex.
-	changedSessions []readsession.Session
 	// failedNodeIDs holds the nodes that may have missed a copy. Guarded by mutex.
 	failedNodeIDs map[protocol.NodeID]bool
 }
@@ -67,7 +65,6 @@ func newReadSessions(getView func() *clustermap.View, cacheBytes int64) *readSes
 		tableID:       rand.Uint64(),
 		histories:     map[protocol.ShardID]*sessionHistory{},
 		queues:        map[protocol.NodeID][]*sessionExchange{},
-		hasChanges:    make(chan struct{}, 1),
 		hasNewLeader:  make(chan struct{}, 1),
 		failedNodeIDs: map[protocol.NodeID]bool{},
 	}
@@ -207,16 +204,21 @@ func (r *readSessions) recordListEntry(
 	return updated
 }
 
-// recordCommit lets a reader continue in the version that it has written.
-func (r *readSessions) recordCommit(request *protocol.ProposeRequest, outcome *protocol.Outcome) {
+// recordCommit lets a reader continue in the version that it has written. It calls done once a majority holds the
+// reopen, or has failed to answer: the write is committed, and a lost reopen only causes a refusal.
+func (s *Server) recordCommit(request *protocol.ProposeRequest, outcome *protocol.Outcome, done func()) {
+	r := s.readSessions
 	command := request.Command
 	if command.GetCommit() == nil || outcome.GetKind() != protocol.OutcomeKind_OUTCOME_KIND_COMMITTED {
+		done()
 		return
 	}
 	session := r.newSession(request.ReaderId, objectName{command.BucketId, command.Key}, command.GetCommit().Object)
 	session.Version = outcome.Version
 	stored, result := r.getTable().Update(session, readsession.Rule{MayChangeContent: true})
-	if result == readsession.Reopened {
-		r.queueSession(stored)
+	if result != readsession.Reopened {
+		done()
+		return
 	}
+	s.exchangeSessions(request.ShardId, []readsession.Session{stored}, nil, func(int64, error) { done() })
 }
