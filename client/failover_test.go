@@ -63,6 +63,25 @@ func TestVerifyReportsOutageInsteadOfDifferences(t *testing.T) {
 	})
 }
 
+func TestUndeletePrefixReportsOutageInsteadOfMissingVersion(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		content := make([]byte, smallSize)
+		f.publishAndDelete("run", fstest.MapFS{"reads": {Data: content}})
+		f.putMultipart("run/reads", content)
+		require.NoError(t, f.deleteKey("run/reads"))
+		for _, node := range f.listStorageNodes() {
+			node.Kill()
+		}
+		for _, isDryRun := range []bool{true, false} {
+			_, err := f.store.UndeletePrefix(f.ctx, bucket, "run", client.UndeletePrefixOptions{IsDryRun: isDryRun})
+			require.NotErrorIs(t, err, client.ErrNotFound)
+			require.ErrorIs(t, err, client.ErrUnreadable)
+		}
+		f.requireAbsent("run/manifest.json")
+	})
+}
+
 func TestDeadlineDuringRetryReportsUnreadableStripe(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.putData("key", make([]byte, stagedSize))

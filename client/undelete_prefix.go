@@ -65,6 +65,7 @@ type prefixRestoration struct {
 //
 // The manifests come last, so no run appears published while it lacks files. A run with a file that is no longer
 // retained gets its other files but no manifest, and the error is an ErrNotFound with a *RunError.
+// If files are retained but unreadable, and none is missing, it is an ErrUnreadable instead.
 // It changes no current run, above or below the prefix, and destroys no version. It skips a run or a key for which
 // that is impossible, and reports it likewise, with ErrPreconditionFailed. It needs a read grant on the whole prefix,
 // and on each current manifest above it.
@@ -94,12 +95,16 @@ func (c *Client) newPrefixRestoration(bucket, prefix string, options UndeletePre
 	}
 }
 
-// summarizeProblems returns an ErrNotFound if any problem is a missing version.
+// summarizeProblems returns an ErrNotFound if any problem is a missing version,
+// or else an ErrUnreadable if any is an unreadable one.
 func (r *prefixRestoration) summarizeProblems() error {
 	sentinel := ErrPreconditionFailed
 	for _, problem := range r.problems {
-		if !errors.Is(problem.Err, ErrPreconditionFailed) {
+		if errors.Is(problem.Err, ErrUnreadable) {
+			sentinel = ErrUnreadable
+		} else if !errors.Is(problem.Err, ErrPreconditionFailed) {
 			sentinel = ErrNotFound
+			break
 		}
 	}
 	return newRunError(sentinel, "these keys could not be restored, and so neither their manifests", r.problems)

@@ -11,7 +11,9 @@ import (
 // cause too and the prefix has no manifest. Nothing keeps the versions that the dry run has seen from expiring, whereas
 // those of the deleted run have their whole retention left. It returns cause, with the state of the prefix.
 func (r *prefixRestoration) rollBack(ctx context.Context, deletedID VersionID, cause error) error {
-	if !isStateConflict(cause) {
+	// A *RunError may list only unreadable files, whose fragments may be lost.
+	_, hasProblems := errors.AsType[*RunError](cause)
+	if !isStateConflict(cause) && !hasProblems {
 		return cause
 	}
 	current, err := r.findCurrentEntry(ctx, r.prefix+ManifestName)
