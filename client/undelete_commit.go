@@ -83,18 +83,18 @@ func (r *prefixRestoration) renewFiles(parent context.Context, run RunInfo) erro
 	group.SetLimit(int(countCommitSlots(run.ManifestInfo)))
 	for _, file := range run.Manifest.Files {
 		key := getManifestDirectory(run.ManifestInfo.Key) + file.Path
-		group.Go(func() error { return r.renewFile(ctx, key, file) })
+		group.Go(func() error { return r.renewFile(ctx, key, file, true) })
 	}
 	return group.Wait()
 }
 
-// renewFile renews the version with the content of file, and first restores it if it was deleted since its plan.
-func (r *prefixRestoration) renewFile(ctx context.Context, key string, file ManifestFile) error {
+// renewFile renews the version with the content of file. If mayRestore is set, it first restores a deleted one.
+func (r *prefixRestoration) renewFile(ctx context.Context, key string, file ManifestFile, mayRestore bool) error {
 	for {
 		info, err := r.client.Stat(ctx, r.bucket, key)
 		isRenewed := false
 		switch {
-		case errors.Is(err, ErrNotFound):
+		case mayRestore && errors.Is(err, ErrNotFound):
 			err = r.restoreDeletedFile(ctx, key, file)
 		case err == nil:
 			err = r.checkContent(ctx, info, file)

@@ -42,7 +42,10 @@ func (a *application) newUndeleteCommand() *cobra.Command {
 			if isDryRun {
 				return newUsageError("--dry-run needs --recursive")
 			}
-			outcome, err := store.Undelete(ctx, bucket, key, options)
+			outcome, err := store.UndeleteWithRunCheck(ctx, bucket, key, options)
+			if errors.Is(err, client.ErrRunIncomplete) {
+				return fmt.Errorf("%w\nTo restore the run, run: %s", err, a.formatRunUndelete(bucket, key, options))
+			}
 			if err != nil {
 				return explainUndeleteError(ctx, store, bucket, options, err)
 			}
@@ -57,6 +60,16 @@ func (a *application) newUndeleteCommand() *cobra.Command {
 	command.MarkFlagsMutuallyExclusive("recursive", "if-version")
 	command.MarkFlagsMutuallyExclusive("recursive", "write-id")
 	return command
+}
+
+// formatRunUndelete returns the command that restores the run of a manifest.
+func (a *application) formatRunUndelete(bucket, manifestKey string, options client.UndeleteOptions) string {
+	runPath := strings.TrimSuffix(bucket+"/"+manifestKey, "/"+client.ManifestName)
+	arguments := []string{"undelete", runPath, "--recursive"}
+	if options.VersionID != 0 {
+		arguments = append(arguments, "--"+versionIDFlag, options.VersionID.String())
+	}
+	return a.formatCommandLine(arguments...)
 }
 
 // explainUndeleteError adds the likely cause to err.

@@ -44,3 +44,41 @@ func TestUndeleteAndUsageCommands(t *testing.T) {
 		f.runCommand(exitNotFound, "du", "absent")
 	})
 }
+
+func TestUndeleteRefusesManifestWithoutItsFiles(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		const manifestPath = "runs/42/manifest.json"
+		f.runCommand(exitSuccess, "bucket", "update", "runs", "--retain", "30d")
+		f.runCommand(exitNotFound, "undelete", manifestPath)
+		f.runCommand(exitSuccess, "publish", writeRunDirectory(t), "runs/42")
+		require.Contains(t, f.runCommand(exitPreconditionFailed, "undelete", manifestPath).stderr, "--version-id")
+		var manifest objectResult
+		f.decodeResult(&manifest, "stat", manifestPath)
+		versionID := manifest.VersionID.String()
+		f.runCommand(exitSuccess, "rm", "runs/42", "--recursive")
+
+		output := f.runCommand(exitPreconditionFailed, "undelete", manifestPath)
+		require.Contains(t, output.stderr, "cpstore undelete runs/42 --recursive")
+		output = f.runCommand(exitPreconditionFailed, "undelete", manifestPath, "--version-id", versionID)
+		require.Contains(t, output.stderr, "cpstore undelete runs/42 --recursive --version-id "+versionID)
+		f.runCommand(exitSuccess, "undelete", "runs/42/Fastq/S1,R1.fastq.gz")
+		f.runCommand(exitSuccess, "undelete", "runs/42/Thumbnail_Images/L001/1.jpg")
+		f.runCommand(exitSuccess, "put", "-", "runs/42/SampleSheet.csv")
+		require.Contains(t, f.runCommand(exitPreconditionFailed, "undelete", manifestPath).stderr, "SampleSheet.csv")
+		f.runCommand(exitNotFound, "stat", manifestPath)
+
+		f.runCommand(exitSuccess, "undelete", "runs/42", "--recursive")
+		f.runCommand(exitSuccess, "rm", manifestPath)
+		writeIDFlag := "--write-id=" + strings.TrimSpace(f.runCommand(exitSuccess, "write-id").stdout)
+		output = f.runCommand(exitSuccess, "undelete", manifestPath, writeIDFlag)
+		f.runCommand(exitSuccess, "verify", "runs/42")
+		f.runCommand(exitSuccess, "rm", "runs/42", "--recursive")
+		require.Equal(t, output, f.runCommand(exitSuccess, "undelete", manifestPath, writeIDFlag))
+		f.runCommand(exitNotFound, "stat", manifestPath)
+
+		// Another program's file of that name lists nothing.
+		f.runCommand(exitSuccess, "put", "-", manifestPath)
+		f.runCommand(exitSuccess, "rm", manifestPath)
+		f.runCommand(exitSuccess, "undelete", manifestPath)
+	})
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+)
+
+// ErrRunIncomplete is the ErrPreconditionFailed of UndeleteWithRunCheck for a manifest that lacks a file.
+var ErrRunIncomplete = fmt.Errorf("%w: the manifest would be current without its files", ErrPreconditionFailed)
+
+// UndeleteWithRunCheck is Undelete, but fails with ErrRunIncomplete for the manifest of a run unless every file that
+// it lists is current. For a key named like a manifest, it needs a read grant on that key and on the listed files.
+func (c *Client) UndeleteWithRunCheck(
+	ctx context.Context, bucket, key string, options UndeleteOptions,
+) (Outcome, error) {
+	if !runfence.IsManifestKey(key) {
+		return c.Undelete(ctx, bucket, key, options)
+	}
+	outcome := Outcome{Kind: OutcomeUnrecorded}
+	var err error
+	if !options.isZero() {
+		outcome, err = c.GetOutcome(ctx, bucket, key, options.Identity)
+	}
+	// The write names the version that is checked, and a repetition names the same one.
+	if (err == nil) && (options.VersionID == 0) {
+		options.IfAbsent = true
+		options.VersionID = outcome.VersionID
+		if options.VersionID == 0 {
+			options.VersionID, err = c.findNewestVersionID(ctx, bucket, key)
+		}
+	}
+	switch {
+	case err != nil:
+	case outcome.Kind != OutcomeUnrecorded:
+		outcome, err = c.Undelete(ctx, bucket, key, options)
+	default:
+		r := c.newPrefixRestoration(bucket, getManifestDirectory(key), UndeletePrefixOptions{})
+		outcome, err = r.undeleteManifest(admission.WithoutQueueBound(ctx), key, options)
+	}
+	return outcome, wrapError("undelete", bucket, key, err)
+}
+
+func (c *Client) findNewestVersionID(ctx context.Context, bucket, key string) (VersionID, error) {
+	for entry, err := range c.ListKeyVersions(ctx, bucket, key, MaxPageSize) {
+		if (err != nil) || !entry.IsDeleteMarker {
+			return entry.VersionID, err
+		}
+	}
+	return 0, fmt.Errorf("%w: the key has no retained version", ErrNotFound)
+}
+
+// undeleteManifest is a committer of package runfence that restores no file.
+// It makes one try, since a failed commit decides options.Identity.
+func (r *prefixRestoration) undeleteManifest(
+	ctx context.Context, key string, options UndeleteOptions,
+) (outcome Outcome, _ error) {
+	r.client.refreshFenceEpoch(ctx)
+	files, err := r.readRequiredFiles(ctx, key, options.VersionID)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if len(files) == 0 {
+		return r.client.Undelete(ctx, r.bucket, key, options)
+	}
+	err = r.client.runWithIntent(ctx, r.bucket, key, files, func(intent Condition) error {
+		err := forEachFile(ctx, files, deleteConcurrency, func(ctx context.Context, file *ManifestFile) error {
+			return r.renewCurrentFile(ctx, getManifestDirectory(key)+file.Path, *file)
+		})
+		if err != nil {
+			return err
+		}
+		options.intentIndex = intent.intentIndex
+		options.intentMapEpoch = intent.intentMapEpoch
+		outcome, err = r.client.Undelete(ctx, r.bucket, key, options)
+		if errors.Is(err, ErrPreconditionFailed) && !isKeyOccupied(err) && options.encode().IsMet(nil) {
+			return fmt.Errorf("%w: a removal may have run during the call", ErrRunIncomplete)
+		}
+		return err
+	})
+	return outcome, err
+}
+
+// readRequiredFiles returns none for another program's file, or for a copy that a current enclosing run lists.
+func (r *prefixRestoration) readRequiredFiles(ctx context.Context, key string, id VersionID) ([]ManifestFile, error) {
+	run, err := r.client.readManifestVersion(ctx, r.bucket, key, id)
+	if errors.Is(err, ErrInvalidManifest) && !errors.Is(err, errLaterFormat) {
+		return nil, nil
+	}
+	if (err != nil) || hasManifestContentType(run.ManifestInfo) {
+		return run.Manifest.Files, err
+	}
+	enclosingRuns, err := r.openEnclosingRuns(ctx)
+	if isCopiedManifest(run, enclosingRuns) {
+		return nil, nil
+	}
+	return run.Manifest.Files, err
+}
+
+// renewCurrentFile is renewFile, but fails with ErrRunIncomplete instead of restoring a version.
+func (r *prefixRestoration) renewCurrentFile(ctx context.Context, key string, file ManifestFile) error {
+	err := r.renewFile(ctx, key, file, false)
+	if isStateConflict(err) || errors.Is(err, ErrVersionChanged) {
+		return fmt.Errorf("%w: %q is deleted or has other content", ErrRunIncomplete, key)
+	}
+	return err
+}
