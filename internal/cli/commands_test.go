@@ -51,6 +51,17 @@ func TestPutChecksTheSize(t *testing.T) {
 	})
 }
 
+func TestRemoveOfPrefixReportsItsDeleteMarker(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.runCommand(exitSuccess, "put", "-", "runs/42/reads")
+		assert.NotContains(t, f.runCommand(exitFailure, "rm", "runs/42").stderr, "marker")
+		f.runCommand(exitSuccess, "bucket", "update", "runs", "--retain", "30d")
+		output := f.runCommand(exitFailure, "rm", "runs/42")
+		marker := strings.Fields(f.runCommand(exitSuccess, "ls", "runs/42", "--versions").stdout)
+		assert.Contains(t, output.stderr, "delete marker with version ID "+marker[1]+" ")
+	})
+}
+
 func TestRemoveRefusesAPrefix(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.runCommand(exitSuccess, "put", "-", "runs/42/reads.bam.bai")

@@ -39,6 +39,10 @@ func (a *application) newRemoveCommand() *cobra.Command {
 			if err == nil && outcome.PreviousVersion == 0 {
 				err = checkNotPrefix(ctx, store, bucket, key)
 			}
+			if (err != nil) && outcome.IsDeleteMarker {
+				return fmt.Errorf("%w\nA delete marker with version ID %s was added for the absent key %q",
+					err, outcome.VersionID, key)
+			}
 			if err != nil {
 				return err
 			}
