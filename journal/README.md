@@ -186,6 +186,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A drain finished before a recovery was confirmed](bug-drain-finishes-before-confirmation.md)
 - [A server of an empty cluster voted in the original groups](bug-empty-cluster-server-votes.md)
 - [Versions outlived the acknowledged end of a retention](bug-ended-retention-keeps-versions.md)
+- [`--exclude` omitted files that its glob did not describe](bug-exclude-omits-other-files.md)
 - [A new lifecycle rule deleted the files of a successful `publish`](bug-expiry-breaks-published-run.md)
 - [A pass deleted the files of a restored run](bug-expiry-breaks-undeleted-run.md)
 - [A failed change of a bucket applied after a later one](bug-failed-bucket-change-follows-later-one.md)
@@ -323,6 +324,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A removal that spanned a recovery left a manifest without its files](bug-rm-continues-after-recovery.md)
 - [A removal deleted the files of a new run before its manifest](bug-rm-deletes-files-before-manifest.md)
 - [`rm --recursive` ignored an enclosing manifest of an unknown version](bug-rm-ignores-later-manifest.md)
+- [`rm PREFIX` did not report the delete marker that it added](bug-rm-of-prefix-omits-delete-marker.md)
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
 - [The check of the runs kept a manifest above other multipart content](bug-run-check-accepts-other-multipart-content.md)
 - [The check of the runs kept a manifest above another run's files](bug-run-check-keeps-manifest-above-other-run.md)
@@ -370,11 +372,13 @@ Start with [the commit protocol](commit-protocol.md).
 - [`undelete --recursive` destroyed the null version that it should restore](bug-undelete-destroys-null-version.md)
 - [A plain `undelete --recursive` failed after `--version-id` had selected the run](bug-undelete-fails-after-selected-run.md)
 - [`undelete --recursive` ignored the run above its prefix](bug-undelete-ignores-enclosing-manifest.md)
+- [An undelete of a manifest's key published a run without files](bug-undelete-of-manifest-publishes-empty-run.md)
 - [`undelete --recursive` succeeded without restoring a nested run](bug-undelete-omits-nested-run.md)
 - [`undelete --recursive` overwrote a current nested run](bug-undelete-overwrites-current-nested-run.md)
 - [`undelete --recursive` refused a run that holds a copy of a manifest](bug-undelete-refuses-run-with-copied-manifest.md)
 - [`undelete --recursive` replaced a current run's file by a multipart version](bug-undelete-replaces-multipart-file-of-current-run.md)
 - [`undelete --recursive` replaced a run that was published meanwhile](bug-undelete-replaces-new-run.md)
+- [`undelete --recursive` reported an outage as a missing version](bug-undelete-reports-outage-as-not-found.md)
 - [`undelete --recursive` restored a manifest above other bytes](bug-undelete-restores-wrong-content.md)
 - [An undelete changes the result of point-in-time reads (open)](bug-undelete-rewrites-version-history.md)
 - [`undelete --recursive --version-id` deleted the current manifest and then failed](bug-undelete-version-fails-after-delete.md)
