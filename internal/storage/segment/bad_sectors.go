@@ -109,13 +109,17 @@ func (x *index) hasUnreadablePageLocked(segmentID uint32) bool {
 }
 
 // checkUnreadablePages returns ErrIndexCorrupt if a page that an earlier recovery has skipped can now be read.
+// It reads through the page cache, as a rebuild does. There a bad sector fails every page of its file system block,
+// including those that direct I/O can read.
 func (s *Store) checkUnreadablePages() error {
 	if s.options.IsReadOnly {
 		return nil
 	}
 	for _, position := range s.index.state.UnreadablePages {
-		path := s.getFilePath(segmentsDirectory, position.getSegmentID())
-		err := s.options.FS.ReadUncachedAt(path, make([]byte, pageSize), getOffset(position.getPage()))
+		err := s.files.use(position.getSegmentID(), func(file filesystem.DataFile) error {
+			_, err := file.ReadAt(make([]byte, pageSize), getOffset(position.getPage()))
+			return err
+		})
 		if err == nil {
 			return fmt.Errorf("%w: it was built without page %d of segment %d, which is readable again",
 				ErrIndexCorrupt, position.getPage(), position.getSegmentID())

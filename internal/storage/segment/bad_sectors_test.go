@@ -184,3 +184,42 @@ func TestPermanentBadSectorCausesNoRebuild(t *testing.T) {
 		requirePresence(t, reopened, true, fragments[0])
 	})
 }
+
+// largeBlockFS simulates blocks of several pages. The caller damages each page of a block, because a buffered read
+// fails for all of them. A direct read fails only at badOffset.
+type largeBlockFS struct {
+	*filesystem.Memory
+	intact    *filesystem.Memory
+	path      string
+	badOffset int64
+}
+
+func (f largeBlockFS) ReadUncachedAt(path string, data []byte, offset int64) error {
+	if (path == f.path) && ((f.badOffset < offset) || (f.badOffset >= offset+int64(len(data)))) {
+		return f.intact.ReadUncachedAt(path, data, offset)
+	}
+	return f.Memory.ReadUncachedAt(path, data, offset)
+}
+
+func TestPermanentBadSectorInLargeBlockCausesNoRebuild(t *testing.T) {
+	const blockPageCount = 4
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(2, blockPageCount*pageSize)
+		writeEach(t, store, fragments...)
+		path, _, dataOffset := findPage(t, store, fragments[1])
+		damaged := memory.CrashClone()
+		options := newOptions(damaged)
+		options.FS = largeBlockFS{Memory: damaged, intact: damaged.Clone(), path: path, badOffset: dataOffset}
+		for pageIndex := range int64(blockPageCount) {
+			require.NoError(t, damaged.DamageSector(path, dataOffset+pageIndex*pageSize))
+		}
+		require.NoError(t, openTestStore(t, damaged).Close())
+
+		options.OnRebuildProgress = func(*Store, int, int) error { return errors.New("unexpected rebuild") }
+		reopened, err := Open(options)
+		require.NoError(t, err)
+		defer reopened.Close()
+		require.Len(t, reopened.index.state.UnreadablePages, blockPageCount)
+		requirePresence(t, reopened, true, fragments[0])
+	})
+}
