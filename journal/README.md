@@ -254,6 +254,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A file that was written through a mapping was stored as a mixture, on overlayfs and tmpfs](bug-mapped-write-stores-mixed-file.md)
 - [`mc cp --attr K K` restored old content over a concurrent put](bug-mc-self-copy-lost-write.md)
 - [`mc cp` and `mc mirror` truncate an object that has grown (open)](bug-mc-truncated-download.md)
+- [Under another program name, `mc mv` deleted a source that it had truncated](bug-mc-under-other-name-deletes-source.md)
 - [Metadata disks filled to their last byte, and stayed full](bug-metadata-disks-fill-for-good.md)
 - [The health check passed with a metadata majority in one rack](bug-metadata-majority-in-one-rack.md)
 - [One flipped bit in a metadata server's MANIFEST returned older versions](bug-metadata-manifest-stale-reads.md)

@@ -167,3 +167,25 @@ func TestShortRangeAfterLostSessionDoesNotValidateCachedSizeOfS3fs(t *testing.T)
 		f.send("GET /runs/key", nil, firstChunk).requireStatus(http.StatusPartialContent)
 	})
 }
+
+func TestMoveOfMcKeepsChangedSourceUnderAnyProgramName(t *testing.T) {
+	refusal := []string{"PreconditionFailed"}
+	for product, expectedCodes := range map[string][]string{
+		"mcli/RELEASE.2025-08-13T08-35-41Z":       refusal,
+		"mc (1).exe/RELEASE.2025-08-13T08-35-41Z": refusal,
+		"minio-client/DEVELOPMENT.GOGET":          refusal,
+		"mc/2025.08.13":                           refusal,
+		"mc-mirror/RELEASE.2025-08-13T08-35-41Z":  nil,
+		"application/1.0":                         nil,
+	} {
+		t.Run(product, func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				tool := f.withUserAgent("MinIO (linux; amd64) minio-go/v7.0.90 " + product)
+				f.overwriteSmallKey(1)
+				tool.send("HEAD /runs/key", nil).requireOK()
+				tool.requireContent("/runs/key", f.overwriteKey())
+				require.ElementsMatch(f, expectedCodes, tool.deleteInBatch("key"))
+			})
+		})
+	}
+}

@@ -67,6 +67,16 @@ func repeatsWholeGets(userAgent string) bool {
 	return strings.HasPrefix(userAgent, "aws-cli/") && (findS3Subcommand(userAgent) != "")
 }
 
+// isMinIOClient recognizes mc, whose product is its executable's base name and its release tag. It excludes the fixed
+// name with which "mc mirror --remove" deletes, since that deletes from the target of a copy and not from its source.
+func isMinIOClient(userAgent string) bool {
+	if !strings.HasPrefix(userAgent, "MinIO ") || (findProduct(userAgent, "mc-mirror") != "") {
+		return false
+	}
+	hasReleaseTag := strings.Contains(userAgent, "/RELEASE.") || strings.Contains(userAgent, "/DEVELOPMENT.")
+	return hasReleaseTag || (findProduct(userAgent, "mc/") != "")
+}
+
 // tool describes how a client reads an object. The zero value assumes nothing.
 type tool struct {
 	// name is set for a tool that opens each key before it reads. Such a tool is a reader of its own.
@@ -134,7 +144,7 @@ func identifyTool(userAgent string) tool {
 		// s3fs for Python has no product of its own, and caches the sizes of a listing.
 		return tool{chunkBytes: s3fsChunkBytes, usesListedSizes: true, startsWithListing: true, cachesSizes: true}
 	}
-	if strings.HasPrefix(productName, "MinIO ") && (findProduct(userAgent, "mc/") != "") {
+	if isMinIOClient(userAgent) {
 		return tool{
 			name: "mc", usesListedSizes: true, readsSmallRanges: true, startsWithListing: true, cutsWholeGets: true,
 		}
