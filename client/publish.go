@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 )
 
@@ -50,8 +51,8 @@ type publication struct {
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
 
-	recoveryViewOnce sync.Once
-	recoveryView     *clustermap.View
+	// getRecoveryView returns a map with every recovery before its first call, unless the control group is unavailable.
+	getRecoveryView func() (_ *clustermap.View, isCurrent bool)
 
 	conflictMutex sync.Mutex
 	// conflicts are the objects of an unpublished prefix that differ from their files.
@@ -74,7 +75,12 @@ func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
 ) (RunInfo, error) {
 	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
-	run, err := p.publishRun(admission.WithoutQueueBound(ctx), directory)
+	ctx = admission.WithoutQueueBound(ctx)
+	p.getRecoveryView = async.OnceValues(func() (*clustermap.View, bool) {
+		view, isCurrent, err := c.getRecentView(ctx)
+		return view, (err == nil) && isCurrent
+	})
+	run, err := p.publishRun(ctx, directory)
 	if err != nil {
 		return RunInfo{}, wrapError("publish", bucket, prefix, err)
 	}

@@ -180,7 +180,7 @@ func TestSecondPublisherOfNestedDirectoryKeepsClaimOfFirst(t *testing.T) {
 }
 
 func TestWaitingNestedPublisherDoesNotProlongAbandonedClaim(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	runSlowInCluster(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
 		nested := writeRun(t, newRunFiles("a", "same"))
 		enclosing := writeRun(t, newRunFiles("lane/a", "same"))

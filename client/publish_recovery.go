@@ -12,21 +12,9 @@ import (
 
 // A recovery of a shard can restore a version whose fragments were reclaimed, so its metadata proves no content.
 
-// getRecoveryView returns a map with every recovery before the first call, or nil if the control group is unavailable.
-func (p *publication) getRecoveryView(ctx context.Context) *clustermap.View {
-	p.recoveryViewOnce.Do(func() {
-		view, isCurrent, err := p.client.getRecentView(ctx)
-		if (err == nil) && isCurrent {
-			p.recoveryView = view
-		}
-	})
-	return p.recoveryView
-}
-
 // mayPredateRecovery reports whether the content of info may have been committed before its shard's latest recovery.
-// view may be nil.
 func mayPredateRecovery(view *clustermap.View, info ObjectInfo) bool {
-	if (view == nil) || (view.BucketByName(info.Bucket) == nil) {
+	if view.BucketByName(info.Bucket) == nil {
 		return true
 	}
 	bucket := view.BucketByName(info.Bucket)
@@ -42,7 +30,8 @@ func mayPredateRecovery(view *clustermap.View, info ObjectInfo) bool {
 // isLostByRecovery reads an object that may predate a recovery, and reports whether that fails for lack of fragments.
 // It is false if the key no longer has the version of info.
 func (p *publication) isLostByRecovery(ctx context.Context, info ObjectInfo) (bool, error) {
-	if !mayPredateRecovery(p.getRecoveryView(ctx), info) {
+	view, isCurrent := p.getRecoveryView()
+	if isCurrent && !mayPredateRecovery(view, info) {
 		return false, nil
 	}
 	err := p.client.readAndDiscard(ctx, info.Bucket, info.Key, GetOptions{IfVersion: info.Version})

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -206,7 +206,7 @@ func (r *prefixRestoration) fenceManifest(
 
 // readCurrentFiles is readListedFiles, once for each version of a manifest.
 func (r *prefixRestoration) readCurrentFiles(ctx context.Context, manifest runfence.Object) ([]ManifestFile, error) {
-	read := sync.OnceValues(func() ([]ManifestFile, error) {
+	read := async.OnceValues(func() ([]ManifestFile, error) {
 		return r.client.readListedFiles(ctx, r.bucket, manifest.Key)
 	})
 	stored, _ := r.currentFiles.LoadOrStore(keyVersion{manifest.Key, manifest.Version}, read)

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
@@ -192,7 +192,7 @@ func (c *call) prepareNewestIDs(targets []deleteTarget) map[string]func() (clien
 		versionCounts[target.Key]++
 		if versionCounts[target.Key] == 2 {
 			lookUp := func() (client.VersionID, error) { return c.findNewestID(target.Key) }
-			lookups[target.Key] = sync.OnceValues(lookUp)
+			lookups[target.Key] = async.OnceValues(lookUp)
 		}
 	}
 	return lookups
