@@ -142,6 +142,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [An abandoned request reopened a key in mid-read](bug-abandoned-open-reopens-key.md)
 - [The map of a failed `recover` later replaced the live map](bug-abandoned-recover-reverts-map.md)
 - [An aborted write appeared after a recovery](bug-aborted-write-appears.md)
+- [An applied change of a bucket was reported as refused](bug-applied-bucket-change-reported-as-refused.md)
 - [A crash lost the audit records of acknowledged deletes](bug-audit-log-loses-deletes.md)
 - [`aws s3 cp` succeeded without downloading](bug-aws-crt-download-skipped.md)
 - [`aws s3 cp --no-overwrite` exited with 0 and stored nothing](bug-aws-no-overwrite-silent-refusal.md)
@@ -151,6 +152,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Behind a TCP load balancer, one client closed the connections of others](bug-balancer-shares-anonymous-budget.md)
 - [An SDK's retry undid a later change of a bucket](bug-bucket-retry-applied-twice.md)
 - [Commands exited with 130 although their change took effect](bug-bucket-update-commits-with-exit-130.md)
+- [`status --wait` ignored a drain while a recovery was unconfirmed](bug-check-ignores-drain-before-confirmation.md)
 - [The health check passed before a restored disk was audited](bug-check-passes-on-old-disk.md)
 - [The health check passed while puts were refused](bug-check-passes-while-puts-are-refused.md)
 - [A step of a client's clock made its next writes fail](bug-client-clock-step-refuses-writes.md)
@@ -158,7 +160,6 @@ Start with [the commit protocol](commit-protocol.md).
 - [Clocks that are ahead together leave shards read-only (open)](bug-clock-jump-makes-shards-read-only.md)
 - [One slow put cut a client's conditional writes to a tenth for good](bug-commit-window-never-regrows.md)
 - [Overlapping changes of one bucket got 412](bug-concurrent-bucket-changes-get-412.md)
-- [An applied change of a bucket was reported as refused](bug-applied-bucket-change-reported-as-refused.md)
 - [A run of `recover` acted on an outdated survey](bug-concurrent-recover-deletes-shards.md)
 - [Two runs of `recover` left the cluster down for good](bug-concurrent-recover-splits-map.md)
 - [Two concurrent recursive undeletes restored no manifest](bug-concurrent-undeletes-restore-no-manifest.md)
@@ -267,12 +268,12 @@ Start with [the commit protocol](commit-protocol.md).
 - [A server-side move committed a truncated copy](bug-multipart-copy-truncated.md)
 - [A self-copy in parts restored old content](bug-multipart-self-copy-lost-write.md)
 - [Publishers of nested write-once prefixes could block each other](bug-nested-publishers-block-prefix.md)
-- [A second publisher of a nested directory released the first one's claim](bug-second-publisher-releases-live-claim.md)
 - [A self-copy of the null version lost a concurrent put](bug-null-version-self-copy-lost-write.md)
 - [A replaced flash disk deleted the live index on its replacement](bug-old-flash-deletes-new-index.md)
 - [A gateway of v0.2.0 read and deleted the wrong version](bug-old-gateway-ignores-version-id.md)
 - [The `recover` of v0.3.0 fenced groups of upgraded servers, and then failed](bug-old-recover-fences-groups.md)
 - [Older clients could not put after disk replacements](bug-old-writers-fail-after-replacements.md)
+- [`sync.Once` around a request hung simulated tests](bug-once-stops-simulated-time.md)
 - [The first backlog of an overload waited for half a minute](bug-overload-backlog-waits.md)
 - [A download by part number continued in other parts](bug-part-number-download-corrupt.md)
 - [A partitioned gateway acknowledged a deleted bucket](bug-partitioned-gateway-acknowledges-bucket.md)
@@ -280,8 +281,10 @@ Start with [the commit protocol](commit-protocol.md).
 - [A piped put committed a killed producer's partial output](bug-pipe-commits-truncated-output.md)
 - [polars and the Ruby SDK truncated an object that had grown](bug-polars-and-ruby-truncated-download.md)
 - [A presigned download mixed versions across a gateway's upgrade](bug-presigned-read-across-upgrade.md)
+- [Publish accepted a manifest that no watch reports](bug-publish-accepts-manifest-without-content-type.md)
 - [`publish` advised deleting the files of another run](bug-publish-advises-deleting-published-files.md)
 - [`publish` committed a manifest after a removal had deleted its files](bug-publish-commits-manifest-after-rm.md)
+- [Publish exited with 1 over another program's manifest.json](bug-publish-exits-1-over-foreign-manifest.md)
 - [`publish` exited with "object not found" during a removal](bug-publish-exits-3-during-rm.md)
 - [Publishing a run again left its unreadable files unreadable](bug-publish-keeps-unreadable-files.md)
 - [A conflict with a deleted key left a write-once prefix unusable](bug-publish-misses-deleted-write-once-key.md)
@@ -305,6 +308,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
 - [A repeated `publish` advised deleting a file of another run](bug-repeated-publish-advises-harmful-delete.md)
 - [A repeated `publish` succeeded without a manifest](bug-repeated-publish-succeeds-without-manifest.md)
+- [A repeated put printed metadata that was not stored](bug-repeated-put-prints-unstored-metadata.md)
 - [A replaced control leader could make a node call a valid key unknown](bug-replaced-leader-denies-new-key.md)
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
 - [Replacements with the old host names pass the check for running servers (open)](bug-repointed-names-keep-old-generation.md)
@@ -314,6 +318,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
 - [A restored manifest lacked files](bug-restored-manifest-lacks-files.md)
 - [A server that resumed after its copy had run lost commits](bug-resumed-server-loses-commits.md)
+- [A resumed watch reported an older version of a key after a newer one](bug-resumed-watch-reports-older-version.md)
 - [A retention was accepted beside a gateway of v0.2.0](bug-retention-beside-old-gateway.md)
 - [A retransmitted open request reopened a key in mid-read](bug-retransmitted-open-reopens-key.md)
 - [A retried GET mixed two versions after a lost session](bug-retried-get-after-lost-session.md)
@@ -342,6 +347,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Under sustained writes, the scrubber never returned to old data](bug-scrub-never-wraps.md)
 - [A reader lost its fragments while a deletion of its bucket was undecided](bug-sealed-bucket-expires-reader.md)
 - [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
+- [A second publisher of a nested directory released the first one's claim](bug-second-publisher-releases-live-claim.md)
 - [A second quarantine deleted the first](bug-second-quarantine-deletes-first.md)
 - [A self-copy reverted acknowledged tags](bug-self-copy-reverts-tags.md)
 - [A literal semicolon in a query got 400](bug-semicolon-in-presigned-url.md)
