@@ -156,7 +156,7 @@ func isContentUnreadable(err error) bool {
 }
 
 // checkRunFiles returns the files that run is known to lack, and findLostFile's index for them.
-// It reads the unverified files until one is lost. An unreadable one is an error only if no file is lost.
+// It reads the unverified files until one is lost or unreadable, since each unreadable one takes a request timeout.
 func (c *Client) checkRunFiles(ctx context.Context, run RunInfo) (missingFiles []ManifestFile, lostIndex int, _ error) {
 	missingFiles, unverifiedFiles, err := c.listMissingFiles(ctx, run)
 	if err != nil {
@@ -166,7 +166,6 @@ func (c *Client) checkRunFiles(ctx context.Context, run RunInfo) (missingFiles [
 	if (err != nil) || (lostIndex >= 0) {
 		return missingFiles, lostIndex, err
 	}
-	var unreadableErr error
 	for _, file := range unverifiedFiles {
 		key := getManifestDirectory(run.ManifestInfo.Key) + file.Path
 		err := c.readRunFile(ctx, run.ManifestInfo.Bucket, key, newContentVerifier(file, DigestSelection{}), io.Discard)
@@ -174,12 +173,12 @@ func (c *Client) checkRunFiles(ctx context.Context, run RunInfo) (missingFiles [
 		case errors.Is(err, ErrVersionChanged):
 			return append(missingFiles, file), len(missingFiles), nil
 		case isContentUnreadable(err):
-			unreadableErr = fmt.Errorf("compare the multipart object %q with the manifest: %w", key, err)
+			return nil, -1, fmt.Errorf("compare the multipart object %q with the manifest: %w", key, err)
 		case err != nil:
 			return nil, -1, err
 		}
 	}
-	return missingFiles, -1, unreadableErr
+	return missingFiles, -1, nil
 }
 
 // listMissingFiles returns the files of the run whose keys are absent or contradict the manifest.

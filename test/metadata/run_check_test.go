@@ -548,3 +548,29 @@ func TestRunCheckEndsOnceReclaimedMultipartFileIsRemoved(t *testing.T) {
 		f.requireNoManifest("incomplete")
 	})
 }
+
+func TestRunCheckStopsAtFirstUnreadableMultipartFile(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		const fileCount = 10
+		directory := t.TempDir()
+		content := testutil.GenerateBytes(stripedSize)
+		for index := range fileCount {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprintf("%d.bam", index)), content, 0o600))
+		}
+		f.requirePublish(directory, bucketName, "copy")
+		for index := range fileCount {
+			f.replaceWithMultipart(fmt.Sprintf("copy/%d.bam", index), content)
+		}
+		source := f.copyMetadata()
+		_, err := f.store.DeletePrefix(t.Context(), bucketName, "copy", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(time.Second)
+
+		// Each read of a reclaimed file takes a request timeout.
+		start := time.Now()
+		require.ErrorIs(t, f.recoverGroups(source), client.ErrUnreadable)
+		require.Less(t, time.Since(start), time.Minute)
+	})
+}
