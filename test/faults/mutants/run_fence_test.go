@@ -26,7 +26,7 @@ var runFenceMutants = map[string]substitution{
 		"client/undelete_commit.go", "isRenewed, err = r.client.renewVersion(ctx, info, false)", "isRenewed = true",
 	},
 	"manifest-renewal": {
-		"client/publish.go", "return run, p.renewManifest(ctx, run)", "return run, nil",
+		"client/publish.go", "err := p.renewManifest(ctx, run)", "var err error",
 	},
 	"unchanged-renewal": {
 		"client/undelete_prefix.go",
