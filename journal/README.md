@@ -296,6 +296,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A pyarrow dataset truncated a small file](bug-pyarrow-small-file-truncated.md)
 - [A damaged metadata server could not rebuild its store on a disk over half full](bug-quarantine-fills-metadata-disk.md)
 - [Two racing publishers left a write-once prefix unusable](bug-racing-publishers-block-prefix.md)
+- [`TestRandomFaults` read a removed replica](bug-raft-test-reads-removed-replica.md)
 - [The range guard forgot readers](bug-range-guard-lost-pairs.md)
 - [A second rclone job let the first mix versions](bug-rclone-sends-no-if-match.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)

@@ -370,10 +370,17 @@ func (c *testCluster) readAfter(
 	c.mutex.Lock()
 	expectedCount := c.lastPosition[groupID]
 	c.mutex.Unlock()
+	statusBefore, hasReplica := host.GetStatus(groupID)
 	completed := make(chan error, 1)
 	confirm(groupID, func(err error) {
 		if err == nil {
 			count, err := readCount(host.DB(), KeyPrefix(groupID))
+			// Like the metadata server, discard a read of a replica that was removed after the confirmation.
+			statusAfter, _ := host.GetStatus(groupID)
+			if (err == nil) && (count == 0) && hasReplica && (statusAfter.ReplicaID != statusBefore.ReplicaID) {
+				completed <- ErrReplicaRemoved
+				return
+			}
 			if err != nil || count < expectedCount {
 				c.t.Errorf(
 					"read of group %d returned count %d and error %v, expected at least %d", groupID, count, err,

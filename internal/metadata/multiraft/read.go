@@ -83,6 +83,7 @@ func (r *readTracker) initialize(h *Host) {
 // that any replica had applied before the call, and so every acknowledged proposal.
 // Only the leader confirms reads. It never blocks. done is called once, possibly
 // before ConfirmRead returns; it may read the database but must not block.
+// RemoveGroup does not wait for done, so a reader must check afterwards that the replica was not removed.
 func (h *Host) ConfirmRead(groupID protocol.GroupID, done func(err error)) {
 	h.queueRead(groupID, false, done)
 }
