@@ -119,23 +119,8 @@ func (c *Client) proposeWrite(
 		err = comparisonError{required: result.Outcome.RequiredContent}
 	case outcome.Kind != OutcomePreconditionFailed:
 		err = fmt.Errorf("%w: the shard reported the outcome %s", ErrOutcomeUnknown, outcome.Kind)
-	case result.Outcome.LacksWriteGrant:
-		err = errOverwriteDenied
-	case result.Outcome.ViolatesImmutability:
-		err = c.newImmutableError(t)
-	case result.Outcome.ViolatesRetention:
-		err = fmt.Errorf("%w: the bucket has a retention, so only an administrator may delete a version permanently",
-			ErrPermissionDenied)
-	case result.Outcome.IsVersionMissing && outcome.IsDeleteMarker:
-		err = ErrDeleteMarker
-	case result.Outcome.IsVersionMissing && (command.GetSetTags() != nil):
-		err = fmt.Errorf("%w: the key is absent, or has no version with that ID", ErrNotFound)
-	case result.Outcome.IsVersionMissing:
-		err = fmt.Errorf("%w: the key has no such retained version", ErrNotFound)
-	case outcome.PreviousVersion == 0:
-		err = fmt.Errorf("%w: the key is absent", ErrPreconditionFailed)
 	default:
-		err = fmt.Errorf("%w: the key has version %d", ErrPreconditionFailed, outcome.PreviousVersion)
+		err = c.convertFailedOutcome(t, result.Outcome, command.GetSetTags() != nil)
 	}
 	failure := &Error{
 		Operation: operation, Bucket: t.bucket, Key: t.key, WriteID: outcome.WriteID,
@@ -145,6 +130,29 @@ func (c *Client) proposeWrite(
 		c.recordAbandonedWrite(ctx, t, command, failure)
 	}
 	return Outcome{}, failure
+}
+
+// convertFailedOutcome returns the error for an outcome of kind OutcomePreconditionFailed.
+func (c *Client) convertFailedOutcome(t target, outcome *protocol.Outcome, isTagsWrite bool) error {
+	switch {
+	case outcome.LacksWriteGrant:
+		return errOverwriteDenied
+	case outcome.ViolatesImmutability:
+		return c.newImmutableError(t)
+	case outcome.ViolatesRetention:
+		return fmt.Errorf("%w: the bucket has a retention, so only an administrator may delete a version permanently",
+			ErrPermissionDenied)
+	case outcome.IsVersionMissing && outcome.IsDeleteMarker:
+		return ErrDeleteMarker
+	case outcome.IsVersionMissing && isTagsWrite:
+		return fmt.Errorf("%w: the key is absent, or has no version with that ID", ErrNotFound)
+	case outcome.IsVersionMissing:
+		return fmt.Errorf("%w: the key has no such retained version", ErrNotFound)
+	case outcome.PreviousVersion == 0:
+		return fmt.Errorf("%w: the key is absent", ErrPreconditionFailed)
+	default:
+		return fmt.Errorf("%w: the key has version %d", ErrPreconditionFailed, outcome.PreviousVersion)
+	}
 }
 
 // runWithWrite is runWithKey for one write. It encodes identity once, after the map has supplied the cluster's time.
@@ -234,12 +242,14 @@ func (c *Client) resolveWrite(
 func (c *Client) GetOutcome(ctx context.Context, bucket, key string, identity Identity) (Outcome, error) {
 	return c.fetchOutcome(ctx, "get outcome", bucket, key, identity,
 		func(t target, write *protocol.Write) (*protocol.Outcome, error) {
-			outcome := &protocol.Outcome{}
-			return outcome, c.queryShard(
-				ctx, t, protocol.Method_GET_OUTCOME,
-				&protocol.GetOutcomeRequest{BucketId: t.bucketID, Key: key, Write: write}, outcome,
-			)
+			return c.queryOutcome(ctx, t, write)
 		})
+}
+
+func (c *Client) queryOutcome(ctx context.Context, t target, write *protocol.Write) (*protocol.Outcome, error) {
+	outcome := &protocol.Outcome{}
+	request := &protocol.GetOutcomeRequest{BucketId: t.bucketID, Key: t.key, Write: write}
+	return outcome, c.queryShard(ctx, t, protocol.Method_GET_OUTCOME, request, outcome)
 }
 
 func (c *Client) fetchOutcome(ctx context.Context, operation, bucket, key string, identity Identity,

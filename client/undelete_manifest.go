@@ -7,7 +7,11 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
+
+// unassignedVersion is neither a version nor a version ID of any object.
+const unassignedVersion = protocol.NullVersionID - 1
 
 // ErrRunIncomplete is the ErrPreconditionFailed of UndeleteWithRunCheck for a manifest that lacks a file.
 var ErrRunIncomplete = fmt.Errorf("%w: the manifest would be current without its files", ErrPreconditionFailed)
@@ -20,24 +24,88 @@ func (c *Client) UndeleteWithRunCheck(
 	if !runfence.IsManifestKey(key) {
 		return c.Undelete(ctx, bucket, key, options)
 	}
-	outcome := Outcome{Kind: OutcomeUnrecorded}
-	var err error
-	if !options.isZero() {
-		outcome, err = c.GetOutcome(ctx, bucket, key, options.Identity)
+	if options.isZero() {
+		return c.checkAndUndelete(ctx, bucket, key, options)
 	}
-	// The write names the version that is checked, and a repetition names the same one.
-	if (err == nil) && (options.VersionID == 0) {
-		options.IfAbsent = true
-		options.VersionID = outcome.VersionID
-		if options.VersionID == 0 {
-			options.VersionID, err = c.findNewestVersionID(ctx, bucket, key)
+	outcome, err := c.replayUndelete(ctx, bucket, key, options)
+	if (err != nil) || (outcome.Kind != OutcomeUnrecorded) {
+		return outcome, err
+	}
+	outcome, err = c.checkAndUndelete(ctx, bucket, key, options)
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrRunIncomplete) {
+		err = c.recordUndeleteRefusal(ctx, bucket, key, options.Identity, err)
+	}
+	if errors.Is(err, ErrWriteIDConflict) {
+		// The commit or a concurrent call has decided the write.
+		recorded, replayErr := c.replayUndelete(ctx, bucket, key, options)
+		if (replayErr != nil) || (recorded.Kind != OutcomeUnrecorded) {
+			return recorded, replayErr
 		}
 	}
-	switch {
-	case err != nil:
-	case outcome.Kind != OutcomeUnrecorded:
-		outcome, err = c.Undelete(ctx, bucket, key, options)
-	default:
+	return outcome, err
+}
+
+// replayUndelete returns the recorded result of options.Identity, or OutcomeUnrecorded.
+// A failure is returned without a write, since its outcome lacks the version ID that the write's fingerprint covers.
+func (c *Client) replayUndelete(ctx context.Context, bucket, key string, options UndeleteOptions) (Outcome, error) {
+	var failure error
+	recorded, err := c.fetchOutcome(ctx, "undelete", bucket, key, options.Identity,
+		func(t target, write *protocol.Write) (*protocol.Outcome, error) {
+			outcome, err := c.queryOutcome(ctx, t, write)
+			if OutcomeKind(outcome.GetKind()) == OutcomePreconditionFailed {
+				failure = c.convertFailedOutcome(t, outcome, false)
+			}
+			return outcome, err
+		})
+	if (err != nil) || (recorded.Kind == OutcomeUnrecorded) {
+		return recorded, err
+	}
+	if recorded.Kind == OutcomePreconditionFailed {
+		if errors.Is(failure, ErrPreconditionFailed) && (recorded.PreviousVersion == 0) && options.encode().IsMet(nil) {
+			failure = ErrRunIncomplete
+		}
+		return Outcome{}, &Error{
+			Operation: "undelete", Bucket: bucket, Key: key, WriteID: recorded.WriteID,
+			CurrentVersion: recorded.PreviousVersion, Err: failure,
+		}
+	}
+	// The shard compares the fingerprint, which is that of either Undelete or checkAndUndelete.
+	outcome, err := c.Undelete(ctx, bucket, key, options)
+	if errors.Is(err, ErrWriteIDConflict) && (options.VersionID == 0) {
+		options.IfAbsent = true
+		options.VersionID = recorded.VersionID
+		return c.Undelete(ctx, bucket, key, options)
+	}
+	return outcome, err
+}
+
+// recordUndeleteRefusal decides identity with a write that must fail like refusal, an ErrNotFound or ErrRunIncomplete.
+// It returns refusal once that is recorded.
+func (c *Client) recordUndeleteRefusal(
+	ctx context.Context, bucket, key string, identity Identity, refusal error,
+) error {
+	options := UndeleteOptions{Identity: identity, VersionID: unassignedVersion}
+	expectedErr := ErrNotFound
+	if errors.Is(refusal, ErrRunIncomplete) {
+		options.IfVersion = unassignedVersion
+		expectedErr = ErrPreconditionFailed
+	}
+	_, err := c.Undelete(ctx, bucket, key, options)
+	if errors.Is(err, expectedErr) {
+		return refusal
+	}
+	return err
+}
+
+func (c *Client) checkAndUndelete(
+	ctx context.Context, bucket, key string, options UndeleteOptions,
+) (outcome Outcome, err error) {
+	// The write names the version that is checked.
+	if options.VersionID == 0 {
+		options.IfAbsent = true
+		options.VersionID, err = c.findNewestVersionID(ctx, bucket, key)
+	}
+	if err == nil {
 		r := c.newPrefixRestoration(bucket, getManifestDirectory(key), UndeletePrefixOptions{})
 		outcome, err = r.undeleteManifest(admission.WithoutQueueBound(ctx), key, options)
 	}

@@ -52,3 +52,49 @@ func TestUndeleteWithRunCheckRestoresCopiedManifestAsFile(t *testing.T) {
 		require.NoError(t, f.verifyStoredRun(bucket, "analysis"))
 	})
 }
+
+func TestUndeleteWithRunCheckRepeatsFirstResultOfWriteID(t *testing.T) {
+	const key = "run/manifest.json"
+	deleteRunKeys := func(f *fixture, keys ...string) {
+		f.publishFiles(bucket, "run", newRunFiles("reads", "reads"))
+		for _, key := range keys {
+			require.NoError(f.t, f.deleteKey(key))
+		}
+	}
+	for name, test := range map[string]struct {
+		prepareKey  func(*fixture, client.UndeleteOptions)
+		expectedErr error
+	}{
+		"absent": {func(*fixture, client.UndeleteOptions) {}, client.ErrNotFound},
+		"occupied": {
+			func(f *fixture, _ client.UndeleteOptions) { f.putData(key, nil) }, client.ErrPreconditionFailed,
+		},
+		"incomplete": {
+			func(f *fixture, _ client.UndeleteOptions) { deleteRunKeys(f, key, "run/reads") }, client.ErrRunIncomplete,
+		},
+		"complete": {func(f *fixture, _ client.UndeleteOptions) { deleteRunKeys(f, key) }, nil},
+		"committed by Undelete": {func(f *fixture, options client.UndeleteOptions) {
+			deleteRunKeys(f, key)
+			_, err := f.store.Undelete(f.ctx, bucket, key, options)
+			require.NoError(f.t, err)
+		}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				f.setRetention(time.Hour)
+				options := client.UndeleteOptions{Identity: client.Identity{WriteID: f.store.NewWriteID()}}
+				test.prepareKey(f, options)
+				first, err := f.store.UndeleteWithRunCheck(f.ctx, bucket, key, options)
+				require.ErrorIs(t, err, test.expectedErr)
+
+				require.NoError(t, f.deleteKey(key))
+				f.putData(key, []byte("other"))
+				require.NoError(t, f.deleteKey(key))
+				repeated, err := f.store.UndeleteWithRunCheck(f.ctx, bucket, key, options)
+				require.ErrorIs(t, err, test.expectedErr)
+				require.Equal(t, first, repeated)
+				f.requireAbsent(key)
+			})
+		})
+	}
+}

@@ -14,3 +14,8 @@ The write names the version that was read. A write ID with a recorded outcome sk
 expiry below the prefix. A lone copy of a manifest is restored with `get --version-id` and `put`.
 
 **Test.** `TestUndeleteRefusesManifestWithoutItsFiles` fails without the fix. `TestUndeleteWithRunCheckRacesWithRemoval` covers the race.
+
+**Regression: a repeated write ID changed its result.** Found by the tester of the client, a model. A local refusal was not recorded, so a repetition could
+commit, and the repetition of a recorded failure could name another version, which is a conflict. Now a refusal is recorded by an undelete of a version ID that
+no object has, which cannot commit, and a recorded failure is returned without a write. The cost: reusing a failed ID with other arguments returns that failure
+instead of `ErrWriteIDConflict`. `TestUndeleteWithRunCheckRepeatsFirstResultOfWriteID` fails without the fix.
