@@ -4,7 +4,11 @@
 - **Symptom.** A GET stalls for a read lease before its status, and the key is overwritten. The gateway answered 200 with the new
   content, also to a retry of boto3, which the guard must refuse, and to mc, without marking its size as old.
 - **Cause.** The restart used `READ_STEP_NONE`, so that an abandoned request moves no session. That also skipped the comparison.
-- **Fix.** The restart is a continuation. If the guard refuses it, the GET gets 503, and the client's retry is an ordinary request.
-- **Safety.** A continuation returns only the session's content, and moves no session to other content.
-- **Cost.** One retry by the client where the gateway used to return the new content. Buckets without the guard are unaffected.
-- **Test.** `TestRestartOfWholeGetReturnsNoOtherContent`. The abandoned GET of `TestRestartOfAbandonedGetReopensNoSession` now gets 503.
+- **Fix.** For `aws s3`, boto3's downloads and mc, the gateway compares the restart's checksum with the first attempt's. If they differ,
+  the GET gets 503, and the client's retry is an ordinary request.
+- **A first fix** made the restart a continuation. A tester of the range guard, a model, found that its refusal let a listing reopen
+  the key for a reader that had received no 412, which then mixed two versions. It also gave 503 to every other reader.
+- **Safety.** The restart neither reads nor changes a session. Those tools receive only the content that the guard admitted at the first
+  attempt. Any other reader's whole GET may return any current version, and its later ranges are compared with the unchanged session.
+- **Cost.** One more lookup and one retry for those tools, also in buckets without the guard.
+- **Test.** `TestRestartOfWholeGetReturnsNoOtherContent`. `TestRestartOfAbandonedGetReopensNoSession` lists before its last range.

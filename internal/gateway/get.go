@@ -40,25 +40,29 @@ func (c *call) headObject() error {
 //
 // A restart never opens a read session: the client may have abandoned this request, and be reading ranges of the old
 // version through another gateway. So a range that opens one fails with 503, and the client's retry opens it.
-// A whole GET restarts as a continuation, and fails likewise if the content has changed.
+// A whole GET restarts outside its session.
 func (c *call) getObject() error {
 	requested := parseRange(c.request.Header.Get("Range"))
 	step := c.selectGetStep(requested)
+	isWholeGet := (requested == nil) && !c.query.Has("partNumber")
 	initialHeader := maps.Clone(c.response.Header())
 	initialReservationCount := len(c.reservations)
-	var wholeGetErr error
+	var firstChecksum client.Checksum
 	for restartCount := 0; ; restartCount++ {
-		err := c.sendVersion(requested, step)
-		if (wholeGetErr != nil) && errors.Is(err, client.ErrPreconditionFailed) {
-			return wholeGetErr
-		}
+		err := c.sendVersion(requested, step, func(checksum client.Checksum) error {
+			if restartCount == 0 {
+				firstChecksum = checksum
+			} else if isWholeGet && (checksum != firstChecksum) && c.hasGuardedWholeGets() {
+				return client.ErrReadLeaseExpired
+			}
+			return nil
+		})
 		canRestart := errors.Is(err, client.ErrReadLeaseExpired) && (c.status == 0) && !c.isVersionPinned()
 		if !canRestart || (restartCount == maxGetRestarts) {
 			return err
 		}
-		if (requested == nil) && !c.query.Has("partNumber") {
-			step = protocol.ReadStep_READ_STEP_CONTINUE
-			wholeGetErr = err
+		if isWholeGet {
+			step = protocol.ReadStep_READ_STEP_NONE
 		} else if step != protocol.ReadStep_READ_STEP_CONTINUE {
 			return err
 		}
@@ -77,7 +81,14 @@ func (c *call) isVersionPinned() bool {
 	return (header["If-Match"] != nil) || (header["If-Unmodified-Since"] != nil) || (header["If-Range"] != nil)
 }
 
-func (c *call) sendVersion(requested *client.Range, step protocol.ReadStep) error {
+// hasGuardedWholeGets reports a tool for which the read session must refuse or record a whole GET of other content.
+func (c *call) hasGuardedWholeGets() bool {
+	return repeatsWholeGets(c.request.UserAgent()) || identifyTool(c.request.UserAgent()).cutsWholeGets
+}
+
+func (c *call) sendVersion(
+	requested *client.Range, step protocol.ReadStep, checkContent func(client.Checksum) error,
+) error {
 	options := client.GetOptions{VersionID: c.versionID, Range: requested, IncludeParts: c.query.Has("partNumber")}
 	var otherContentUnixMs int64
 	ctx := recordOtherContentTime(c.newGetContext(step, requested), &otherContentUnixMs)
@@ -92,6 +103,10 @@ func (c *call) sendVersion(requested *client.Range, step protocol.ReadStep) erro
 	}
 	defer reader.Close()
 	info := reader.Info()
+	err = checkContent(info.Checksum)
+	if err != nil {
+		return err
+	}
 	c.setReadVersionID(versionIDHeader, &info)
 	selected, err := c.prepareRead(&info, requested, otherContentUnixMs)
 	if err != nil {

@@ -77,8 +77,10 @@ func TestRestartOfAbandonedGetReopensNoSession(t *testing.T) {
 		time.Sleep(15 * readLease)
 		f.cluster.Network.Heal()
 		abandoned.receive()
-		abandonedWhole.receive().requireStatus(http.StatusServiceUnavailable)
+		response := abandonedWhole.receive()
+		retrying.sendListing()
 		retrying.send(line, nil, "Range: bytes=100-199").requireStatus(http.StatusPreconditionFailed)
+		require.Equal(f, oldData[1:], response.requireOK().body)
 	})
 }
 
@@ -89,7 +91,6 @@ func TestRestartOfWholeGetReturnsNoOtherContent(t *testing.T) {
 	retryStatuses := map[string]int{
 		boto3Agent + " m/b,G,N": http.StatusPreconditionFailed,
 		mcAgent:                 http.StatusOK,
-		htslibAgent:             http.StatusOK,
 	}
 	for userAgent, retryStatus := range retryStatuses {
 		t.Run(userAgent, func(t *testing.T) {
