@@ -76,3 +76,18 @@ func TestKnownIssueCreationMissesUncommittedDeletion(t *testing.T) {
 		f.requireLateBucketDeletion()
 	})
 }
+
+func TestKnownIssueRepeatedGetReturnsSmallVersionAfterLostSession(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		reader := f.withUserAgent(awsCopyAgent)
+		content := f.overwriteKey()
+		reader.send("HEAD /runs/key", nil).requireOK()
+		reader.requireContent("/runs/key", content)
+		f.restartMetadataServers()
+		f.overwriteSmallKey(1)
+		status := reader.send("GET /runs/key", nil).status
+		require.Contains(f, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
+		testutil.RequireKnownIssue(f.T, status == http.StatusOK,
+			"a repeated GET of a large object returned a small version after the loss of its read session")
+	})
+}

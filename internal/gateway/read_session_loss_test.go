@@ -254,12 +254,23 @@ func TestRepeatedGetIsRefusedAfterLostSession(t *testing.T) {
 			reader.send("HEAD /runs/key", nil).requireOK()
 			reader.requireContent("/runs/key", content)
 			f.restartMetadataServers()
-			f.overwriteSmallKey(1)
+			f.withUserAgent("writer").put("/runs/key", content[1:])
 			reader.requireRefusal()
 
 			reader.send("HEAD /runs/key", nil).requireOK()
 			reader.send("GET /runs/key", nil).requireOK()
 		}
+	})
+}
+
+func TestWholeGetOfSmallObjectIsServedAfterLostSession(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		reader := f.withUserAgent(awsCopyAgent)
+		f.overwriteSmallKey(1)
+		f.overwriteSmallKey(2)
+		reader.sendListing()
+		f.restartMetadataServers()
+		reader.requireContent("/runs/key", append(make([]byte, 999), 2))
 	})
 }
 
@@ -272,8 +283,7 @@ func TestWholeGetAfterListingIsServedDespiteLostSessions(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.overwriteSmallKey(2)
 		reader.sendListing()
-		f.overwriteSmallKey(3)
-		reader.requireContent("/runs/key", append(make([]byte, 999), 3))
+		reader.requireContent("/runs/key", f.overwriteKey())
 	})
 }
 

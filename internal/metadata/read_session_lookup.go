@@ -153,8 +153,9 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 		return readsession.Session{}, nil
 	}
 	clearsOldSize := stored.MayUseOldSize && !l.rule.IgnoresSize
-	if continuesLargeObject(l.request) && l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
-		// The lost session may have been that of a large object, whatever the current size.
+	// A small object is exempt, since any large listing evicts its session.
+	isLarge := l.session.MayExceedSize(maxSmallObjectBytes)
+	if continuesLargeObject(l.request) && isLarge && l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
 		return readsession.Session{}, l.explainLoss(stored)
 	}
 	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
