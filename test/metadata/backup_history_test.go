@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"sync"
 	"testing"
 	"time"
 
@@ -53,6 +54,46 @@ func TestBackupHoldsOneHistoryAfterLostCommits(t *testing.T) {
 			_, err = f.readObject(f.newContext(time.Minute), key)
 			require.ErrorIs(t, err, client.ErrNotFound)
 		}
+	})
+}
+
+func TestBackupReplacesCopyAfterRollbackDuringRun(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		fileSystem := filesystem.NewMemory()
+		copied, resumed := make(chan struct{}), make(chan struct{})
+		pauseBackup := sync.OnceFunc(func() {
+			close(copied)
+			<-resumed
+		})
+		options := backup.Options{Router: f.router, FS: fileSystem, Directory: "/backup"}
+		options.OnProgress = func(progress backup.Progress) {
+			if progress.DoneGroupCount == progress.TotalGroupCount {
+				pauseBackup()
+			}
+		}
+		shardID := f.computeShardID("lost")
+		results := make(chan error, 1)
+		holder := f.loseCommitBetween("lost", func() {
+			for index := range 20 {
+				f.putObject(f.makeKeyInShard(fmt.Sprint("lost-", index, "-"), shardID), 100)
+			}
+			go func() { results <- backup.Run(t.Context(), options) }()
+			<-copied
+		}, func() {
+			clear(f.contents)
+			f.putObject(f.makeKeyInShard("later-", shardID), 100)
+			close(resumed)
+			require.NoError(t, <-results)
+		})
+		storeID := f.getStoreID(holder)
+		f.emptyNodes(holder)
+		f.waitForNewStore(holder, storeID)
+		source, err := backup.Open(fileSystem, "/backup")
+		require.NoError(t, err)
+
+		f.restoreMetadata(source)
+
+		f.requireContents()
 	})
 }
 

@@ -52,9 +52,12 @@ func (c *groupCopier) copyGroup(ctx context.Context) error {
 	}
 }
 
-// refreshCopy is updateCopy for a copy that is recent enough as it is.
+// refreshCopy is updateCopy for a copy that is recent enough as it is, unless it holds lost commits.
 func (c *groupCopier) refreshCopy(ctx context.Context) error {
 	err := c.updateCopy(ctx)
+	if errors.Is(err, errLostCommits) {
+		return c.copyGroup(ctx)
+	}
 	if errors.Is(err, errNeedsSnapshot) {
 		return nil
 	}
