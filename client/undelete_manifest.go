@@ -161,7 +161,7 @@ func (r *prefixRestoration) readRequiredFiles(ctx context.Context, key string, i
 	if (err != nil) || hasManifestContentType(run.ManifestInfo) {
 		return run.Manifest.Files, err
 	}
-	enclosingRuns, err := r.openEnclosingRuns(ctx)
+	enclosingRuns, err := r.openEnclosingRuns(ctx, true)
 	if isCopiedManifest(run, enclosingRuns) {
 		return nil, nil
 	}

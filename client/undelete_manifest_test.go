@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 )
 
 func TestUndeleteWithRunCheckRacesWithRemoval(t *testing.T) {
@@ -97,4 +98,26 @@ func TestUndeleteWithRunCheckRepeatsFirstResultOfWriteID(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUndeleteWithRunCheckNeedsNoGrantOnEnclosingManifest(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		team := f.newClientWithGrants("team",
+			admin.Grant{Bucket: bucket, Prefix: "team/", CanRead: true, CanWrite: true})
+		deleteAndUndelete := func(key string) error {
+			require.NoError(t, f.deleteKey(key))
+			_, err := team.UndeleteWithRunCheck(f.ctx, bucket, key, client.UndeleteOptions{})
+			return err
+		}
+		copied := f.copyManifest("input", newRunFiles("reads", "reads"))
+		f.publishFiles(bucket, "team/analysis", newRunFiles("input/manifest.json", copied))
+		f.putData("team/copy/manifest.json", []byte(copied))
+		f.putData("manifest.json", nil)
+
+		require.ErrorIs(t, deleteAndUndelete("team/copy/manifest.json"), client.ErrRunIncomplete)
+		f.putData("team/copy/reads", []byte("reads"))
+		require.NoError(t, deleteAndUndelete("team/copy/manifest.json"))
+		require.NoError(t, deleteAndUndelete("team/analysis/input/manifest.json"))
+	})
 }

@@ -68,7 +68,7 @@ func (r *prefixRestoration) planRestorations(ctx context.Context, emit func(*key
 	if err != nil {
 		return err
 	}
-	runs, err := r.openEnclosingRuns(ctx)
+	runs, err := r.openEnclosingRuns(ctx, false)
 	if err != nil {
 		return err
 	}

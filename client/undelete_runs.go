@@ -77,13 +77,17 @@ func (r plannedRun) findKey(key string) (_ ManifestFile, isListed bool) {
 }
 
 // openEnclosingRuns returns the current runs above the prefix that have files below it, with only those files.
-func (r *prefixRestoration) openEnclosingRuns(ctx context.Context) (runs []plannedRun, _ error) {
+// With skipsDenied, it omits those whose manifests the caller may not read.
+func (r *prefixRestoration) openEnclosingRuns(ctx context.Context, skipsDenied bool) (runs []plannedRun, _ error) {
 	for directory := range runfence.ListDirectories(r.prefix) {
 		if directory == r.prefix {
 			break
 		}
 		key := directory + ManifestName
 		run, err := r.client.readRunIfPresent(ctx, r.bucket, key)
+		if skipsDenied && errors.Is(err, ErrPermissionDenied) {
+			continue
+		}
 		if errors.Is(err, errRunUnknown) && r.options.IsDryRun {
 			// A dry run needs only a read grant on the prefix.
 			continue

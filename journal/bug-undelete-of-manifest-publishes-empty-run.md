@@ -19,3 +19,6 @@ expiry below the prefix. A lone copy of a manifest is restored with `get --versi
 commit, and the repetition of a recorded failure could name another version, which is a conflict. Now a refusal is recorded by an undelete of a version ID that
 no object has, which cannot commit, and a recorded failure is returned without a write. The cost: reusing a failed ID with other arguments returns that failure
 instead of `ErrWriteIDConflict`. `TestUndeleteWithRunCheckRepeatsFirstResultOfWriteID` fails without the fix.
+
+**Regression: a copied manifest needed a read grant on the manifests above it.** Found by the same tester. An enclosing run can only exempt a copy from the
+check, so one that the caller may not read is now skipped. `TestUndeleteWithRunCheckNeedsNoGrantOnEnclosingManifest` fails without the fix.
