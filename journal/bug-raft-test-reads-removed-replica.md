@@ -8,4 +8,7 @@ cannot be replayed, but a removal between the confirmation and the callback give
 
 **Fix.** The test's reader discards a read only if it is empty and the replica has been removed since the call. Its faults, seeds and limits are unchanged.
 
+**Review.** A second model delayed the callbacks by 150 ms: 24 of 48 subtests failed with that message before the change, and none after it. It showed that the new
+reader misses one mutant, in which a removal confirms a pending read. Its `TestUnconfirmedReadFailsAfterRemoval` detects that one in 50 of 50 runs.
+
 **Test.** `TestReaderDetectsRemovalAfterConfirmation`.
