@@ -12,3 +12,6 @@
   attempt. Any other reader's whole GET may return any current version, and its later ranges are compared with the unchanged session.
 - **Cost.** One more lookup and one retry for those tools, also in buckets without the guard.
 - **Test.** `TestRestartOfWholeGetReturnsNoOtherContent`. `TestRestartOfAbandonedGetReopensNoSession` lists before its last range.
+
+**Still open,** found by the second reader, a model. For other readers the session stays on the old content. If that is stored again, a resumed range returns it.
+The first fix closed this with a 503 for every reader, which broke the documented restart. `TestKnownIssueRestartedGetResumesInRevertedContent` shows it.
