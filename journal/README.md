@@ -255,6 +255,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Pebble panicked after a failed manifest write](bug-manifest-write-panic.md)
 - [A file that was written through a mapping was stored as a mixture, on overlayfs and tmpfs](bug-mapped-write-stores-mixed-file.md)
 - [`mc ls` lets `mc mv` delete a source that it has truncated (open)](bug-mc-listing-lets-move-delete-source.md)
+- [`mc cp --checksum` sometimes sends an invalid signature](bug-mc-signs-another-date.md)
 - [`mc cp --attr K K` restored old content over a concurrent put](bug-mc-self-copy-lost-write.md)
 - [`mc cp` and `mc mirror` truncate an object that has grown (open)](bug-mc-truncated-download.md)
 - [Under another program name, `mc mv` deleted a source that it had truncated](bug-mc-under-other-name-deletes-source.md)

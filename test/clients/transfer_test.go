@@ -143,7 +143,13 @@ func testMinIOClient(f *fixture) {
 	run := f.writeRun()
 	mc.run("cp", "--recursive", "run/", "store/"+f.bucket+"/run/")
 	f.requireStored("run/", run)
-	mc.run("cp", "--recursive", "--checksum", "CRC32C", "run/", "store/"+f.bucket+"/trailer/")
+	// With a trailer, minio-go sets X-Amz-Date again after signing, so its signature is invalid if the second changes.
+	arguments := []string{"cp", "--recursive", "--checksum", "CRC32C", "run/", "store/" + f.bucket + "/trailer/"}
+	output := mc.execute(arguments)
+	for tryCount := 1; (tryCount < 3) && strings.Contains(output.Stderr, "does not match the request"); tryCount++ {
+		output = mc.execute(arguments)
+	}
+	require.Zero(f, output.ExitCode, output.Stderr)
 	mc.run("cp", "--recursive", "store/"+f.bucket+"/trailer/", "download/")
 	f.requireDirectory("download", run)
 

@@ -1,0 +1,8 @@
+# `mc cp --checksum` sometimes sends an invalid signature
+
+`TestClients/http/mc` failed once in CI with SignatureDoesNotMatch. Six loops of that command each failed within 120 repetitions, always on a request with a trailer.
+
+**Cause.** For such a request, minio-go's `signV4` signs one `X-Amz-Date`, and then passes a new `time.Now()` to `StreamingUnsignedV4`, which overwrites the header.
+If the second has changed, the signature is invalid, and the gateway rightly refuses it.
+
+**Change.** None in the gateway. The test runs that one command up to three times, and only after that error. A user repeats the command, or omits `--checksum`.
