@@ -20,7 +20,7 @@ import (
 const (
 	regionHeader       = "X-Amz-Bucket-Region"
 	maxBucketsPerReply = 10_000
-	// bucketQueryTimeout is how long confirmBucketExists waits for the control group before it queries a shard.
+	// bucketQueryTimeout is how long a request waits for the control group before it queries a shard.
 	bucketQueryTimeout = 2 * time.Second
 	// bucketProbeKey selects that shard. The key need not exist.
 	bucketProbeKey = "probe"
@@ -108,10 +108,21 @@ func (c *call) createBucket() error {
 	return nil
 }
 
-// confirmBucketIsKept is confirmBucketExists, but fails during a deletion. The deletion's
-// request may have failed already, and must not take effect after a confirmed creation.
+// confirmBucketIsKept is confirmBucketExists, but fails unless the control group rules out a deletion in progress.
+// The deletion's request may have failed already, and must not take effect after a confirmed creation.
 func (c *call) confirmBucketIsKept() error {
-	err := c.confirmBucketExists()
+	ctx, cancel := context.WithTimeout(protocol.WithCurrentMap(c.ctx), bucketQueryTimeout)
+	defer cancel()
+	waitErr := c.Router.WaitForBucketChanges(ctx)
+	_, err := c.Client.GetBucket(ctx, c.bucket)
+	if (waitErr != nil) || errors.Is(err, client.ErrUnavailable) {
+		err = c.probeBucket()
+		if err == nil {
+			// Tools that create a bucket before an upload continue after this code, as they must with Amazon S3.
+			return apierror.BucketAlreadyOwnedByYou.Errorf(
+				"bucket %q exists, but the control group is unavailable, so a deletion may be in progress", c.bucket)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -122,8 +133,7 @@ func (c *call) confirmBucketIsKept() error {
 	return nil
 }
 
-// confirmBucketExists never relies on the cached map alone. While the control group is unavailable it queries a
-// shard, which reports no absent key of a bucket that a deletion has sealed.
+// confirmBucketExists never relies on the cached map alone. Without the control group, it uses probeBucket.
 func (c *call) confirmBucketExists() error {
 	ctx, cancel := context.WithTimeout(protocol.WithCurrentMap(c.ctx), bucketQueryTimeout)
 	defer cancel()
@@ -131,7 +141,12 @@ func (c *call) confirmBucketExists() error {
 	if !errors.Is(err, client.ErrUnavailable) {
 		return err
 	}
-	_, err = c.Client.Stat(c.ctx, c.bucket, bucketProbeKey)
+	return c.probeBucket()
+}
+
+// probeBucket queries a shard, which reports no absent key of a bucket that a deletion has sealed.
+func (c *call) probeBucket() error {
+	_, err := c.Client.Stat(c.ctx, c.bucket, bucketProbeKey)
 	if errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBucketNotFound) {
 		return nil
 	}

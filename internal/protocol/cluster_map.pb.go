@@ -2205,10 +2205,12 @@ func (x *WatchMapRequest) GetWaitMs() uint32 {
 }
 
 type GetMapRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	KnownEpoch    uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	KnownEpoch uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
+	// The reply also follows the bucket changes that are in the log but not yet committed. Ignored before v0.4.0.
+	FollowsBucketChanges bool `protobuf:"varint,2,opt,name=follows_bucket_changes,json=followsBucketChanges,proto3" json:"follows_bucket_changes,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetMapRequest) Reset() {
@@ -2246,6 +2248,13 @@ func (x *GetMapRequest) GetKnownEpoch() uint64 {
 		return x.KnownEpoch
 	}
 	return 0
+}
+
+func (x *GetMapRequest) GetFollowsBucketChanges() bool {
+	if x != nil {
+		return x.FollowsBucketChanges
+	}
+	return false
 }
 
 var File_cluster_map_proto protoreflect.FileDescriptor
@@ -2459,10 +2468,11 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x0fWatchMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"0\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"f\n" +
 	"\rGetMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
-	"knownEpoch*S\n" +
+	"knownEpoch\x124\n" +
+	"\x16follows_bucket_changes\x18\x02 \x01(\bR\x14followsBucketChanges*S\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_STORAGE\x10\x01\x12\x11\n" +

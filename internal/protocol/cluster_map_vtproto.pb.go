@@ -585,6 +585,7 @@ func (m *GetMapRequest) CloneVT() *GetMapRequest {
 	}
 	r := new(GetMapRequest)
 	r.KnownEpoch = m.KnownEpoch
+	r.FollowsBucketChanges = m.FollowsBucketChanges
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1570,6 +1571,9 @@ func (this *GetMapRequest) EqualVT(that *GetMapRequest) bool {
 		return false
 	}
 	if this.KnownEpoch != that.KnownEpoch {
+		return false
+	}
+	if this.FollowsBucketChanges != that.FollowsBucketChanges {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3411,6 +3415,16 @@ func (m *GetMapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FollowsBucketChanges {
+		i--
+		if m.FollowsBucketChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.KnownEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownEpoch))
 		i--
@@ -4162,6 +4176,9 @@ func (m *GetMapRequest) SizeVT() (n int) {
 	_ = l
 	if m.KnownEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownEpoch))
+	}
+	if m.FollowsBucketChanges {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8781,6 +8798,26 @@ func (m *GetMapRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FollowsBucketChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FollowsBucketChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

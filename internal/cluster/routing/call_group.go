@@ -29,21 +29,21 @@ const (
 // deleted, which gives BUCKET_NOT_FOUND. A refusal speaks for the last try only: see MayHaveTakenEffect.
 //
 // OVERLOADED ends a long-poll (IsBackground): room for one may take long to appear, so its caller backs off.
+//
+// A failed change of a bucket returns only once it can no longer enter the log, even if ctx is cancelled.
 func (r *Router) CallGroup(ctx context.Context, groupID protocol.GroupID, request rpc.Request) error {
 	request.Deadline, _ = ctx.Deadline()
-	writes := findUnansweredWrites(ctx, request)
-	if writes == nil {
-		return r.callLeader(ctx, groupID, request)
-	}
-	*findDeadlineField(request.Message) = &protocol.ClockReading{}
-	err := r.callLeader(ctx, groupID, request)
-	if (err != nil) && MayHaveTakenEffect(err) {
-		writes.addDeadline(request.Deadline)
+	deadlines := newTryDeadlines(ctx, request)
+	err := r.callLeader(ctx, groupID, request, deadlines)
+	if (deadlines != nil) && (err != nil) && MayHaveTakenEffect(err) {
+		deadlines.abandonTries()
 	}
 	return err
 }
 
-func (r *Router) callLeader(ctx context.Context, groupID protocol.GroupID, request rpc.Request) error {
+func (r *Router) callLeader(
+	ctx context.Context, groupID protocol.GroupID, request rpc.Request, deadlines *tryDeadlines,
+) error {
 	cache, err := r.getLeaderCache(ctx, groupID)
 	if err != nil {
 		return err
@@ -52,7 +52,7 @@ func (r *Router) callLeader(ctx context.Context, groupID protocol.GroupID, reque
 	leaderChanged := cache.watch()
 	address := r.getUsableLeader(cache)
 	if address != "" && ctx.Err() == nil {
-		r.setProposalDeadline(address, request)
+		r.setProposalDeadline(address, request, deadlines)
 		first := try{address: address, pending: r.pool.StartWithEvents(address, request, tries.events)}
 		select {
 		case <-tries.events:
@@ -64,7 +64,7 @@ func (r *Router) callLeader(ctx context.Context, groupID protocol.GroupID, reque
 		}
 		tries.open = append(tries.open, first)
 	}
-	call := groupCall{router: r, cache: cache, request: request, tries: tries}
+	call := groupCall{router: r, cache: cache, request: request, tries: tries, deadlines: deadlines}
 	return call.run(ctx)
 }
 
@@ -88,6 +88,8 @@ type groupCall struct {
 	request   rpc.Request
 	tries     trySet
 	startTime time.Time
+	// deadlines is nil if the request has no proposal deadline.
+	deadlines *tryDeadlines
 	// handoverTime is when the call noticed that none of its tries is at the cached leader, or zero.
 	handoverTime time.Time
 	// announcementCount is the latest value of cache.announcementCount that the call has acted on.
@@ -127,7 +129,7 @@ func (c *groupCall) run(ctx context.Context) error {
 		address, delay := c.chooseAddress()
 		if address != "" {
 			c.handoverTime = time.Time{}
-			c.router.setProposalDeadline(address, c.request)
+			c.router.setProposalDeadline(address, c.request, c.deadlines)
 			c.markRepeatedProposal()
 			c.tries.start(address, c.request)
 			continue
@@ -240,6 +242,7 @@ func (c *groupCall) recordFailure(address string, err error) (isFinal bool) {
 	case protocol.Code_UNAVAILABLE:
 		hasReading := c.router.monotonicClocks.recordReading(address, err)
 		if hasReading {
+			c.deadlines.recordRefusal()
 			delay = c.computeBackoff(minClockReadingBackoff)
 			break
 		}

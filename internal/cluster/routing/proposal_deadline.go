@@ -1,7 +1,6 @@
 package routing
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -22,6 +21,9 @@ const (
 	maxClockDriftPercent = 1
 	// maxClockReadingAge bounds the allowance for drift, and how long a suspension of the server's clock matters.
 	maxClockReadingAge = time.Minute
+	// minBucketTryTimeout is the time in which a try of a bucket's change must enter the log, unless the previous one
+	// was too slow for that. A cancelled call waits for it.
+	minBucketTryTimeout = time.Second
 )
 
 // monotonicClocks holds the clock of this process, and the latest readings of the servers' clocks.
@@ -115,24 +117,49 @@ func (w *UnansweredWrites) addDeadline(deadline time.Time) {
 	}
 }
 
-// findUnansweredWrites returns nil unless request needs a proposal deadline.
-func findUnansweredWrites(ctx context.Context, request rpc.Request) *UnansweredWrites {
+// tryDeadlines holds the proposal deadlines of one CallGroup.
+type tryDeadlines struct {
+	// timeout counts from the start of each try. If it is 0, each try has the call's deadline.
+	timeout                     time.Duration
+	lastStartTime, lastDeadline time.Time
+	// writes is nil if CallGroup itself waits for lastDeadline.
+	writes *UnansweredWrites
+}
+
+// recordRefusal gives the next try enough time on a slow link. d may be nil.
+func (d *tryDeadlines) recordRefusal() {
+	if (d != nil) && (d.timeout > 0) {
+		d.timeout = max(d.timeout, minBucketTryTimeout+2*time.Since(d.lastStartTime))
+	}
+}
+
+// abandonTries keeps the unanswered tries from entering a log after the failure is reported.
+func (d *tryDeadlines) abandonTries() {
+	if d.writes != nil {
+		d.writes.addDeadline(d.lastDeadline)
+		return
+	}
+	time.Sleep(time.Until(d.lastDeadline))
+}
+
+// newTryDeadlines returns nil unless request needs a proposal deadline.
+func newTryDeadlines(ctx context.Context, request rpc.Request) *tryDeadlines {
 	if (findDeadlineField(request.Message) == nil) || request.Deadline.IsZero() {
 		return nil
 	}
-	writes, _ := ctx.Value(unansweredWritesKey{}).(*UnansweredWrites)
 	proposal, isShardCommand := request.Message.(*protocol.ProposeRequest)
 	if !isShardCommand {
 		// No caller can resolve a change of a bucket, so each has a deadline.
-		return cmp.Or(writes, &UnansweredWrites{})
+		return &tryDeadlines{timeout: minBucketTryTimeout}
 	}
+	writes, _ := ctx.Value(unansweredWritesKey{}).(*UnansweredWrites)
 	command := proposal.GetCommand()
 	mayReplaceData := (command.GetWrite() != nil) || (command.GetFinishPart() != nil) || (command.GetSetTags() != nil)
 	// A late ResolveWrite replaces nothing.
-	if !mayReplaceData || (command.GetResolveWrite() != nil) {
+	if (writes == nil) || !mayReplaceData || (command.GetResolveWrite() != nil) {
 		return nil
 	}
-	return writes
+	return &tryDeadlines{writes: writes}
 }
 
 // findDeadlineField returns nil if message has no field for a proposal deadline.
@@ -150,10 +177,16 @@ func findDeadlineField(message rpc.Message) **protocol.ClockReading {
 	return nil
 }
 
-// setProposalDeadline prepares request for a try at address, if it has a proposal deadline.
-func (r *Router) setProposalDeadline(address string, request rpc.Request) {
-	field := findDeadlineField(request.Message)
-	if (field != nil) && (*field != nil) {
-		*field = r.monotonicClocks.computeDeadline(address, request.Deadline)
+// setProposalDeadline prepares request for a try at address, unless deadlines is nil.
+func (r *Router) setProposalDeadline(address string, request rpc.Request, deadlines *tryDeadlines) {
+	if deadlines == nil {
+		return
 	}
+	deadlines.lastDeadline = request.Deadline
+	if deadlines.timeout > 0 {
+		now := time.Now()
+		deadlines.lastStartTime = now
+		deadlines.lastDeadline = now.Add(min(deadlines.timeout, request.Deadline.Sub(now)))
+	}
+	*findDeadlineField(request.Message) = r.monotonicClocks.computeDeadline(address, deadlines.lastDeadline)
 }

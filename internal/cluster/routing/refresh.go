@@ -64,6 +64,13 @@ func (r *Router) refresh(ctx context.Context, requiresLease bool) (*clustermap.V
 	}
 }
 
+// WaitForBucketChanges returns once each change of a bucket that entered the control group's log before the call is
+// applied, or never can be. A later Refresh includes them.
+func (r *Router) WaitForBucketChanges(ctx context.Context) error {
+	message := &protocol.GetMapRequest{KnownEpoch: r.View().Epoch(), FollowsBucketChanges: true}
+	return r.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_MAP, Message: message})
+}
+
 // PromptRefresh schedules a rate-limited refresh and returns at once.
 func (r *Router) PromptRefresh() {
 	r.start()

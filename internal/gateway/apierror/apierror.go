@@ -20,6 +20,7 @@ var (
 	AuthorizationQueryParametersError = Code{"AuthorizationQueryParametersError", http.StatusBadRequest}
 	BadDigest                         = Code{"BadDigest", http.StatusBadRequest}
 	BucketAlreadyExists               = Code{"BucketAlreadyExists", http.StatusConflict}
+	BucketAlreadyOwnedByYou           = Code{"BucketAlreadyOwnedByYou", http.StatusConflict}
 	BucketNotEmpty                    = Code{"BucketNotEmpty", http.StatusConflict}
 	ContentSHA256Mismatch             = Code{"XAmzContentSHA256Mismatch", http.StatusBadRequest}
 	EntityTooLarge                    = Code{"EntityTooLarge", http.StatusBadRequest}

@@ -163,7 +163,11 @@ func (s *Service) receiveHeartbeat(
 }
 
 func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.GetMapRequest) (rpc.Message, error) {
-	view, err := s.readView(ctx)
+	readView := s.readView
+	if request.FollowsBucketChanges {
+		readView = s.readViewAfterBucketChanges
+	}
+	view, err := readView(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -108,6 +108,9 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 	if err != nil {
 		return 0, false, err
 	}
+	if len(delta.Buckets) > 0 {
+		s.proposedBucketEpoch.Store(delta.Epoch)
+	}
 	result, err := s.options.Host.ProposeBeforeAndWait(ctx, protocol.ControlGroupID, entry, deadline)
 	if err != nil {
 		return 0, false, err
@@ -159,4 +162,23 @@ func (s *Service) readView(ctx context.Context) (*clustermap.View, error) {
 	}
 	view, _, err := s.getLeaderView()
 	return view, err
+}
+
+// readViewAfterBucketChanges is readView, but also follows each change of a bucket that is already in the log.
+func (s *Service) readViewAfterBucketChanges(ctx context.Context) (*clustermap.View, error) {
+	view, err := s.readView(ctx)
+	// The read has decided the entries of earlier leaders, and a delta applies only at its base epoch.
+	if (err != nil) || (view.Epoch() >= s.proposedBucketEpoch.Load()) {
+		return view, err
+	}
+	// Every replica ignores a delta without epochs.
+	barrier, err := encodeMap(&protocol.ClusterMap{})
+	if err != nil {
+		return nil, err
+	}
+	_, err = s.options.Host.ProposeAndWait(ctx, protocol.ControlGroupID, barrier)
+	if err != nil {
+		return nil, err
+	}
+	return s.readView(ctx)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -51,6 +52,8 @@ type Service struct {
 	observer  *observer
 	publisher *publisher
 	metrics   *metrics
+	// proposedBucketEpoch is the epoch of the latest delta with a bucket that this process has begun to propose.
+	proposedBucketEpoch atomic.Uint64
 }
 
 // Start registers the control methods and starts the background work.
