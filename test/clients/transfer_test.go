@@ -131,25 +131,24 @@ func testS5cmd(f *fixture) {
 	f.requireStored("", nil)
 }
 
-func (f *fixture) newMinIOClient() tool {
+func (f *fixture) addMinIOAlias(alias, endpoint string) {
 	credential := "://" + f.cluster.AccessKey + ":" + f.cluster.SecretKey + "@"
-	f.environment = append(f.environment, "MC_HOST_store="+strings.Replace(f.endpoint, "://", credential, 1))
+	f.environment = append(f.environment, "MC_HOST_"+alias+"="+strings.Replace(endpoint, "://", credential, 1))
+}
+
+func (f *fixture) newMinIOClient() tool {
+	f.addMinIOAlias("store", f.endpoint)
 	return f.newTool(f.findTool("clients/bin/mc"), "--quiet")
 }
 
-// testMinIOClient covers signed chunks, which mc sends without TLS, with and without a signed trailer.
+// testMinIOClient covers signed chunks, which mc sends without TLS, and unsigned chunks with a trailer.
 func testMinIOClient(f *fixture) {
+	f.addMinIOAlias("proxy", f.startDateRestoringProxy())
 	mc := f.newMinIOClient()
 	run := f.writeRun()
 	mc.run("cp", "--recursive", "run/", "store/"+f.bucket+"/run/")
 	f.requireStored("run/", run)
-	// With a trailer, minio-go sets X-Amz-Date again after signing, so its signature is invalid if the second changes.
-	arguments := []string{"cp", "--recursive", "--checksum", "CRC32C", "run/", "store/" + f.bucket + "/trailer/"}
-	output := mc.execute(arguments)
-	for tryCount := 1; (tryCount < 3) && strings.Contains(output.Stderr, "does not match the request"); tryCount++ {
-		output = mc.execute(arguments)
-	}
-	require.Zero(f, output.ExitCode, output.Stderr)
+	mc.run("cp", "--insecure", "--recursive", "--checksum", "CRC32C", "run/", "proxy/"+f.bucket+"/trailer/")
 	mc.run("cp", "--recursive", "store/"+f.bucket+"/trailer/", "download/")
 	f.requireDirectory("download", run)
 
