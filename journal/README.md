@@ -306,7 +306,6 @@ Start with [the commit protocol](commit-protocol.md).
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
 - [A read continued in the version that a recovery restored](bug-recovery-mixes-ranges.md)
-- [A download continued in the version that a recovery restored (open)](bug-recovery-reverts-open-key.md)
 - [A reload of `disk_classes` took the disk offline for 10 s](bug-reload-takes-disk-offline.md)
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
 - [A repeated `publish` advised deleting a file of another run](bug-repeated-publish-advises-harmful-delete.md)
