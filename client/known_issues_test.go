@@ -3,7 +3,6 @@
 package client_test
 
 import (
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,21 +39,5 @@ func TestKnownIssueRacingPublishersBothFail(t *testing.T) {
 			}
 		}
 		testutil.RequireKnownIssue(t, (firstErr != nil) && (secondErr != nil), "both publishers failed")
-	})
-}
-
-func TestKnownIssueRepeatedPutReturnsUnstoredMetadata(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		options := client.PutOptions{UserMetadata: map[string]string{"sample": "first"}}
-		options.WriteID = f.store.NewWriteID()
-		_, err := f.store.Put(f.ctx, bucket, "key", strings.NewReader("data"), options)
-		require.NoError(t, err)
-		options.UserMetadata = map[string]string{"sample": "second"}
-		repeated, err := f.store.Put(f.ctx, bucket, "key", strings.NewReader("data"), options)
-		require.NoError(t, err)
-		stored, err := f.store.Stat(f.ctx, bucket, "key")
-		require.NoError(t, err)
-		require.Equal(t, "first", stored.UserMetadata["sample"])
-		testutil.RequireKnownIssue(t, repeated.UserMetadata["sample"] == "second", "Put returned unstored metadata")
 	})
 }

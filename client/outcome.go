@@ -70,6 +70,9 @@ type Outcome struct {
 	// VersionID identifies the version or delete marker that a committed write added, restored, tagged or removed.
 	VersionID      VersionID
 	IsDeleteMarker bool
+
+	// isReplayed is CommandResult.IsReplayed.
+	isReplayed bool
 }
 
 func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
@@ -112,6 +115,7 @@ func (c *Client) proposeWrite(
 	switch {
 	case err != nil:
 	case outcome.Kind == OutcomeCommitted:
+		outcome.isReplayed = result.IsReplayed
 		return outcome, nil
 	case outcome.Kind == OutcomeAborted:
 		err = ErrWriteAborted

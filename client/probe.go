@@ -83,7 +83,7 @@ func (s *StagedObject) probeCondition(ctx context.Context) error {
 	}
 	s.write = s.client.newWrite(s.options.Identity)
 	commit := &protocol.Commit{Write: s.write, Condition: condition, Object: object}
-	_, err = s.client.commitObject(ctx, "put", s.target, commit)
+	_, err = s.client.commitObject(ctx, "put", s.target, commit, false)
 	if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrOutcomeUnknown) {
 		return err
 	}

@@ -18,6 +18,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// committedLookupTimeout bounds the delay of a write that has already succeeded.
+const committedLookupTimeout = 2 * time.Second
+
 // PutOptions are the options of Put, PutFile, PutCommand and Stage.
 type PutOptions struct {
 	Identity
@@ -135,6 +138,8 @@ type StagedObject struct {
 	parts []*protocol.Part
 
 	isAbandoned atomic.Bool
+	// wasCommitSent is set by the first Commit.
+	wasCommitSent atomic.Bool
 	// isOutcomeUnknown is set once a Commit has ended with ErrOutcomeUnknown.
 	isOutcomeUnknown atomic.Bool
 }
@@ -318,7 +323,8 @@ func (s *StagedObject) commitContent(ctx context.Context, options CommitOptions)
 	commit.Parts = s.parts
 	commit.TagsSourceVersion = s.options.TagsSourceVersion
 	startTime := time.Now()
-	info, err := s.client.commitObject(ctx, "put", s.target, commit)
+	wasCommitSent := s.wasCommitSent.Swap(true)
+	info, err := s.client.commitObject(ctx, "put", s.target, commit, wasCommitSent || !s.options.isZero())
 	switch {
 	case err == nil:
 		s.recordCommit(time.Since(startTime))
@@ -346,17 +352,39 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 	return object, err
 }
 
+// commitObject describes the committed version. mayBeRepeated means that an earlier call may have used the write ID.
 func (c *Client) commitObject(
-	ctx context.Context, operation string, t target, commit *protocol.Commit,
+	ctx context.Context, operation string, t target, commit *protocol.Commit, mayBeRepeated bool,
 ) (ObjectInfo, error) {
 	outcome, err := c.proposeCommit(ctx, operation, t, commit)
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	info, err := newObjectInfo(t.bucket, t.key, commit.Object)
+	object := commit.Object
+	if outcome.isReplayed && mayBeRepeated {
+		object = c.fetchCommittedObject(ctx, t, outcome, object)
+	}
+	info, err := newObjectInfo(t.bucket, t.key, object)
 	info.Version = outcome.Version
 	info.ModifiedAt = outcome.ModifiedAt
 	info.WriteID = outcome.WriteID
 	info.VersionID = outcome.VersionID
 	return info, t.wrapError(operation, err)
+}
+
+// fetchCommittedObject returns the stored version of outcome or, if that is unreadable, requested without its
+// metadata and tags. Those do not identify a write, so the call that committed may have had others.
+func (c *Client) fetchCommittedObject(
+	ctx context.Context, t target, outcome Outcome, requested *protocol.Object,
+) *protocol.Object {
+	ctx, cancel := context.WithTimeout(ctx, committedLookupTimeout)
+	defer cancel()
+	response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{VersionId: uint64(outcome.VersionID)}, nil)
+	if (err == nil) && (response.Object.GetVersion() == outcome.Version) {
+		return response.Object
+	}
+	object := requested.CloneVT()
+	object.Attributes = nil
+	object.Tags = nil
+	return object
 }

@@ -224,7 +224,15 @@ func (c *Client) CompleteUpload(
 				Number: uint32(part.Number), PartId: part.ID[:], Size: uint64(part.Size),
 			})
 		}
-		info, err = c.commitObject(ctx, operation, t, commit)
+		info, err = c.commitObject(ctx, operation, t, commit, !options.isZero())
+		// Like the first result, a repeated one omits what the object has kept from the upload.
+		if len(object.Attributes) == 0 {
+			info.UserMetadata = nil
+			info.SystemMetadata = nil
+		}
+		if len(object.Tags) == 0 {
+			info.Tags = nil
+		}
 		return err
 	})
 	return info, err

@@ -6,5 +6,5 @@
 - **Fix:** With both flags, `put` looks the key up and prints the stored metadata. If that version is not current or not readable, it
   prints none and warns. A conflict instead would fail the retries of scripts whose metadata holds a time.
 - **Cost:** One lookup for such a put.
-- **Limit:** In Go, the `ObjectInfo` of a repeated write still has the metadata and tags of that call.
+- **Related:** [The same bug in Go](bug-repeated-put-returns-unstored-metadata.md).
 - **Test:** `TestRepeatedPutPrintsOnlyStoredMetadata`.

@@ -218,11 +218,14 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 	}
 	etag := request.computeETag()
 	ctx := c.newCommitContext()
-	return c.Client.CompleteUpload(ctx, c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
+	info, err := c.Client.CompleteUpload(ctx, c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
 		Identity: write.identity, Condition: condition, ETag: etag,
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
 		Receipt: encodeReceipt(write.requestDigest, etag, systemMetadata),
 	})
+	// A retry reports its own checksum, also if the stored one is unreadable.
+	info.SystemMetadata = systemMetadata
+	return info, err
 }
 
 // selectParts returns the requested parts from storedParts, which ascend by number.

@@ -71,6 +71,8 @@ func (c *call) storeObject(body *content, options client.PutOptions, requestDige
 	verified.Receipt = encodeReceipt(requestDigest, verified.ETag, verified.SystemMetadata)
 	info, err := staged.Commit(c.newCommitContext(), verified)
 	if err == nil {
+		// A retry reports its own checksum, also if the stored one is unreadable.
+		info.SystemMetadata = verified.SystemMetadata
 		return info, nil
 	}
 	outcome, err := c.resolveUnknownWrite(c.key, options.Identity, err)

@@ -417,6 +417,7 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.Outcome = m.Outcome.CloneVT()
 	r.Lookup = m.Lookup.CloneVT()
 	r.ReplacedNullVersion = m.ReplacedNullVersion
+	r.IsReplayed = m.IsReplayed
 	r.IntentIndex = m.IntentIndex
 	r.Fence = m.Fence.CloneVT()
 	r.HasDueVersions = m.HasDueVersions
@@ -1959,6 +1960,9 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 		return false
 	}
 	if this.ReplacedNullVersion != that.ReplacedNullVersion {
+		return false
+	}
+	if this.IsReplayed != that.IsReplayed {
 		return false
 	}
 	if this.IntentIndex != that.IntentIndex {
@@ -3872,6 +3876,16 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.IsReplayed {
+		i--
+		if m.IsReplayed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ReplacedNullVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacedNullVersion))
@@ -6142,6 +6156,9 @@ func (m *CommandResult) SizeVT() (n int) {
 	}
 	if m.ReplacedNullVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedNullVersion))
+	}
+	if m.IsReplayed {
+		n += 2
 	}
 	if m.IntentIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IntentIndex))
@@ -9081,6 +9098,26 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplayed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplayed = bool(v != 0)
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IntentIndex", wireType)

@@ -29,6 +29,7 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 	if err != nil {
 		return err
 	} else if isDecided {
+		t.result.IsReplayed = true
 		t.releaseStagedContent(commit)
 		return nil
 	}
