@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -25,20 +26,36 @@ var errGenerationUnconfirmed = protocol.Errorf(protocol.Code_UNAVAILABLE, "this 
 // that it replaced. A recovery waits for the lease's duration before it activates a replica. See docs/recovery.md.
 type generationLease struct {
 	// confirmedAt is the start of the latest poll that revealed no unapplied recovery, or nil.
-	confirmedAt atomic.Pointer[time.Time]
+	confirmedAt atomic.Pointer[leaseTime]
 	// durationNs caches View.GetGenerationLease, which visits every node.
 	durationNs atomic.Int64
 }
 
-func (l *generationLease) isYoungerThan(age time.Duration) bool {
-	confirmedAt := l.confirmedAt.Load()
-	return (confirmedAt != nil) && (time.Since(*confirmedAt) < age)
+// leaseTime is a reading of both of the machine's clocks.
+type leaseTime struct {
+	monotonicTime time.Time
+	wallUnixNs    int64
 }
 
-func (l *generationLease) extend(pollStartTime time.Time) {
+func (s *Server) readLeaseTime() leaseTime {
+	return leaseTime{monotonicTime: time.Now(), wallUnixNs: s.options.Clock.ReadMachineTime().UnixNano()}
+}
+
+// computeLeaseAge returns the higher age on either clock. The monotonic clock stops while the machine is suspended,
+// and the wall clock can step back.
+func (s *Server) computeLeaseAge() time.Duration {
+	confirmedAt := s.generationLease.confirmedAt.Load()
+	if confirmedAt == nil {
+		return math.MaxInt64
+	}
+	wallAge := time.Duration(s.options.Clock.ReadMachineTime().UnixNano() - confirmedAt.wallUnixNs)
+	return max(time.Since(confirmedAt.monotonicTime), wallAge)
+}
+
+func (l *generationLease) extend(pollStartTime leaseTime) {
 	for {
 		previous := l.confirmedAt.Load()
-		isOutdated := (previous != nil) && previous.After(pollStartTime)
+		isOutdated := (previous != nil) && previous.monotonicTime.After(pollStartTime.monotonicTime)
 		if isOutdated || l.confirmedAt.CompareAndSwap(previous, &pollStartTime) {
 			return
 		}
@@ -47,7 +64,7 @@ func (l *generationLease) extend(pollStartTime time.Time) {
 
 // checkGenerationLease precedes each client request whose answer depends on a replica.
 func (s *Server) checkGenerationLease() error {
-	if s.generationLease.isYoungerThan(time.Duration(s.generationLease.durationNs.Load())) {
+	if s.computeLeaseAge() < time.Duration(s.generationLease.durationNs.Load()) {
 		return nil
 	}
 	return errGenerationUnconfirmed
@@ -66,13 +83,13 @@ func (s *Server) startLeaseRenewals(nodeID protocol.NodeID) {
 // renewLease calls poll whenever the lease has maxAge. poll installs the maps of the witnesses that it asks.
 func (s *Server) renewLease(maxAge time.Duration, poll func() (hasQuorum bool)) {
 	for retryIndex := 0; s.ctx.Err() == nil; {
-		confirmedAt := s.generationLease.confirmedAt.Load()
-		if (confirmedAt != nil) && (time.Since(*confirmedAt) < maxAge) {
+		age := s.computeLeaseAge()
+		if age < maxAge {
 			retryIndex = 0
-			_ = async.Sleep(s.ctx, maxAge-time.Since(*confirmedAt))
+			_ = async.Sleep(s.ctx, maxAge-age)
 			continue
 		}
-		startTime := time.Now()
+		startTime := s.readLeaseTime()
 		hasQuorum := poll()
 		view := s.options.Router.View()
 		if hasQuorum && !view.HasRecoveryAfter(s.member.GetAppliedEpoch()) {

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 )
 
 // The lease alternates between none and a new one, as when the other worker confirms it for the first time.
@@ -13,12 +15,12 @@ import (
 func TestLeaseRenewalToleratesConcurrentFirstConfirmation(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	server := &Server{ctx: ctx}
+	server := &Server{ctx: ctx, options: Options{Clock: agent.NewClock(time.Now)}}
 	var workers sync.WaitGroup
 	workers.Go(func() {
 		for ctx.Err() == nil {
 			server.generationLease.confirmedAt.Store(nil)
-			server.generationLease.extend(time.Now())
+			server.generationLease.extend(server.readLeaseTime())
 		}
 	})
 	endWorker := func() bool {

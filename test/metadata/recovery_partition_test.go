@@ -86,6 +86,35 @@ func TestReplacedGenerationAnswersNoClient(t *testing.T) {
 	})
 }
 
+// After a suspension, a machine's wall clock has advanced and its monotonic clock has not.
+func TestGenerationLeaseEndsDuringSuspension(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		staleStore := f.NewClient("stale")
+		putKey := func() error {
+			source := strings.NewReader("data")
+			_, err := staleStore.Put(f.newContext(2*time.Second), bucketName, "key", source, client.PutOptions{})
+			return err
+		}
+		require.NoError(t, putKey())
+		metadataNames := listHostNames(f.listMetadataNodes()...)
+		f.separateHosts(
+			slices.Concat(metadataNames[:2], []string{"stale"}),
+			slices.Concat(metadataNames[2:], listHostNames(f.ListNodes(config.RoleStorage)...)),
+		)
+		require.NoError(t, putKey())
+		for _, node := range f.listMetadataNodes()[:2] {
+			node.SetClockOffset(time.Minute)
+		}
+		require.Error(t, putKey())
+		_, err := staleStore.Stat(f.newContext(time.Second), bucketName, "key")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+
+		f.Network.Heal()
+		_, err = staleStore.Stat(f.newContext(time.Minute), bucketName, "key")
+		require.NoError(t, err)
+	})
+}
+
 func TestRecoveryRefusesWhileAllMetadataServersMayRun(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.putFullStripes("key-", 1)

@@ -59,6 +59,9 @@ func NewClock(readMachineClock func() time.Time) *Clock {
 	return &Clock{readMachineClock: readMachineClock, sampled: sampled, signalSample: signalSample}
 }
 
+// ReadMachineTime returns the machine's time, even if it is wrong.
+func (c *Clock) ReadMachineTime() time.Time { return c.readMachineClock() }
+
 // ReadTime returns the machine's time, unless that is known to differ from the cluster's.
 func (c *Clock) ReadTime() time.Time {
 	now, _ := c.ReadConfirmedTime()
