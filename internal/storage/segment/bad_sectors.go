@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 	"syscall"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 )
+
+// summaryPage stands for a segment's summary in UnreadablePages. No segment has that page.
+const summaryPage = math.MaxUint32
 
 // isDeviceReadable tells a bad sector from a device that fails every read.
 func (s *Store) isDeviceReadable() bool {
@@ -72,15 +76,19 @@ func (s *Store) salvageSegmentPages(
 	segmentID uint32, file filesystem.DataFile, data []byte, offset int64,
 ) (int, error) {
 	return s.salvagePages(file, data, offset, func(pageOffset int64) {
-		x := s.index
-		position := newPosition(segmentID, uint32(pageOffset/pageSize))
-		x.mutex.Lock()
-		defer x.mutex.Unlock()
-		if !s.isRecovered.Load() && !slices.Contains(x.state.UnreadablePages, position) {
-			x.state.UnreadablePages = append(x.state.UnreadablePages, position)
-			x.markChangedLocked()
+		if !s.isRecovered.Load() {
+			s.index.addUnreadablePage(newPosition(segmentID, uint32(pageOffset/pageSize)))
 		}
 	})
+}
+
+func (x *index) addUnreadablePage(position Position) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if !slices.Contains(x.state.UnreadablePages, position) {
+		x.state.UnreadablePages = append(x.state.UnreadablePages, position)
+		x.markChangedLocked()
+	}
 }
 
 // removeUnreadablePages removes the pages of a segment that lie in used, since their fragments are indexed.
@@ -116,6 +124,14 @@ func (s *Store) checkUnreadablePages() error {
 		return nil
 	}
 	for _, position := range s.index.state.UnreadablePages {
+		if position.getPage() == summaryPage {
+			_, err := s.readSummary(position.getSegmentID())
+			if err == nil {
+				return fmt.Errorf("%w: it was built without the summary of segment %d, which is readable again",
+					ErrIndexCorrupt, position.getSegmentID())
+			}
+			continue
+		}
 		err := s.files.use(position.getSegmentID(), func(file filesystem.DataFile) error {
 			_, err := file.ReadAt(make([]byte, pageSize), getOffset(position.getPage()))
 			return err

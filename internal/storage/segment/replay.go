@@ -33,6 +33,8 @@ type segmentContents struct {
 	// Both slices are in the order of their pages. allocated may include holes.
 	records   []recoveredRecord
 	allocated []pageRange
+	// summaryError is errSummaryUnreadable, or nil.
+	summaryError error
 }
 
 // replaySegment adds the fragments from start on to the index, and punches the pages that none of them uses.
@@ -64,6 +66,16 @@ func (m *maintainer) replaySegment(start Position) error {
 		return s.isHardDisk() && s.index.state.IsRebuilding && (pages.end-pages.start == 1)
 	})
 	s.index.removeUnreadablePages(segmentID, used[1:])
+	if contents.summaryError != nil {
+		// The unused pages may hold fragments with a damaged header, which only the summary locates.
+		if len(unused) > 0 {
+			s.index.addUnreadablePage(newPosition(segmentID, summaryPage))
+		}
+		err = s.replaceSummary(segmentID, contents.summaryError)
+		if err != nil {
+			return err
+		}
+	}
 	if s.index.hasUnreadablePage(segmentID) {
 		s.options.Logger.Warn("a segment with an unreadable page may hold fragments that the index lacks; "+
 			"it is kept, and the page is read again when the disk is next opened", "segment", segmentID)
@@ -128,6 +140,11 @@ func (m *maintainer) replayRecord(r record) error {
 // readContents uses the segment's summary and the file system's map of its holes, or else the segment's headers.
 func (s *Store) readContents(start Position) (segmentContents, error) {
 	records, hasSummary, err := s.loadSummary(start.getSegmentID())
+	if errors.Is(err, errSummaryUnreadable) {
+		contents, headersErr := s.readHeaders(start)
+		contents.summaryError = err
+		return contents, headersErr
+	}
 	if hasSummary && s.wasOpenedByEarlierRelease {
 		hasSummary, err = s.keepSummaryIfCurrent(start.getSegmentID(), records)
 	}

@@ -30,6 +30,8 @@ const (
 var (
 	errSummaryInvalid = errors.New("the summary is damaged or does not match its segment")
 	errSummaryVersion = errors.New("the summary has an unsupported version")
+	// errSummaryUnreadable may be transient.
+	errSummaryUnreadable = errors.New("the summary is unreadable")
 )
 
 func appendSummaryRecord(encoded []byte, r record) []byte {
@@ -101,7 +103,7 @@ func (s *Store) readSummary(segmentID uint32) ([]record, error) {
 	return parseSummary(contents, s.getSummarySeed(segmentID), segmentInfo.Size())
 }
 
-// loadSummary is readSummary, but removes a damaged summary so that it is written again.
+// loadSummary is readSummary, but replaces an invalid summary. The caller decides on errSummaryUnreadable.
 func (s *Store) loadSummary(segmentID uint32) (records []record, exists bool, err error) {
 	records, err = s.readSummary(segmentID)
 	switch {
@@ -111,10 +113,20 @@ func (s *Store) loadSummary(segmentID uint32) (records []record, exists bool, er
 		return nil, false, nil
 	case errors.Is(err, errSummaryVersion) || !s.isDeviceReadable():
 		return nil, false, err
+	case errors.Is(err, errSummaryInvalid):
+		return nil, false, s.replaceSummary(segmentID, err)
 	}
-	s.options.Logger.Warn("replacing a damaged summary", "segment", segmentID, "error", err)
+	return nil, false, fmt.Errorf("%w: %w", errSummaryUnreadable, err)
+}
+
+// replaceSummary removes a summary so that it is written again, unless it may list fragments that the index lacks.
+func (s *Store) replaceSummary(segmentID uint32, cause error) error {
+	if s.index.hasUnreadablePage(segmentID) {
+		return nil
+	}
+	s.options.Logger.Warn("replacing a damaged summary", "segment", segmentID, "error", cause)
 	async.Notify(s.summarizer.scanRequests)
-	return nil, false, s.removeSummary(segmentID)
+	return s.removeSummary(segmentID)
 }
 
 // keepSummaryIfCurrent removes a summary unless a header of the segment confirms one of its records. v0.1.0 leaves
@@ -197,6 +209,9 @@ func (s *Store) ScrubSummaries(ctx context.Context) error {
 	for _, segmentID := range s.index.listSealedSegments() {
 		err := s.background.Load().Run(ctx, func() error {
 			_, _, err := s.loadSummary(segmentID)
+			if errors.Is(err, errSummaryUnreadable) {
+				err = s.replaceSummary(segmentID, err)
+			}
 			return cmp.Or(err, ctx.Err())
 		})
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -101,6 +102,40 @@ func TestScrubReplacesDamagedSummaries(t *testing.T) {
 		require.NoError(t, store.ScrubSummaries(t.Context()))
 		time.Sleep(2 * summaryScanDelay)
 		require.Zero(t, countRebuildReads(t, memory, fragments))
+	})
+}
+
+// Only the summary locates a fragment whose header is damaged and has no copy.
+func TestTransientSummaryErrorDuringRebuildDestroysNoFragment(t *testing.T) {
+	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		fragments := newFragments(2, 100)
+		writeEach(t, store, fragments...)
+		path, headerOffset, _ := findPage(t, store, fragments[1])
+		require.NoError(t, errors.Join(store.Close(), store.discardIndex()))
+		withBadSector := memory.Clone()
+		require.NoError(t, withBadSector.DamageSector(path, headerOffset))
+		flipBit(t, memory, path, headerOffset+30)
+		flipBit(t, memory, path, headerOffset+pageSize/2+30)
+		for _, damaged := range []*filesystem.Memory{memory, withBadSector} {
+			countRebuildReads(t, damaged, fragments)
+			damaged.SetFaultHook(func(operation filesystem.Operation, path string) error {
+				if (operation == filesystem.OperationRead) && strings.Contains(path, summariesDirectory+"/") {
+					return syscall.EIO
+				}
+				return nil
+			})
+			rebuilt := openTestStore(t, damaged)
+			requirePresence(t, rebuilt, false, fragments[1])
+			require.NoError(t, rebuilt.ScrubSummaries(t.Context()))
+			damaged.SetFaultHook(nil)
+			require.NoError(t, rebuilt.Delete(listIDs(fragments[0])))
+			time.Sleep(2*summaryScanDelay + 2*compactionDelay)
+			require.NoError(t, rebuilt.Close())
+
+			reopened := openTestStore(t, damaged)
+			defer reopened.Close()
+			requireExactly(t, reopened, fragments[1])
+		}
 	})
 }
 
