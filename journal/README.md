@@ -148,7 +148,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [`aws s3 cp --no-overwrite` exited with 0 and stored nothing](bug-aws-no-overwrite-silent-refusal.md)
 - [A replaced generation served backups and denied new buckets](bug-backup-copies-replaced-generation.md)
 - [A backup succeeded with a history that the cluster had lost](bug-backup-keeps-lost-history.md)
+- [After a reused term, the backup kept the lost history](bug-backup-misses-reused-term.md)
 - [After lost commits, the backup joined two histories](bug-backup-splices-histories.md)
+- [The backup trusted a diverged replica again](bug-backup-trusts-diverged-source-again.md)
 - [One permanent bad sector made every start rebuild the index](bug-bad-sector-repeats-index-rebuild.md)
 - [Behind a TCP load balancer, one client closed the connections of others](bug-balancer-shares-anonymous-budget.md)
 - [An SDK's retry undid a later change of a bucket](bug-bucket-retry-applied-twice.md)

@@ -16,11 +16,8 @@ A contradicted copy is never extended, so the first archive holds the lost commi
 
 **Cost.** Two more entry reads per log request. One snapshot of each group after an upgrade from v0.3.0, during which the copy does not advance, and one whenever the source replica moves.
 
-**Still open,** from reading the code:
-- A backup or a leader of v0.3.0 checks nothing. The copy is replaced once both are upgraded.
-- Two histories that reuse a term look equal if the entries at the copy's index have equal data, or if the log was truncated at exactly that index.
-- If the log was truncated beyond the copy's index, the copy is replaced without an archive, because nothing contradicts it.
-- A replica in the minority that installs a snapshot before the backup's next request is trusted again.
+**Still open.** A backup or a leader of v0.3.0 checks nothing. The copy is replaced once both are upgraded.
+Later fixes cover [a reused term or a truncated log](bug-backup-misses-reused-term.md), and [a source that leaves the minority](bug-backup-trusts-diverged-source-again.md).
 
 **Tests.** `TestBackupHoldsOneHistoryAfterLostCommits`, `TestBackupArchivesLostCommits` and `TestBackupReplacesSnapshotOfDivergedLeader` fail without the fix.
 `TestCopyWithoutMatchingFingerprintIsReplaced` edits the manifest to stand for a reused term and for a copy of v0.3.0.

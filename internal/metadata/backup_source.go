@@ -121,25 +121,26 @@ func (s *Server) handleReadBackupLog(
 	}
 	response, err := s.readBackupLog(request, latest)
 	if errors.Is(err, multiraft.ErrLogTruncated) {
-		return &protocol.ReadBackupLogResponse{Latest: latest, NeedsSnapshot: true}, nil
+		previousEntry := response.PreviousEntry
+		return &protocol.ReadBackupLogResponse{Latest: latest, NeedsSnapshot: true, PreviousEntry: previousEntry}, nil
 	}
 	return response, err
 }
 
 // readBackupLog returns the first entries in (request.After.Index, latest.Index]. The backup decides whether they
-// continue its copy.
+// continue its copy. With multiraft.ErrLogTruncated, it still returns PreviousEntry.
 func (s *Server) readBackupLog(
 	request *protocol.ReadBackupLogRequest, latest *protocol.BackupPoint,
 ) (_ *protocol.ReadBackupLogResponse, err error) {
 	afterIndex := request.After.Index
 	response := &protocol.ReadBackupLogResponse{Latest: latest, LastIndex: afterIndex}
-	response.TrustedReplicaIds, err = s.host.ListTrustedReplicas(request.GroupId)
+	response.TrustedReplicaIds, response.InstallationIds, err = s.host.ListTrustedReplicas(request.GroupId)
 	if err != nil {
 		return nil, err
 	}
 	response.PreviousEntry, err = s.host.ReadFingerprint(request.GroupId, afterIndex)
 	if err != nil {
-		return nil, err
+		return response, err
 	}
 	if afterIndex == latest.Index {
 		response.LastEntry = response.PreviousEntry
@@ -148,7 +149,7 @@ func (s *Server) readBackupLog(
 	maxBytes := uint64(min(request.MaxBytes, maxBackupLogBytes))
 	entries, count, err := s.host.ExportEntries(request.GroupId, afterIndex+1, latest.Index, maxBytes)
 	if err != nil {
-		return nil, err
+		return response, err
 	}
 	response.Entries = entries
 	response.LastIndex += uint64(count)
@@ -216,7 +217,7 @@ func (s *Server) startBackupTransfer(
 	transferID = rand.Uint64() | 1
 	header := &protocol.ReadBackupSnapshotResponse{
 		NodeId: transfers.nodeID, TransferId: transferID, Point: point,
-		LastEntry: lastEntry, ReplicaId: status.ReplicaID,
+		LastEntry: lastEntry, ReplicaId: status.ReplicaID, InstallationId: export.InstallationID,
 	}
 	chunks := make(chan backupChunk)
 	transfers.chunksByID.Store(transferID, chunks)

@@ -112,9 +112,12 @@ func (x *BackupPoint) GetTerm() uint64 {
 // EntryFingerprint distinguishes the entries that two histories of a group have committed at one index.
 type EntryFingerprint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// 0 if the log was truncated beyond the entry.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// Of the entry's data, because a rollback can reuse a term. 0 if the log holds only the term.
-	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Checksum uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// Identifies the log up to the entry. 0 before revision 3, or if 256 elections have followed.
+	HistoryId     uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +162,13 @@ func (x *EntryFingerprint) GetTerm() uint64 {
 func (x *EntryFingerprint) GetChecksum() uint64 {
 	if x != nil {
 		return x.Checksum
+	}
+	return 0
+}
+
+func (x *EntryFingerprint) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -244,12 +254,15 @@ type ReadBackupLogResponse struct {
 	Entries   []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Of the entries at after.index and at last_index. A server of v0.3.0 sets neither.
+	// previous_entry is also set if needs_snapshot is due to a truncation.
 	PreviousEntry *EntryFingerprint `protobuf:"bytes,5,opt,name=previous_entry,json=previousEntry,proto3" json:"previous_entry,omitempty"`
 	LastEntry     *EntryFingerprint `protobuf:"bytes,6,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	// The group's replicas, except those that are known to be in the minority. Empty from a server of v0.3.0.
+	// The group's replicas, except those that are in the minority or have been down for a minute. Empty from a server of v0.3.0.
 	TrustedReplicaIds []uint64 `protobuf:"varint,7,rep,packed,name=trusted_replica_ids,json=trustedReplicaIds,proto3" json:"trusted_replica_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The present ReadBackupSnapshotResponse.installation_id by replica ID, where the leader knows it.
+	InstallationIds map[uint64]uint64 `protobuf:"bytes,8,rep,name=installation_ids,json=installationIds,proto3" json:"installation_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadBackupLogResponse) Reset() {
@@ -331,6 +344,13 @@ func (x *ReadBackupLogResponse) GetTrustedReplicaIds() []uint64 {
 	return nil
 }
 
+func (x *ReadBackupLogResponse) GetInstallationIds() map[uint64]uint64 {
+	if x != nil {
+		return x.InstallationIds
+	}
+	return nil
+}
+
 // ReadBackupSnapshotRequest starts a transfer of a group's rows at its leader, or continues one at the same server.
 type ReadBackupSnapshotRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -407,9 +427,11 @@ type ReadBackupSnapshotResponse struct {
 	// Of the entry at point.index. A server of v0.3.0 sets neither this nor replica_id.
 	LastEntry *EntryFingerprint `protobuf:"bytes,7,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	// The replica whose rows are read.
-	ReplicaId     uint64 `protobuf:"varint,8,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaId uint64 `protobuf:"varint,8,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	// Changes whenever a Raft snapshot replaces that replica's rows.
+	InstallationId uint64 `protobuf:"fixed64,9,opt,name=installation_id,json=installationId,proto3" json:"installation_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReadBackupSnapshotResponse) Reset() {
@@ -498,6 +520,13 @@ func (x *ReadBackupSnapshotResponse) GetReplicaId() uint64 {
 	return 0
 }
 
+func (x *ReadBackupSnapshotResponse) GetInstallationId() uint64 {
+	if x != nil {
+		return x.InstallationId
+	}
+	return 0
+}
+
 // ReportBackupRequest tells a shard's leader what a backup holds.
 type ReportBackupRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -580,16 +609,18 @@ const file_backup_proto_rawDesc = "" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\"\n" +
 	"\rshard_time_ms\x18\x04 \x01(\x04R\vshardTimeMs\x128\n" +
 	"\x18has_unconfirmed_recovery\x18\x05 \x01(\bR\x16hasUnconfirmedRecovery\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"B\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"a\n" +
 	"\x10EntryFingerprint\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\x99\x01\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x06R\thistoryId\"\x99\x01\n" +
 	"\x14ReadBackupLogRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12*\n" +
 	"\x05after\x18\x03 \x01(\v2\x14.cpstore.BackupPointR\x05after\x12\x1b\n" +
-	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"\xd1\x02\n" +
+	"\tmax_bytes\x18\x04 \x01(\rR\bmaxBytes\"\xf5\x03\n" +
 	"\x15ReadBackupLogResponse\x12,\n" +
 	"\x06latest\x18\x01 \x01(\v2\x14.cpstore.BackupPointR\x06latest\x12%\n" +
 	"\x0eneeds_snapshot\x18\x02 \x01(\bR\rneedsSnapshot\x12\x18\n" +
@@ -599,13 +630,17 @@ const file_backup_proto_rawDesc = "" +
 	"\x0eprevious_entry\x18\x05 \x01(\v2\x19.cpstore.EntryFingerprintR\rpreviousEntry\x128\n" +
 	"\n" +
 	"last_entry\x18\x06 \x01(\v2\x19.cpstore.EntryFingerprintR\tlastEntry\x12.\n" +
-	"\x13trusted_replica_ids\x18\a \x03(\x04R\x11trustedReplicaIds\"v\n" +
+	"\x13trusted_replica_ids\x18\a \x03(\x04R\x11trustedReplicaIds\x12^\n" +
+	"\x10installation_ids\x18\b \x03(\v23.cpstore.ReadBackupLogResponse.InstallationIdsEntryR\x0finstallationIds\x1aB\n" +
+	"\x14InstallationIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"v\n" +
 	"\x19ReadBackupSnapshotRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +
 	"\bgroup_id\x18\x02 \x01(\rR\agroupId\x12\x1f\n" +
 	"\vtransfer_id\x18\x03 \x01(\x06R\n" +
-	"transferId\"\xa4\x02\n" +
+	"transferId\"\xcd\x02\n" +
 	"\x1aReadBackupSnapshotResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -617,7 +652,8 @@ const file_backup_proto_rawDesc = "" +
 	"\n" +
 	"last_entry\x18\a \x01(\v2\x19.cpstore.EntryFingerprintR\tlastEntry\x12\x1d\n" +
 	"\n" +
-	"replica_id\x18\b \x01(\x04R\treplicaId\"\x9a\x01\n" +
+	"replica_id\x18\b \x01(\x04R\treplicaId\x12'\n" +
+	"\x0finstallation_id\x18\t \x01(\x06R\x0einstallationId\"\x9a\x01\n" +
 	"\x13ReportBackupRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x19\n" +
@@ -637,7 +673,7 @@ func file_backup_proto_rawDescGZIP() []byte {
 	return file_backup_proto_rawDescData
 }
 
-var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_backup_proto_goTypes = []any{
 	(*BackupPoint)(nil),                // 0: cpstore.BackupPoint
 	(*EntryFingerprint)(nil),           // 1: cpstore.EntryFingerprint
@@ -646,20 +682,22 @@ var file_backup_proto_goTypes = []any{
 	(*ReadBackupSnapshotRequest)(nil),  // 4: cpstore.ReadBackupSnapshotRequest
 	(*ReadBackupSnapshotResponse)(nil), // 5: cpstore.ReadBackupSnapshotResponse
 	(*ReportBackupRequest)(nil),        // 6: cpstore.ReportBackupRequest
+	nil,                                // 7: cpstore.ReadBackupLogResponse.InstallationIdsEntry
 }
 var file_backup_proto_depIdxs = []int32{
 	0, // 0: cpstore.ReadBackupLogRequest.after:type_name -> cpstore.BackupPoint
 	0, // 1: cpstore.ReadBackupLogResponse.latest:type_name -> cpstore.BackupPoint
 	1, // 2: cpstore.ReadBackupLogResponse.previous_entry:type_name -> cpstore.EntryFingerprint
 	1, // 3: cpstore.ReadBackupLogResponse.last_entry:type_name -> cpstore.EntryFingerprint
-	0, // 4: cpstore.ReadBackupSnapshotResponse.point:type_name -> cpstore.BackupPoint
-	1, // 5: cpstore.ReadBackupSnapshotResponse.last_entry:type_name -> cpstore.EntryFingerprint
-	0, // 6: cpstore.ReportBackupRequest.followed:type_name -> cpstore.BackupPoint
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 4: cpstore.ReadBackupLogResponse.installation_ids:type_name -> cpstore.ReadBackupLogResponse.InstallationIdsEntry
+	0, // 5: cpstore.ReadBackupSnapshotResponse.point:type_name -> cpstore.BackupPoint
+	1, // 6: cpstore.ReadBackupSnapshotResponse.last_entry:type_name -> cpstore.EntryFingerprint
+	0, // 7: cpstore.ReportBackupRequest.followed:type_name -> cpstore.BackupPoint
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_backup_proto_init() }
@@ -673,7 +711,7 @@ func file_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_backup_proto_rawDesc), len(file_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -13,6 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // backUpAcrossRollback backs up "lost-" keys that a rollback then loses, and updates the backup after laterPutCount
@@ -34,9 +35,7 @@ func (f *fixture) backUpAcrossRollback(fileSystem *filesystem.Memory, laterPutCo
 		putKeys("later-", laterPutCount)
 		f.updateBackup(fileSystem)
 	})
-	storeID := f.getStoreID(holder)
-	f.emptyNodes(holder)
-	f.waitForNewStore(holder, storeID)
+	f.replaceStore(holder)
 	return lostContents
 }
 
@@ -85,9 +84,7 @@ func TestBackupReplacesCopyAfterRollbackDuringRun(t *testing.T) {
 			close(resumed)
 			require.NoError(t, <-results)
 		})
-		storeID := f.getStoreID(holder)
-		f.emptyNodes(holder)
-		f.waitForNewStore(holder, storeID)
+		f.replaceStore(holder)
 		source, err := backup.Open(fileSystem, "/backup")
 		require.NoError(t, err)
 
@@ -116,7 +113,29 @@ func TestBackupArchivesLostCommits(t *testing.T) {
 }
 
 func TestBackupReplacesSnapshotOfDivergedLeader(t *testing.T) {
-	for name, isReplaced := range map[string]bool{"in minority": false, "replaced": true} {
+	for name, changeSource := range map[string]func(*fixture, *simcluster.Node){
+		"in minority": func(*fixture, *simcluster.Node) {},
+		"replaced":    (*fixture).replaceStore,
+		"repaired by a snapshot": func(f *fixture, source *simcluster.Node) {
+			key := f.makeKeyInShard("damaged-", f.computeShardID("key"))
+			f.putObject(key, 200)
+			time.Sleep(time.Second)
+			require.NoError(f.t, source.Shutdown())
+			flipBitInTables(f.t, source, f.contents[key][100:164])
+			// The server exits when the state comparison reads the damaged table.
+			for range 20 {
+				f.startNodes(source)
+				time.Sleep(2 * time.Second)
+			}
+			// The restarts have truncated its log, so another replica must lead for the copy to be extended.
+			source.PowerOff()
+		},
+		"down while the others restart": func(f *fixture, source *simcluster.Node) {
+			powerOffNodes(f.listMetadataNodes())
+			f.startNodes(f.listOtherMetadataNodes(source)...)
+			time.Sleep(90 * time.Second)
+		},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, nil, func(t *testing.T, f *fixture) {
 				f.putObject("key", 100)
@@ -141,11 +160,7 @@ func TestBackupReplacesSnapshotOfDivergedLeader(t *testing.T) {
 				f.startNodes(third)
 				time.Sleep(40 * time.Second)
 				require.NotEqual(t, leader.Config.Name, f.GetLeader(shardID).Config.Name)
-				if isReplaced {
-					storeID := f.getStoreID(leader)
-					f.emptyNodes(leader)
-					f.waitForNewStore(leader, storeID)
-				}
+				changeSource(f, leader)
 
 				f.restoreMetadata(f.updateBackup(fileSystem))
 

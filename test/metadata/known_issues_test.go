@@ -3,7 +3,9 @@
 package metadata_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,5 +26,23 @@ func TestKnownIssueAbortedWriteAppearsAfterManyElections(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrNotFound)
 		}
 		testutil.RequireKnownIssue(t, err == nil, "the aborted write exists after the recovery")
+	})
+}
+
+func TestKnownIssueLostCommitsOfReusedTermSuspendNoShard(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		holder := f.loseTermBetween("lost", func() { time.Sleep(5 * time.Second) })
+		laterKey := f.makeKeyInShard("later-", f.computeShardID("lost"))
+		f.putObject(laterKey, 100)
+		time.Sleep(30 * time.Second)
+		f.startNodes(holder)
+		time.Sleep(10 * time.Second)
+
+		_, lostErr := f.readObject(f.newContext(10*time.Second), "lost")
+		_, laterErr := f.readObject(f.newContext(10*time.Second), laterKey)
+
+		t.Logf("the put before the rollback: %v; the put after it: %v", lostErr, laterErr)
+		hasAnswered := (lostErr == nil) || errors.Is(lostErr, client.ErrNotFound)
+		testutil.RequireKnownIssue(t, hasAnswered, "the shard answers although its replicas have different histories")
 	})
 }

@@ -44,6 +44,9 @@ func (c *groupCopier) copyGroup(ctx context.Context) error {
 		}
 		next, err := c.readSnapshot(ctx)
 		if err == nil {
+			err = c.prepareReplacement(ctx, next)
+		}
+		if err == nil {
 			return c.commitCopy(ctx, next)
 		}
 		if !isRetryable(err) || (tryCount == maxSnapshotTries) {
@@ -127,13 +130,30 @@ func (c *groupCopier) updateCopy(ctx context.Context) error {
 	return err
 }
 
+// prepareReplacement archives the current copy if the group has lost its commits while next waited for its snapshot.
+// After an error, it removes the files of next.
+func (c *groupCopier) prepareReplacement(ctx context.Context, next groupCopy) error {
+	if !c.current.exists() || (c.damagedSnapshot.Load() == c.current.Snapshot) {
+		return nil
+	}
+	_, err := c.requestEntries(ctx, c.current)
+	if errors.Is(err, errLostCommits) {
+		err = c.archiveLostCommits()
+	}
+	if (err == nil) || errors.Is(err, errNeedsSnapshot) {
+		return nil
+	}
+	return cmp.Or(c.directory.removeFiles(next.listFileNames()...), err)
+}
+
 // archiveLostCommits preserves the current copy, which may be the last one of acknowledged writes.
 func (c *groupCopier) archiveLostCommits() error {
 	path, err := c.directory.archiveCopy(c.groupID)
 	if err != nil {
 		return fmt.Errorf("archive the commits that the group has lost in %s: %w", path, err)
 	}
-	c.Logger.Error("the group has lost commits that its copy holds; replacing the copy",
+	c.Logger.Error("the group has lost commits that its copy holds, or has had 256 elections since; "+
+		"replacing the copy",
 		"group", formatGroupName(c.groupID), "index", c.current.Index, "archive", path)
 	return nil
 }

@@ -72,6 +72,10 @@ func (c *groupCopier) startSnapshot(ctx context.Context, tasks *errgroup.Group) 
 // replaceCopy commits a new copy, unless it cannot be extended as far as the current one. The shard may already have
 // reclaimed the fragments of an older state.
 func (c *groupCopier) replaceCopy(ctx context.Context, next groupCopy) error {
+	err := c.prepareReplacement(ctx, next)
+	if err != nil {
+		return err
+	}
 	if (next.RecoveryEpoch != c.current.RecoveryEpoch) || (next.Index >= c.current.Index) {
 		return c.commitCopy(ctx, next)
 	}

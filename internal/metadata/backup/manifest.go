@@ -41,6 +41,8 @@ type Group struct {
 	LastEntry Fingerprint `json:"last_entry,omitzero"`
 	// SourceReplicaID is that of the replica whose rows Snapshot holds, or 0 if unknown.
 	SourceReplicaID uint64 `json:"source_replica_id,string,omitzero"`
+	// SourceInstallationID is ReadBackupSnapshotResponse.installation_id.
+	SourceInstallationID uint64 `json:"source_installation_id,string,omitzero"`
 	// Time is a cluster time. The copy includes every write that was acknowledged before it.
 	Time time.Time `json:"time"`
 	// RecoveryEpoch is the Recovery.epoch of the group that was copied, or 0. Indexes compare only within one.
@@ -53,17 +55,19 @@ type Group struct {
 
 // Fingerprint is the stored form of protocol.EntryFingerprint.
 type Fingerprint struct {
-	Term     uint64 `json:"term"`
-	Checksum uint64 `json:"checksum,string"`
+	Term      uint64 `json:"term"`
+	Checksum  uint64 `json:"checksum,string"`
+	HistoryID uint64 `json:"history_id,string,omitzero"`
 }
 
 func newFingerprint(entry *protocol.EntryFingerprint) Fingerprint {
-	return Fingerprint{Term: entry.GetTerm(), Checksum: entry.GetChecksum()}
+	return Fingerprint{Term: entry.GetTerm(), Checksum: entry.GetChecksum(), HistoryID: entry.GetHistoryId()}
 }
 
-// matchesEntry compares the terms and, if both are known, the checksums.
+// matchesEntry compares the history IDs, and the terms and checksums that both sides know.
 func (f Fingerprint) matchesEntry(entry *protocol.EntryFingerprint) bool {
-	return (f.Term == entry.Term) && ((f.Checksum == entry.Checksum) || (f.Checksum == 0) || (entry.Checksum == 0))
+	mayBeEqual := func(a, b uint64) bool { return (a == b) || (a == 0) || (b == 0) }
+	return (f.HistoryID == entry.HistoryId) && mayBeEqual(f.Term, entry.Term) && mayBeEqual(f.Checksum, entry.Checksum)
 }
 
 // File describes the committed prefix of a record file.

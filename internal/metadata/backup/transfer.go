@@ -23,8 +23,8 @@ var (
 // groupCopy is a copy whose files are synced. The zero value stands for no copy.
 type groupCopy struct {
 	Group
-	// hasUntrustedSource means that the replica with SourceReplicaID has diverged, or has left the group and so is no
-	// longer compared with the others. readLog sets it.
+	// hasUntrustedSource means that the replica with SourceReplicaID has diverged, or that the rows which it supplied
+	// are no longer compared with the others. readLog sets it.
 	hasUntrustedSource bool
 }
 
@@ -45,6 +45,14 @@ func (g *groupCopy) setPoint(point *protocol.BackupPoint) {
 	g.ShardTimeMs = point.GetShardTimeMs()
 }
 
+func (g *groupCopy) isSourceTrusted(response *protocol.ReadBackupLogResponse) bool {
+	installationID, isKnown := response.InstallationIds[g.SourceReplicaID]
+	if isKnown && (installationID != g.SourceInstallationID) {
+		return false
+	}
+	return (len(response.TrustedReplicaIds) == 0) || slices.Contains(response.TrustedReplicaIds, g.SourceReplicaID)
+}
+
 func (c *groupCopier) callLeader(ctx context.Context, request rpc.Request) error {
 	ctx, cancel := context.WithTimeout(ctx, c.RequestTimeout)
 	defer cancel()
@@ -62,8 +70,7 @@ func (c *groupCopier) readLog(ctx context.Context, base groupCopy) (_ groupCopy,
 	// Later responses do not move the target, so the loop ends under any load.
 	target := response.Latest
 	extended.setPoint(target)
-	trustedIDs := response.TrustedReplicaIds
-	extended.hasUntrustedSource = (len(trustedIDs) > 0) && !slices.Contains(trustedIDs, base.SourceReplicaID)
+	extended.hasUntrustedSource = !base.isSourceTrusted(response)
 	if len(response.Entries) == 0 {
 		return extended, nil
 	}
@@ -106,8 +113,11 @@ func (c *groupCopier) requestEntries(ctx context.Context, base groupCopy) (*prot
 
 // checkContinuation returns an error that matches errNeedsSnapshot unless the log in response continues g.
 func (g *groupCopy) checkContinuation(response *protocol.ReadBackupLogResponse) error {
+	hasFingerprints := (response.PreviousEntry != nil) && (g.LastEntry != Fingerprint{})
 	switch {
 	case (g.RecoveryEpoch == response.Latest.GetRecoveryEpoch()) && (g.Index > response.Latest.GetIndex()):
+		return errLostCommits
+	case hasFingerprints && !g.LastEntry.matchesEntry(response.PreviousEntry):
 		return errLostCommits
 	case response.NeedsSnapshot:
 		return errNeedsSnapshot
@@ -116,8 +126,6 @@ func (g *groupCopy) checkContinuation(response *protocol.ReadBackupLogResponse) 
 		return nil
 	case g.LastEntry.Term == 0:
 		return errNeedsSnapshot
-	case !g.LastEntry.matchesEntry(response.PreviousEntry):
-		return errLostCommits
 	default:
 		return nil
 	}
@@ -168,6 +176,7 @@ func (c *groupCopier) readRows(ctx context.Context, writer *recordWriter, next *
 	next.setPoint(chunk.Point)
 	next.LastEntry = newFingerprint(chunk.LastEntry)
 	next.SourceReplicaID = chunk.ReplicaId
+	next.SourceInstallationID = chunk.InstallationId
 	var logReadTime time.Time
 	for {
 		err = writer.appendRecord(chunk.Rows)

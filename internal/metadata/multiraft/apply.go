@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -248,10 +249,12 @@ func (a *applier) applyEntries(batch *pebble.Batch, task *applyTask) error {
 
 func (a *applier) applyEntry(batch *pebble.Batch, g *group, entry *raftpb.Entry) (result any, err error) {
 	switch {
+	case isHistoryEntry(entry):
+		err = recordHistoryID(batch, g.GroupID, entry)
 	case entry.GetType() == entryTypeComparison:
 		err = a.host.applyComparison(batch, g, entry.GetIndex(), entry.Data)
 	case entry.GetType() == raftpb.EntryNormal && len(entry.Data) == 0:
-		err = a.host.recordTermStart(batch, g, entry)
+		err = errors.Join(a.host.recordTermStart(batch, g, entry), recordHistoryID(batch, g.GroupID, entry))
 	case entry.GetType() == raftpb.EntryNormal:
 		startOffset := batch.Len()
 		result, err = g.stateMachine.Apply(batch, entry.GetIndex(), entry.Data)

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"bytes"
 	"errors"
 	"math"
 
@@ -15,14 +16,19 @@ import (
 // maxExportedEntries bounds the work of the event loop for one ExportEntries.
 const maxExportedEntries = 4096
 
+// trustTimeoutTicks outlasts a restart, which should not make a backup read new snapshots.
+const trustTimeoutTicks = 6 * comparisonIntervalTicks
+
 // ErrLogTruncated means that the log no longer holds the requested entries.
 var ErrLogTruncated = errors.New("the log no longer holds the entries")
 
 // RowExport reads the rows of a group's state machine as they were at one index. It must be closed before its Host.
 type RowExport struct {
 	// Index is that of the last entry which the rows reflect.
-	Index    uint64
-	iterator *pebble.Iterator
+	Index uint64
+	// InstallationID changes whenever a snapshot replaces the replica's rows.
+	InstallationID uint64
+	iterator       *pebble.Iterator
 }
 
 // ExportRows returns the rows that the local replica of a group has applied. It blocks no other operation.
@@ -35,8 +41,28 @@ func (h *Host) ExportRows(groupID protocol.GroupID) (*RowExport, error) {
 	if err != nil {
 		return nil, errors.Join(err, iterator.Close())
 	}
+	export := &RowExport{Index: state.index, iterator: iterator}
+	decoder, err := seekRecord(iterator, makeInstallationKey(groupID))
+	if err != nil {
+		return nil, errors.Join(err, iterator.Close())
+	}
+	if decoder != nil {
+		export.InstallationID = decoder.ReadUint()
+	}
 	iterator.SeekGE(KeyPrefix(groupID))
-	return &RowExport{Index: state.index, iterator: iterator}, nil
+	return export, nil
+}
+
+// seekRecord is readComparisonRecord for an iterator. The result is valid until that moves.
+func seekRecord(iterator *pebble.Iterator, key []byte) (*codec.Decoder, error) {
+	if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
+		return nil, iterator.Error()
+	}
+	encoded, err := iterator.ValueAndErr()
+	if err != nil {
+		return nil, err
+	}
+	return newComparisonDecoder(encoded)
 }
 
 // HasRows reports whether unread rows remain.
@@ -79,9 +105,38 @@ func (h *Host) ExportEntries(
 	return appendEntries(codec.AppendUints(nil, firstIndex), entries), len(entries), nil
 }
 
-// ReadFingerprint identifies the entry at index, which must be applied. It returns ErrLogTruncated if the log does not
-// hold even its term.
+// readHistoryID returns the history ID at an applied index. It fails if the replica has been removed.
+func (h *Host) readHistoryID(groupID protocol.GroupID, index uint64) (uint64, error) {
+	iterator, err := h.openGroupIterator(groupID)
+	if err != nil {
+		return 0, err
+	}
+	defer iterator.Close()
+	decoder, err := seekRecord(iterator, makeHistoryKey(groupID))
+	if err != nil {
+		return 0, err
+	}
+	record, err := decodeHistoryRecord(decoder)
+	if err != nil {
+		return 0, err
+	}
+	return record.findID(index), nil
+}
+
+// ReadFingerprint identifies the entry at index, which must be applied. If the log does not hold even its term, it
+// returns ErrLogTruncated and a fingerprint with only HistoryId.
 func (h *Host) ReadFingerprint(groupID protocol.GroupID, index uint64) (*protocol.EntryFingerprint, error) {
+	historyID, err := h.readHistoryID(groupID, index)
+	if err != nil {
+		return nil, err
+	}
+	fingerprint, err := h.readLoggedFingerprint(groupID, index)
+	return &protocol.EntryFingerprint{
+		Term: fingerprint.GetTerm(), Checksum: fingerprint.GetChecksum(), HistoryId: historyID,
+	}, err
+}
+
+func (h *Host) readLoggedFingerprint(groupID protocol.GroupID, index uint64) (*protocol.EntryFingerprint, error) {
 	fingerprint := new(protocol.EntryFingerprint)
 	var entryRange raftlog.Range
 	var hasData bool
@@ -114,25 +169,39 @@ func (h *Host) ReadFingerprint(groupID protocol.GroupID, index uint64) (*protoco
 }
 
 // ListTrustedReplicas returns the IDs in a group's configuration, except those of peers that have reported being in
-// the minority.
-func (h *Host) ListTrustedReplicas(groupID protocol.GroupID) ([]uint64, error) {
+// the minority, or that are no longer compared because they are down. It also returns the known installation IDs.
+func (h *Host) ListTrustedReplicas(groupID protocol.GroupID) ([]uint64, map[uint64]uint64, error) {
 	var replicaIDs []uint64
+	installationIDs := map[uint64]uint64{}
 	err := h.runInLoop(func() error {
 		g := h.getGroup(groupID)
 		if (g == nil) || (g.node == nil) {
 			return newNoReplicaError(groupID)
 		}
 		for _, replicaID := range g.configuration.replicaIDs {
-			if (replicaID == g.ReplicaID) || !g.exchange.received[replicaID].isInMinority {
+			if (replicaID == g.ReplicaID) || h.loop.isPeerTrusted(g, replicaID) {
 				replicaIDs = append(replicaIDs, replicaID)
 			}
 		}
+		for replicaID, report := range g.exchange.received {
+			installationIDs[replicaID] = report.installationID
+		}
+		installationIDs[g.ReplicaID] = g.installationID.Load()
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return replicaIDs, nil
+	return replicaIDs, installationIDs, nil
+}
+
+func (l *eventLoop) isPeerTrusted(g *group, replicaID uint64) bool {
+	var heardTick int64
+	p := l.peers[getNodeID(replicaID)]
+	if p != nil {
+		heardTick = max(p.contact.heardTick, 0)
+	}
+	return !g.exchange.received[replicaID].isInMinority && (l.tickCount-heardTick <= trustTimeoutTicks)
 }
 
 func newNoReplicaError(groupID protocol.GroupID) error {

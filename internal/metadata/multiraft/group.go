@@ -41,6 +41,8 @@ type group struct {
 	isInMinority atomic.Bool
 	// hasLostCommits is set once other replicas have committed entries in place of this one's.
 	hasLostCommits atomic.Bool
+	// installationID caches the record at makeInstallationKey.
+	installationID atomic.Uint64
 	// refusedIndex is the applied index at the last refusal of a snapshot for lack of space, or nil.
 	refusedIndex atomic.Pointer[uint64]
 
@@ -71,6 +73,8 @@ type group struct {
 	leadership         *leadership // nil unless Raft's state is leader
 	desired            desiredMembership
 	exchange           checksumExchange
+	// identifiedTerm is the last term in which proposeHistoryID has appended an entry.
+	identifiedTerm uint64
 	// damage is nil unless the replica has lost its rows. node is then nil.
 	damage                     *replicaDamage
 	isSendingRequestedSnapshot bool
@@ -226,7 +230,7 @@ func decodeAppliedState(encoded []byte) (appliedState, error) {
 func (g *group) loadCaches(db *pebble.DB) error {
 	return errors.Join(
 		g.stateMachine.Load(db), g.comparison.loadRecord(db, g.GroupID), g.loadMinorityRecord(db),
-		g.loadLostCommitsRecord(db),
+		g.loadLostCommitsRecord(db), g.loadInstallationID(db),
 	)
 }
 

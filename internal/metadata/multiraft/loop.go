@@ -218,6 +218,7 @@ func (l *eventLoop) processDirtyGroups() {
 			l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))
 			continue
 		}
+		l.proposeHistoryID(g)
 		isProposing := l.proposeQueued(g)
 		if isProposing || g.node.HasReady() {
 			l.processReady(g, isProposing)

@@ -20,12 +20,14 @@ import (
 
 // messageTypeChecksums extends raftpb.MessageType, and is never given to Raft. Index is that of the comparison entry,
 // LogTerm the write checksum, and RejectHint the row checksum. Reject means that the sender is in the minority.
+// Context holds the sender's installation ID.
 const messageTypeChecksums raftpb.MessageType = 64
 
 // checksumReport is the content of a message of messageTypeChecksums.
 type checksumReport struct {
 	stateChecksums
-	isInMinority bool
+	isInMinority   bool
+	installationID uint64
 }
 
 // checksumExchange is owned by the event loop.
@@ -78,7 +80,7 @@ func (h *Host) saveReplicaRecord(g *group, key []byte, flag *atomic.Bool) {
 // exchangeChecksums is called once per tick. It sends g's report if that has changed.
 func (l *eventLoop) exchangeChecksums(g *group) {
 	result := g.comparison.result.Load()
-	report := checksumReport{result.stateChecksums, g.isInMinority.Load()}
+	report := checksumReport{result.stateChecksums, g.isInMinority.Load(), g.installationID.Load()}
 	if result.isPending || (report == g.exchange.sent) || (l.host.options.GetRevision() < protocol.Revision3) {
 		return
 	}
@@ -89,7 +91,7 @@ func (l *eventLoop) exchangeChecksums(g *group) {
 		l.sendMessage(g, &raftpb.Message{
 			Type: messageTypeChecksums.Enum(), To: &replicaID, From: &g.ReplicaID, Term: new(g.log.HardState().Term),
 			Index: &report.index, LogTerm: &report.writeChecksum, RejectHint: &report.rowChecksum,
-			Reject: &report.isInMinority,
+			Reject: &report.isInMinority, Context: codec.AppendUints(nil, report.installationID),
 		})
 	}
 }
@@ -98,7 +100,9 @@ func (l *eventLoop) receiveChecksums(g *group, m *incomingMessage) {
 	if g.exchange.received == nil {
 		g.exchange.received = map[uint64]checksumReport{}
 	}
-	g.exchange.received[m.from] = checksumReport{stateChecksums{m.index, m.logTerm, m.rejectHint}, m.isRejection}
+	decoder := codec.Decoder{Remaining: m.message.Context}
+	checksums := stateChecksums{m.index, m.logTerm, m.rejectHint}
+	g.exchange.received[m.from] = checksumReport{checksums, m.isRejection, decoder.ReadUint()}
 	maps.DeleteFunc(g.exchange.received, func(replicaID uint64, _ checksumReport) bool {
 		return !slices.Contains(g.configuration.replicaIDs, replicaID)
 	})

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -164,6 +165,7 @@ func (h *Host) ReceiveSnapshotChunk(chunk []byte) error {
 func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 	span := getGroupSpan(s.next.groupID)
 	termStartPrefix := makeTermStartPrefix(s.next.groupID)
+	installationKey := makeInstallationKey(s.next.groupID)
 	for decoder.HasMore() || s.lastKey == nil {
 		key := decoder.ReadBytes()
 		value := decoder.ReadBytes()
@@ -182,13 +184,37 @@ func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 				)
 			}
 		}
-		err := errors.Join(s.collectTermStart(termStartPrefix, key, value), s.writeRow(key, value))
+		err := errors.Join(s.collectTermStart(termStartPrefix, key, value), s.copyRow(installationKey, key, value))
 		if err != nil {
 			return fmt.Errorf("write snapshot of group %d: %w", s.next.groupID, err)
 		}
 		s.lastKey = append(s.lastKey[:0], key...)
 	}
 	return nil
+}
+
+// makeInstallationKey returns the key of a replica's installation ID, which is random for each snapshot that it
+// installs, and 0 before the first. Comparisons say nothing about the rows that it had under another ID.
+func makeInstallationKey(groupID protocol.GroupID) []byte {
+	return append(makeGroupKey(groupID, keyTagAppliedState), 0)
+}
+
+func (g *group) loadInstallationID(reader pebble.Reader) error {
+	installationID, err := readReplicaRecord(reader, makeInstallationKey(g.GroupID))
+	g.installationID.Store(installationID)
+	return err
+}
+
+// copyRow replaces the sender's installation ID, whose key directly follows that of the first row.
+func (s *incomingSnapshot) copyRow(installationKey, key, value []byte) error {
+	if bytes.Equal(key, installationKey) {
+		return nil
+	}
+	err := s.writeRow(key, value)
+	if (err != nil) || (s.lastKey != nil) {
+		return err
+	}
+	return s.writeRow(installationKey, codec.AppendUints(nil, comparisonVersion, newRandomID()))
 }
 
 func (s *incomingSnapshot) writeRow(key, value []byte) error {
