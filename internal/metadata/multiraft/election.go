@@ -35,6 +35,8 @@ type electionState struct {
 	termCount int
 	// voteWaitTicks must pass after the replica's own vote is synced, before any election timer runs.
 	voteWaitTicks int
+	// unansweredRequests holds the replica's MsgVote messages of the current term that have no response.
+	unansweredRequests []*raftpb.Message
 	// isPreferred skips the stagger.
 	isPreferred bool
 }
@@ -102,6 +104,7 @@ func (l *eventLoop) updateRole(g *group) {
 func (l *eventLoop) startVoteWait(g *group) {
 	election := &g.election
 	election.termCount++
+	election.unansweredRequests = nil
 	election.voteWaitTicks = writesPerVote * l.estimateWriteTicks()
 	if election.termCount > quickTermCount {
 		election.voteWaitTicks += campaignRetryTicks << min(election.termCount-quickTermCount, maxVoteWaitDoubling)
@@ -118,7 +121,41 @@ func (l *eventLoop) tickVoteWait(g *group) {
 		g.election.voteWaitTicks = 0
 	} else if !l.hasUnsyncedRecords(g) {
 		g.election.voteWaitTicks = max(g.election.voteWaitTicks-1, 0)
+		l.tickCandidate(g)
 	}
+}
+
+// tickCandidate keeps a candidate from waiting for votes that cannot arrive. It repeats the requests that may have
+// been lost, and ends the wait once every live voter has answered.
+func (l *eventLoop) tickCandidate(g *group) {
+	if (g.election.voteWaitTicks == 0) || (g.node.BasicStatus().RaftState != raft.StateCandidate) {
+		return
+	}
+	expectsResponse := false
+	for _, request := range g.election.unansweredRequests {
+		if !l.isReplicaLive(g, request.GetTo()) {
+			continue
+		}
+		expectsResponse = true
+		if l.tickCount%ticksPerRaftTick == 0 {
+			l.sendVoteRequest(g, request)
+		}
+	}
+	if !expectsResponse {
+		g.election.voteWaitTicks = 0
+	}
+}
+
+// sendVoteRequest waits for the log, since a candidate that won before its term was durable could lead that term twice.
+func (l *eventLoop) sendVoteRequest(g *group, request *raftpb.Message) {
+	l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: []*raftpb.Message{request}})
+}
+
+func (g *group) recordVoteResponse(m *incomingMessage) {
+	isAnswered := func(request *raftpb.Message) bool {
+		return (request.GetTo() == m.from) && (request.GetTerm() == m.term)
+	}
+	g.election.unansweredRequests = slices.DeleteFunc(g.election.unansweredRequests, isAnswered)
 }
 
 func (l *eventLoop) hasUnsyncedRecords(g *group) bool {

@@ -174,6 +174,8 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		l.receiveVoteRequest(g, m)
 		return
+	case raftpb.MsgVoteResp:
+		g.recordVoteResponse(m)
 	case raftpb.MsgTimeoutNow:
 		if !g.isInMinority.Load() {
 			g.takeover = pendingTakeover{message: &m.message, tick: l.tickCount}
@@ -277,8 +279,8 @@ func (l *eventLoop) routeMessage(g *group, message *raftpb.Message) {
 			l.sendMessage(g, message)
 		}
 	case raftpb.MsgVote:
-		// A candidate that won before its term was durable could lead that term twice.
-		l.runAfterSync(g.log.RequiredCount(), syncWaiter{group: g, node: g.node, messages: []*raftpb.Message{message}})
+		g.election.unansweredRequests = append(g.election.unansweredRequests, message)
+		l.sendVoteRequest(g, message)
 	case raftpb.MsgHeartbeat:
 		message.Reject = new(l.needsFullReplica(g, message.GetTo()))
 		l.sendMessage(g, message)
