@@ -212,7 +212,7 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 		if !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
 			return pieces, err
 		}
-		hasTimedOut := (retryIndex > 0) && (time.Since(startedAt) >= l.client.timeout)
+		hasTimedOut := (retryIndex > 0) && shareReadTimeout(ctx, err, time.Since(startedAt) >= l.client.timeout)
 		if hasTimedOut || !sleepBeforeRetry(ctx, retryIndex) {
 			return nil, selectReadError(ctx, err, previousErr)
 		}
@@ -222,6 +222,26 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 			return nil, selectReadError(ctx, err, previousErr)
 		}
 	}
+}
+
+type sharedReadTimeoutKey struct{}
+
+// withSharedReadTimeout makes the reads of ctx wait for missing fragments only once:
+// after one has timed out with ErrUnreadable, the others fail with that error from their second try on.
+func withSharedReadTimeout(ctx context.Context) context.Context {
+	return context.WithValue(ctx, sharedReadTimeoutKey{}, &atomic.Bool{})
+}
+
+// shareReadTimeout records hasTimedOut for a try that failed with err, and reports whether the read must end.
+func shareReadTimeout(ctx context.Context, err error, hasTimedOut bool) bool {
+	hasAnyTimedOut, isShared := ctx.Value(sharedReadTimeoutKey{}).(*atomic.Bool)
+	if !isShared || !errors.Is(err, ErrUnreadable) {
+		return hasTimedOut
+	}
+	if hasTimedOut {
+		hasAnyTimedOut.Store(true)
+	}
+	return hasAnyTimedOut.Load()
 }
 
 func isUnreadableAtDeadline(ctx context.Context, err error) bool {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -195,7 +194,7 @@ func (p *publication) storeFiles(ctx context.Context) error {
 func (p *publication) confirmManifest(ctx context.Context, run RunInfo) (RunInfo, error) {
 	info := run.ManifestInfo
 	err := p.renewManifest(ctx, run)
-	if (err != nil) || strings.HasPrefix(info.SystemMetadata["Content-Type"], manifestContentType) {
+	if (err != nil) || hasManifestContentType(info) {
 		return run, err
 	}
 	run.ManifestInfo, err = p.client.copyManifest(ctx, info, info.Key, Condition{IfVersion: info.Version})

@@ -47,7 +47,8 @@ func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRu
 		}
 		report(run)
 	}
-	ctx = protocol.WithRunCheck(ctx)
+	// One unreadable run fails the check, so further timeouts would only withhold the manifests for longer.
+	ctx = withSharedReadTimeout(protocol.WithRunCheck(ctx))
 	view, err := c.refreshView(ctx)
 	if err != nil {
 		return err
@@ -156,7 +157,7 @@ func isContentUnreadable(err error) bool {
 }
 
 // checkRunFiles returns the files that run is known to lack, and findLostFile's index for them.
-// It reads the unverified files until one is lost or unreadable, since each unreadable one takes a request timeout.
+// It reads the unverified files until one is lost or unreadable.
 func (c *Client) checkRunFiles(ctx context.Context, run RunInfo) (missingFiles []ManifestFile, lostIndex int, _ error) {
 	missingFiles, unverifiedFiles, err := c.listMissingFiles(ctx, run)
 	if err != nil {

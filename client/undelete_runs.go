@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // These functions decide which manifests describe the runs of an UndeletePrefix, before any of their keys is written.
@@ -242,7 +243,7 @@ func newManifestConflictError(key string) error {
 }
 
 func hasManifestContentType(info ObjectInfo) bool {
-	return info.SystemMetadata["Content-Type"] == manifestContentType
+	return protocol.HasContentType(info.SystemMetadata, manifestContentType)
 }
 
 // isCopiedManifest reports whether an enclosing run has uploaded a manifest as a file, without all that it lists.

@@ -341,6 +341,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [The check of the runs kept a manifest above other multipart content](bug-run-check-accepts-other-multipart-content.md)
 - [The check of the runs kept a manifest above another run's files](bug-run-check-keeps-manifest-above-other-run.md)
 - [The check of the runs renamed manifests that had lost nothing](bug-run-check-renames-intact-run.md)
+- [The check of the runs skipped a manifest with a charset](bug-run-check-skips-manifest-with-charset.md)
+- [The check of the runs waited for each unreadable run](bug-run-check-waits-for-each-unreadable-run.md)
 - [`publish` still timed out at 6 MB/s, and with a high concurrency](bug-run-window-never-shrinks.md)
 - [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
 - [s3cmd could not copy in parts](bug-s3cmd-multipart-copy-refused.md)

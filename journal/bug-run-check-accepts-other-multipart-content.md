@@ -10,6 +10,6 @@
 - **Cost.** While manifests are withheld, every multipart file of a run is read, one at a time per run, and again by a repeated command. `publish` writes none,
   but S3 copies of runs have many. `--skip-run-check` avoids that.
 - **Regression.** The first fix continued after an unreadable file, and each took the request timeout: 92 s for 3 reclaimed files, as the tester of the client, a model,
-  measured. Now each such run costs one timeout. `TestRunCheckStopsAtFirstUnreadableMultipartFile` covers it.
+  measured. Now [all such runs together](bug-run-check-waits-for-each-unreadable-run.md) cost one timeout. `TestRunCheckStopsAtFirstUnreadableMultipartFile` covers it.
 - **Tests.** `TestRunCheckComparesContentOfMultipartFiles`, `TestRunCheckDoesNotEndWhileMultipartFileIsUnreadable` and
   `TestRunCheckEndsOnceReclaimedMultipartFileIsRemoved` fail without the fix.

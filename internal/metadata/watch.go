@@ -4,7 +4,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
@@ -321,5 +320,5 @@ func (q *watchQuery) matchesContentType(machine *shard.Shard, key string, versio
 	// Only clients validate attributes, and one malformed object must not end every watch of its prefix.
 	var attributes protocol.Attributes
 	isValid := attributes.UnmarshalVT(current.Object.Attributes) == nil
-	return isValid && strings.HasPrefix(attributes.SystemMetadata["Content-Type"], q.request.ContentType), nil
+	return isValid && protocol.HasContentType(attributes.SystemMetadata, q.request.ContentType), nil
 }

@@ -574,3 +574,39 @@ func TestRunCheckStopsAtFirstUnreadableMultipartFile(t *testing.T) {
 		require.Less(t, time.Since(start), time.Minute)
 	})
 }
+
+func TestRunCheckWaitsOnceForAllUnreadableRuns(t *testing.T) {
+	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
+		f.publishMultipartRuns("copy/1", "copy/22", "copy/333", "other", "same")
+		source := f.copyMetadata()
+		_, err := f.store.DeletePrefix(t.Context(), bucketName, "copy", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		time.Sleep(30 * time.Second)
+		f.emptyNodes(f.listMetadataNodes()...)
+		time.Sleep(time.Second)
+
+		start := time.Now()
+		err = f.recoverGroups(source)
+		require.ErrorIs(t, err, client.ErrUnreadable)
+		require.ErrorContains(t, err, "3 runs cannot be read")
+		require.Less(t, time.Since(start), time.Minute)
+	})
+}
+
+func TestRunCheckRecognizesManifestWithContentTypeParameter(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		directory := f.createDirectoryWithFiles(2)
+		f.requirePublish(directory, bucketName, "42")
+		reader, err := f.store.Get(t.Context(), bucketName, "42/manifest.json", client.GetOptions{})
+		require.NoError(t, err)
+		systemMetadata := map[string]string{"Content-Type": "application/json; charset=utf-8"}
+		options := client.PutOptions{SystemMetadata: systemMetadata}
+		_, err = f.store.Put(t.Context(), bucketName, "copy/manifest.json", reader, options)
+		require.NoError(t, errors.Join(err, reader.Close()))
+		f.requirePublish(directory, bucketName, "copy")
+		_, err = f.store.Delete(t.Context(), bucketName, "copy/0.bam", client.DeleteOptions{})
+		require.NoError(t, err)
+		f.restoreMetadata(f.copyMetadata())
+		f.requireNoManifest("copy")
+	})
+}
