@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -143,9 +144,13 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 		return err
 	}
 	key := joinKey(p.prefix, ManifestName)
-	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, sourceID, create)
-	if (sourceID != 0) && p.hasConflicts() {
-		p.releaseClaim(ctx)
+	holderID := rand.Uint64() | 1
+	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, sourceID, holderID, create)
+	switch {
+	case errors.Is(err, errEnclosingPrefixClaimed):
+		p.releaseClaim(ctx, holderID)
+	case (sourceID != 0) && p.hasConflicts():
+		p.releaseClaim(ctx, 0)
 	}
 	return run, err
 }

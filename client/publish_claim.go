@@ -20,8 +20,8 @@ import (
 // In a write-once bucket, two publishers that each stored one of the other's keys could never finish. So the
 // manifest's intent is claimed for one source directory at a time, and its holder stores nothing after a conflict.
 // Overlapping runs have different intents. Each publisher opens its own before it looks for the other's, so at least
-// one of them finds the other. The enclosing one waits with its claim. The nested one lets its claim time out, and
-// does not release it, since a running publisher of the same directory may share it.
+// one of them finds the other. The enclosing one waits with its claim. The nested one removes only its holder ID,
+// since a running publisher of the same directory may share its claim.
 // No safety property depends on the claim.
 
 const claimPollInterval = time.Second
@@ -132,9 +132,11 @@ func (p *publication) hasIntent(ctx context.Context, directory, subdirectory str
 	return fence.GetHasIntent(), err
 }
 
-// releaseClaim spares the source of the stored objects a wait. After a failure, the intent times out instead.
-func (p *publication) releaseClaim(ctx context.Context) {
+// releaseClaim spares another source a wait. After a failure, the intent times out instead.
+// holderID is FenceManifest.holder_id.
+func (p *publication) releaseClaim(ctx context.Context, holderID uint64) {
 	if p.client.supportsRunFence() {
-		_, _ = p.client.proposeFence(ctx, p.bucket, joinKey(p.prefix, ManifestName), &protocol.FenceManifest{})
+		request := &protocol.FenceManifest{HolderId: holderID}
+		_, _ = p.client.proposeFence(ctx, p.bucket, joinKey(p.prefix, ManifestName), request)
 	}
 }

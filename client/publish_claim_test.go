@@ -203,3 +203,25 @@ func TestWaitingNestedPublisherDoesNotProlongAbandonedClaim(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestSimultaneousNestedPublishersDoNotWaitForStageTimeout(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		directories := map[string]string{
+			"": writeRun(t, newRunFiles("lane/a", "same")), "/lane": writeRun(t, newRunFiles("a", "same")),
+		}
+		ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+		defer cancel()
+		var publishers sync.WaitGroup
+		for index := range 20 {
+			for suffix, directory := range directories {
+				publishers.Go(func() {
+					prefix := fmt.Sprint(index, suffix)
+					_, err := f.store.Publish(ctx, directory, writeOnceBucket, prefix, client.PublishOptions{})
+					assert.NoError(t, err)
+				})
+			}
+		}
+		publishers.Wait()
+	})
+}

@@ -88,12 +88,12 @@ func (c *Client) proposeRunCommand(
 func (c *Client) runWithIntent(
 	ctx context.Context, bucket, key string, files []ManifestFile, use func(Condition) error,
 ) error {
-	return c.runWithClaimedIntent(ctx, bucket, key, files, 0, use)
+	return c.runWithClaimedIntent(ctx, bucket, key, files, 0, 0, use)
 }
 
-// runWithClaimedIntent is runWithIntent with an OpenIntent.source_id. It fails with errPrefixClaimed.
+// runWithClaimedIntent is runWithIntent with OpenIntent.source_id and holder_id. It fails with errPrefixClaimed.
 func (c *Client) runWithClaimedIntent(
-	ctx context.Context, bucket, key string, files []ManifestFile, sourceID uint64, use func(Condition) error,
+	ctx context.Context, bucket, key string, files []ManifestFile, sourceID, holderID uint64, use func(Condition) error,
 ) error {
 	if !c.supportsRunFence() {
 		return use(Condition{intentIndex: unsupportedIntentIndex})
@@ -102,7 +102,9 @@ func (c *Client) runWithClaimedIntent(
 	for index, file := range files {
 		paths[index] = file.Path
 	}
-	request := &protocol.OpenIntent{Directories: protocol.NewDirectorySet(paths), SourceId: sourceID}
+	request := &protocol.OpenIntent{
+		Directories: protocol.NewDirectorySet(paths), SourceId: sourceID, HolderId: holderID,
+	}
 	command := &protocol.Command{Operation: &protocol.Command_OpenIntent{OpenIntent: request}}
 	result, err := c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
 	if errors.Is(err, ErrPreconditionFailed) {

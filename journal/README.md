@@ -354,6 +354,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A reader lost its fragments while a deletion of its bucket was undecided](bug-sealed-bucket-expires-reader.md)
 - [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
 - [A second publisher of a nested directory released the first one's claim](bug-second-publisher-releases-live-claim.md)
+- [Nested publishers that started together waited for `stage_timeout`](bug-nested-publishers-wait-for-stage-timeout.md)
 - [A second quarantine deleted the first](bug-second-quarantine-deletes-first.md)
 - [A self-copy reverted acknowledged tags](bug-self-copy-reverts-tags.md)
 - [A literal semicolon in a query got 400](bug-semicolon-in-presigned-url.md)

@@ -7,6 +7,6 @@
 - **Fix.** A nested publisher cannot tell whether its claim is shared, so it leaves it to time out. It also looks for enclosing intents before it opens its own,
   so its tries neither create nor prolong a claim for which the enclosing publisher waits.
 - **Safety argument.** The new requests change nothing, the check after the opening remains, and every commit has the conditions that it had before.
-- **Cost.** One more log entry for each directory above the prefix. Both publishers wait for `stage_timeout` if they open their intents at the same moment,
-  and for up to that long if an interrupted nested publish is repeated while the enclosing one waits.
+- **Cost.** One more log entry for each directory above the prefix. Until [a later fix](bug-nested-publishers-wait-for-stage-timeout.md), both publishers waited for `stage_timeout` if they started together.
+  They wait for up to that long if an interrupted nested publish is repeated while the enclosing one waits.
 - **Tests.** `TestSecondPublisherOfNestedDirectoryKeepsClaimOfFirst` fails without the fix. `TestWaitingNestedPublisherDoesNotProlongAbandonedClaim` covers the timeout.

@@ -753,7 +753,9 @@ type OpenIntent struct {
 	// The directories that hold the sender's files, relative to the manifest's. They are added to those of the intent.
 	Directories *DirectorySet `protobuf:"bytes,1,opt,name=directories,proto3" json:"directories,omitempty"`
 	// If not 0, it claims the intent. The command fails with PRECONDITION_FAILED if another source has claimed it.
-	SourceId      uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	SourceId uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// If not 0, it identifies one try of the sender, for FenceManifest.holder_id.
+	HolderId      uint64 `protobuf:"fixed64,3,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -798,6 +800,13 @@ func (x *OpenIntent) GetDirectories() *DirectorySet {
 func (x *OpenIntent) GetSourceId() uint64 {
 	if x != nil {
 		return x.SourceId
+	}
+	return 0
+}
+
+func (x *OpenIntent) GetHolderId() uint64 {
+	if x != nil {
+		return x.HolderId
 	}
 	return 0
 }
@@ -863,7 +872,9 @@ type FenceManifest struct {
 	KeepsIntent bool `protobuf:"varint,1,opt,name=keeps_intent,json=keepsIntent,proto3" json:"keeps_intent,omitempty"`
 	// Empty, or a path relative to the manifest's directory that ends with a slash. The sender removes
 	// only objects below it, so an intent that has no file there is neither aborted nor reported.
-	Subdirectory  string `protobuf:"bytes,2,opt,name=subdirectory,proto3" json:"subdirectory,omitempty"`
+	Subdirectory string `protobuf:"bytes,2,opt,name=subdirectory,proto3" json:"subdirectory,omitempty"`
+	// If not 0, only this OpenIntent.holder_id is removed, and the intent is aborted if it has no other.
+	HolderId      uint64 `protobuf:"fixed64,3,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +921,13 @@ func (x *FenceManifest) GetSubdirectory() string {
 		return x.Subdirectory
 	}
 	return ""
+}
+
+func (x *FenceManifest) GetHolderId() uint64 {
+	if x != nil {
+		return x.HolderId
+	}
+	return 0
 }
 
 // FenceResult is the state of a key after a FenceManifest.
@@ -3039,17 +3057,19 @@ const file_shard_proto_rawDesc = "" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
 	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackupB\v\n" +
-	"\toperation\"b\n" +
+	"\toperation\"\x7f\n" +
 	"\n" +
 	"OpenIntent\x127\n" +
 	"\vdirectories\x18\x01 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\x12\x1b\n" +
-	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\"Q\n" +
+	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12\x1b\n" +
+	"\tholder_id\x18\x03 \x01(\x06R\bholderId\"Q\n" +
 	"\fRenewVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"V\n" +
+	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"s\n" +
 	"\rFenceManifest\x12!\n" +
 	"\fkeeps_intent\x18\x01 \x01(\bR\vkeepsIntent\x12\"\n" +
-	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\"\x95\x01\n" +
+	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\x12\x1b\n" +
+	"\tholder_id\x18\x03 \x01(\x06R\bholderId\"\x95\x01\n" +
 	"\vFenceResult\x12\x1d\n" +
 	"\n" +
 	"has_intent\x18\x01 \x01(\bR\thasIntent\x12\x18\n" +

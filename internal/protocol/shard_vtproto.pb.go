@@ -303,6 +303,7 @@ func (m *OpenIntent) CloneVT() *OpenIntent {
 	r := new(OpenIntent)
 	r.Directories = m.Directories.CloneVT()
 	r.SourceId = m.SourceId
+	r.HolderId = m.HolderId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -339,6 +340,7 @@ func (m *FenceManifest) CloneVT() *FenceManifest {
 	r := new(FenceManifest)
 	r.KeepsIntent = m.KeepsIntent
 	r.Subdirectory = m.Subdirectory
+	r.HolderId = m.HolderId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1812,6 +1814,9 @@ func (this *OpenIntent) EqualVT(that *OpenIntent) bool {
 	if this.SourceId != that.SourceId {
 		return false
 	}
+	if this.HolderId != that.HolderId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1854,6 +1859,9 @@ func (this *FenceManifest) EqualVT(that *FenceManifest) bool {
 		return false
 	}
 	if this.Subdirectory != that.Subdirectory {
+		return false
+	}
+	if this.HolderId != that.HolderId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3540,6 +3548,12 @@ func (m *OpenIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HolderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HolderId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.SourceId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceId))
@@ -3636,6 +3650,12 @@ func (m *FenceManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HolderId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HolderId))
+		i--
+		dAtA[i] = 0x19
 	}
 	if len(m.Subdirectory) > 0 {
 		i -= len(m.Subdirectory)
@@ -6039,6 +6059,9 @@ func (m *OpenIntent) SizeVT() (n int) {
 	if m.SourceId != 0 {
 		n += 9
 	}
+	if m.HolderId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6071,6 +6094,9 @@ func (m *FenceManifest) SizeVT() (n int) {
 	l = len(m.Subdirectory)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HolderId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8382,6 +8408,16 @@ func (m *OpenIntent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderId", wireType)
+			}
+			m.HolderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HolderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8575,6 +8611,16 @@ func (m *FenceManifest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Subdirectory = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderId", wireType)
+			}
+			m.HolderId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HolderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -48,3 +48,31 @@ func TestIntentWithTooManyDirectoriesHoldsThemAll(t *testing.T) {
 	command := newCommand(manifestKey, &protocol.OpenIntent{Directories: oversized})
 	r.requireRefusal(protocol.Code_INVALID_ARGUMENT, command)
 }
+
+func TestIntentEndsWithItsLastHolder(t *testing.T) {
+	r := newReplica(t)
+	addHolder := func(id uint64) { r.requireSuccess(newCommand(manifestKey, &protocol.OpenIntent{HolderId: id})) }
+	removeHolder := func(id uint64) (hasIntent bool) {
+		r.requireSuccess(newCommand(manifestKey, &protocol.FenceManifest{HolderId: id}))
+		return r.hasIntentBelow("")
+	}
+	addHolder(1)
+	addHolder(2)
+	addHolder(2)
+	require.True(t, removeHolder(1))
+	require.True(t, removeHolder(1), "a repeated request must not remove another holder")
+	require.False(t, removeHolder(2))
+
+	addHolder(0)
+	addHolder(1)
+	require.True(t, removeHolder(1), "a committer without an ID remains")
+	require.False(t, removeHolder(0))
+
+	for index := range uint64(maxIntentHolderCount + 1) {
+		addHolder(index + 1)
+	}
+	for index := range uint64(maxIntentHolderCount) {
+		require.True(t, removeHolder(index+1), "the holder beyond the limit remains")
+	}
+	require.False(t, removeHolder(0))
+}

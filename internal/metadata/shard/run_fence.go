@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -9,6 +10,9 @@ import (
 
 // These are the shard's parts of the protocol of package runfence. An intent is identified by a log index, and
 // Object.renewal_index only grows, so a condition on either that has failed once fails for good.
+
+// maxIntentHolderCount bounds the nonzero elements of Intent.holder_ids.
+const maxIntentHolderCount = 64
 
 func validateRunCommand(command *protocol.Command) error {
 	if command.Revision < protocol.Revision3 {
@@ -63,10 +67,31 @@ func (t *transaction) applyOpenIntent() *protocol.Error {
 	}
 	intent.Directories = protocol.MergeDirectorySets(intent.Directories, directories)
 	intent.SourceId = claimedID
+	addIntentHolder(intent, t.command.GetOpenIntent().GetHolderId())
 	intent.LastActiveMs = t.state.ShardTimeMs
 	t.setRow(t.makeIntentKey(t.command.BucketId, t.command.Key), intent)
 	t.result.IntentIndex = intent.Index
 	return nil
+}
+
+func addIntentHolder(intent *row.Intent, holderID uint64) {
+	switch {
+	case slices.Contains(intent.HolderIds, holderID):
+	case len(intent.HolderIds) < maxIntentHolderCount:
+		intent.HolderIds = append(intent.HolderIds, holderID)
+	case !slices.Contains(intent.HolderIds, 0):
+		intent.HolderIds = append(intent.HolderIds, 0)
+	}
+}
+
+// releaseIntent removes holderID, or every holder if that is 0, and aborts the intent if none remains.
+func (t *transaction) releaseIntent(intent *row.Intent, holderID uint64) {
+	if (holderID == 0) || slices.Equal(intent.HolderIds, []uint64{holderID}) {
+		t.deleteIntent()
+		return
+	}
+	intent.HolderIds = slices.DeleteFunc(intent.HolderIds, func(id uint64) bool { return id == holderID })
+	t.setRow(t.makeIntentKey(t.command.BucketId, t.command.Key), intent)
 }
 
 // expireIntentTimer aborts the timer's intent if it has been idle since before activeSinceMs.
@@ -90,7 +115,7 @@ func (t *transaction) applyFenceManifest(request *protocol.FenceManifest) *proto
 	intent := t.getIntent()
 	hasIntent := (intent != nil) && intent.Directories.HoldsDirectory(request.Subdirectory)
 	if hasIntent && !request.KeepsIntent {
-		t.deleteIntent()
+		t.releaseIntent(intent, request.HolderId)
 	}
 	current := t.getVersion(t.command.BucketId, t.command.Key).GetObject()
 	t.result.Fence = &protocol.FenceResult{

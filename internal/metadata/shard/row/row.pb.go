@@ -1442,7 +1442,9 @@ type Intent struct {
 	// The union of OpenIntent.directories.
 	Directories *protocol.DirectorySet `protobuf:"bytes,3,opt,name=directories,proto3" json:"directories,omitempty"`
 	// The first OpenIntent.source_id that was not 0.
-	SourceId      uint64 `protobuf:"fixed64,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	SourceId uint64 `protobuf:"fixed64,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// The set of OpenIntent.holder_id. The element 0 cannot be removed, and also replaces the IDs beyond a limit.
+	HolderIds     []uint64 `protobuf:"fixed64,5,rep,packed,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1503,6 +1505,13 @@ func (x *Intent) GetSourceId() uint64 {
 		return x.SourceId
 	}
 	return 0
+}
+
+func (x *Intent) GetHolderIds() []uint64 {
+	if x != nil {
+		return x.HolderIds
+	}
+	return nil
 }
 
 // Timer names an upload, one of its parts, an intent or, without upload_id and intent_index, a bucket.
@@ -1768,12 +1777,14 @@ const file_row_proto_rawDesc = "" +
 	"\x0eattached_bytes\x18\x02 \x01(\x04R\rattachedBytes\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12$\n" +
-	"\x0elast_active_ms\x18\x04 \x01(\x04R\flastActiveMs\"\x9a\x01\n" +
+	"\x0elast_active_ms\x18\x04 \x01(\x04R\flastActiveMs\"\xb9\x01\n" +
 	"\x06Intent\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12$\n" +
 	"\x0elast_active_ms\x18\x02 \x01(\x04R\flastActiveMs\x127\n" +
 	"\vdirectories\x18\x03 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\x12\x1b\n" +
-	"\tsource_id\x18\x04 \x01(\x06R\bsourceId\"\xb9\x01\n" +
+	"\tsource_id\x18\x04 \x01(\x06R\bsourceId\x12\x1d\n" +
+	"\n" +
+	"holder_ids\x18\x05 \x03(\x06R\tholderIds\"\xb9\x01\n" +
 	"\x05Timer\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +

@@ -508,6 +508,11 @@ func (m *Intent) CloneVT() *Intent {
 			r.Directories = proto.Clone(rhs).(*protocol.DirectorySet)
 		}
 	}
+	if rhs := m.HolderIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HolderIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1219,6 +1224,15 @@ func (this *Intent) EqualVT(that *Intent) bool {
 	}
 	if this.SourceId != that.SourceId {
 		return false
+	}
+	if len(this.HolderIds) != len(that.HolderIds) {
+		return false
+	}
+	for i, vx := range this.HolderIds {
+		vy := that.HolderIds[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2578,6 +2592,15 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HolderIds) > 0 {
+		for iNdEx := len(m.HolderIds) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HolderIds[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HolderIds)*8))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.SourceId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SourceId))
@@ -3272,6 +3295,9 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if m.SourceId != 0 {
 		n += 9
+	}
+	if len(m.HolderIds) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HolderIds)*8)) + len(m.HolderIds)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6488,6 +6514,58 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.HolderIds = append(m.HolderIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.HolderIds) == 0 {
+					m.HolderIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.HolderIds = append(m.HolderIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field HolderIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
