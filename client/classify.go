@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
@@ -81,6 +82,9 @@ func convertWriteError(err error, state writeState) error {
 		converted := *original
 		converted.sentinel = classifyRefusal(original.sentinel, state)
 		return &converted
+	}
+	if state.hasUnansweredTry && errors.Is(err, ErrClosed) {
+		return fmt.Errorf("%w: %w", ErrOutcomeUnknown, err)
 	}
 	return err
 }

@@ -54,6 +54,9 @@ type Client struct {
 	tracer    tracer
 	isClosed  atomic.Bool
 
+	// lifetime ends at Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
 	// ownsRouter is false after WithRouter.
 	ownsRouter bool
 	fullShards fullShards
@@ -108,6 +111,7 @@ func New(config Config, options ...Option) (*Client, error) {
 	if err != nil {
 		return nil, &Error{Operation: "create client", Err: fmt.Errorf("%w: %w", ErrInvalidArgument, err)}
 	}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.wallClock = c.router.ReadTime
 	c.accessKey = config.AccessKey
 	c.signer = sigv4.NewSigner(config.AccessKey, config.SecretKey, sigv4.DefaultRegion)
@@ -124,10 +128,21 @@ func (c *Client) Close() error {
 		return nil
 	}
 	c.leases.close()
+	c.endLifetime()
 	if c.ownsRouter {
 		c.router.Close()
 	}
 	return nil
+}
+
+// cancelOnClose returns a context that Close ends, for a call that can block on a local source or destination.
+func (c *Client) cancelOnClose(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	stop := context.AfterFunc(c.lifetime, func() { cancel(ErrClosed) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
 }
 
 // limitStep bounds one step by Config.Timeout, unless ctx has a deadline.

@@ -23,9 +23,12 @@ const commandStopTimeout = 5 * time.Second
 // command exits with 0; otherwise the error wraps an *exec.ExitError. If the put fails or ctx ends
 // first, it terminates the command. In each case it waits for the command, but not for its child processes.
 // Unless command.WaitDelay is set, the put fails if those keep a Stderr that is no *os.File open for 5 s more.
+// A blocked Read of command.Stdin can outlast a call that fails.
 func (c *Client) PutCommand(
 	ctx context.Context, bucket, key string, command *exec.Cmd, options PutOptions,
 ) (ObjectInfo, error) {
+	ctx, cancel := c.cancelOnClose(ctx)
+	defer cancel()
 	source, err := startCommandSource(ctx, command)
 	if err != nil {
 		return ObjectInfo{}, wrapError("put", bucket, key, err)
@@ -39,6 +42,8 @@ type commandSource struct {
 	ctx     context.Context
 	command *exec.Cmd
 	output  *os.File
+	// input is nil unless exec copies the command's Stdin.
+	input *io.PipeReader
 	// interrupted ends the wait of Read for the exit.
 	interrupted chan struct{}
 	// startWait is first called after the last read, so that WaitDelay closes no pipe of a child that still produces.
@@ -61,12 +66,12 @@ func startCommandSource(ctx context.Context, command *exec.Cmd) (*commandSource,
 	localfile.EnlargePipe(readEnd)
 	command.Stdout = writeEnd
 	command.WaitDelay = cmp.Or(command.WaitDelay, commandStopTimeout)
-	err = command.Start()
-	if err != nil {
-		return nil, errors.Join(err, readEnd.Close())
-	}
 	source := &commandSource{
 		ctx: ctx, command: command, output: readEnd, interrupted: make(chan struct{}, 1), exited: make(chan struct{}),
+	}
+	err = source.startCommand()
+	if err != nil {
+		return nil, errors.Join(err, readEnd.Close())
 	}
 	source.startWait = sync.OnceFunc(func() {
 		go func() {
@@ -75,6 +80,26 @@ func startCommandSource(ctx context.Context, command *exec.Cmd) (*commandSource,
 		}()
 	})
 	return source, nil
+}
+
+// startCommand relays a Stdin that is no *os.File through s.input, because Wait waits for a blocked Read of Stdin.
+func (s *commandSource) startCommand() error {
+	stdin := s.command.Stdin
+	_, isFile := stdin.(*os.File)
+	if isFile || (stdin == nil) {
+		return s.command.Start()
+	}
+	readEnd, writeEnd := io.Pipe()
+	s.input = readEnd
+	s.command.Stdin = readEnd
+	err := s.command.Start()
+	if err == nil {
+		go func() {
+			_, err := io.Copy(writeEnd, stdin)
+			writeEnd.CloseWithError(err)
+		}()
+	}
+	return err
 }
 
 func (s *commandSource) Read(destination []byte) (int, error) {
@@ -105,6 +130,9 @@ func (s *commandSource) interruptRead() {
 func (s *commandSource) stopCommand() {
 	s.interruptRead()
 	_ = s.command.Process.Signal(syscall.SIGTERM)
+	if s.input != nil {
+		_ = s.input.Close()
+	}
 	s.startWait()
 	timer := time.AfterFunc(commandStopTimeout, func() { _ = s.command.Process.Kill() })
 	defer timer.Stop()

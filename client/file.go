@@ -15,6 +15,8 @@ import (
 // PutFile is Put from a file. It fails with ErrFileChanged, and commits nothing, if a
 // regular file changes while it is read. The end of ctx interrupts a FIFO that blocks.
 func (c *Client) PutFile(ctx context.Context, bucket, key, path string, options PutOptions) (ObjectInfo, error) {
+	ctx, cancel := c.cancelOnClose(ctx)
+	defer cancel()
 	var info ObjectInfo
 	err := localfile.UseFile(ctx, path, os.O_RDONLY, func(file *os.File) error {
 		source, err := newFileSource(file)
@@ -39,6 +41,8 @@ func (c *Client) PutFile(ctx context.Context, bucket, key, path string, options 
 // failure leaves no partial file. A replaced file keeps its permissions and, on Linux, its group and ACL.
 // A device, a FIFO or a file descriptor such as /dev/stdout is written directly. It restarts as GetTo does.
 func (c *Client) GetFile(ctx context.Context, bucket, key, path string, options GetOptions) (ObjectInfo, error) {
+	ctx, cancel := c.cancelOnClose(ctx)
+	defer cancel()
 	get, err := c.startGet(ctx, bucket, key, options)
 	if err != nil {
 		return ObjectInfo{}, err

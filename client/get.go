@@ -204,6 +204,12 @@ func (r *Reader) WriteTo(writer io.Writer) (int64, error) {
 		span := tracing.StartSpan(r.ctx, "write_destination")
 		writtenCount, err := writer.Write(piece.Bytes)
 		span.End()
+		if (writtenCount < 0) || (writtenCount > len(piece.Bytes)) {
+			if err == nil {
+				err = fmt.Errorf("the writer returned the count %d for %d bytes", writtenCount, len(piece.Bytes))
+			}
+			writtenCount = 0
+		}
 		totalCount += int64(writtenCount)
 		if err == nil && writtenCount < len(piece.Bytes) {
 			err = io.ErrShortWrite

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -12,15 +14,11 @@ import (
 // It has no effect while a metadata server runs v0.2.0.
 func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version uint64) error {
 	return c.runWithKey(ctx, "make immutable", bucket, key, func(t target) error {
-		response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
+		response, err := c.lookUpExpectedVersion(ctx, t, version)
 		if err != nil {
 			return err
 		}
 		object := response.Object
-		if object.GetVersion() != version {
-			return fmt.Errorf("%w: the key has version %d, expected %d",
-				ErrPreconditionFailed, object.GetVersion(), version)
-		}
 		if object.GetIsImmutable() {
 			return nil
 		}
@@ -28,8 +26,32 @@ func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version 
 			Version: version, Tags: object.GetTags(), TagsRevision: response.TagsRevision, MakesImmutable: true,
 		}}
 		_, err = c.proposeCommand(ctx, t, &protocol.Command{Operation: operation}, ErrOutcomeUnknown)
-		return convertUnrecordedChangeError(err)
+		err = convertUnrecordedChangeError(err)
+		if errors.Is(err, ErrPreconditionFailed) {
+			// The shard's refusal has no outcome, which would hold the current version.
+			_, lookupErr := c.lookUpExpectedVersion(ctx, t, version)
+			return cmp.Or(lookupErr, err)
+		}
+		return err
 	})
+}
+
+// lookUpExpectedVersion returns the error of MakeImmutable if the key has another version.
+func (c *Client) lookUpExpectedVersion(
+	ctx context.Context, t target, version uint64,
+) (*protocol.LookupResponse, error) {
+	response, err := c.lookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
+	if err != nil {
+		return nil, err
+	}
+	currentVersion := response.Object.GetVersion()
+	if currentVersion != version {
+		return nil, &Error{
+			Operation: "make immutable", Bucket: t.bucket, Key: t.key, CurrentVersion: currentVersion,
+			Err: fmt.Errorf("%w: the key has version %d, expected %d", ErrPreconditionFailed, currentVersion, version),
+		}
+	}
+	return response, nil
 }
 
 // newImmutableError describes a put that the shard has refused because of its content.

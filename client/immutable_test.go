@@ -77,8 +77,11 @@ func TestPublishRestoresObjectInWriteOnceBucket(t *testing.T) {
 func TestMakeImmutableRefusesReplacedVersion(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		replaced := f.putData("key", []byte("first"))
-		f.putData("key", []byte("second"))
-		require.ErrorIs(t, f.store.MakeImmutable(f.ctx, bucket, "key", replaced.Version), client.ErrPreconditionFailed)
+		second := f.putData("key", []byte("second"))
+		var failure *client.Error
+		require.ErrorAs(t, f.store.MakeImmutable(f.ctx, bucket, "key", replaced.Version), &failure)
+		require.ErrorIs(t, failure, client.ErrPreconditionFailed)
+		require.Equal(t, second.Version, failure.CurrentVersion)
 		current := f.putData("key", []byte("third"))
 		require.NoError(t, f.store.MakeImmutable(f.ctx, bucket, "key", current.Version))
 		f.requireImmutable("key")

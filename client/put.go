@@ -76,10 +76,17 @@ func (c *Client) Put(
 func (c *Client) stageAndCommit(
 	ctx context.Context, bucket, key string, source io.Reader, options PutOptions,
 ) (ObjectInfo, error) {
+	// Every attempt compares a file with its state before the first.
+	file, err := newFileSource(source)
+	if err != nil {
+		return ObjectInfo{}, wrapError("put", bucket, key, err)
+	}
+	if file != nil {
+		source = file
+	}
 	seeker, isSeekable := source.(io.Seeker)
 	var startOffset int64
 	if isSeekable {
-		var err error
 		startOffset, err = seeker.Seek(0, io.SeekCurrent)
 		isSeekable = err == nil
 	}
@@ -149,6 +156,10 @@ func (c *Client) Stage(
 	ctx context.Context, bucket, key string, source io.Reader, options PutOptions,
 ) (*StagedObject, error) {
 	ctx, traced := c.startOperation(ctx, "stage", bucket, key)
+	// The caller may change its maps before Commit encodes them.
+	options.UserMetadata = maps.Clone(options.UserMetadata)
+	options.SystemMetadata = maps.Clone(options.SystemMetadata)
+	options.Tags = maps.Clone(options.Tags)
 	staged, err := (&StagedObject{client: c, options: options}).stage(ctx, bucket, key, source)
 	c.endOperation(traced, err)
 	if err == nil {

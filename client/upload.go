@@ -191,7 +191,8 @@ type CompleteOptions struct {
 
 // CompleteUpload commits the concatenation of parts, which come from Finish or
 // ListAllParts, in ascending order of number. It fails with ErrInvalidPart if one
-// has been replaced since. Repeating it with the same Identity returns the first result.
+// has been replaced since, or has another Size, Checksum or CRC64 than the stored part.
+// Repeating it with the same Identity returns the first result.
 func (c *Client) CompleteUpload(
 	ctx context.Context, bucket, key, uploadID string, parts []PartInfo, options CompleteOptions,
 ) (info ObjectInfo, err error) {
@@ -222,6 +223,7 @@ func (c *Client) CompleteUpload(
 			object.Size += uint64(part.Size)
 			commit.Parts = append(commit.Parts, &protocol.Part{
 				Number: uint32(part.Number), PartId: part.ID[:], Size: uint64(part.Size),
+				Checksum: part.Checksum[:], Crc64: part.CRC64,
 			})
 		}
 		info, err = c.commitObject(ctx, operation, t, commit, !options.isZero())

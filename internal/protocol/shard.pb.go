@@ -1241,7 +1241,7 @@ type Commit struct {
 	InlineData []byte  `protobuf:"bytes,4,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
 	Stripe     *Stripe `protobuf:"bytes,5,opt,name=stripe,proto3" json:"stripe,omitempty"`
 	UploadId   []byte  `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	// In ascending order of number; only number and part_id are read.
+	// In ascending order of number; number and part_id select a part. From revision 3, a checksum must match it.
 	Parts []*Part `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Opaque to the shard. From revision 1 it is recorded in the outcome.
 	Receipt []byte `protobuf:"bytes,8,opt,name=receipt,proto3" json:"receipt,omitempty"`

@@ -2,9 +2,12 @@ package process
 
 import (
 	"context"
+	"io"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +54,37 @@ func TestPutCommandEndsWhileTheCommandIsSilent(t *testing.T) {
 		command := exec.Command("sh", "-c", "(echo started >&2; cat) | cat")
 		command.Stderr = cancelingWriter{cancel}
 		require.ErrorIs(t, runSilentCommand(ctx, t, store, command), context.Canceled)
+	})
+
+	t.Run("the context ends, and the input is no file", func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		readEnd, writeEnd := io.Pipe()
+		defer writeEnd.Close()
+		timer := time.AfterFunc(waitTimeout, func() { _ = writeEnd.Close() })
+		command := exec.Command("sh", "-c", "echo started >&2; exec cat")
+		command.Stdin, command.Stderr = readEnd, cancelingWriter{cancel}
+		_, err := store.PutCommand(ctx, "runs", "key", command, client.PutOptions{})
+		require.ErrorIs(t, err, context.Canceled)
+		require.True(t, timer.Stop(), "PutCommand waited for its input")
+	})
+
+	t.Run("an input that is no file is stored, unless it fails", func(t *testing.T) {
+		for endErr, expectedErr := range map[error]error{io.EOF: nil, io.ErrUnexpectedEOF: io.ErrUnexpectedEOF} {
+			command := exec.Command("cat")
+			command.Stdin = io.MultiReader(strings.NewReader("content"), iotest.ErrReader(endErr))
+			info, err := store.PutCommand(t.Context(), "runs", "other", command, client.PutOptions{})
+			require.ErrorIs(t, err, expectedErr)
+			require.Equal(t, expectedErr == nil, info.Size == int64(len("content")))
+		}
+	})
+
+	t.Run("the client is closed", func(t *testing.T) {
+		closedStore := cluster.NewClient()
+		require.NoError(t, runSilentCommand(t.Context(), t, closedStore, exec.Command("true")))
+		command := exec.Command("sh", "-c", "sleep 1; echo started >&2; exec cat")
+		command.Stderr = cancelingWriter{func() { _ = closedStore.Close() }}
+		require.ErrorIs(t, runSilentCommand(t.Context(), t, closedStore, command), client.ErrClosed)
 	})
 
 	t.Run("an earlier stripe fails", func(t *testing.T) {

@@ -36,3 +36,30 @@ func TestContextInterruptsABlockedFIFO(t *testing.T) {
 		return err
 	})
 }
+
+func TestCancelledOpenLeavesFIFOToTheNextCall(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fifo")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	// Each open would succeed if the previous one were still pending.
+	for _, flag := range []int{os.O_RDONLY, os.O_WRONLY, os.O_RDONLY} {
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		require.ErrorIs(t, UseFile(ctx, path, flag, func(*os.File) error { return nil }), context.DeadlineExceeded)
+		cancel()
+	}
+	for _, expected := range []string{"", "content"} {
+		writeErrors := make(chan error)
+		go func() {
+			writeErrors <- UseFile(t.Context(), path, os.O_WRONLY, func(file *os.File) error {
+				time.Sleep(20 * time.Millisecond)
+				_, err := file.WriteString(expected)
+				return err
+			})
+		}()
+		require.NoError(t, UseFile(t.Context(), path, os.O_RDONLY, func(file *os.File) error {
+			actual, err := io.ReadAll(file)
+			require.Equal(t, expected, string(actual))
+			return err
+		}))
+		require.NoError(t, <-writeErrors)
+	}
+}

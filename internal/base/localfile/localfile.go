@@ -46,32 +46,13 @@ func UseFile(ctx context.Context, path string, flag int, use func(*os.File) erro
 	return err
 }
 
-// openFile is os.OpenFile for an existing file. The open of a FIFO blocks until the other end is
-// opened and cannot be cancelled, so its goroutine may outlive the call.
+// openFile is os.OpenFile for an existing file. For a FIFO, it waits for a peer or the end of ctx.
 func openFile(ctx context.Context, path string, flag int) (*os.File, error) {
 	info, err := os.Stat(path)
 	if err != nil || info.Mode().Type() != fs.ModeNamedPipe {
 		return os.OpenFile(path, flag, 0)
 	}
-	type openResult struct {
-		file *os.File
-		err  error
-	}
-	results := make(chan openResult)
-	go func() {
-		file, err := os.OpenFile(path, flag, 0)
-		select {
-		case results <- openResult{file, err}:
-		case <-ctx.Done():
-			_ = file.Close()
-		}
-	}()
-	select {
-	case result := <-results:
-		return result.file, result.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return openFIFO(ctx, path, flag)
 }
 
 // splitPath returns the parent of path and its last element, and ignores trailing separators.

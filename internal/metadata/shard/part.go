@@ -208,6 +208,11 @@ func (t *transaction) checkCompletion(commit *protocol.Commit) (*completion, *pr
 				protocol.Code_INVALID_PART, "part %d is not finished or was replaced", named.Number,
 			)
 		}
+		if (t.getRevision() >= protocol.Revision3) && describesOtherContent(named, part) {
+			return nil, protocol.Errorf(protocol.Code_INVALID_PART,
+				"part %d has size %d, checksum %x and CRC-64 %x, but the completion gives %d, %x and %x",
+				named.Number, part.Size, part.Checksum, part.Crc64, named.Size, named.Checksum, named.Crc64)
+		}
 		result.parts = append(result.parts, part)
 		size += part.Size
 	}
@@ -217,6 +222,16 @@ func (t *transaction) checkCompletion(commit *protocol.Commit) (*completion, *pr
 		)
 	}
 	return result, nil
+}
+
+// describesOtherContent reports whether named, from which the client has computed the object's checksums,
+// contradicts stored. A client before v0.4.0 sends no checksum, and a CRC of 0 is unknown.
+func describesOtherContent(named, stored *protocol.Part) bool {
+	if len(named.Checksum) == 0 {
+		return false
+	}
+	hasOtherCRC := (named.Crc64 != 0) && (stored.Crc64 != 0) && (named.Crc64 != stored.Crc64)
+	return hasOtherCRC || (named.Size != stored.Size) || !bytes.Equal(named.Checksum, stored.Checksum)
 }
 
 // completeUpload gives the named parts to version and discards the others. Stripe rows do not move.
