@@ -381,6 +381,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
 - [A transient read error during recovery destroyed intact data](bug-transient-read-error-destroys-data.md)
 - [An aborted write appeared after a recovery, if the log had been truncated](bug-truncated-log-hides-term-start.md)
+- [An aborted write appeared after a recovery, if a term start was missing](bug-term-start-gap-commits-aborted-write.md)
 - [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
 - [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
 - [An uncommitted put replaced a saved version](bug-uncommitted-put-replaces-saved-version.md)

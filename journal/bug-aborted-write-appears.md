@@ -13,8 +13,8 @@ so a fence can be repeated. Conversely, a quorum intersects the servers of every
 
 **What failed.** The first design saved only the term, and cut an earlier survivor's log at its commit index. That index lags, so it would have lost acknowledged writes.
 
-**Still open.** The start of the first term that the survivor missed is unknown if 32 later terms were saved, and in two cases after a
-[truncation](bug-truncated-log-hides-term-start.md). Nor is a save seen that follows the assignment, which needs lost servers that still run. The entry then takes effect as before.
+**Still open.** A save is not seen if it follows the assignment, which needs lost servers that still run. The entry then takes effect as before.
+[Missing term starts](bug-term-start-gap-commits-aborted-write.md) were fixed later.
 
 **Cost.** One file write on the storage servers per shard and term, only while a replica is behind.
 

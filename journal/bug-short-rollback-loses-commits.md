@@ -45,7 +45,7 @@ fence skip A's last acknowledged entries. A recovery from A now ignores them, an
   voter has its entry, or a quorum has synced its commit index. That adds a round and a sync to each commit while a replica is down or slow, and was not built.
 - `recover` [refuses](bug-lost-commit-recovery-mixes-buckets.md) to continue from A if the control group has lost commits.
 - The suspension lasts only while A runs. If A stops, B and C answer again after 3 s, which is also how an operator chooses their history.
-- A's replica is deleted unexamined if the group has replaced it meanwhile. A snapshot hides the conflict after 256 further terms.
+- A's replica is deleted unexamined if the group has replaced it meanwhile.
 - If the rollback also forgot an election, both histories can have the same terms. Only the state comparison then reports it.
   If A's terms are higher, B and C can be named in its place.
 

@@ -13,9 +13,6 @@ term, so a missing record excludes fewer entries, never more. Hence no acknowled
 
 **Cost.** 256 point reads per save, outside the event loop. A save fails, and the outcome stays unknown, if they do.
 
-**Still open.**
-- The storage servers keep 32 terms, now counting truncated ones too. Any bound only moves the limit, and no server knows which term an absent replica, perhaps a replaced one, will need.
-- From reading the code: a term that began before revision 3 has no record. And a record does not show that the survivor's last term is absent from the committed log, so it does not
-  exclude that term's entries at lower indexes. Both need a truncation before any save.
+**Left open,** and [fixed later](bug-term-start-gap-commits-aborted-write.md): over 32 missed terms, a term that began before revision 3, and a survivor whose last term committed nothing.
 
-**Tests.** `TestRecoveryCommitsNoAbortedWriteAfterLogTruncation` fails without the fix. `TestKnownIssueAbortedWriteAppearsAfterManyElections` shows the bound.
+**Test.** `TestRecoveryCommitsNoAbortedWriteAfterLogTruncation` fails without the fix.

@@ -9,6 +9,5 @@
 - **Safety argument.** Fragments are deleted only through those two paths. Each reads the shard's state first, and then requires that every replica has an entry of the
   leader's term, or that the starts up to that term are saved. An entry that would commit a dead fragment is not in that leader's log, or is refused there. So the
   replica that has it is behind, and the saved starts exclude it.
-- **Still open.** The limit of the term starts applies here too: the first missed term's start is unknown if its leader saved nothing and a later one has truncated the log.
 - **Cost.** While a replica is behind, most shards now write one file on the storage servers in each term.
 - **Test.** Both cases of `TestRecoveryCommitsNoWriteWhoseFragmentsWereReclaimed` fail without the fix, and `upload` fails with only the save before verdicts.

@@ -30,6 +30,7 @@ type recoverFlags struct {
 	isDryRun, isLossAccepted bool
 	allowsEmptyShards        bool
 	discardsDamagedReplicas  bool
+	acceptsUnverifiedWrites  bool
 	skipsRunCheck            bool
 	areLostServersStopped    bool
 }
@@ -54,6 +55,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		"give up all objects of each shard that has neither a replica nor a backup")
 	command.Flags().BoolVar(&flags.discardsDamagedReplicas, "discard-damaged-replicas", false,
 		"give up the log entries that only damaged or diverged replicas have")
+	command.Flags().BoolVar(&flags.acceptsUnverifiedWrites, "accept-unverified-writes", false,
+		"commit a survivor's last writes even if a later leader may have aborted them")
 	command.Flags().BoolVar(&flags.areLostServersStopped, "lost-servers-are-stopped", false,
 		"confirm that the lost metadata servers do not run, if all their replacements have new addresses")
 	command.Flags().BoolVar(&flags.skipsRunCheck, "skip-run-check", false,
@@ -80,7 +83,7 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 	options := recovery.Options{
 		Addresses:         slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses),
 		AllowsEmptyShards: flags.allowsEmptyShards, DiscardsDamagedReplicas: flags.discardsDamagedReplicas,
-		AreLostServersStopped: flags.areLostServersStopped,
+		AreLostServersStopped: flags.areLostServersStopped, AcceptsUnverifiedWrites: flags.acceptsUnverifiedWrites,
 	}
 	if !flags.skipsRunCheck {
 		options.CheckRuns = a.checkRecoveredRuns

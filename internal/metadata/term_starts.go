@@ -75,7 +75,7 @@ func (s *Server) saveTermStarts(shardID protocol.ShardID) error {
 		ctx, cancel := context.WithTimeout(s.ctx, guardPollTimeout)
 		defer cancel()
 		router := s.options.Router
-		message := &protocol.TermStarts{Starts: starts, GenesisId: router.View().GenesisID()}
+		message := &protocol.TermStarts{GroupId: shardID, Starts: starts, GenesisId: router.View().GenesisID()}
 		isSaved := ballot.PollStorageServers(ctx, router.View(), func(ctx context.Context, node *protocol.Node) bool {
 			// The guarantee begins once the storage servers are upgraded.
 			if node.Revision < protocol.Revision3 {

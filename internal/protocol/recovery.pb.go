@@ -338,11 +338,12 @@ func (x *BallotResponse) GetAcceptedMap() *ClusterMap {
 	return nil
 }
 
-// TermStarts describes the logs of the leaders that have reported a write as not committed.
+// TermStarts describes the logs of a shard's leaders that have reported a write as not committed.
 type TermStarts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Starts        []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
 	GenesisId     uint64                 `protobuf:"fixed64,2,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	GroupId       GroupID                `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -387,6 +388,13 @@ func (x *TermStarts) GetStarts() []*TermStart {
 func (x *TermStarts) GetGenesisId() uint64 {
 	if x != nil {
 		return x.GenesisId
+	}
+	return 0
+}
+
+func (x *TermStarts) GetGroupId() GroupID {
+	if x != nil {
+		return x.GroupId
 	}
 	return 0
 }
@@ -553,8 +561,11 @@ type ReplicaReport struct {
 	HasLostCommits bool `protobuf:"varint,9,opt,name=has_lost_commits,json=hasLostCommits,proto3" json:"has_lost_commits,omitempty"`
 	// With has_lost_commits: the buckets that have been deleted although this replica has objects of them.
 	DeletedBucketNames []string `protobuf:"bytes,10,rep,name=deleted_bucket_names,json=deletedBucketNames,proto3" json:"deleted_bucket_names,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	AppliedIndex       uint64   `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// Its fence has applied commands that a later leader may have overwritten, because the term starts have a gap.
+	HasUnverifiedWrites bool `protobuf:"varint,12,opt,name=has_unverified_writes,json=hasUnverifiedWrites,proto3" json:"has_unverified_writes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -655,6 +666,20 @@ func (x *ReplicaReport) GetDeletedBucketNames() []string {
 		return x.DeletedBucketNames
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetHasUnverifiedWrites() bool {
+	if x != nil {
+		return x.HasUnverifiedWrites
+	}
+	return false
 }
 
 // RecoverGroupsRequest starts a new generation of shards. It skips those that were recovered after known_epoch, and
@@ -986,12 +1011,13 @@ const file_recovery_proto_rawDesc = "" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12-\n" +
 	"\x12conflicting_ballot\x18\x02 \x01(\x04R\x11conflictingBallot\x12'\n" +
 	"\x0faccepted_ballot\x18\x03 \x01(\x04R\x0eacceptedBallot\x126\n" +
-	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\"W\n" +
+	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\"r\n" +
 	"\n" +
 	"TermStarts\x12*\n" +
 	"\x06starts\x18\x01 \x03(\v2\x12.cpstore.TermStartR\x06starts\x12\x1d\n" +
 	"\n" +
-	"genesis_id\x18\x02 \x01(\x06R\tgenesisId\"e\n" +
+	"genesis_id\x18\x02 \x01(\x06R\tgenesisId\x12\x19\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"e\n" +
 	"\x11InstallMapRequest\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
 	"\x10replaces_genesis\x18\x02 \x01(\bR\x0freplacesGenesis\"\xb5\x02\n" +
@@ -1002,7 +1028,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\rapplied_epoch\x18\x03 \x01(\x04R\fappliedEpoch\x122\n" +
 	"\breplicas\x18\x04 \x03(\v2\x16.cpstore.ReplicaReportR\breplicas\x12>\n" +
 	"\x10unapplied_deltas\x18\x05 \x03(\v2\x13.cpstore.ClusterMapR\x0funappliedDeltas\x12A\n" +
-	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\"\xf1\x02\n" +
+	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\"\xca\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1017,7 +1043,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0eis_in_minority\x18\b \x01(\bR\fisInMinority\x12(\n" +
 	"\x10has_lost_commits\x18\t \x01(\bR\x0ehasLostCommits\x120\n" +
 	"\x14deleted_bucket_names\x18\n" +
-	" \x03(\tR\x12deletedBucketNames\"\xc9\x01\n" +
+	" \x03(\tR\x12deletedBucketNames\x12#\n" +
+	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x122\n" +
+	"\x15has_unverified_writes\x18\f \x01(\bR\x13hasUnverifiedWrites\"\xc9\x01\n" +
 	"\x14RecoverGroupsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12:\n" +

@@ -122,6 +122,7 @@ func (m *TermStarts) CloneVT() *TermStarts {
 	}
 	r := new(TermStarts)
 	r.GenesisId = m.GenesisId
+	r.GroupId = m.GroupId
 	if rhs := m.Starts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -210,6 +211,8 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.HasLeader = m.HasLeader
 	r.IsInMinority = m.IsInMinority
 	r.HasLostCommits = m.HasLostCommits
+	r.AppliedIndex = m.AppliedIndex
+	r.HasUnverifiedWrites = m.HasUnverifiedWrites
 	if rhs := m.VoterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -504,6 +507,9 @@ func (this *TermStarts) EqualVT(that *TermStarts) bool {
 	if this.GenesisId != that.GenesisId {
 		return false
 	}
+	if this.GroupId != that.GroupId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -665,6 +671,12 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AppliedIndex != that.AppliedIndex {
+		return false
+	}
+	if this.HasUnverifiedWrites != that.HasUnverifiedWrites {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1139,6 +1151,11 @@ func (m *TermStarts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GroupId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.GenesisId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GenesisId))
@@ -1336,6 +1353,21 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUnverifiedWrites {
+		i--
+		if m.HasUnverifiedWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.AppliedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.DeletedBucketNames) > 0 {
 		for iNdEx := len(m.DeletedBucketNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -1846,6 +1878,9 @@ func (m *TermStarts) SizeVT() (n int) {
 	if m.GenesisId != 0 {
 		n += 9
 	}
+	if m.GroupId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1951,6 +1986,12 @@ func (m *ReplicaReport) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AppliedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
+	if m.HasUnverifiedWrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2770,6 +2811,25 @@ func (m *TermStarts) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GenesisId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupId", wireType)
+			}
+			m.GroupId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GroupId |= GroupID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3476,6 +3536,45 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DeletedBucketNames = append(m.DeletedBucketNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnverifiedWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnverifiedWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,3 +16,12 @@ func TestTermStartExcludesOnlyUncommittedEntries(t *testing.T) {
 	start.PreviousTerm = 0
 	require.False(t, start.ExcludesEntry(4, 9))
 }
+
+func TestMergeKeepsEarliestEntryOfLatestTerms(t *testing.T) {
+	var saved, added []*TermStart
+	for term := uint64(MaxTermStarts + 1); term > 0; term-- {
+		saved = append(saved, &TermStart{Term: term, Index: 10 * term})
+		added = append(added, &TermStart{Term: term, Index: 10*term + 5})
+	}
+	require.Equal(t, saved[:MaxTermStarts], MergeTermStarts(saved, added))
+}

@@ -13,19 +13,14 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
-func TestKnownIssueAbortedWriteAppearsAfterManyElections(t *testing.T) {
-	// The storage servers keep the starts of this many terms.
-	const electionCount = 32
+func TestKnownIssueRecoveryRefusesAfterTermStartEviction(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		err := f.recoverAfterAbortedPut(func(electLeader func()) {
-			for range electionCount {
-				electLeader()
-			}
-		})
+		f.loseMajorityWithEvictedTermStart()
+		err := f.recoverGroups(nil)
 		if err != nil {
-			require.ErrorIs(t, err, client.ErrNotFound)
+			require.ErrorContains(t, err, "--accept-unverified-writes")
 		}
-		testutil.RequireKnownIssue(t, err == nil, "the aborted write exists after the recovery")
+		testutil.RequireKnownIssue(t, err != nil, "recover refuses the survivor")
 	})
 }
 

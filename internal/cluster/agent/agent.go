@@ -81,7 +81,7 @@ type Agent struct {
 	// durableEpoch is that of the map that loadState has read or saveMap has written.
 	durableEpoch atomic.Uint64
 
-	// termStartsMutex guards the file of the term starts.
+	// termStartsMutex guards the files of the term starts.
 	termStartsMutex sync.Mutex
 
 	// saveMutex serializes the file writes and guards the fields below.

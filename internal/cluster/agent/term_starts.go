@@ -1,18 +1,14 @@
 package agent
 
 import (
-	"cmp"
 	"context"
-	"slices"
+	"fmt"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-const (
-	termStartsFileName    = "term-starts"
-	maxTermStartsPerGroup = 32
-)
+const termStartsFilePrefix = "term-starts-"
 
 // handleMergeTermStarts durably adds the request's term starts, if it has any, and otherwise returns the saved ones.
 func (a *Agent) handleMergeTermStarts(
@@ -23,8 +19,9 @@ func (a *Agent) handleMergeTermStarts(
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	fileName := fmt.Sprint(termStartsFilePrefix, request.GroupId)
 	saved := &protocol.TermStarts{}
-	isIntact, err := a.loadFile(termStartsFileName, saved)
+	isIntact, err := a.loadFile(fileName, saved)
 	if err != nil {
 		return nil, err
 	}
@@ -34,25 +31,6 @@ func (a *Agent) handleMergeTermStarts(
 	if len(request.Starts) == 0 {
 		return saved, nil
 	}
-	saved.Starts = mergeTermStarts(saved.Starts, request.Starts)
-	return &protocol.TermStarts{}, a.saveFile(termStartsFileName, saved)
-}
-
-// mergeTermStarts keeps the earliest entry of each of the latest terms of each group.
-func mergeTermStarts(saved, added []*protocol.TermStart) []*protocol.TermStart {
-	starts := slices.Concat(saved, added)
-	slices.SortFunc(starts, func(a, b *protocol.TermStart) int {
-		return cmp.Or(
-			cmp.Compare(a.GroupId, b.GroupId), cmp.Compare(b.Term, a.Term),
-			cmp.Compare(a.Index, b.Index), cmp.Compare(b.PreviousTerm, a.PreviousTerm),
-		)
-	})
-	starts = slices.CompactFunc(starts, func(a, b *protocol.TermStart) bool {
-		return (a.GroupId == b.GroupId) && (a.Term == b.Term)
-	})
-	termCounts := map[protocol.GroupID]int{}
-	return slices.DeleteFunc(starts, func(start *protocol.TermStart) bool {
-		termCounts[start.GroupId]++
-		return termCounts[start.GroupId] > maxTermStartsPerGroup
-	})
+	saved.Starts = protocol.MergeTermStarts(saved.Starts, request.Starts)
+	return &protocol.TermStarts{}, a.saveFile(fileName, saved)
 }

@@ -6,6 +6,8 @@ package multiraft
 
 import (
 	"bytes"
+	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -27,7 +29,7 @@ func makeLostCommitsKey(groupID protocol.GroupID) []byte {
 	return append(makeGroupKey(groupID, keyTagAppliedState), 4)
 }
 
-// makeTermStartPrefix returns the prefix of the records that hold the first position of each of the last 256 terms.
+// makeTermStartPrefix returns the prefix of the records that hold the first position of each term.
 func makeTermStartPrefix(groupID protocol.GroupID) []byte {
 	return append(makeGroupKey(groupID, keyTagAppliedState), 5)
 }
@@ -44,22 +46,41 @@ func deleteHistoryRecords(db *pebble.DB, groupID protocol.GroupID) error {
 }
 
 // recordTermStart applies an empty entry, such as begins a term. A snapshot then shows where its history could differ
-// from the receiver's. Any subset of the records is valid, so the replicas need not agree on them.
+// from the receiver's. Any subset of the records is valid, so the replicas need not agree on them, and they belong to
+// no revision.
 func (h *Host) recordTermStart(batch *pebble.Batch, g *group, entry *raftpb.Entry) error {
-	if h.options.GetRevision() < protocol.Revision3 {
-		return nil
-	}
-	key := append(makeTermStartPrefix(g.GroupID), byte(entry.GetTerm()))
-	previous, err := readComparisonRecord(batch, key)
-	if (err != nil) || ((previous != nil) && (previous.ReadUint() == entry.GetTerm())) {
+	previousTerm, err := readAppliedTerm(batch, g)
+	if (err != nil) || (previousTerm == entry.GetTerm()) {
 		return err
 	}
-	return batch.Set(key, codec.AppendUints(nil, comparisonVersion, entry.GetTerm(), entry.GetIndex()), nil)
+	key := binary.BigEndian.AppendUint64(makeTermStartPrefix(g.GroupID), entry.GetTerm())
+	value := codec.AppendUints(nil, comparisonVersion, entry.GetTerm(), entry.GetIndex(), previousTerm)
+	return batch.Set(key, value, nil)
+}
+
+// readAppliedTerm returns the term of the last entry that batch reflects, also in the middle of an applyTask.
+func readAppliedTerm(batch *pebble.Batch, g *group) (uint64, error) {
+	// A bootstrapped replica has no applied state until its first task ends.
+	state := appliedState{index: 1, term: 1}
+	encoded, closer, err := batch.Get(g.appliedStateKey)
+	if err == nil {
+		state, err = decodeAppliedState(encoded)
+		err = errors.Join(err, closer.Close())
+	}
+	if (err != nil) && !errors.Is(err, pebble.ErrNotFound) {
+		return 0, err
+	}
+	// state precedes the task. A term that has begun since then has a record.
+	latest, err := readTermStartRecords(batch, g.GroupID, 1)
+	if (len(latest) > 0) && (latest[0].Index > state.index) {
+		return latest[0].Term, err
+	}
+	return state.term, err
 }
 
 // collectTermStart keeps the position in a row of the snapshot, if that is a record of recordTermStart.
 func (s *incomingSnapshot) collectTermStart(prefix, key, value []byte) error {
-	if (len(key) != len(prefix)+1) || !bytes.HasPrefix(key, prefix) {
+	if !bytes.HasPrefix(key, prefix) {
 		return nil
 	}
 	decoder, err := newComparisonDecoder(value)

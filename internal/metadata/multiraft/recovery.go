@@ -37,7 +37,7 @@ func (h *Host) ReportReplicas() (initialized, damaged []*protocol.ReplicaReport,
 				GroupId: g.GroupID, ReplicaId: g.ReplicaID, LastTerm: lastTerm, LastIndex: lastIndex,
 				VoterIds: g.configuration.voters, OutgoingVoterIds: g.configuration.outgoingVoters,
 				HasLeader: g.leaderID != 0, IsInMinority: g.isInMinority.Load(),
-				HasLostCommits: g.hasLostCommits.Load(),
+				HasLostCommits: g.hasLostCommits.Load(), AppliedIndex: g.appliedIndex.Load(),
 			})
 		}
 		return nil
@@ -66,9 +66,11 @@ func (h *Host) describeFencedReplica(report *protocol.ReplicaReport) error {
 	defer h.tasks.Done()
 	minorityID, minorityErr := readReplicaRecord(h.db, makeMinorityKey(report.GroupId))
 	holderID, holderErr := readReplicaRecord(h.db, makeLostCommitsKey(report.GroupId))
+	unverifiedID, unverifiedErr := readReplicaRecord(h.db, makeUnverifiedWritesKey(report.GroupId))
 	report.IsInMinority = getNodeID(minorityID) == getNodeID(report.ReplicaId)
 	report.HasLostCommits = getNodeID(holderID) == getNodeID(report.ReplicaId)
-	return errors.Join(minorityErr, holderErr)
+	report.HasUnverifiedWrites = unverifiedID != 0
+	return errors.Join(minorityErr, holderErr, unverifiedErr)
 }
 
 // ReadRows calls read with a snapshot of the database, which stays open meanwhile.
@@ -127,6 +129,7 @@ func (h *Host) readUnappliedEntries(g *group) ([]*raftpb.Entry, error) {
 // FenceGroup durably replaces the group's initialized replica by the passive replica passiveID, with the same state.
 // It first applies the whole log, since other replicas may have committed entries that this one holds as uncommitted.
 // So after a crash during the call, the caller must repeat it before Start. It skips the entries that starts exclude.
+// If starts do not show whether a command was overwritten, it applies the command and sets HasUnverifiedWrites.
 func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64, starts ...*protocol.TermStart) error {
 	return h.changeLifecycle(func() error {
 		fenced := h.getGroup(groupID)
@@ -134,8 +137,10 @@ func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64, starts ...
 			return nil
 		}
 		state := appliedState{configuration: newPassiveConfiguration(passiveID)}
+		var commitIndex uint64
 		err := h.runInLoop(func() (err error) {
 			h.loop.stopNode(fenced)
+			commitIndex = fenced.log.HardState().Commit
 			state.index = fenced.log.GetLastIndex()
 			state.term, err = fenced.log.Term(state.index)
 			return err
@@ -145,7 +150,7 @@ func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64, starts ...
 		}
 		fenced.applying.Wait()
 		h.reads.abandonGroup(fenced)
-		err = h.replayLog(fenced, state.configuration, starts)
+		err = h.replayLog(fenced, state.configuration, commitIndex, starts)
 		if err != nil {
 			h.fail(fmt.Errorf("replay the log of group %d: %w", groupID, err))
 			return err
@@ -159,7 +164,7 @@ func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64, starts ...
 }
 
 // replayLog applies the remaining entries of a stopped replica.
-func (h *Host) replayLog(g *group, members *configuration, starts []*protocol.TermStart) error {
+func (h *Host) replayLog(g *group, members *configuration, commitIndex uint64, starts []*protocol.TermStart) error {
 	for {
 		entries, err := h.readUnappliedEntries(g)
 		if (err != nil) || (len(entries) == 0) {
@@ -169,8 +174,12 @@ func (h *Host) replayLog(g *group, members *configuration, starts []*protocol.Te
 		state := appliedState{index: last.GetIndex(), term: last.GetTerm(), configuration: members}
 		batch := h.db.NewIndexedBatch()
 		err = batch.Set(g.appliedStateKey, state.appendTo(nil), nil)
+		entries = removeExcludedEntries(entries, starts)
 		if err == nil {
-			err = commitEntries(batch, g.stateMachine, removeExcludedEntries(entries, starts))
+			err = g.recordUnverifiedWrites(batch, entries, commitIndex, starts)
+		}
+		if err == nil {
+			err = commitEntries(batch, g.stateMachine, entries)
 		}
 		err = errors.Join(err, batch.Close())
 		if err != nil {

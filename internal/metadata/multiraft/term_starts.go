@@ -1,12 +1,14 @@
 package multiraft
 
 import (
-	"math"
+	"errors"
 	"slices"
 	"sort"
 
+	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -26,37 +28,40 @@ func (h *Host) ListTermStarts(groupID protocol.GroupID, leaderTerm uint64) ([]*p
 	if err != nil {
 		return nil, err
 	}
-	truncatedStarts, err := h.readAppliedTermStarts(groupID, starts[len(starts)-1].Index)
+	var recordedStarts []*protocol.TermStart
+	err = h.ReadRows(func(reader pebble.Reader) (err error) {
+		recordedStarts, err = readTermStartRecords(reader, groupID, protocol.MaxTermStarts)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return append(starts, truncatedStarts...), nil
+	return protocol.MergeTermStarts(starts, recordedStarts), nil
 }
 
-// readAppliedTermStarts returns the positions below endIndex that recordTermStart has stored.
-func (h *Host) readAppliedTermStarts(groupID protocol.GroupID, endIndex uint64) ([]*protocol.TermStart, error) {
-	if !h.beginTask() {
-		return nil, errStopped
+// readTermStartRecords returns the last maxCount positions that recordTermStart has stored, in descending order.
+func readTermStartRecords(reader pebble.Reader, groupID protocol.GroupID, maxCount int) ([]*protocol.TermStart, error) {
+	// The highest byte of a term is 0.
+	iterator, err := reader.NewIter(&pebble.IterOptions{
+		LowerBound: append(makeTermStartPrefix(groupID), 0, 0), UpperBound: append(makeTermStartPrefix(groupID), 1),
+	})
+	if err != nil {
+		return nil, err
 	}
-	defer h.tasks.Done()
 	var starts []*protocol.TermStart
-	for termByte := range math.MaxUint8 + 1 {
-		record, err := readComparisonRecord(h.db, append(makeTermStartPrefix(groupID), byte(termByte)))
+	for iterator.Last(); iterator.Valid() && (len(starts) < maxCount); iterator.Prev() {
+		record, err := newComparisonDecoder(iterator.Value())
 		if err != nil {
-			return nil, err
+			return nil, errors.Join(err, iterator.Close())
 		}
-		if record == nil {
-			continue
-		}
-		start := &protocol.TermStart{GroupId: groupID, Term: record.ReadUint(), Index: record.ReadUint()}
+		starts = append(starts, &protocol.TermStart{
+			GroupId: groupID, Term: record.ReadUint(), Index: record.ReadUint(), PreviousTerm: record.ReadUint(),
+		})
 		if record.Err != nil {
-			return nil, record.Err
-		}
-		if start.Index < endIndex {
-			starts = append(starts, start)
+			return nil, errors.Join(record.Err, iterator.Close())
 		}
 	}
-	return starts, nil
+	return starts, iterator.Close()
 }
 
 func (g *group) listTermStarts() []*protocol.TermStart {
@@ -84,4 +89,42 @@ func removeExcludedEntries(entries []*raftpb.Entry, starts []*protocol.TermStart
 			return start.ExcludesEntry(entry.GetTerm(), entry.GetIndex())
 		})
 	})
+}
+
+// makeUnverifiedWritesKey returns the key of the record that names a replica whose fence has applied commands that a
+// later leader may have overwritten. It is in the range of deleteHistoryRecords.
+func makeUnverifiedWritesKey(groupID protocol.GroupID) []byte {
+	return append(makeLostCommitsKey(groupID), 0)
+}
+
+// isTermEndUnknown reports whether starts have a later term than term, but omit where the committed log passes term.
+func isTermEndUnknown(starts []*protocol.TermStart, term uint64) bool {
+	hasLaterTerm := false
+	for _, start := range starts {
+		if start.Term <= term {
+			continue
+		}
+		if (start.PreviousTerm != 0) && (start.PreviousTerm <= term) {
+			return false
+		}
+		hasLaterTerm = true
+	}
+	return hasLaterTerm
+}
+
+// recordUnverifiedWrites updates the record at makeUnverifiedWritesKey for entries, which a fence applies to batch.
+func (g *group) recordUnverifiedWrites(
+	batch *pebble.Batch, entries []*raftpb.Entry, commitIndex uint64, starts []*protocol.TermStart,
+) error {
+	key := makeUnverifiedWritesKey(g.GroupID)
+	for _, entry := range slices.Backward(entries) {
+		if (entry.GetIndex() <= commitIndex) || !isTermEndUnknown(starts, entry.GetTerm()) {
+			// By log matching, this also verifies all earlier entries.
+			return batch.Delete(key, nil)
+		}
+		if isCommand(entry) {
+			return batch.Set(key, codec.AppendUints(nil, comparisonVersion, g.ReplicaID), nil)
+		}
+	}
+	return nil
 }

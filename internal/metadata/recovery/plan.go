@@ -61,6 +61,8 @@ type GroupPlan struct {
 	replicaID uint64
 	// unusableServer, unless it is nil, has a damaged or diverged replica with a later log than the source.
 	unusableServer *server
+	// hasUnverifiedWrites is that field of the source's ReplicaReport.
+	hasUnverifiedWrites bool
 }
 
 // FormatName returns the group's name in messages.
@@ -100,7 +102,26 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 	if err != nil {
 		return nil, err
 	}
-	return plan, errors.Join(c.checkUnusableReplicas(plan), c.checkLostCommits(s), c.checkLostServersAreStopped(s))
+	return plan, errors.Join(
+		c.checkUnusableReplicas(plan), c.checkUnverifiedWrites(plan), c.checkLostCommits(s),
+		c.checkLostServersAreStopped(s),
+	)
+}
+
+// checkUnverifiedWrites fails if the plan may commit a write that was reported as aborted, unless that is allowed.
+func (c *coordinator) checkUnverifiedWrites(plan *Plan) error {
+	var descriptions []string
+	for _, group := range plan.Groups {
+		if group.hasUnverifiedWrites && !c.AcceptsUnverifiedWrites {
+			descriptions = append(descriptions, fmt.Sprintf("%s on %q", group.FormatName(), group.Server))
+		}
+	}
+	if len(descriptions) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the last writes of %s may have been either acknowledged or aborted, because the start of the "+
+		"next Raft term is unknown; start a server with a later replica, pass a later --backup, or commit those "+
+		"writes with --accept-unverified-writes", strings.Join(descriptions, ", "))
 }
 
 // checkLostCommits fails if the replicas with lost commits contradict the map. That map continues the other history,
@@ -249,6 +270,9 @@ func (p *planner) planGroup(group *protocol.Group) GroupPlan {
 			plan.replicaID = replicaID
 		}
 	}
+	plan.hasUnverifiedWrites = slices.ContainsFunc(replicas, func(survivor replica) bool {
+		return (plan.Source == SourceReplica) && (survivor.server == plan.target) && survivor.HasUnverifiedWrites
+	})
 	plan.Server = plan.target.name
 	p.groupCounts[plan.target]++
 	return plan

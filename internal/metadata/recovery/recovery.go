@@ -53,6 +53,8 @@ type Options struct {
 	AllowsEmptyShards bool
 	// DiscardsDamagedReplicas gives up the log entries that only damaged or diverged replicas have.
 	DiscardsDamagedReplicas bool
+	// AcceptsUnverifiedWrites continues from a survivor whose last writes a later leader may have aborted.
+	AcceptsUnverifiedWrites bool
 	// AreLostServersStopped is required if no server answers at the address of any metadata server of the map.
 	AreLostServersStopped bool
 	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.
@@ -217,17 +219,13 @@ func (c *coordinator) assignControlGroup(ctx context.Context, round *ballot.Roun
 
 func (c *coordinator) assignShards(ctx context.Context, s *survey, groups []GroupPlan) error {
 	request := &protocol.RecoverGroupsRequest{KnownEpoch: s.startEpoch}
-	termStarts, err := c.readTermStarts(ctx, s)
+	termStarts, err := c.readTermStarts(ctx, s, groups)
 	if err != nil {
 		return fmt.Errorf("read the term starts: %w", err)
 	}
 	for _, group := range groups {
 		assignment := c.newAssignment(group)
-		// Only the terms that the source has missed are recorded, which keeps the map small.
-		// The terms after lost commits belong to the history that is discarded.
-		assignment.TermStarts = slices.DeleteFunc(termStarts[group.GroupID], func(start *protocol.TermStart) bool {
-			return (start.Term <= group.sourceTerm) || group.HasLostCommits
-		})
+		assignment.TermStarts = selectTermStarts(group, termStarts[group.GroupID])
 		request.Assignments = append(request.Assignments, assignment)
 	}
 	err = c.callGroup(ctx, protocol.ControlGroupID, protocol.Method_RECOVER_GROUPS, request, new(protocol.MapChange))
