@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
@@ -44,5 +45,28 @@ func TestBucketUpdateIsNotAcknowledgedWhileMostStorageServersAreDown(t *testing.
 		}
 		f.startNodes(storageNodes[3])
 		require.NoError(t, f.updateLifecycleRules())
+	})
+}
+
+func TestRevocationThatRecoveryHasLostIsNotConfirmed(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		ctx := f.newContext(10 * time.Minute)
+		key, err := admin.CreateKey(ctx, f.router, "leaked", true, nil)
+		require.NoError(t, err)
+		source := f.copyMetadata()
+		storageNodes := f.ListNodes(config.RoleStorage)
+		powerOffNodes(storageNodes)
+		require.NoError(t, admin.RevokeKey(ctx, f.router, key.ID))
+		result := make(chan error, 1)
+		go func() { result <- admin.WaitForRevocation(ctx, f.router, key.ID) }()
+		time.Sleep(time.Second)
+		powerOffNodes(f.listMetadataNodes())
+		f.startNodes(storageNodes...)
+		f.restoreMetadata(source)
+
+		require.ErrorContains(t, <-result, "a recovery has lost the revocation")
+		require.ErrorContains(t, admin.WaitForRevocation(ctx, f.router, key.ID), "a recovery has lost the revocation")
+		require.NoError(t, admin.RevokeKey(ctx, f.router, key.ID))
+		require.NoError(t, admin.WaitForRevocation(ctx, f.router, key.ID))
 	})
 }

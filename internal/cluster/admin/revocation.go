@@ -17,16 +17,18 @@ import (
 
 const revocationPollInterval = 250 * time.Millisecond
 
-// ErrRevocationUnconfirmed marks every error of WaitForRevocation.
+// ErrRevocationUnconfirmed marks every error of WaitForRevocation, except that for a lost revocation.
 var ErrRevocationUnconfirmed = errors.New("the key is revoked, but nodes that have not confirmed may still accept it")
+
+var errRevocationLost = errors.New("a recovery has lost the revocation; repeat the command")
 
 // WaitForRevocation follows RevokeKey. It returns once every node that is not removed refuses the key, also after a
 // restart. A silent node counts as accepting it, because a partition looks like a crash.
 func WaitForRevocation(ctx context.Context, router *routing.Router, id string) error {
 	pendingNames, err := pollRevocation(ctx, router, id)
 	switch {
-	case err == nil:
-		return nil
+	case (err == nil) || errors.Is(err, errRevocationLost):
+		return err
 	case len(pendingNames) == 0:
 		return fmt.Errorf("%w; repeat the command, with another key if it revoked its own: read the status: %w",
 			ErrRevocationUnconfirmed, err)
@@ -41,7 +43,7 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 	if err != nil {
 		return nil, err
 	}
-	// The record of a revoked key never changes, until it is dropped.
+	// The record of a revoked key never changes, until it is dropped or a recovery loses it.
 	epoch := view.Epoch()
 	key := view.Key(id)
 	if key.GetIsRevoked() {
@@ -52,6 +54,10 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 		status := new(protocol.ClusterStatus)
 		request := rpc.Request{Method: protocol.Method_GET_STATUS, Message: new(protocol.Empty), Response: status}
 		err := router.CallGroup(ctx, protocol.ControlGroupID, request)
+		if err != nil {
+			return pendingNames, err
+		}
+		err = checkRevocation(ctx, router, id, epoch)
 		if err != nil {
 			return pendingNames, err
 		}
@@ -69,6 +75,20 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 			return pendingNames, err
 		}
 	}
+}
+
+// checkRevocation fails unless the present map lacks the key, or has had it revoked since epoch.
+// It must follow each status, because a recovered map has a higher epoch but may lack the revocation.
+func checkRevocation(ctx context.Context, router *routing.Router, id string, epoch uint64) error {
+	view, err := router.Refresh(ctx)
+	if err != nil {
+		return err
+	}
+	key := view.Key(id)
+	if (key != nil) && (!key.IsRevoked || (key.Epoch > epoch)) {
+		return errRevocationLost
+	}
+	return nil
 }
 
 func listUnconfirmedNodes(view *clustermap.View, hasConfirmed map[protocol.NodeID]bool) (names []string) {
