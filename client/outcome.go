@@ -218,7 +218,8 @@ func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identi
 }
 
 // ResolveWithReceipt is ResolveIdentity. If it aborts the write, it records receipt as in CommitOptions,
-// unless a metadata server runs v0.3.0.
+// unless a metadata server runs v0.3.0. With a receipt, it also aborts a write whose commit a recovery may have lost.
+// Resolve still reports that write's outcome as unknown.
 func (c *Client) ResolveWithReceipt(
 	ctx context.Context, bucket, key string, identity Identity, receipt string,
 ) (Outcome, error) {

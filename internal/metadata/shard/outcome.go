@@ -16,6 +16,15 @@ import (
 // upload from Revision3 on. Keys with an equal scope can be constructed.
 const keyDigestSize = 16
 
+// uncertainAbortFingerprint marks the abort of a write that a lost entry may have committed. Other aborts have 0.
+// It refuses every later try, but a caller that only asks for the outcome does not get it.
+const uncertainAbortFingerprint = 1
+
+func isUncertainAbort(recorded *row.Outcome) bool {
+	return (recorded.GetOutcome().GetKind() == protocol.OutcomeKind_OUTCOME_KIND_ABORTED) &&
+		(recorded.Fingerprint == uncertainAbortFingerprint)
+}
+
 func (k rowKey) addKeyDigest(key string) rowKey {
 	digest := sha256.Sum256([]byte(key))
 	return k.addBytes(digest[:keyDigestSize])
@@ -166,6 +175,11 @@ func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protoco
 	if err != nil {
 		return err
 	}
+	// A refusal is the result of a try, so it decides the write as a repeated commit would.
+	isRefusal := (t.command.Revision >= protocol.Revision3) && (len(resolve.Receipt) > 0)
+	if isUncertainAbort(recorded) && !isRefusal {
+		return t.newLostOutcomeError(write)
+	}
 	if recorded != nil {
 		t.result.Outcome = recorded.Outcome
 		return nil
@@ -176,17 +190,24 @@ func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protoco
 			return err
 		}
 	}
+	var fingerprint uint64
 	if t.mayHaveLostOutcome(write) {
-		return protocol.Errorf(protocol.Code_WRITE_ID_EXPIRED,
-			"the outcome of write ID %x is unknown: shard %d was recovered from a copy that may lack it", write.id,
-			t.id)
+		if !isRefusal {
+			return t.newLostOutcomeError(write)
+		}
+		fingerprint = uncertainAbortFingerprint
 	}
 	outcome := &protocol.Outcome{Kind: protocol.OutcomeKind_OUTCOME_KIND_ABORTED}
-	if t.command.Revision >= protocol.Revision3 {
+	if isRefusal {
 		outcome.Receipt = resolve.Receipt
 	}
-	t.recordOutcome(write, 0, outcome)
+	t.recordOutcome(write, fingerprint, outcome)
 	return nil
+}
+
+func (t *transaction) newLostOutcomeError(write writeRecord) *protocol.Error {
+	return protocol.Errorf(protocol.Code_WRITE_ID_EXPIRED,
+		"the outcome of write ID %x is unknown: shard %d was recovered from a copy that may lack it", write.id, t.id)
 }
 
 // GetOutcome returns a write's recorded outcome, or one of kind UNRECORDED. It does not fence the write.
@@ -198,7 +219,7 @@ func (s *Shard) GetOutcome(db *pebble.DB, request *protocol.GetOutcomeRequest) (
 	return runQuery(s, db, func(r *reader) (*protocol.Outcome, error) {
 		write := r.locateWriteAtRevision(request.BucketId, request.Key, request.Write, protocol.LatestRevision)
 		recorded := &row.Outcome{Outcome: &protocol.Outcome{}}
-		if r.readOutcome(write, recorded) != nil {
+		if (r.readOutcome(write, recorded) != nil) && !isUncertainAbort(recorded) {
 			return recorded.Outcome, nil
 		}
 		if write.issuedUnixMs < s.GetStats().HorizonUnixMs {
@@ -208,6 +229,6 @@ func (s *Shard) GetOutcome(db *pebble.DB, request *protocol.GetOutcomeRequest) (
 		if err != nil {
 			return nil, err
 		}
-		return recorded.Outcome, nil
+		return &protocol.Outcome{}, nil
 	})
 }

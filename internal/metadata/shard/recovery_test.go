@@ -112,3 +112,22 @@ func TestRecoveryAppliesNewerRetentionAtRevision2(t *testing.T) {
 
 	require.True(t, r.requireOutcome(kindFailed, r.newDeleteVersion("key", version)).ViolatesRetention)
 }
+
+func TestRecoveredShardRecordsRefusalWithoutReportingAbort(t *testing.T) {
+	r := newReplica(t)
+	put := r.newPut("key")
+	r.recordRecovery()
+	write := put.GetWrite()
+	for _, receipt := range []string{"first", "second"} {
+		refusal := newCommand("key", &protocol.ResolveWrite{Write: write, Receipt: []byte(receipt)})
+		outcome := r.requireOutcome(protocol.OutcomeKind_OUTCOME_KIND_ABORTED, refusal)
+		require.Equal(t, "first", string(outcome.Receipt))
+	}
+	r.requireOutcome(protocol.OutcomeKind_OUTCOME_KIND_ABORTED, r.restagePut(put))
+
+	// A lost entry may have committed an earlier try.
+	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, newCommand("key", &protocol.ResolveWrite{Write: write}))
+	outcome, err := r.shard.GetOutcome(r.db, &protocol.GetOutcomeRequest{BucketId: put.BucketId, Key: "key", Write: write})
+	require.NoError(t, err)
+	require.Zero(t, outcome.Kind)
+}
