@@ -3,11 +3,15 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -25,9 +29,13 @@ func (a *application) newFsckCommand() *cobra.Command {
 			bar := a.newCountProgressBar("shards and disks")
 			options.Progress = func(doneCount, totalCount int) { bar.set(int64(doneCount), int64(totalCount)) }
 			var outputError error
+			unreadableKeys := map[string][]string{}
 			if listsUnreadable {
 				options.OnUnreadable = func(version *protocol.UnreadableVersion) {
 					outputError = cmp.Or(outputError, a.printUnreadable(version))
+					if (version.RetainedVersionId == 0) && isAwaitingConfirmation(router) {
+						unreadableKeys[version.Bucket] = append(unreadableKeys[version.Bucket], version.Key)
+					}
 				}
 			}
 			result, err := admin.CheckCluster(ctx, router, options)
@@ -36,6 +44,7 @@ func (a *application) newFsckCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			manifestError := a.printIncompleteRuns(ctx, router, unreadableKeys)
 			var details strings.Builder
 			if !listsUnreadable {
 				for _, name := range result.UnreadableObjects {
@@ -57,7 +66,7 @@ func (a *application) newFsckCommand() *cobra.Command {
 			if err == nil && result.UnreadableObjectCount > 0 {
 				err = fmt.Errorf("%d objects are unreadable", result.UnreadableObjectCount)
 			}
-			return err
+			return errors.Join(err, manifestError)
 		}),
 	}
 	command.Flags().BoolVar(&options.VerifyData, "verify-data", false, "also read and verify every fragment")
@@ -72,4 +81,35 @@ func (a *application) printUnreadable(version *protocol.UnreadableVersion) error
 		result["retained_version_id"] = protocol.FormatVersionID(version.RetainedVersionId)
 	}
 	return a.printResult(result, "unreadable: %s", quoteText(version.FormatName()))
+}
+
+// isAwaitingConfirmation reports whether a recovery has checked the runs and is not confirmed.
+func isAwaitingConfirmation(router *routing.Router) bool {
+	view := router.View()
+	return slices.ContainsFunc(view.Groups(), (*protocol.Group).HasUnconfirmedRecovery) && !view.HasUncheckedRuns()
+}
+
+// printIncompleteRuns names the manifests that list one of unreadableKeys, which is indexed by bucket.
+func (a *application) printIncompleteRuns(
+	ctx context.Context, router *routing.Router, unreadableKeys map[string][]string,
+) error {
+	if len(unreadableKeys) == 0 {
+		return nil
+	}
+	store, err := client.New(client.Config{}, client.WithRouter(router))
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	var failures []error
+	for _, bucket := range slices.Sorted(maps.Keys(unreadableKeys)) {
+		manifestKeys, err := store.FindEnclosingManifests(ctx, bucket, unreadableKeys[bucket])
+		failures = append(failures, err)
+		for _, key := range manifestKeys {
+			result := map[string]any{"bucket": bucket, "key": key, "lists_unreadable_file": true}
+			err := a.printResult(result, "incomplete: %s lists an unreadable file", quoteText(bucket+"/"+key))
+			failures = append(failures, err)
+		}
+	}
+	return errors.Join(failures...)
 }

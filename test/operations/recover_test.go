@@ -174,3 +174,30 @@ func runRecoveryFromOldBackup(d *deployment) {
 	d.confirmRecovery()
 	load.finish()
 }
+
+func TestFsckNamesManifestsOfFilesThatRecoveryLeftUnreadable(t *testing.T) {
+	d := newDeployment(t)
+	d.runInit()
+	d.startNodes(d.listNames("")...)
+	d.waitUntilHealthy()
+	d.runSuccessfully("bucket", "create", bucketName)
+	require.NoError(t, os.MkdirAll(d.joinPath("run/lane"), 0o700))
+	require.NoError(t, os.WriteFile(d.joinPath("run/samples.csv"), []byte("sample"), 0o600))
+	d.runSuccessfully("publish", d.joinPath("run"), bucketName+"/intact")
+	require.NoError(t, os.WriteFile(d.joinPath("run/lane/reads.bam"), testutil.GenerateBytes(100_000), 0o600))
+	d.runSuccessfully("publish", d.joinPath("run"), bucketName+"/removed")
+	d.runSuccessfully("put", d.joinPath("run/lane/reads.bam"), bucketName+"/intact/unlisted")
+	d.runSuccessfully("backup", d.joinPath("backup"))
+	d.runSuccessfully("rm", bucketName+"/removed", "--recursive")
+	d.runSuccessfully("rm", bucketName+"/intact/unlisted")
+	d.waitUntil(func(t *assert.CollectT) { assert.Zero(t, decodeOutput[admin.CheckResult](d, "fsck").FragmentCount) })
+
+	d.destroyNodes(d.listNames(config.RoleMetadata)...)
+	d.startNodes(d.listNames(config.RoleMetadata)...)
+	d.runRecover("--backup", d.joinPath("backup"), "--accept-data-loss")
+	d.waitUntilSearchEnds()
+	output := d.run("fsck", "--list-unreadable").Stdout
+	require.Contains(t, output, "incomplete: "+bucketName+"/removed/manifest.json")
+	require.NotContains(t, output, "intact/manifest.json")
+	require.Contains(t, output, " 2 unreadable objects")
+}

@@ -43,7 +43,7 @@ func ConfirmRecovery(ctx context.Context, router *routing.Router, isForced bool)
 
 // newIncompleteRecoveryError advises no removal while a search may still make an object readable.
 func (s *Status) newIncompleteRecoveryError() error {
-	advice := "start every storage server, remove the objects that 'cpstore fsck' names " +
+	advice := "start every storage server, remove the objects that 'cpstore fsck --list-unreadable' names " +
 		"once no shard is searching, and run 'cpstore status --wait 1h'"
 	if s.SearchingShardCount > 0 {
 		advice = fmt.Sprintf("%d shards are still searching for moved fragments, so remove no object yet",
