@@ -245,6 +245,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A malformed lifecycle filter expired the whole bucket](bug-lifecycle-filter-ignored.md)
 - [A listing hides a lost read session (open)](bug-listing-hides-lost-session.md)
 - [The recovery of lost commits put objects into another bucket](bug-lost-commit-recovery-mixes-buckets.md)
+- [`key revoke` confirmed a revocation that a recovery had lost](bug-lost-revocation-is-confirmed.md)
 - [After a lost session, `mc mv` deleted a source that it had truncated](bug-lost-session-lets-mc-delete-source.md)
 - [The range guard misses a recreated key after a lost session (open)](bug-lost-session-misses-recreated-key.md)
 - [A checksum type in lower case was refused](bug-lowercase-checksum-type-refused.md)
@@ -308,6 +309,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
 - [A read continued in the version that a recovery restored](bug-recovery-mixes-ranges.md)
+- [The recovery procedure left a manifest without its files](bug-recovery-procedure-leaves-manifest.md)
+- [A refused copy got 500 after a recovery](bug-refused-copy-after-recovery.md)
 - [A reload of `disk_classes` took the disk offline for 10 s](bug-reload-takes-disk-offline.md)
 - [`recover` panicked if a drained metadata server still ran](bug-removed-server-is-target.md)
 - [A repeated `publish` advised deleting a file of another run](bug-repeated-publish-advises-harmful-delete.md)

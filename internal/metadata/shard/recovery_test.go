@@ -127,7 +127,8 @@ func TestRecoveredShardRecordsRefusalWithoutReportingAbort(t *testing.T) {
 
 	// A lost entry may have committed an earlier try.
 	r.requireRefusal(protocol.Code_WRITE_ID_EXPIRED, newCommand("key", &protocol.ResolveWrite{Write: write}))
-	outcome, err := r.shard.GetOutcome(r.db, &protocol.GetOutcomeRequest{BucketId: put.BucketId, Key: "key", Write: write})
+	request := &protocol.GetOutcomeRequest{BucketId: put.BucketId, Key: "key", Write: write}
+	outcome, err := r.shard.GetOutcome(r.db, request)
 	require.NoError(t, err)
 	require.Zero(t, outcome.Kind)
 }
