@@ -36,6 +36,10 @@ type databaseCopy struct {
 
 // copyReplicas leaves each replica with all of its rows, or with none and a damage record.
 func (c *databaseCopy) copyReplicas() error {
+	err := filesystem.RemoveUnusedDatabaseFiles(c.host.options.FS, c.host.getPath(damagedDirectoryName))
+	if err != nil {
+		return err
+	}
 	iterator, err := c.host.db.NewIter(nil)
 	if err != nil {
 		return err
