@@ -358,6 +358,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
 - [A second publisher of a nested directory released the first one's claim](bug-second-publisher-releases-live-claim.md)
 - [Nested publishers that started together waited for `stage_timeout`](bug-nested-publishers-wait-for-stage-timeout.md)
+- [A reused term hides lost commits](bug-reused-term-joins-histories.md)
 - [A second quarantine deleted the first](bug-second-quarantine-deletes-first.md)
 - [A self-copy reverted acknowledged tags](bug-self-copy-reverts-tags.md)
 - [A literal semicolon in a query got 400](bug-semicolon-in-presigned-url.md)

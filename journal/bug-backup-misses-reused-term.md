@@ -25,7 +25,6 @@ A copy that is 256 elections old cannot be compared, and is archived needlessly.
 **Still open.**
 - Before revision 3 there are no history IDs.
 - Raft itself still compares only terms, so a replica that returns with lost commits of a reused term suspends nothing. In 30 simulations the shard then lacked the earlier put 17 times,
-  lacked the later one 10 times, and joined both histories 3 times. No fix was written. It needs the IDs of unapplied entries in every append, and a rule for which of two leaders
-  of one term has the lost commits. `TestKnownIssueLostCommitsOfReusedTermSuspendNoShard` shows it.
+  lacked the later one 10 times, and joined both histories 3 times. [Two fixes failed](bug-reused-term-joins-histories.md).
 
 **Tests.** `TestBackupHoldsOneHistoryAfterReusedTerm`, `TestBackupArchivesLostCommitsAfterLogTruncation` and `TestBackupArchivesCommitsThatAreLostWhileItsSnapshotWaits` fail without the fix.
