@@ -93,6 +93,9 @@ func (s *Server) serveListing(
 		return nil, err
 	}
 	response := &protocol.ListObjectsResponse{Redirects: redirects}
+	if len(reads) == 0 {
+		return response, nil // A hung disk may hold every slot of the queue.
+	}
 	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
 		return listObjects(reads, scope, openIterator, request, response, func() error { return slot.YieldIfDue(ctx) })
 	})
@@ -207,6 +210,9 @@ func (s *Server) handleListUploads(
 		return nil, err
 	}
 	response := &protocol.ListUploadsResponse{Redirects: redirects}
+	if len(reads) == 0 {
+		return response, nil // A hung disk may hold every slot of the queue.
+	}
 	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
 		return s.listUploads(reads, scope, request, response, func() error { return slot.YieldIfDue(ctx) })
 	})

@@ -130,6 +130,9 @@ func (s *Server) handleGetVerdicts(
 	response := &protocol.GetVerdictsResponse{Verdicts: make([]byte, len(fragmentIDs)), Redirects: redirects}
 	// The epoch is read before the verdicts, so they account for every recovery up to it.
 	response.MapEpoch = s.options.Router.View().Epoch()
+	if len(reads) == 0 {
+		return response, nil // A hung disk may hold every slot of the queue.
+	}
 	err = s.verdicts.RunRequest(ctx, call, func(slot *admission.Slot) error {
 		for _, read := range reads {
 			err := slot.YieldIfDue(ctx)

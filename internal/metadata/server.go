@@ -95,6 +95,8 @@ type Server struct {
 	isOpen        atomic.Bool
 	isServing     atomic.Bool
 	isHandingOver atomic.Bool
+	// hasLostLeadership is set when a leadership ends, and cleared by runWatchdog.
+	hasLostLeadership atomic.Bool
 
 	controlMachine atomic.Pointer[control.StateMachine]
 	shardMutex     sync.Mutex
@@ -221,6 +223,7 @@ func (s *Server) run() error {
 		s.workers.Go(s.runLookupWorker)
 	}
 	s.workers.Go(s.runMaintenance)
+	s.workers.Go(s.runWatchdog)
 	s.workers.Go(s.runListingCompactions)
 	s.workers.Go(s.runSessionReplication)
 	s.workers.Go(s.runSessionRecovery)

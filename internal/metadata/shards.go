@@ -114,6 +114,9 @@ func (s *Server) handleLeaderChange(groupID protocol.GroupID, isLeader bool) {
 		state.waiters.wakeAll()
 		s.changeLog.SetLeader(groupID, isLeader)
 		s.readSessions.reportLeaderChange()
+		if !isLeader {
+			s.hasLostLeadership.Store(true)
+		}
 	}
 }
 

@@ -76,6 +76,13 @@ func Handle[T any, Pointer messagePointer[T]](
 }
 
 func (s *Server) findHandler(method protocol.Method, keyID string) (*handler, error) {
+	filter := s.methodFilter.Load()
+	if filter != nil {
+		err := (*filter)(method)
+		if err != nil {
+			return nil, err
+		}
+	}
 	var h *handler
 	if method < methodCount {
 		h = s.handlers[method].Load()

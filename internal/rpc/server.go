@@ -60,6 +60,8 @@ type ServerOptions struct {
 type Server struct {
 	options  ServerOptions
 	handlers [methodCount]atomic.Pointer[handler]
+	// methodFilter is nil unless SetMethodFilter has set one.
+	methodFilter atomic.Pointer[func(protocol.Method) error]
 
 	// AccessNode requests have their own budget, so that client load cannot starve Raft.
 	requestBytes     atomic.Int64
@@ -224,6 +226,25 @@ func (s *Server) removeConnection(c *serverConnection) {
 func (s *Server) CloseConnections(match func(keyID string) bool) {
 	for c, keyID := range s.listConnections() {
 		if keyID != "" && match(keyID) {
+			c.close()
+		}
+	}
+}
+
+// SetMethodFilter refuses each later request for whose method filter returns an error. Nil admits all.
+func (s *Server) SetMethodFilter(filter func(protocol.Method) error) {
+	if filter == nil {
+		s.methodFilter.Store(nil)
+		return
+	}
+	s.methodFilter.Store(&filter)
+}
+
+// AbortOpenCalls closes each connection with an unanswered call, including one that has just passed the previous
+// method filter. The callers get OUTCOME_UNKNOWN, and the handlers keep running.
+func (s *Server) AbortOpenCalls() {
+	for c := range s.listConnections() {
+		if c.hasMadeCall.Load() && (c.callCount.Load() > 0) {
 			c.close()
 		}
 	}

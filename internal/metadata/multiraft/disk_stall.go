@@ -8,6 +8,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 )
 
+// DiskTimeout is the duration of a call from which the disk counts as hung.
+const DiskTimeout = diskTimeoutTicks * tickInterval
+
 // stallRetentionTicks is how long a slow call counts after it has returned. Without it, a disk on which each call
 // takes 2 s would appear healthy during the first diskTimeoutTicks of each.
 const stallRetentionTicks = 100
@@ -20,8 +23,6 @@ type diskStalls struct {
 	// lastWriteTicks and previousWriteTicks are the durations of the last two log writes.
 	lastWriteTicks, previousWriteTicks int64
 	writeEndTick                       int64
-	// databaseStallEndTick ends isDatabaseStalled.
-	databaseStallEndTick int64
 	// longStallEndTick is stallRetentionTicks after the last database call that exceeded longStallTicks.
 	// A hang continues until then, so consecutive calls of that duration count as one.
 	longStallEndTick int64
@@ -48,8 +49,13 @@ func (l *eventLoop) isLogSlow() bool {
 	return l.isLogHung() || (isRecent && (l.stalls.lastWriteTicks > diskTimeoutTicks))
 }
 
-// isDatabaseStalled reports whether a table read or an applier's commit has recently exceeded diskTimeoutTicks.
-func (l *eventLoop) isDatabaseStalled() bool { return l.tickCount < l.stalls.databaseStallEndTick }
+func (l *eventLoop) isDatabaseStalled() bool { return l.host.IsDatabaseStalled() }
+
+// IsDatabaseStalled reports whether a table read or an applier's commit has recently exceeded diskTimeoutTicks.
+func (h *Host) IsDatabaseStalled() bool { return h.tickCount.Load() < h.databaseStallEndTick.Load() }
+
+// GetTickCount returns a count that grows after Start, except while the event loop is blocked.
+func (h *Host) GetTickCount() int64 { return h.tickCount.Load() }
 
 // detectDiskStalls is called once per tick.
 func (l *eventLoop) detectDiskStalls() {
@@ -57,7 +63,7 @@ func (l *eventLoop) detectDiskStalls() {
 	databaseCallTicks := max(stalls.ReadPollCount, stalls.WritePollCount)
 	isDatabaseHung := databaseCallTicks > diskTimeoutTicks
 	if isDatabaseHung {
-		l.stalls.databaseStallEndTick = l.tickCount + stallRetentionTicks
+		l.host.databaseStallEndTick.Store(l.tickCount + stallRetentionTicks)
 	}
 	if l.isDatabaseStalled() {
 		l.host.catchUpEndTick.Store(l.tickCount + catchUpRetentionTicks)

@@ -46,6 +46,8 @@ type Host struct {
 	databaseMonitor filesystem.Monitor
 	// hangTickCount is reset by each tick of the event loop at which the disk works.
 	hangTickCount atomic.Int64
+	// databaseStallEndTick ends IsDatabaseStalled.
+	databaseStallEndTick atomic.Int64
 
 	pendingProposalCount, pendingProposalBytes atomic.Int64
 	heldRedirectCount                          atomic.Int64

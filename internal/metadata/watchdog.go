@@ -1,0 +1,59 @@
+package metadata
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	watchdogInterval = 250 * time.Millisecond
+	// blockedLoopPollCount is counted in polls, so that a pause of the process does not reach it.
+	blockedLoopPollCount = int(multiraft.DiskTimeout / watchdogInterval)
+)
+
+// runWatchdog ends the calls that a hung disk blocks. The server still answers pings, so their callers would try no
+// other replica. A system call cannot be interrupted, so it closes their connections, as a crash would.
+func (s *Server) runWatchdog() {
+	server := s.options.Server
+	var previousTickCount int64
+	idlePollCount := 0
+	for async.Sleep(s.ctx, watchdogInterval) == nil {
+		idlePollCount++
+		tickCount := s.host.GetTickCount()
+		if tickCount != previousTickCount {
+			previousTickCount = tickCount
+			idlePollCount = 0
+			server.SetMethodFilter(nil)
+		}
+		switch {
+		case idlePollCount == blockedLoopPollCount:
+			server.SetMethodFilter(refuseGroupMethod)
+			server.AbortOpenCalls()
+			s.options.Logger.Warn("refusing requests while the Raft event loop is blocked; the disk may be hung")
+		case s.host.IsDatabaseStalled() && s.hasLostLeadership.Load():
+			// A server that has kept its leaderships lets slow queries finish, since no other can answer them.
+			s.hasLostLeadership.Store(false)
+			server.AbortOpenCalls()
+		}
+	}
+}
+
+// refuseGroupMethod admits only Raft's traffic and the methods that need no leader.
+func refuseGroupMethod(method protocol.Method) error {
+	switch method {
+	case protocol.Method_RAFT_MESSAGES, protocol.Method_RAFT_SNAPSHOT, protocol.Method_WATCH_MAP,
+		protocol.Method_GET_GENESIS, protocol.Method_GET_WITNESS, protocol.Method_GET_HEARTBEAT,
+		protocol.Method_GET_REPLICAS, protocol.Method_IMPORT_ENTRIES, protocol.Method_ACTIVATE_REPLICA,
+		protocol.Method_COPY_READ_SESSIONS, protocol.Method_FETCH_READ_SESSIONS, protocol.Method_MERGE_TERM_STARTS,
+		protocol.Method_GET_CACHED_MAP, protocol.Method_INSTALL_MAP, protocol.Method_SAVE_MAP,
+		protocol.Method_PREPARE_BALLOT, protocol.Method_ACCEPT_BALLOT, protocol.Method_DECIDE_BALLOT:
+		return nil
+	default:
+		return protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"the metadata server's Raft event loop has been blocked for over %s; its disk may be hung",
+			multiraft.DiskTimeout)
+	}
+}
