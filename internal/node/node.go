@@ -11,8 +11,10 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
@@ -26,6 +28,8 @@ import (
 
 // handOverTimeout bounds the graceful part of a shutdown.
 const handOverTimeout = 10 * time.Second
+
+const lockFileName = "LOCK"
 
 // ErrRestartRequired is the error of a node that must be closed and started again, as Run does.
 var ErrRestartRequired = errors.New("the node must restart")
@@ -59,6 +63,8 @@ type Node struct {
 	router      *routing.Router
 	server      *rpc.Server
 	agent       *agent.Agent
+	// agentFS writes only while the data directory is locked.
+	agentFS vfs.FS
 	// clock replaces environment.WallClock for every role.
 	clock *agent.Clock
 
@@ -196,16 +202,26 @@ func (n *Node) runInBackground(task func() error) {
 }
 
 func (n *Node) openDataDirectory() error {
-	err := filesystem.CreateDirectory(n.environment.FS, n.config.DataDirectory)
-	if err != nil {
+	fileSystem := n.environment.FS
+	n.agentFS = fileSystem
+	err := filesystem.CreateDirectory(fileSystem, n.config.DataDirectory)
+	if err == nil {
+		err = n.lockDirectory(n.config.DataDirectory)
+	}
+	if !errors.Is(err, syscall.EROFS) || (n.config.Role != config.RoleStorage) {
 		return err
 	}
-	return n.lockDirectory(n.config.DataDirectory)
+	// Each disk has its own lock, and a read-only one still serves reads.
+	n.environment.Logger.Error("data_directory is read-only, so the node cannot save its control state", "error", err)
+	deferred := &deferredLockFS{FS: fileSystem, lockPath: fileSystem.PathJoin(n.config.DataDirectory, lockFileName)}
+	n.agentFS = deferred
+	n.closers = append(n.closers, deferred.Close)
+	return nil
 }
 
 func (n *Node) lockDirectory(directory string) error {
 	fileSystem := n.environment.FS
-	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, "LOCK"))
+	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockFileName))
 	if err != nil {
 		return fmt.Errorf("data directory %s is missing, or locked by another process: %w", directory, err)
 	}
@@ -242,7 +258,7 @@ func (n *Node) connect() (err error) {
 	n.onClose(n.server.Close)
 	sysctlAdvisor, _ := n.environment.Network.(rpc.SysctlAdvisor)
 	n.agent, err = agent.Open(agent.Options{
-		FS: n.environment.FS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
+		FS: n.agentFS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
 		Clock: n.clock, SysctlAdvisor: sysctlAdvisor, RestartNode: func() { n.cancel(ErrRestartRequired) },
 		Started: n.started,

@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,7 +32,8 @@ const (
 	mapSaveInterval     = 10 * time.Second
 	witnessSaveInterval = 2 * time.Second
 
-	saveTimeout = 5 * time.Second
+	saveTimeout     = 5 * time.Second
+	mapFetchTimeout = 5 * time.Second
 )
 
 // Options are the dependencies of an Agent.
@@ -95,9 +97,9 @@ type Agent struct {
 func Open(options Options) (*Agent, error) {
 	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
 	a := &Agent{options: options}
-	err := a.loadState()
+	err := a.loadBallotState()
 	if err == nil {
-		err = a.loadBallotState()
+		err = a.loadState()
 	}
 	if err != nil {
 		return nil, err
@@ -168,7 +170,8 @@ func (a *Agent) saveWithTimeout(save func() error) {
 
 func (a *Agent) loadState() error {
 	err := filesystem.CreateDirectory(a.options.FS, a.options.Directory)
-	if err != nil {
+	// A directory with a witness file is durable already. Without one, its creation below fails.
+	if (err != nil) && !errors.Is(err, syscall.EROFS) {
 		return err
 	}
 	counts := new(protocol.HeartbeatResponse)
@@ -178,6 +181,10 @@ func (a *Agent) loadState() error {
 		return err
 	}
 	hasMap, err := a.loadFile(mapFileName, clusterMap)
+	if errors.Is(err, syscall.EIO) && hasCounts && a.fetchSupersedingMap() {
+		a.options.Logger.Warn("replacing the unreadable cluster-map file with the control group's map")
+		err = a.saveMap()
+	}
 	if err != nil {
 		return err
 	}
@@ -193,6 +200,23 @@ func (a *Agent) loadState() error {
 	a.witness.record(counts.SyncCounts)
 	_, a.savedWitnessRevision = a.witness.listCounts()
 	return nil
+}
+
+// fetchSupersedingMap reports whether it has installed a map that includes every change in the saved one.
+func (a *Agent) fetchSupersedingMap() bool {
+	// The control group may not have the map that a ballot has decided.
+	if a.ballotState.Load() != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), mapFetchTimeout)
+	defer cancel()
+	view, err := a.options.Router.RefreshConfirmed(ctx)
+	if (err != nil) || (view.Settings().GetRevision() < protocol.Revision3) {
+		return false
+	}
+	// A cluster that has formed again lists its metadata servers, but refuses the other nodes of the original one.
+	node := view.NodeByName(a.options.NodeName)
+	return (node != nil) && (node.Role != protocol.Role_ROLE_METADATA)
 }
 
 func (a *Agent) saveMap() error {

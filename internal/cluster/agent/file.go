@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"syscall"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -83,6 +84,10 @@ func (a *Agent) loadFile(name string, message rpc.Message) (bool, error) {
 	if errors.Is(err, statefile.ErrCorrupt) {
 		a.options.Logger.Warn("discarding a corrupt state file", "path", path)
 		return false, nil
+	}
+	if errors.Is(err, syscall.EIO) {
+		return false, fmt.Errorf("load %s: %w; it is kept, because the error may be transient. If it persists, "+
+			"the other metadata servers are up and no recovery is in progress, remove the file", path, err)
 	}
 	if err != nil {
 		return false, fmt.Errorf("load %s: %w", path, err)

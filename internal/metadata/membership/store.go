@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,10 +45,11 @@ func (m *Member) hasDirectory(name string) (bool, error) {
 }
 
 // openStore opens the store, or creates one.
-func (m *Member) openStore() error {
+func (m *Member) openStore() (err error) {
+	defer func() { err = m.addReadErrorRemedy(err) }()
 	hasStore, storeErr := m.hasDirectory(storeDirectoryName)
 	raftDirectory := m.joinPath(storeDirectoryName, raftDirectoryName)
-	err := errors.Join(storeErr, filesystem.CreateDirectory(m.options.FS, raftDirectory))
+	err = errors.Join(storeErr, filesystem.CreateDirectory(m.options.FS, raftDirectory))
 	if err != nil {
 		return err
 	}
@@ -105,13 +107,28 @@ func (m *Member) listQuarantines() ([]string, error) {
 	return slices.DeleteFunc(names, func(name string) bool { return !quarantineNamePattern.MatchString(name) }), err
 }
 
+func generateQuarantineName() string {
+	return fmt.Sprintf("%s-%016x", quarantineDirectoryName, rand.Uint64())
+}
+
+// addReadErrorRemedy explains an EIO that stops the server. It causes no quarantine, because it may be transient
+// and affect all servers.
+func (m *Member) addReadErrorRemedy(err error) error {
+	if !errors.Is(err, syscall.EIO) || m.isSalvageable(err) || isUnusable(err) {
+		return err
+	}
+	return fmt.Errorf("%w; the metadata store is kept, because the error may be transient. If it persists, and "+
+		"every metadata group has a leader, replace the disk or rename %s to %s and restart the server",
+		err, m.joinPath(storeDirectoryName), m.joinPath(generateQuarantineName()))
+}
+
 // renameEarlierQuarantine frees quarantineDirectoryName. The store there may have the last copy of a commit.
 func (m *Member) renameEarlierQuarantine() error {
 	exists, err := m.hasDirectory(quarantineDirectoryName)
 	if !exists {
 		return err
 	}
-	name := fmt.Sprintf("%s-%016x", quarantineDirectoryName, rand.Uint64())
+	name := generateQuarantineName()
 	err = m.options.FS.Rename(m.joinPath(quarantineDirectoryName), m.joinPath(name))
 	if err != nil {
 		return err

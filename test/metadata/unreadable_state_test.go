@@ -1,0 +1,123 @@
+package metadata_test
+
+import (
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+const cachedMapPath = simcluster.DataDirectory + "/agent/cluster-map"
+
+// startWithReadErrors starts a stopped node while each read of a path that contains pathPart fails.
+func startWithReadErrors(node *simcluster.Node, pathPart string) error {
+	node.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+		if (operation == filesystem.OperationRead) && strings.Contains(path, pathPart) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	defer node.GetFileSystem().SetFaultHook(nil)
+	return node.Start()
+}
+
+func TestUnreadableCachedMapIsReplacedOnlyByConfirmedMap(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		node := f.GetNode("storage-1")
+		require.NoError(t, node.Shutdown())
+		require.NoError(t, node.GetFileSystem().DamageSector(cachedMapPath, 0))
+		for _, server := range f.listMetadataNodes()[1:] {
+			server.Kill()
+		}
+		for range 2 {
+			require.ErrorContains(t, node.Start(), "remove the file")
+		}
+
+		f.startNodes(f.listMetadataNodes()...)
+		time.Sleep(10 * time.Second)
+		f.startNodes(node)
+		f.WaitUntilReady()
+		_, err := filesystem.ReadFile(node.GetFileSystem(), cachedMapPath)
+		require.NoError(t, err)
+	})
+}
+
+func TestUnreadableWitnessIsKeptAndNamesRemedy(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		const path = simcluster.DataDirectory + "/agent/witness"
+		node := f.GetNode("storage-1")
+		require.NoError(t, node.Shutdown())
+		require.NoError(t, node.GetFileSystem().DamageSector(path, 0))
+		for range 2 {
+			require.ErrorContains(t, node.Start(), "remove the file")
+		}
+		require.NoError(t, node.GetFileSystem().Remove(path))
+		f.startNodes(node)
+		f.WaitUntilReady()
+	})
+}
+
+func TestUnreadableStoreIsKeptAndNamesRemedy(t *testing.T) {
+	for name, pathPart := range map[string]string{"log": "/raft/log/", "manifest": "/MANIFEST-"} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.putObjects()
+				node := f.listMetadataNodes()[0]
+				require.NoError(t, node.Shutdown())
+				err := startWithReadErrors(node, pathPart)
+				require.ErrorIs(t, err, syscall.EIO)
+				require.False(t, hasQuarantine(node))
+
+				paths := regexp.MustCompile(`rename (\S+) to (\S+)`).FindStringSubmatch(err.Error())
+				require.Len(t, paths, 3)
+				require.NoError(t, node.GetFileSystem().Rename(paths[1], paths[2]))
+				f.startNodes(node)
+				f.WaitUntilReady()
+				f.requireContents()
+			})
+		})
+	}
+}
+
+func TestStorageServerStartsWithReadOnlyDataDirectory(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 10)
+		node := f.GetNode("storage-1")
+		node.Kill()
+		memory := node.GetFileSystem()
+		savedMap, err := filesystem.ReadFile(memory, cachedMapPath)
+		require.NoError(t, err)
+		lock, err := memory.Lock(simcluster.DataDirectory + "/LOCK")
+		require.NoError(t, err)
+		memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
+			if operation != filesystem.OperationRead {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		f.startNodes(node)
+		time.Sleep(5 * time.Second)
+		f.GetNode("storage-2").Kill()
+		f.GetNode("storage-3").Kill()
+		f.requireContents()
+
+		// After a remount, the node saves nothing while another process holds the lock.
+		memory.SetFaultHook(nil)
+		savesMapAfterRestart := func(peerName string) bool {
+			f.startNodes(f.GetNode(peerName))
+			time.Sleep(15 * time.Second)
+			contents, err := filesystem.ReadFile(memory, cachedMapPath)
+			require.NoError(t, err)
+			return string(contents) != string(savedMap)
+		}
+		require.False(t, savesMapAfterRestart("storage-2"))
+		require.NoError(t, lock.Close())
+		require.True(t, savesMapAfterRestart("storage-3"))
+	})
+}
