@@ -17,6 +17,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
+const requestedKey = "inline-50"
+
 // blockReads blocks each read of a file whose path contains pathPart, until resume is called.
 func blockReads(node *simcluster.Node, pathPart string) (blockedCount *atomic.Int64, resume func()) {
 	blockedCount = new(atomic.Int64)
@@ -32,11 +34,11 @@ func blockReads(node *simcluster.Node, pathPart string) (blockedCount *atomic.In
 }
 
 // checkRequestsOfNewClients sends concurrent requests from clients that have received no announcement.
-func (f *fixture) checkRequestsOfNewClients(key string) {
+func (f *fixture) checkRequestsOfNewClients() {
 	ctx := f.newContext(8 * time.Second)
 	var requests sync.WaitGroup
 	requests.Go(func() {
-		_, err := f.NewClient("reader").Stat(ctx, bucketName, key)
+		_, err := f.NewClient("reader").Stat(ctx, bucketName, requestedKey)
 		assert.NoError(f.t, err)
 	})
 	// These fill a server's slots for listings.
@@ -47,7 +49,8 @@ func (f *fixture) checkRequestsOfNewClients(key string) {
 		})
 	}
 	requests.Go(func() {
-		_, err := f.NewClient("writer").Put(ctx, bucketName, key, strings.NewReader("new"), client.PutOptions{})
+		source := strings.NewReader("new")
+		_, err := f.NewClient("writer").Put(ctx, bucketName, requestedKey, source, client.PutOptions{})
 		assert.NoError(f.t, err)
 	})
 	requests.Wait()
@@ -55,9 +58,8 @@ func (f *fixture) checkRequestsOfNewClients(key string) {
 
 func TestHungLogReadFailsNoRequest(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		const key = "inline-50"
 		f.waitForPreferredLeaders()
-		leader := f.GetLeader(f.computeShardID(key))
+		leader := f.GetLeader(f.computeShardID(requestedKey))
 		follower := f.listOtherMetadataNodes(leader)[0]
 		require.NoError(t, follower.Shutdown())
 		f.putDistinctInlineObjects()
@@ -67,32 +69,31 @@ func TestHungLogReadFailsNoRequest(t *testing.T) {
 		f.startNodes(follower)
 		for range 2 {
 			time.Sleep(time.Second)
-			f.checkRequestsOfNewClients(key)
+			f.checkRequestsOfNewClients()
 			time.Sleep(15 * time.Second)
 		}
 		require.Positive(t, blockedCount.Load())
 
 		resume()
 		f.waitForPreferredLeaders()
-		f.checkRequestsOfNewClients(key)
+		f.checkRequestsOfNewClients()
 	})
 }
 
 func TestHungTableReadFailsNoPendingRequest(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		const key = "inline-50"
 		f.putDistinctInlineObjects()
 		f.waitForPreferredLeaders()
-		leader := f.GetLeader(f.computeShardID(key))
+		leader := f.GetLeader(f.computeShardID(requestedKey))
 		require.NoError(t, leader.Shutdown())
 		f.startNodes(leader)
 		time.Sleep(5 * time.Second)
 		f.waitForPreferredLeaders()
 		blockedCount, resume := blockReads(leader, ".sst")
 		defer resume()
-		f.checkRequestsOfNewClients(key)
+		f.checkRequestsOfNewClients()
 		require.Positive(t, blockedCount.Load())
 		time.Sleep(5 * time.Second)
-		f.checkRequestsOfNewClients(key)
+		f.checkRequestsOfNewClients()
 	})
 }
