@@ -216,6 +216,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A hung disk could not be replaced](bug-hung-disk-replacement.md)
 - [A metadata server with a hung disk was never replaced](bug-hung-metadata-disk-is-never-replaced.md)
 - [A leader whose disk reads hung kept its shards](bug-hung-reads-keep-leadership.md)
+- [A hung metadata disk held requests that the next leader could answer](bug-hung-metadata-disk-holds-requests.md)
 - [Idle connections took all descriptors of a gateway](bug-idle-connections-exhaust-descriptors.md)
 - [An ignored open let a download mix two versions](bug-ignored-open-mixes-versions.md)
 - [Forms and links committed a body that failed its digest](bug-ignored-upload-checksums.md)
@@ -411,6 +412,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
 - [`recover` ended its check of the runs without the unreadable manifests](bug-unreadable-manifest-skips-run-check.md)
 - [One unreadable sector failed gets, and stopped its server after every start](bug-unreadable-metadata-sector.md)
+- [One unreadable sector stopped a node at every start](bug-unreadable-sector-stops-start.md)
+- [A storage server did not start with a read-only data directory](bug-read-only-data-directory-stops-start.md)
 - [An unrelated `manifest.json` stopped expiry for good](bug-unrelated-manifest-stops-expiry.md)
 - [Removals of other directories made `publish` fail](bug-unrelated-rm-fails-publish.md)
 - [Verify succeeded for a directory that had changed during the call](bug-verify-misses-late-changes.md)
