@@ -30,4 +30,6 @@ store: the store is quarantined after a checksum error, and the server stays dow
 
 ## Tests
 
-`TestDrainKeepsSoleReplicaWithUnreadableSector`, `TestSoleVoterWithBitErrorIsQuarantinedDuringDrain`.
+`TestDrainKeepsSoleReplicaWithUnreadableSector`, `TestSoleVoterWithBitErrorKeepsItsRowsDuringDrain`.
+
+A checksum error has since become [salvageable with sole copies too](bug-recover-quarantines-only-survivor.md).

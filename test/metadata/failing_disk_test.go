@@ -153,7 +153,7 @@ func TestDrainKeepsSoleReplicaWithUnreadableSector(t *testing.T) {
 	})
 }
 
-func TestSoleVoterWithBitErrorIsQuarantinedDuringDrain(t *testing.T) {
+func TestSoleVoterWithBitErrorKeepsItsRowsDuringDrain(t *testing.T) {
 	runSimulation(t, configureSoleReplica, func(t *testing.T, f *fixture) {
 		f.putDistinctInlineObjects()
 		node := f.listMetadataNodes()[0]
@@ -163,7 +163,12 @@ func TestSoleVoterWithBitErrorIsQuarantinedDuringDrain(t *testing.T) {
 		f.drainToNewServer(node)
 		time.Sleep(10 * time.Second)
 		require.ErrorIs(t, node.GetRunning().Err(), multiraft.ErrDamagedTable)
-		require.True(t, hasQuarantine(node))
+		node.Kill()
+		f.startNodes(node)
+		time.Sleep(10 * time.Minute)
+		require.NoError(t, node.Shutdown())
+		delete(f.contents, "inline-50")
+		require.Len(t, f.listStoredKeys(node), len(f.contents))
 	})
 }
 

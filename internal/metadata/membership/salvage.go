@@ -9,7 +9,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// isSalvageable reports whether cause is only a damaged table, and peers can restore any replica that it affects.
+// isSalvageable reports whether cause is only a damaged table. After a checksum error, the alternative is a quarantine
+// of all replicas. After an unreadable sector the store stays usable, so peers must be able to restore every replica.
 func (m *Member) isSalvageable(cause error) bool {
 	isTableError := errors.Is(cause, multiraft.ErrDamagedTable) || errors.Is(cause, multiraft.ErrUnreadableTable)
 	if !isTableError || errors.Is(cause, errUnusableStore) {
@@ -17,7 +18,7 @@ func (m *Member) isSalvageable(cause error) bool {
 	}
 	clusterMap := m.record.GetMap()
 	return (clusterMap.GetSettings().GetRevision() >= protocol.Revision3) &&
-		!slices.ContainsFunc(clusterMap.Groups, m.mayHoldSoleCopy)
+		(errors.Is(cause, multiraft.ErrDamagedTable) || !slices.ContainsFunc(clusterMap.Groups, m.mayHoldSoleCopy))
 }
 
 // mayHoldSoleCopy reports whether no other store is known to have the rows of group. The map also lists replicas

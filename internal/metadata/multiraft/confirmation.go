@@ -164,7 +164,7 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 		sequence := decoder.ReadUint32()
 		term := decoder.ReadUint()
 		g := groups[groupID]
-		if g != nil && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), sequence) &&
+		if g != nil && !g.isFenced.Load() && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), sequence) &&
 			g.view.Load().term <= term && !g.hasLostCommits.Load() {
 			response = codec.AppendUints(response, slot, uint64(sequence))
 		}

@@ -64,7 +64,7 @@ func (g *group) getMinSnapshotIndex() uint64 {
 // requestSnapshot answers a leader or a candidate. A damaged replica knows no configuration, so it cannot ask first.
 func (l *eventLoop) requestSnapshot(g *group, m *incomingMessage) {
 	isFromSource := (m.messageType == raftpb.MsgHeartbeat) || (m.messageType == raftpb.MsgPreVote)
-	if !isFromSource || (l.tickCount < g.damage.nextRequestTick) {
+	if !isFromSource || g.isFenced.Load() || (l.tickCount < g.damage.nextRequestTick) {
 		return
 	}
 	g.damage.nextRequestTick = l.tickCount + snapshotRequestTicks
@@ -81,7 +81,7 @@ func newConfirmedTransferID(incarnation uint64) uint64 { return incarnation ^ ui
 // acceptRequestedSnapshot ends the damage of g if the snapshot and the log together hold all that g has acknowledged.
 func (h *Host) acceptRequestedSnapshot(g *group, snapshot *incomingSnapshot) bool {
 	isConfirmed := (snapshot.next.transferID >> 32) == (h.incarnation >> 32)
-	if !isConfirmed && (snapshot.state.index < g.getMinSnapshotIndex()) {
+	if g.isFenced.Load() || (!isConfirmed && (snapshot.state.index < g.getMinSnapshotIndex())) {
 		return false
 	}
 	g.damage = nil

@@ -41,6 +41,8 @@ type group struct {
 	isInMinority atomic.Bool
 	// hasLostCommits is set once other replicas have committed entries in place of this one's.
 	hasLostCommits atomic.Bool
+	// isFenced is set for a damaged replica that must not answer its generation again.
+	isFenced atomic.Bool
 	// installationID caches the record at makeInstallationKey.
 	installationID atomic.Uint64
 	// refusedIndex is the applied index at the last refusal of a snapshot for lack of space, or nil.
@@ -91,6 +93,7 @@ type groupView struct {
 	isElected, isLeader bool
 	configuration       *configuration
 	healthyVoterIDs     []uint64
+	isDamaged           bool
 }
 
 // GroupStatus describes a local replica. The caller must not modify its slices.
@@ -117,6 +120,8 @@ type GroupStatus struct {
 	Divergence Divergence
 	// HasLostCommits means that the other replicas lack commits of this one. It then has a Divergence too.
 	HasLostCommits bool
+	// IsDamaged means that a salvage could not read the replica's rows. It is then not initialized.
+	IsDamaged bool
 }
 
 // GetStatus returns the status of a group, and whether this host has a replica of it. It never blocks.
@@ -147,6 +152,7 @@ func (g *group) getStatus() GroupStatus {
 		ReplicaIDs: view.configuration.replicaIDs, VoterIDs: view.configuration.voters,
 		HealthyVoterIDs: view.healthyVoterIDs, ConfigurationEpoch: view.configuration.completedEpoch,
 		Divergence: g.getDivergence(view.configuration), HasLostCommits: g.hasLostCommits.Load(),
+		IsDamaged: view.isDamaged,
 	}
 }
 
@@ -162,6 +168,7 @@ func (h *Host) getElectedGroup(groupID protocol.GroupID) *group {
 // publishView makes the loop's state of g visible to other goroutines.
 func (l *eventLoop) publishView(g *group) {
 	view := &groupView{term: g.log.HardState().Term, leaderID: g.leaderID, configuration: g.configuration}
+	view.isDamaged = g.damage != nil
 	if g.leadership != nil && g.leadership.term == view.term {
 		view.isElected = true
 		view.isLeader = g.leadership.isEstablished

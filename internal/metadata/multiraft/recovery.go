@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,16 +24,21 @@ func newPassiveConfiguration(replicaID uint64) *configuration {
 	return newConfiguration(&raftpb.ConfState{Voters: []uint64{replicaID ^ 1}}, 0, 0)
 }
 
-// ReportReplicas describes every initialized replica, and every damaged one that has log entries.
+// ReportReplicas describes every initialized replica, and every damaged one.
+// A damaged replica whose log position was lost with its rows reports the highest possible one.
 func (h *Host) ReportReplicas() (initialized, damaged []*protocol.ReplicaReport, err error) {
 	var reports []*protocol.ReplicaReport
 	err = h.runInLoop(func() error {
 		for _, g := range *h.groups.Load() {
-			if !g.configuration.isInitialized() && (g.log.GetLastIndex() == g.getTruncatedIndex()) {
+			if !g.configuration.isInitialized() && (g.damage == nil) {
 				continue
 			}
 			lastIndex := g.log.GetLastIndex()
 			lastTerm, _ := g.log.Term(lastIndex) // The last index always has a term.
+			if (g.damage != nil) && !g.damage.hasLogPosition {
+				lastIndex = math.MaxUint64
+				lastTerm = math.MaxUint64
+			}
 			reports = append(reports, &protocol.ReplicaReport{
 				GroupId: g.GroupID, ReplicaId: g.ReplicaID, LastTerm: lastTerm, LastIndex: lastIndex,
 				VoterIds: g.configuration.voters, OutgoingVoterIds: g.configuration.outgoingVoters,
@@ -130,10 +136,15 @@ func (h *Host) readUnappliedEntries(g *group) ([]*raftpb.Entry, error) {
 // It first applies the whole log, since other replicas may have committed entries that this one holds as uncommitted.
 // So after a crash during the call, the caller must repeat it before Start. It skips the entries that starts exclude.
 // If starts do not show whether a command was overwritten, it applies the command and sets HasUnverifiedWrites.
+// A damaged replica keeps its ID and log, and ignores its peers. The caller must repeat that call before each Start.
 func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64, starts ...*protocol.TermStart) error {
 	return h.changeLifecycle(func() error {
 		fenced := h.getGroup(groupID)
 		if (fenced == nil) || (fenced.ReplicaID == passiveID) {
+			return nil
+		}
+		if fenced.view.Load().isDamaged {
+			fenced.isFenced.Store(true)
 			return nil
 		}
 		state := appliedState{configuration: newPassiveConfiguration(passiveID)}
@@ -216,6 +227,10 @@ func (h *Host) ActivateGroup(
 	return h.changeReplica(groupID, replicaID, func(g *group) error {
 		if g.appliedIndex.Load() >= index {
 			return nil
+		}
+		if g.view.Load().isDamaged {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"replica %#x of group %d is damaged", replicaID, groupID)
 		}
 		err := rewriteRows(h.db)
 		if err == nil {

@@ -108,11 +108,8 @@ func TestDamagedReplicaIsNotRestoredFromLaggingPeer(t *testing.T) {
 				c.commitEntries(100, 1000)
 				time.Sleep(time.Second)
 				c.crash(2)
-				for isLogEmpty && c.hasLogEntries(1) {
-					// Each start begins a segment, and the preceding ones expire.
-					c.restartCleanly(1)
-					require.NoError(t, c.getHost(1).JoinGroup(9, protocol.NewReplicaID(1, 1)))
-					time.Sleep(segmentRetention + time.Minute)
+				if isLogEmpty {
+					c.expireLogEntries(1)
 				}
 				c.damageFirstGroup(1)
 				c.restart(1)
@@ -126,6 +123,49 @@ func TestDamagedReplicaIsNotRestoredFromLaggingPeer(t *testing.T) {
 				c.requireConvergence(1, 2, 3)
 			})
 		})
+	}
+}
+
+func TestDamagedReplicaWithEmptyLogIsReportedAndNotActivated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSalvageCluster(t)
+		time.Sleep(time.Second)
+		c.crash(2, 3)
+		c.expireLogEntries(1)
+		status, _ := c.getHost(1).GetStatus(0)
+		c.damageFirstGroup(1)
+		host := c.restart(1)
+		_, damaged, err := host.ReportReplicas()
+		require.NoError(t, err)
+		require.Len(t, damaged, 1)
+		require.GreaterOrEqual(t, damaged[0].LastIndex, status.AppliedIndex)
+		require.GreaterOrEqual(t, damaged[0].LastTerm, status.Term)
+		err = host.ActivateGroup(0, status.ReplicaID, 1<<40, 1<<20, func(*pebble.DB) error { return nil })
+		require.ErrorContains(t, err, "is damaged")
+	})
+}
+
+func TestFencedDamagedReplicaIsNotRestored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startSalvageCluster(t)
+		time.Sleep(time.Second)
+		c.crash(2, 3)
+		c.damageFirstGroup(1)
+		require.NoError(t, c.restart(1).FenceGroup(0, protocol.NewReplicaID(1, 100)))
+		c.restart(2)
+		time.Sleep(30 * time.Second)
+		require.Zero(t, c.findLeader(0))
+		require.False(t, c.isInitialized(1, 0))
+	})
+}
+
+// expireLogEntries empties a node's log of group 0.
+func (c *testCluster) expireLogEntries(nodeID protocol.NodeID) {
+	for c.hasLogEntries(nodeID) {
+		// Each start begins a segment, and the preceding ones expire.
+		c.restartCleanly(nodeID)
+		require.NoError(c.t, c.getHost(nodeID).JoinGroup(9, protocol.NewReplicaID(nodeID, 1)))
+		time.Sleep(segmentRetention + time.Minute)
 	}
 }
 
