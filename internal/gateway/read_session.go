@@ -24,21 +24,23 @@ func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep
 	if hasFixedContent(versionID) {
 		return c.ctx
 	}
-	toolName := identifyTool(c.request.UserAgent()).name
+	reader := identifyTool(c.request.UserAgent())
 	access := readsession.Access{
-		ReaderID: c.computeReaderID(toolName), Step: step, ComparesParts: c.query.Has("partNumber"),
+		ReaderID: c.computeReaderID(reader.name), Step: step, ComparesParts: c.query.Has("partNumber"),
 		IsAbandoned: c.isAbandoned, SignedUnixSeconds: c.getSignedUnixSeconds(),
 	}
 	isWholeGet := (c.operation.name == "GetObject") && (c.request.Header["Range"] == nil) && !access.ComparesParts
 	if isWholeGet && !c.hasETagCondition("If-Match") {
 		access.ContinuesLargeObject = repeatsWholeGets(c.request.UserAgent())
 	}
-	if versionID == client.NullVersionID {
+	// mc names the version that its HEAD of the key has returned, and keeps the size from that HEAD.
+	usesSizeOfCurrentVersion := isWholeGet && reader.cutsWholeGets
+	if (versionID == client.NullVersionID) && !usesSizeOfCurrentVersion {
 		// The null version need not be current, so opening it must not reopen the current one.
 		access.ReaderID = xxh3.HashStringSeed(versionID.String(), access.ReaderID) | 1
 	} else if c.authorization.IsPresigned {
 		// A gateway of v0.2.0 may have served the start of the read.
-		access.FallbackReaderID = c.hashCaller(toolName) | 1
+		access.FallbackReaderID = c.hashCaller(reader.name) | 1
 	}
 	return readsession.WithAccess(c.ctx, access)
 }

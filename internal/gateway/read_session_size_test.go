@@ -189,3 +189,30 @@ func TestMoveOfMcKeepsChangedSourceUnderAnyProgramName(t *testing.T) {
 		})
 	}
 }
+
+func TestMoveOfMcKeepsNullVersionThatChangedBeforeGet(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		const nullVersion = "/runs/key?versionId=null"
+		mc := f.withUserAgent(mcAgent)
+		f.setVersioning("Suspended").requireOK()
+		f.overwriteSmallKey(1)
+		require.Equal(f, "null", mc.send("HEAD /runs/key", nil).requireOK().getVersionID())
+		content := f.overwriteKey()
+		mc.requireContent(nullVersion, content)
+		require.Equal(f, []string{"PreconditionFailed"}, mc.deleteInBatch("key"))
+		f.requireContent("/runs/key", content)
+
+		mc.send("HEAD /runs/key", nil).requireOK()
+		mc.requireContent(nullVersion, content)
+		require.Empty(f, mc.deleteInBatch("key"))
+
+		// A noncurrent null version stays readable, and does not affect the current one.
+		content = f.overwriteKey()
+		f.setVersioning("Enabled").requireOK()
+		f.overwriteSmallKey(2)
+		mc.send("HEAD /runs/key", nil).requireOK()
+		mc.requireContent(nullVersion, content)
+		mc.send("GET "+nullVersion, nil, laterRange).requireStatus(http.StatusPartialContent)
+		require.Empty(f, mc.deleteInBatch("key"))
+	})
+}
