@@ -20,8 +20,7 @@ const (
 	partSourceKey = "cpstore-source"
 	// partSourceFormat starts with its format version. Gateways before v0.4.0 neither write nor read its last field.
 	partSourceFormat = "1 %x %x %x %t %x"
-	// wholeCopyKey is an entry of an upload's system metadata. It marks an upload that was created with the headers
-	// of a HEAD response, as s3cmd does to copy a whole object.
+	// wholeCopyKey is an entry of an upload's system metadata. It records the result of startsWholeCopy.
 	wholeCopyKey = "cpstore-copy"
 )
 
@@ -91,13 +90,22 @@ func (c *call) pinNullSource(condition client.Condition, sourceVersion uint64) (
 	return condition, nil
 }
 
+// startsWholeCopy reports whether a CreateMultipartUpload starts the copy of a whole object. s3cmd then repeats the
+// headers of a HEAD response. s3fs-fuse sends a metadata directive for chmod, chown and utime, but not for ftruncate.
+func (c *call) startsWholeCopy() bool {
+	replacesMetadata := c.request.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
+	return repeatsResponse(c.request.Header) || (replacesMetadata && isS3fsFuse(c.request.UserAgent()))
+}
+
+func isS3fsFuse(userAgent string) bool { return strings.HasPrefix(userAgent, "s3fs/") }
+
 // copiesWholeObject reports whether the client's ranges are meant to cover the source. These clients may plan them
 // from an earlier size than that of their last HEAD, so the range guard does not notice an overwrite in between.
 func (c *call) copiesWholeObject(selected copySource) bool {
 	userAgent := c.request.UserAgent()
-	if strings.HasPrefix(userAgent, "s3fs/") {
+	if isS3fsFuse(userAgent) {
 		// s3fs-fuse copies from another key only to rename it.
-		return (selected.bucket != c.bucket) || (selected.key != c.key)
+		return selected.isCopiedWhole || (selected.bucket != c.bucket) || (selected.key != c.key)
 	}
 	if findProduct(userAgent, "aiobotocore/") != "" {
 		// s3fs has no product of its own. Another program on aiobotocore can pin the source to copy a prefix of it.

@@ -34,7 +34,7 @@ func (c *call) createUpload() error {
 		c.setHeader(checksumAlgorithmKey, declared.algorithm.Name)
 		c.setHeader(checksumTypeKey, checksumType)
 	}
-	if repeatsResponse(c.request.Header) {
+	if c.startsWholeCopy() {
 		attributes.SystemMetadata[wholeCopyKey] = "1"
 	}
 	upload, err := c.Client.CreateUpload(c.ctx, c.bucket, c.key, attributes)
