@@ -209,6 +209,10 @@ func (c *Client) CompleteUpload(
 		}
 		sum := combineChecksums(parts)
 		object := &protocol.Object{Checksum: sum[:], Etag: options.ETag, PartCount: uint32(len(parts))}
+		if (object.Etag == "") && (len(parts) > 1) {
+			// S3 tools take the part count from the suffix, which is always 1 in the default of ComputeETag.
+			object.Etag = fmt.Sprintf("%x-%d", sum[:], len(parts))
+		}
 		object.Crc64 = combineCRCs(parts)
 		object.IsImmutable = options.IsImmutable
 		object.Attributes, object.Tags, err = encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags)

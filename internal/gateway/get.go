@@ -197,6 +197,15 @@ func (c *call) prepareRead(
 	return selected, nil
 }
 
+// getVisibleParts returns nil for an object of several parts whose ETag claims one, as after CompleteUpload of a client
+// before v0.4.0. A tool that takes the part count from the ETag must find the whole content in part 1.
+func getVisibleParts(info *client.ObjectInfo) []client.PartInfo {
+	if (len(info.Parts) > 1) && strings.HasSuffix(info.ETag, "-1") {
+		return nil
+	}
+	return info.Parts
+}
+
 // selectPart locates the part that partNumber names. Parts count from 1 without
 // gaps, whatever their numbers were in the upload. Any other object is its own part 1.
 func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
@@ -204,7 +213,7 @@ func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
 	if err != nil {
 		return selection{}, err
 	}
-	parts := info.Parts
+	parts := getVisibleParts(info)
 	if len(parts) == 0 {
 		parts = []client.PartInfo{{Size: info.Size, SystemMetadata: info.SystemMetadata}}
 	} else {

@@ -45,7 +45,7 @@ func (c *call) getObjectAttributes() error {
 				response.Checksum = &elements
 			}
 		case "ObjectParts":
-			response.ObjectParts, err = c.pageObjectParts(info.Parts)
+			response.ObjectParts, err = c.pageObjectParts(getVisibleParts(&info))
 			if err != nil {
 				return err
 			}
