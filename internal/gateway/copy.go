@@ -30,6 +30,8 @@ type copySource struct {
 	versionID   client.VersionID
 	// isCopiedWhole is set for a part whose upload has wholeCopyKey.
 	isCopiedWhole bool
+	// isWriteOnce is set before the read. It then holds for the read, since no bucket reuses a write-once name.
+	isWriteOnce bool
 	// currentVersion is the result of findCurrentOwnVersion.
 	currentVersion uint64
 }
@@ -222,6 +224,7 @@ func (c *call) copyPart() error {
 		return err
 	}
 	selected.isCopiedWhole = prepared.isWholeCopy
+	selected.isWriteOnce = c.Router.View().BucketByName(selected.bucket).GetIsWriteOnce()
 	selected.currentVersion, err = c.findCurrentOwnVersion(selected)
 	if err != nil {
 		return err

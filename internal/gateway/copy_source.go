@@ -45,6 +45,8 @@ const (
 	needsSuccessorFlag
 	// currentOwnVersionFlag marks a numbered version that was the current one of the upload's own key.
 	currentOwnVersionFlag
+	// writeOnceFlag marks a source in a write-once bucket, where all versions of a key have the same bytes.
+	writeOnceFlag
 )
 
 func hashObjectName(bucket, key string) uint64 { return xxh3.HashString(bucket + "/" + key) }
@@ -126,6 +128,9 @@ func (c *call) encodePartSource(source client.ObjectInfo, selected copySource, r
 	}
 	if selected.currentVersion != 0 {
 		flags |= currentOwnVersionFlag
+	}
+	if selected.isWriteOnce {
+		flags |= writeOnceFlag
 	}
 	isRange := requested != nil
 	if isRange && (requested.Offset == 0) {
@@ -220,7 +225,8 @@ func checkPartSources(copiedParts []copiedPart) error {
 	}
 	for _, part := range copiedParts {
 		other, hasRange := rangesByName[part.nameHash]
-		if hasRange && other.contentHash != part.contentHash {
+		isWriteOnce := (part.flags & other.flags & writeOnceFlag) != 0
+		if hasRange && !isWriteOnce && (other.contentHash != part.contentHash) {
 			return apierror.InvalidPart.Errorf(
 				"the source was overwritten during the copy: part %d is from version %d, and part %d from version %d",
 				part.number, part.version, other.number, other.version)

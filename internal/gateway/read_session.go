@@ -25,8 +25,10 @@ func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep
 		return c.ctx
 	}
 	reader := identifyTool(c.request.UserAgent())
+	// The partNumber of UploadPartCopy is that of the destination.
+	selectsPart := c.query.Has("partNumber") && (c.operation.name != "UploadPartCopy")
 	access := readsession.Access{
-		ReaderID: c.computeReaderID(reader.name), Step: step, ComparesParts: c.query.Has("partNumber"),
+		ReaderID: c.computeReaderID(reader.name), Step: step, ComparesParts: selectsPart,
 		IsAbandoned: c.isAbandoned, SignedUnixSeconds: c.getSignedUnixSeconds(),
 	}
 	isWholeGet := (c.operation.name == "GetObject") && (c.request.Header["Range"] == nil) && !access.ComparesParts
