@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -370,6 +371,10 @@ func (c *Client) commitObject(
 	outcome, err := c.proposeCommit(ctx, operation, t, commit)
 	if err != nil {
 		return ObjectInfo{}, err
+	}
+	onCommit := readsession.GetAccess(ctx).OnCommit
+	if onCommit != nil {
+		onCommit(outcome.Receipt)
 	}
 	object := commit.Object
 	if outcome.isReplayed && mayBeRepeated {

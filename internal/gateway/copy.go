@@ -110,10 +110,7 @@ func (c *call) copyObject() error {
 	}
 	info, err := c.storeCopy(source, options, write.requestDigest)
 	if err != nil {
-		if !hasFixedContent(source.versionID) {
-			// An earlier try may have copied another version.
-			c.response.Header().Del(sourceVersionIDHeader)
-		}
+		c.removeUnconfirmedSourceVersionID(source)
 		info, err = c.findFirstResult(write, err)
 	}
 	if err != nil {
@@ -189,9 +186,33 @@ func (c *call) storeCopy(
 		return client.ObjectInfo{}, err
 	}
 	defer body.close()
-	stopKeepAlive := c.startKeepAlive(source.Size)
+	info, recordedReceipt, err := c.storeCopiedObject(body, selected, options, requestDigest)
+	// An earlier try may have committed the same bytes from another version, with another checksum algorithm.
+	recorded, isValid := decodeReceipt(recordedReceipt)
+	if (err == nil) && isValid {
+		info.SystemMetadata = recorded.Checksum
+		c.setSourceVersionID(recorded)
+	}
+	return info, err
+}
+
+// storeCopiedObject is storeObject with the source's version ID in the receipt.
+func (c *call) storeCopiedObject(
+	body *content, selected copySource, options client.PutOptions, requestDigest string,
+) (info client.ObjectInfo, recordedReceipt string, err error) {
+	proposed := receipt{RequestDigest: requestDigest, SourceVersionID: c.response.Header().Get(sourceVersionIDHeader)}
+	// The keep-alive may send the headers before the commit.
+	c.removeUnconfirmedSourceVersionID(selected)
+	stopKeepAlive := c.startKeepAlive(body.size)
 	defer stopKeepAlive()
-	return c.storeObject(body, options, requestDigest)
+	return c.storeObject(body, options, proposed)
+}
+
+// removeUnconfirmedSourceVersionID removes the header if an earlier try may have copied another version.
+func (c *call) removeUnconfirmedSourceVersionID(selected copySource) {
+	if !hasFixedContent(selected.versionID) {
+		c.response.Header().Del(sourceVersionIDHeader)
+	}
 }
 
 func (c *call) parseDirective(headerName string) (isReplace bool, err error) {

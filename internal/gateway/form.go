@@ -180,7 +180,7 @@ func (c *call) postObject() error {
 	if err != nil {
 		return err
 	}
-	info, err := c.storeObject(body, options, "")
+	info, _, err := c.storeObject(body, options, receipt{})
 	if err != nil {
 		return err
 	}

@@ -221,7 +221,7 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 	info, err := c.Client.CompleteUpload(ctx, c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
 		Identity: write.identity, Condition: condition, ETag: etag,
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
-		Receipt: encodeReceipt(write.requestDigest, etag, systemMetadata),
+		Receipt: encodeReceipt(receipt{RequestDigest: write.requestDigest}, etag, systemMetadata),
 	})
 	// A retry reports its own checksum, also if the stored one is unreadable.
 	info.SystemMetadata = systemMetadata

@@ -5,6 +5,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 )
 
 func (c *call) putObject() error {
@@ -30,7 +31,7 @@ func (c *call) putObject() error {
 		// The receipt keeps a copy or a completion that reuses this write ID from passing for a retry.
 		requestDigest = c.computeRequestDigest()
 	}
-	info, err := c.storeObject(body, options, requestDigest)
+	info, _, err := c.storeObject(body, options, receipt{RequestDigest: requestDigest})
 	if err != nil {
 		return err
 	}
@@ -57,24 +58,30 @@ func (c *call) parsePutOptions() (options client.PutOptions, err error) {
 	return options, err
 }
 
-// storeObject stages body, verifies it, and only then commits it, with a receipt unless requestDigest is empty.
-func (c *call) storeObject(body *content, options client.PutOptions, requestDigest string) (client.ObjectInfo, error) {
+// storeObject stages body, verifies it, and only then commits it, with a receipt unless proposed is the zero value.
+// recordedReceipt is that of the try that committed.
+func (c *call) storeObject(
+	body *content, options client.PutOptions, proposed receipt,
+) (info client.ObjectInfo, recordedReceipt string, err error) {
 	options.Size = body.getStageSize()
 	staged, err := c.Client.Stage(c.ctx, c.bucket, c.key, body, options)
 	if err != nil {
-		return client.ObjectInfo{}, convertAbsentKey(err, options.Condition)
+		return client.ObjectInfo{}, "", convertAbsentKey(err, options.Condition)
 	}
 	verified, err := body.verify()
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return client.ObjectInfo{}, "", err
 	}
-	verified.Receipt = encodeReceipt(requestDigest, verified.ETag, verified.SystemMetadata)
-	info, err := staged.Commit(c.newCommitContext(), verified)
+	verified.Receipt = encodeReceipt(proposed, verified.ETag, verified.SystemMetadata)
+	access := readsession.GetAccess(c.newCommitContext())
+	access.OnCommit = func(text string) { recordedReceipt = text }
+	info, err = staged.Commit(readsession.WithAccess(c.ctx, access), verified)
 	if err == nil {
 		// A retry reports its own checksum, also if the stored one is unreadable.
 		info.SystemMetadata = verified.SystemMetadata
-		return info, nil
+		return info, recordedReceipt, nil
 	}
 	outcome, err := c.resolveUnknownWrite(c.key, options.Identity, err)
-	return newCommittedInfo(outcome, verified.ETag, verified.SystemMetadata), convertAbsentKey(err, options.Condition)
+	info = newCommittedInfo(outcome, verified.ETag, verified.SystemMetadata)
+	return info, outcome.Receipt, convertAbsentKey(err, options.Condition)
 }

@@ -22,6 +22,8 @@ type receipt struct {
 	RequestDigest string            `json:"request"`
 	ETag          string            `json:"etag"`
 	Checksum      map[string]string `json:"checksum,omitempty"`
+	// SourceVersionID is a copy's x-amz-copy-source-version-id. Gateways before v0.4.0 omit it.
+	SourceVersionID string `json:"source,omitempty"`
 	// These are set in the receipt of an abort.
 	RefusalCode   string `json:"code,omitempty"`
 	RefusalStatus int    `json:"status,omitempty"`
@@ -34,16 +36,29 @@ func (r receipt) encode() string {
 	return string(encoded)
 }
 
-// encodeReceipt returns "" if requestDigest is empty.
-func encodeReceipt(requestDigest, etag string, systemMetadata map[string]string) string {
-	if requestDigest == "" {
+// encodeReceipt adds the ETag and the checksum to proposed. It returns "" if proposed.RequestDigest is empty.
+func encodeReceipt(proposed receipt, etag string, systemMetadata map[string]string) string {
+	if proposed.RequestDigest == "" {
 		return ""
 	}
 	checksumMetadata := findChecksum(systemMetadata).toMetadata()
 	if checksumMetadata != nil {
 		checksumMetadata[checksumTypeKey] = getChecksumType(systemMetadata)
 	}
-	return receipt{RequestDigest: requestDigest, ETag: etag, Checksum: checksumMetadata}.encode()
+	proposed.ETag = etag
+	proposed.Checksum = checksumMetadata
+	return proposed.encode()
+}
+
+func decodeReceipt(text string) (recorded receipt, isValid bool) {
+	err := json.Unmarshal([]byte(text), &recorded)
+	return recorded, (err == nil) && (recorded.FormatVersion == receiptFormatVersion)
+}
+
+func (c *call) setSourceVersionID(recorded receipt) {
+	if recorded.SourceVersionID != "" {
+		c.setHeader(sourceVersionIDHeader, recorded.SourceVersionID)
+	}
 }
 
 // computeRequestDigest digests the operation's name and the parameters that every retry repeats.
@@ -76,10 +91,9 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.Obje
 	if err != nil {
 		return client.ObjectInfo{}, err
 	}
-	var recorded receipt
+	recorded, isValid := decodeReceipt(outcome.Receipt)
 	if outcome.Receipt != "" {
-		err := json.Unmarshal([]byte(outcome.Receipt), &recorded)
-		if err != nil || recorded.FormatVersion != receiptFormatVersion {
+		if !isValid {
 			return client.ObjectInfo{}, fmt.Errorf("the receipt of write ID %s is not in format version %d",
 				outcome.WriteID, receiptFormatVersion)
 		}
@@ -102,6 +116,7 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.Obje
 	case outcome.Receipt == "":
 		return c.findResultWithoutReceipt(write, outcome, tryErr)
 	}
+	c.setSourceVersionID(recorded)
 	return newCommittedInfo(outcome, recorded.ETag, recorded.Checksum), nil
 }
 

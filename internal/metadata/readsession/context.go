@@ -34,6 +34,8 @@ type Access struct {
 	IsAbandoned func() bool
 	// OnLookup, if set, receives the object that the first lookup has found.
 	OnLookup func(*protocol.Object)
+	// OnCommit, if set, receives the receipt of a committed write, which may be that of an earlier try.
+	OnCommit func(receipt string)
 }
 
 type contextKey struct{}
