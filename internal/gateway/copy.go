@@ -62,7 +62,8 @@ func (c *call) parseCopySource() (copySource, error) {
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.
 func (c *call) openCopySource(source copySource, requested *client.Range) (*client.Reader, error) {
-	ctx := c.newReadContext(source.versionID, c.selectCopyStep(requested))
+	var otherContentUnixMs int64
+	ctx := recordOtherContentTime(c.newReadContext(source.versionID, c.selectCopyStep(requested)), &otherContentUnixMs)
 	options := client.GetOptions{VersionID: source.versionID, Range: requested}
 	reader, err := c.Client.Get(ctx, source.bucket, source.key, options)
 	switch {
@@ -76,7 +77,7 @@ func (c *call) openCopySource(source copySource, requested *client.Range) (*clie
 	info := reader.Info()
 	c.setReadVersionID(sourceVersionIDHeader, &info)
 	isModified, err := evaluateReadConditions(c.request.Header, copySourceHeader+"-", &info)
-	if err == nil && !isModified {
+	if (err == nil) && !isModified && !hasAmbiguousDate(c.request.Header, copySourceHeader+"-", otherContentUnixMs) {
 		err = apierror.PreconditionFailed.Errorf(
 			"the source does not satisfy x-amz-copy-source-if-none-match or -if-modified-since",
 		)
