@@ -238,7 +238,13 @@ func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
 // addChecksumHeaders sends the checksum in systemMetadata, which is the object's or a part's, if the client asked for
 // it.
 func (c *call) addChecksumHeaders(info *client.ObjectInfo, systemMetadata map[string]string) {
-	if strings.EqualFold(c.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
-		c.setChecksumHeaders(findChecksum(systemMetadata), getChecksumType(info.SystemMetadata))
+	if !strings.EqualFold(c.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
+		return
 	}
+	checksumType := getChecksumType(info.SystemMetadata)
+	if findChecksum(info.SystemMetadata).algorithm == nil {
+		// Only the parts have checksums, and SDKs report a FULL_OBJECT value as the object's.
+		checksumType = compositeType
+	}
+	c.setChecksumHeaders(findChecksum(systemMetadata), checksumType)
 }
