@@ -8,6 +8,6 @@ Found by the tester of the S3 gateway, a model. A response was lost, and the sou
 
 **Safety.** The commit is unchanged. A receipt is opaque to the shard, and earlier gateways ignore the new field. For a receipt without it, the header is omitted.
 
-**Cost.** Up to 32 bytes per receipt. A long copy, whose headers precede its commit, names the source's version only if the request did.
+**Cost.** Up to 32 bytes per receipt. A copy with an invocation ID from a versioned bucket delays its status for up to 20 s instead of 0.5 s. After that it omits the source's version, unless the request named it.
 
 **Test.** `TestRetriedCopyReportsSourceAndChecksumOfFirstTry`.

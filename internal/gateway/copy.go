@@ -202,9 +202,12 @@ func (c *call) storeCopiedObject(
 	body *content, selected copySource, options client.PutOptions, requestDigest string,
 ) (info client.ObjectInfo, recordedReceipt string, err error) {
 	proposed := receipt{RequestDigest: requestDigest, SourceVersionID: c.response.Header().Get(sourceVersionIDHeader)}
-	// The keep-alive may send the headers before the commit.
-	c.removeUnconfirmedSourceVersionID(selected)
-	stopKeepAlive := c.startKeepAlive(body.size)
+	if options.Identity != (client.Identity{}) {
+		// The keep-alive may send the headers before the commit.
+		c.removeUnconfirmedSourceVersionID(selected)
+	}
+	hasPendingHeader := c.response.Header().Get(sourceVersionIDHeader) != proposed.SourceVersionID
+	stopKeepAlive := c.startKeepAlive(body.size, hasPendingHeader)
 	defer stopKeepAlive()
 	return c.storeObject(body, options, proposed)
 }
@@ -278,7 +281,7 @@ func (c *call) copyPart() error {
 }
 
 func (c *call) storeCopiedPart(partNumber int, body *content, source string) (client.PartInfo, error) {
-	stopKeepAlive := c.startKeepAlive(body.size)
+	stopKeepAlive := c.startKeepAlive(body.size, false)
 	defer stopKeepAlive()
 	return c.storePart(partNumber, body, map[string]string{partSourceKey: source})
 }
