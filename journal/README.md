@@ -169,6 +169,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [Idle clients crashed all metadata servers at the descriptor limit](bug-connections-crash-metadata-servers.md)
 - [Conditional writers of one small object stalled when they shared a client](bug-contended-small-object-stalls.md)
 - [Control failovers postponed repair](bug-control-failovers-postpone-repair.md)
+- [A copy took a changed source for unmodified](bug-copy-misses-modified-source.md)
+- [Multipart copies of identical bytes were refused](bug-copy-of-identical-bytes-refused.md)
 - [A copy's retry got another refusal than its first try](bug-copy-retry-other-result.md)
 - [Other bytes with the same CRC replaced immutable content](bug-crc-collision-replaces-immutable.md)
 - [A create grant changed another key's upload](bug-create-grant-alters-foreign-upload.md)
@@ -259,6 +261,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Pebble panicked after a failed manifest write](bug-manifest-write-panic.md)
 - [A file that was written through a mapping was stored as a mixture, on overlayfs and tmpfs](bug-mapped-write-stores-mixed-file.md)
 - [`mc ls` lets `mc mv` delete a source that it has truncated (open)](bug-mc-listing-lets-move-delete-source.md)
+- [`mc mv` deleted a null version that it had truncated](bug-mc-move-deletes-null-version.md)
 - [`mc cp --checksum` sometimes sends an invalid signature](bug-mc-signs-another-date.md)
 - [`mc cp --attr K K` restored old content over a concurrent put](bug-mc-self-copy-lost-write.md)
 - [`mc cp` and `mc mirror` truncate an object that has grown (open)](bug-mc-truncated-download.md)
@@ -273,6 +276,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Admin commands were silently weaker under leaders of v0.2.0](bug-mixed-release-admin-commands.md)
 - [A server-side move committed a truncated copy](bug-multipart-copy-truncated.md)
 - [A self-copy in parts restored old content](bug-multipart-self-copy-lost-write.md)
+- [The ETag of a native multipart object claimed one part](bug-native-upload-etag-claims-one-part.md)
 - [Publishers of nested write-once prefixes could block each other](bug-nested-publishers-block-prefix.md)
 - [A self-copy of the null version lost a concurrent put](bug-null-version-self-copy-lost-write.md)
 - [A replaced flash disk deleted the live index on its replacement](bug-old-flash-deletes-new-index.md)
@@ -361,6 +365,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [A second publisher of a nested directory released the first one's claim](bug-second-publisher-releases-live-claim.md)
 - [Nested publishers that started together waited for `stage_timeout`](bug-nested-publishers-wait-for-stage-timeout.md)
 - [A reused term hides lost commits](bug-reused-term-joins-histories.md)
+- [A part's checksum was labeled `FULL_OBJECT`](bug-part-checksum-labeled-full-object.md)
+- [A retried copy named a source version that it had not copied](bug-retried-copy-names-other-source.md)
+- [`chmod` through s3fs-fuse truncated an object](bug-s3fs-fuse-chmod-truncates.md)
 - [A second quarantine deleted the first](bug-second-quarantine-deletes-first.md)
 - [A self-copy reverted acknowledged tags](bug-self-copy-reverts-tags.md)
 - [A literal semicolon in a query got 400](bug-semicolon-in-presigned-url.md)
@@ -382,6 +389,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A status page whose URL had a fragment never reloaded](bug-status-page-never-reloads.md)
 - [The status page showed wrong figures and conditions](bug-status-page-wrong-figures.md)
 - [A suffix range of an empty object got 416](bug-suffix-of-empty-object-refused.md)
+- [`aws s3 sync` misses an overwrite during its copy](bug-sync-misses-overwrite-during-copy.md)
 - [A retry of PutObjectTagging tagged a later version](bug-tagging-retry-applied-twice.md)
 - [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
 - [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
