@@ -164,3 +164,15 @@ func TestPartChecksumOfObjectWithoutChecksumIsComposite(t *testing.T) {
 		require.Equal(f, "COMPOSITE", header.Get("X-Amz-Checksum-Type"))
 	})
 }
+
+func TestLongCopyIntoUnversionedBucketReportsSourceVersion(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.setVersioning("Enabled").requireOK()
+		f.put("/mirror", nil)
+		versionID := f.put("/runs/source", testutil.GenerateBytes(1<<20)).getVersionID()
+		f.delayStorage(400 * time.Millisecond)
+		response := f.put("/mirror/copy", nil, sourceHeader,
+			"Amz-Sdk-Invocation-Id: 7c0d2e41-5b9a-4f36-8e12-6a4b3c5d7e90")
+		require.Equal(f, versionID, response.header.Get("X-Amz-Copy-Source-Version-Id"))
+	})
+}
