@@ -71,8 +71,8 @@ type Outcome struct {
 	VersionID      VersionID
 	IsDeleteMarker bool
 
-	// isReplayed is CommandResult.IsReplayed.
-	isReplayed bool
+	// These are the fields of the same names in CommandResult.
+	isReplayed, isImmutable bool
 }
 
 func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
@@ -116,6 +116,7 @@ func (c *Client) proposeWrite(
 	case err != nil:
 	case outcome.Kind == OutcomeCommitted:
 		outcome.isReplayed = result.IsReplayed
+		outcome.isImmutable = result.IsImmutable
 		return outcome, nil
 	case outcome.Kind == OutcomeAborted:
 		err = ErrWriteAborted

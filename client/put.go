@@ -385,6 +385,7 @@ func (c *Client) commitObject(
 	info.ModifiedAt = outcome.ModifiedAt
 	info.WriteID = outcome.WriteID
 	info.VersionID = outcome.VersionID
+	info.IsImmutable = info.IsImmutable || outcome.isImmutable
 	return info, t.wrapError(operation, err)
 }
 

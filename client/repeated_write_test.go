@@ -53,3 +53,13 @@ func TestRepeatedCommitReturnsStoredETag(t *testing.T) {
 		}
 	})
 }
+
+func TestPutReturnsInheritedImmutability(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		for _, options := range []client.PutOptions{{IsImmutable: true}, {}} {
+			info, err := f.store.Put(f.ctx, bucket, "key", strings.NewReader("data"), options)
+			require.NoError(t, err)
+			require.True(t, info.IsImmutable)
+		}
+	})
+}

@@ -1135,6 +1135,8 @@ type CommandResult struct {
 	ReplacedNullVersion uint64 `protobuf:"varint,4,opt,name=replaced_null_version,json=replacedNullVersion,proto3" json:"replaced_null_version,omitempty"`
 	// Commit: an earlier entry recorded the outcome. It is no part of that outcome, and unset before v0.4.0.
 	IsReplayed bool `protobuf:"varint,5,opt,name=is_replayed,json=isReplayed,proto3" json:"is_replayed,omitempty"`
+	// Commit: the committed version is current and immutable. It is no part of the outcome, and unset before v0.4.0.
+	IsImmutable bool `protobuf:"varint,6,opt,name=is_immutable,json=isImmutable,proto3" json:"is_immutable,omitempty"`
 	// OpenIntent: the log index of the entry that created the intent.
 	IntentIndex uint64 `protobuf:"varint,150,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
 	// FenceManifest.
@@ -1206,6 +1208,13 @@ func (x *CommandResult) GetReplacedNullVersion() uint64 {
 func (x *CommandResult) GetIsReplayed() bool {
 	if x != nil {
 		return x.IsReplayed
+	}
+	return false
+}
+
+func (x *CommandResult) GetIsImmutable() bool {
+	if x != nil {
+		return x.IsImmutable
 	}
 	return false
 }
@@ -3083,14 +3092,15 @@ const file_shard_proto_rawDesc = "" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
-	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xe3\x02\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\x86\x03\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
 	"\x06lookup\x18\x03 \x01(\v2\x17.cpstore.LookupResponseR\x06lookup\x122\n" +
 	"\x15replaced_null_version\x18\x04 \x01(\x04R\x13replacedNullVersion\x12\x1f\n" +
 	"\vis_replayed\x18\x05 \x01(\bR\n" +
-	"isReplayed\x12\"\n" +
+	"isReplayed\x12!\n" +
+	"\fis_immutable\x18\x06 \x01(\bR\visImmutable\x12\"\n" +
 	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\x12+\n" +
 	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\x12)\n" +
 	"\x10has_due_versions\x18\xaa\x01 \x01(\bR\x0ehasDueVersions\"\x94\x03\n" +

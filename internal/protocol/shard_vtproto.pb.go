@@ -420,6 +420,7 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.Lookup = m.Lookup.CloneVT()
 	r.ReplacedNullVersion = m.ReplacedNullVersion
 	r.IsReplayed = m.IsReplayed
+	r.IsImmutable = m.IsImmutable
 	r.IntentIndex = m.IntentIndex
 	r.Fence = m.Fence.CloneVT()
 	r.HasDueVersions = m.HasDueVersions
@@ -1971,6 +1972,9 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 		return false
 	}
 	if this.IsReplayed != that.IsReplayed {
+		return false
+	}
+	if this.IsImmutable != that.IsImmutable {
 		return false
 	}
 	if this.IntentIndex != that.IntentIndex {
@@ -3896,6 +3900,16 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.IsImmutable {
+		i--
+		if m.IsImmutable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.IsReplayed {
 		i--
@@ -6184,6 +6198,9 @@ func (m *CommandResult) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacedNullVersion))
 	}
 	if m.IsReplayed {
+		n += 2
+	}
+	if m.IsImmutable {
 		n += 2
 	}
 	if m.IntentIndex != 0 {
@@ -9164,6 +9181,26 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplayed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsImmutable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsImmutable = bool(v != 0)
 		case 150:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IntentIndex", wireType)

@@ -30,6 +30,8 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 		return err
 	} else if isDecided {
 		t.result.IsReplayed = true
+		current := t.getVersion(t.command.BucketId, t.command.Key).GetObject()
+		t.result.IsImmutable = current.GetIsImmutable() && (current.Version == t.result.Outcome.GetVersion())
 		t.releaseStagedContent(commit)
 		return nil
 	}
@@ -65,6 +67,7 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 			commit.Object.IsDeleteMarker = false
 			t.extendHistory(previous, commit.Object)
 		}
+		t.result.IsImmutable = commit.Object.IsImmutable
 		t.inheritTags(previous, commit)
 		t.replaceVersion(previous, t.acceptContent(commit, completion))
 		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous, commit.Object), commit))
