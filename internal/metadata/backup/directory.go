@@ -61,6 +61,10 @@ func openDirectory(fileSystem vfs.FS, path string, identity Manifest) (*director
 	if err == nil {
 		err = d.removeUnlistedFiles()
 	}
+	if err == nil {
+		// This repairs a damaged file of the manifest, and a mirror that is missing or behind.
+		err = writeManifest(d.fileSystem, d.path, d.manifest)
+	}
 	if err != nil {
 		return nil, errors.Join(err, d.lock.Close())
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 const (
 	formatVersion    = 1
 	manifestFileName = "backup.json"
+	// manifestMirrorName holds the same contents, because no record file is usable without the manifest.
+	manifestMirrorName = "backup.mirror.json"
 )
 
 // ErrCorrupt marks the error for a file of a backup that is damaged, truncated or unreadable.
@@ -122,11 +125,36 @@ func (m Manifest) validate() error {
 	return nil
 }
 
+// readManifest uses the mirror if the primary file is damaged.
 func readManifest(fileSystem vfs.FS, directory string) (Manifest, error) {
-	path := fileSystem.PathJoin(directory, manifestFileName)
+	manifest, err := readManifestFile(fileSystem, directory, manifestFileName)
+	if !errors.Is(err, ErrCorrupt) {
+		return manifest, err
+	}
+	manifest, mirrorErr := readManifestFile(fileSystem, directory, manifestMirrorName)
+	if mirrorErr != nil {
+		// mirrorErr is not wrapped, since fs.ErrNotExist would mean that the directory holds no backup.
+		return Manifest{}, fmt.Errorf("%w; its mirror is unusable too, so use another directory: %s",
+			err, mirrorErr.Error())
+	}
+	return manifest, nil
+}
+
+// verifyManifestFiles fails if either file is damaged. A backup of v0.3.0 has no mirror.
+func verifyManifestFiles(fileSystem vfs.FS, directory string) error {
+	_, err := readManifestFile(fileSystem, directory, manifestFileName)
+	_, mirrorErr := readManifestFile(fileSystem, directory, manifestMirrorName)
+	if errors.Is(mirrorErr, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(err, mirrorErr)
+}
+
+func readManifestFile(fileSystem vfs.FS, directory, name string) (Manifest, error) {
+	path := fileSystem.PathJoin(directory, name)
 	contents, err := filesystem.ReadFile(fileSystem, path)
 	if err != nil {
-		return Manifest{}, fmt.Errorf("read the backup's manifest: %w", err)
+		return Manifest{}, fmt.Errorf("read the backup's manifest: %w", classifyFileError(err))
 	}
 	manifest, err := decodeManifest(contents)
 	if err != nil {
@@ -148,7 +176,13 @@ func decodeManifest(contents []byte) (Manifest, error) {
 }
 
 func writeManifest(fileSystem vfs.FS, directory string, manifest Manifest) error {
-	return statefile.Write(fileSystem, fileSystem.PathJoin(directory, manifestFileName), formatVersion, manifest)
+	for _, name := range []string{manifestFileName, manifestMirrorName} {
+		err := statefile.Write(fileSystem, fileSystem.PathJoin(directory, name), formatVersion, manifest)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func formatGroupName(groupID protocol.GroupID) string {

@@ -242,6 +242,24 @@ func TestDamageIsReportedAndTheNextBackupRepairsIt(t *testing.T) {
 	})
 }
 
+func TestDamagedManifestFileIsToleratedReportedAndRepaired(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		for _, name := range []string{"backup.json", "backup.mirror.json"} {
+			f.putObjects(8, stripedSize)
+			require.NoError(t, f.runBackup())
+			f.rewriteFile(name, bytes.ToUpper)
+
+			require.Equal(t, f.versions, f.readVersions(f.openBackup()))
+			err := f.verifyBackup()
+			require.ErrorIs(t, err, backup.ErrCorrupt)
+			require.ErrorContains(t, err, name)
+
+			require.NoError(t, f.runBackup())
+			f.requireCurrentBackup()
+		}
+	})
+}
+
 func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		_, err := backup.Open(f.fileSystem, directory)
@@ -250,9 +268,11 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 		intact := f.fileSystem
 		editManifest := func(before, after string) func() {
 			return func() {
-				f.rewriteFile("backup.json", func(contents []byte) []byte {
-					return bytes.Replace(contents, []byte(before), []byte(after), 1)
-				})
+				for _, name := range []string{"backup.json", "backup.mirror.json"} {
+					f.rewriteFile(name, func(contents []byte) []byte {
+						return bytes.Replace(contents, []byte(before), []byte(after), 1)
+					})
+				}
 			}
 		}
 		for expectedText, prepare := range map[string]func(){
@@ -262,6 +282,10 @@ func TestUnusableDirectoryIsRefusedAndUnchanged(t *testing.T) {
 				)
 			},
 			"checksum mismatch": editManifest(`"shard_count":2`, `"shard_count":3`),
+			"its mirror is unusable too": func() {
+				f.rewriteFile("backup.json", bytes.ToUpper)
+				require.NoError(t, f.fileSystem.Remove(path.Join(directory, "backup.mirror.json")))
+			},
 			"but no backup.json": func() {
 				require.NoError(t, f.fileSystem.Remove(path.Join(directory, "backup.json")))
 			},

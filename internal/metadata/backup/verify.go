@@ -15,7 +15,7 @@ const maxReportedErrors = 10
 // Verify checks that the backup holds every group, and reads and verifies all of their records. It calls onProgress
 // with the size of each. Its error names the groups that are missing or damaged.
 func (r *Reader) Verify(ctx context.Context, onProgress func(byteCount int64)) error {
-	var failures []error
+	failures := []error{verifyManifestFiles(r.fileSystem, r.directory)}
 	for _, groupID := range r.listGroupIDs() {
 		failures = append(failures, r.VerifyGroup(ctx, groupID, onProgress))
 		if ctx.Err() != nil {
