@@ -28,6 +28,7 @@ type recoverFlags struct {
 	backupDirectory          string
 	nodeAddresses            []string
 	isDryRun, isLossAccepted bool
+	ignoresBackup            bool
 	allowsEmptyShards        bool
 	discardsDamagedReplicas  bool
 	acceptsUnverifiedWrites  bool
@@ -48,6 +49,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return a.runRecover(command.Context(), flags) },
 	}
 	command.Flags().StringVar(&flags.backupDirectory, "backup", "", "`DIR` that 'cpstore backup' has written")
+	command.Flags().BoolVar(&flags.ignoresBackup, "ignore-backup", false,
+		"give up the writes that only the cluster's backup has, if that is unavailable")
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the plan and change nothing")
 	command.Flags().BoolVar(&flags.isLossAccepted, "accept-data-loss", false,
 		"confirm that the newest acknowledged writes may be lost")
@@ -70,6 +73,9 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 	if !flags.isDryRun && !flags.isLossAccepted {
 		return newUsageError("recover needs --dry-run or --accept-data-loss. %s", recoveryWarning)
 	}
+	if flags.ignoresBackup && (flags.backupDirectory != "") {
+		return newUsageError("--ignore-backup cannot be combined with --backup")
+	}
 	for _, address := range flags.nodeAddresses {
 		err := config.ValidateAddress(address)
 		if err != nil {
@@ -84,6 +90,7 @@ func (a *application) runRecover(ctx context.Context, flags recoverFlags) error 
 		Addresses:         slices.Concat(nodeConfig.MetadataAddresses, flags.nodeAddresses),
 		AllowsEmptyShards: flags.allowsEmptyShards, DiscardsDamagedReplicas: flags.discardsDamagedReplicas,
 		AreLostServersStopped: flags.areLostServersStopped, AcceptsUnverifiedWrites: flags.acceptsUnverifiedWrites,
+		IgnoresBackup: flags.ignoresBackup,
 	}
 	if !flags.skipsRunCheck {
 		options.CheckRuns = a.checkRecoveredRuns

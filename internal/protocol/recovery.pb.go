@@ -564,8 +564,10 @@ type ReplicaReport struct {
 	AppliedIndex       uint64   `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Its fence has applied commands that a later leader may have overwritten, because the term starts have a gap.
 	HasUnverifiedWrites bool `protobuf:"varint,12,opt,name=has_unverified_writes,json=hasUnverifiedWrites,proto3" json:"has_unverified_writes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Shards only: its rows record that a backup has copied the shard.
+	HasBackup     bool `protobuf:"varint,15,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -678,6 +680,13 @@ func (x *ReplicaReport) GetAppliedIndex() uint64 {
 func (x *ReplicaReport) GetHasUnverifiedWrites() bool {
 	if x != nil {
 		return x.HasUnverifiedWrites
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetHasBackup() bool {
+	if x != nil {
+		return x.HasBackup
 	}
 	return false
 }
@@ -1028,7 +1037,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\rapplied_epoch\x18\x03 \x01(\x04R\fappliedEpoch\x122\n" +
 	"\breplicas\x18\x04 \x03(\v2\x16.cpstore.ReplicaReportR\breplicas\x12>\n" +
 	"\x10unapplied_deltas\x18\x05 \x03(\v2\x13.cpstore.ClusterMapR\x0funappliedDeltas\x12A\n" +
-	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\"\xca\x03\n" +
+	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\"\xe9\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1045,7 +1054,9 @@ const file_recovery_proto_rawDesc = "" +
 	"\x14deleted_bucket_names\x18\n" +
 	" \x03(\tR\x12deletedBucketNames\x12#\n" +
 	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x122\n" +
-	"\x15has_unverified_writes\x18\f \x01(\bR\x13hasUnverifiedWrites\"\xc9\x01\n" +
+	"\x15has_unverified_writes\x18\f \x01(\bR\x13hasUnverifiedWrites\x12\x1d\n" +
+	"\n" +
+	"has_backup\x18\x0f \x01(\bR\thasBackup\"\xc9\x01\n" +
 	"\x14RecoverGroupsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12:\n" +

@@ -213,6 +213,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.HasLostCommits = m.HasLostCommits
 	r.AppliedIndex = m.AppliedIndex
 	r.HasUnverifiedWrites = m.HasUnverifiedWrites
+	r.HasBackup = m.HasBackup
 	if rhs := m.VoterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -676,6 +677,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.HasUnverifiedWrites != that.HasUnverifiedWrites {
+		return false
+	}
+	if this.HasBackup != that.HasBackup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1354,6 +1358,16 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasBackup {
+		i--
+		if m.HasBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.HasUnverifiedWrites {
 		i--
 		if m.HasUnverifiedWrites {
@@ -1991,6 +2005,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
 	if m.HasUnverifiedWrites {
+		n += 2
+	}
+	if m.HasBackup {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3575,6 +3592,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnverifiedWrites = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

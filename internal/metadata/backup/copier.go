@@ -130,13 +130,16 @@ func (c *groupCopier) updateCopy(ctx context.Context) error {
 	return err
 }
 
-// prepareReplacement archives the current copy if the group has lost its commits while next waited for its snapshot.
-// After an error, it removes the files of next.
+// prepareReplacement archives the current copy if the group has lost its commits in a recovery, or while next waited
+// for its snapshot. After an error, it removes the files of next.
 func (c *groupCopier) prepareReplacement(ctx context.Context, next groupCopy) error {
 	if !c.current.exists() || (c.damagedSnapshot.Load() == c.current.Snapshot) {
 		return nil
 	}
 	_, err := c.requestEntries(ctx, c.current)
+	if errors.Is(err, errNeedsSnapshot) && (next.RecoveryEpoch != c.current.RecoveryEpoch) {
+		err = cmp.Or(c.checkRecoverySource(ctx), err)
+	}
 	if errors.Is(err, errLostCommits) {
 		err = c.archiveLostCommits()
 	}
@@ -144,6 +147,17 @@ func (c *groupCopier) prepareReplacement(ctx context.Context, next groupCopy) er
 		return nil
 	}
 	return cmp.Or(c.directory.removeFiles(next.listFileNames()...), err)
+}
+
+// checkRecoverySource returns errLostCommits if the group's latest recovery has omitted entries of the current copy.
+func (c *groupCopier) checkRecoverySource(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.RequestTimeout)
+	defer cancel()
+	view, err := c.Router.Refresh(ctx)
+	if (err == nil) && c.current.HasEntriesOmittedBy(view.Group(c.groupID).Recovery) {
+		return errLostCommits
+	}
+	return err
 }
 
 // archiveLostCommits preserves the current copy, which may be the last one of acknowledged writes.

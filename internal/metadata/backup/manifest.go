@@ -84,6 +84,12 @@ type File struct {
 // GetSizeBytes returns the size of the copy's files.
 func (g Group) GetSizeBytes() int64 { return g.Snapshot.SizeBytes + g.Log.SizeBytes }
 
+// HasEntriesOmittedBy reports whether the copy precedes recovery, which may be nil, and ends after every log that the
+// recovery has surveyed.
+func (g Group) HasEntriesOmittedBy(recovery *protocol.Recovery) bool {
+	return (g.Index > recovery.GetSurveyedIndex()) && (g.Index < recovery.GetFirstIndex())
+}
+
 func (g Group) listFileNames() []string { return []string{g.Snapshot.Name, g.Log.Name} }
 
 // GetSizeBytes returns the size of all copies.

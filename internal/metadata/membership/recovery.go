@@ -60,15 +60,12 @@ func (m *Member) handleGetReplicas(
 		return nil, err
 	}
 	for _, report := range response.Replicas {
-		if report.HasLostCommits && (report.GroupId != protocol.ControlGroupID) {
-			machine := shard.New(report.GroupId, shard.Options{KeyPrefix: multiraft.KeyPrefix(report.GroupId)})
-			err = host.ReadRows(func(rows pebble.Reader) (err error) {
-				report.DeletedBucketNames, err = machine.ListLostDeletions(rows, m.options.Router.View().Buckets())
-				return err
-			})
-			if err != nil {
-				return nil, err
-			}
+		if report.GroupId == protocol.ControlGroupID {
+			continue
+		}
+		err = host.ReadRows(func(rows pebble.Reader) error { return m.describeShardRows(report, rows) })
+		if err != nil {
+			return nil, err
 		}
 	}
 	entries, err := host.ReadUnappliedCommands(protocol.ControlGroupID)
@@ -77,6 +74,16 @@ func (m *Member) handleGetReplicas(
 	}
 	response.UnappliedDeltas, err = control.DecodeEntries(entries)
 	return response, err
+}
+
+// describeShardRows sets the fields of report that depend on the shard's rows.
+func (m *Member) describeShardRows(report *protocol.ReplicaReport, rows pebble.Reader) (err error) {
+	machine := shard.New(report.GroupId, shard.Options{KeyPrefix: multiraft.KeyPrefix(report.GroupId)})
+	report.HasBackup, err = machine.HasRecordedBackup(rows)
+	if (err == nil) && report.HasLostCommits {
+		report.DeletedBucketNames, err = machine.ListLostDeletions(rows, m.options.Router.View().Buckets())
+	}
+	return err
 }
 
 func (m *Member) handleImportEntries(

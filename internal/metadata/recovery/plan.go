@@ -104,8 +104,43 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 	}
 	return plan, errors.Join(
 		c.checkUnusableReplicas(plan), c.checkUnverifiedWrites(plan), c.checkLostCommits(s),
-		c.checkLostServersAreStopped(s),
+		c.checkLostServersAreStopped(s), c.checkOmittedBackup(s, plan), c.checkUnusedBackup(s, plan),
 	)
+}
+
+// checkOmittedBackup fails if a lost shard has a backup that the plan could not compare, unless that is allowed.
+func (c *coordinator) checkOmittedBackup(s *survey, plan *Plan) error {
+	if (c.Backup != nil) || c.IgnoresBackup {
+		return nil
+	}
+	for _, group := range plan.Groups {
+		if !group.HasLostCommits && slices.ContainsFunc(s.replicas[group.GroupID], replica.GetHasBackup) {
+			return fmt.Errorf("%s has a backup, which may have later writes than its surviving replicas; pass "+
+				"--backup, or give up those writes with --ignore-backup", group.FormatName())
+		}
+	}
+	return nil
+}
+
+// checkUnusedBackup fails if no group is left to recover, but an unconfirmed recovery has omitted entries of the backup.
+func (c *coordinator) checkUnusedBackup(s *survey, plan *Plan) error {
+	if (c.Backup == nil) || (len(plan.Groups) > 0) {
+		return nil
+	}
+	var shardIDs []protocol.ShardID
+	for shardID := range protocol.ShardID(s.view.Settings().ShardCount) {
+		group := s.view.Group(shardID)
+		if group.HasUnconfirmedRecovery() && c.Backup.Groups[shardID].HasEntriesOmittedBy(group.Recovery) {
+			shardIDs = append(shardIDs, shardID)
+		}
+	}
+	// A run that has recovered groups itself has reported each copy that it could not use.
+	if (len(shardIDs) == 0) || (c.installedEpoch != 0) {
+		return nil
+	}
+	return fmt.Errorf("shards %v already serve from a source that is older than the backup; to restore the backup and "+
+		"give up all later writes, empty the metadata servers and repeat the command; to keep the present state, "+
+		"repeat it without --backup", shardIDs)
 }
 
 // checkUnverifiedWrites fails if the plan may commit a write that was reported as aborted, unless that is allowed.

@@ -49,6 +49,8 @@ type Options struct {
 	Addresses []string
 	// Backup may be nil.
 	Backup *backup.Reader
+	// IgnoresBackup gives up the log entries that only a backup has. It requires that Backup is nil.
+	IgnoresBackup bool
 	// AllowsEmptyShards restarts a shard without any copy as an empty one.
 	AllowsEmptyShards bool
 	// DiscardsDamagedReplicas gives up the log entries that only damaged or diverged replicas have.
@@ -79,10 +81,15 @@ type coordinator struct {
 	reportMutex   sync.Mutex
 	// isCopyDamaged has an element for each group whose copy in the backup has been verified.
 	isCopyDamaged map[protocol.GroupID]bool
+	// survivorStoreIDs holds, by server name, each store that has reported a replica to this run.
+	survivorStoreIDs map[string]uint64
 }
 
 func newCoordinator(ctx context.Context, options Options) (*coordinator, error) {
-	c := &coordinator{Options: options, importID: max(rand.Uint64(), 1), isCopyDamaged: map[protocol.GroupID]bool{}}
+	c := &coordinator{
+		Options: options, importID: max(rand.Uint64(), 1),
+		isCopyDamaged: map[protocol.GroupID]bool{}, survivorStoreIDs: map[string]uint64{},
+	}
 	if c.Backup == nil {
 		return c, nil
 	}

@@ -77,7 +77,11 @@ func (c *coordinator) surveyUntilConclusive(ctx context.Context) (*survey, error
 			return nil, err
 		}
 		isOverdue := time.Since(startTime) >= surveyTimeout
-		err = cmp.Or(s.releaseError, s.checkWitnesses(), s.checkStores(c.installedEpoch), s.checkLostGroups())
+		c.recordSurvivors(s)
+		err = cmp.Or(
+			s.releaseError, s.checkWitnesses(), c.checkSurvivors(s), s.checkStores(c.installedEpoch),
+			s.checkLostGroups(),
+		)
 		if isOverdue || ((err == nil) && !s.hasJoiningServer()) {
 			return s, err
 		}
@@ -316,6 +320,31 @@ func (s *survey) checkWitnesses() error {
 		return errors.Join(err, s.lastFailure)
 	}
 	return nil
+}
+
+func (c *coordinator) recordSurvivors(s *survey) {
+	for _, answered := range s.servers {
+		if s.hasJoined(answered) && (len(answered.Replicas) > 0) && (c.survivorStoreIDs[answered.name] == 0) {
+			c.survivorStoreIDs[answered.name] = answered.Node.StoreId
+		}
+	}
+}
+
+// checkSurvivors fails while a group lacks a majority and s omits a store that has reported replicas to this run.
+// The operator has accepted the loss of only those stores that were missing from the start.
+func (c *coordinator) checkSurvivors(s *survey) error {
+	missingStoreIDs := maps.Clone(c.survivorStoreIDs)
+	for _, answered := range s.servers {
+		if missingStoreIDs[answered.name] == answered.GetNode().GetStoreId() {
+			delete(missingStoreIDs, answered.name)
+		}
+	}
+	isLost := func(group *protocol.Group) bool { return !s.hasMajority(group.Id) }
+	if (len(missingStoreIDs) == 0) || !slices.ContainsFunc(s.view.Groups(), isLost) {
+		return nil
+	}
+	return fmt.Errorf("metadata servers %q have stopped reporting their replicas during this run; start them before "+
+		"you repeat it, or it gives up the writes that only they have", slices.Sorted(maps.Keys(missingStoreIDs)))
 }
 
 // checkStores fails while a metadata server that answers may hold replicas that it has not reported, or has not fenced
