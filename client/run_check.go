@@ -108,6 +108,10 @@ func (c *Client) checkRecoveredRun(
 		if (err == nil) && hasManifestContentType(run.ManifestInfo) {
 			missingFiles, lostIndex, err = c.checkRunFiles(ctx, run)
 		}
+		var isEnclosedFile bool
+		if (err == nil) && (len(missingFiles) > 0) && !run.ManifestInfo.IsImmutable {
+			isEnclosedFile, err = c.isFileOfEnclosingRun(ctx, run)
+		}
 		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, IsUnreadable: isContentUnreadable(err)}
 		if result.IsUnreadable || errors.Is(err, errLaterFormat) {
 			result.Problem = err.Error()
@@ -116,6 +120,11 @@ func (c *Client) checkRecoveredRun(
 		}
 		if (err != nil) || (len(missingFiles) == 0) {
 			return err
+		}
+		if isEnclosedFile {
+			result.Problem = "it is a file of an enclosing run"
+			report(result)
+			return nil
 		}
 		if lostIndex < 0 {
 			result.Problem = fmt.Sprintf("%d of %d files are deleted but retained, such as %q",
@@ -150,6 +159,28 @@ func (c *Client) checkRecoveredRun(
 		manifest = observed
 	}
 	return nil
+}
+
+// isFileOfEnclosingRun is isListedWithoutAllFiles for the current runs above run.
+func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo) (bool, error) {
+	for directory := range runfence.ListDirectories(run.ManifestInfo.Key) {
+		key := directory + ManifestName
+		if key == run.ManifestInfo.Key {
+			break
+		}
+		outer, err := c.readCurrentRun(ctx, run.ManifestInfo.Bucket, key)
+		if err != nil {
+			return false, fmt.Errorf("it may be a file of the run of %q: %w", key, err)
+		}
+		if len(outer.Manifest.Files) == 0 {
+			continue
+		}
+		enclosingRun := newPlannedRun(newCurrentEntry(outer.ManifestInfo), outer.Manifest.Files)
+		if isListedWithoutAllFiles(run, []plannedRun{enclosingRun}) {
+			return true, nil
+		}
+	}
+	return false, nil
 }
 
 func isContentUnreadable(err error) bool {

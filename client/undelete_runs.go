@@ -248,8 +248,13 @@ func hasManifestContentType(info ObjectInfo) bool {
 
 // isCopiedManifest reports whether an enclosing run has uploaded a manifest as a file, without all that it lists.
 func isCopiedManifest(run RunInfo, enclosingRuns []plannedRun) bool {
+	return !hasManifestContentType(run.ManifestInfo) && isListedWithoutAllFiles(run, enclosingRuns)
+}
+
+// isListedWithoutAllFiles reports whether one of enclosingRuns lists the manifest of run, but not all of its files.
+func isListedWithoutAllFiles(run RunInfo, enclosingRuns []plannedRun) bool {
 	key := run.ManifestInfo.Key
-	return !hasManifestContentType(run.ManifestInfo) && slices.ContainsFunc(enclosingRuns, func(outer plannedRun) bool {
+	return slices.ContainsFunc(enclosingRuns, func(outer plannedRun) bool {
 		lacksFile := func(file ManifestFile) bool {
 			outerFile, isListed := outer.findKey(getManifestDirectory(key) + file.Path)
 			return !isListed || !haveSameBytes(file, outerFile)
