@@ -64,6 +64,7 @@ func (f *fixture) requireNoSurvivor(mayHaveNewCluster bool) {
 	defer options.Router.Close()
 	options.Addresses = append(options.Addresses, f.GetNode("storage-1").Config.Address)
 	options.AllowsEmptyShards = true
+	options.IgnoresBackup = true
 	plan, err := recovery.PlanRecovery(f.t.Context(), options)
 	if mayHaveNewCluster && (err != nil) {
 		require.ErrorContains(f.t, err, "formed a new cluster; pass --backup")
