@@ -33,7 +33,8 @@ func TestRunCheckKeepsManifestThatIsAFileOfAnEnclosingRun(t *testing.T) {
 			options := client.PutOptions{SystemMetadata: map[string]string{"Content-Type": "application/json"}}
 			for _, path := range append(paths, client.ManifestName) {
 				key := prefix + "/" + path
-				_, err := f.store.Put(t.Context(), bucketName, key, bytes.NewReader(readContent("source-"+key)), options)
+				content := bytes.NewReader(readContent("source-" + key))
+				_, err := f.store.Put(t.Context(), bucketName, key, content, options)
 				require.NoError(t, err)
 			}
 		}
