@@ -122,7 +122,7 @@ func (c *coordinator) checkOmittedBackup(s *survey, plan *Plan) error {
 	return nil
 }
 
-// checkUnusedBackup fails if no group is left to recover, but an unconfirmed recovery has omitted entries of the backup.
+// checkUnusedBackup fails if no group is left to recover, but an unconfirmed recovery omits entries of the backup.
 func (c *coordinator) checkUnusedBackup(s *survey, plan *Plan) error {
 	if (c.Backup == nil) || (len(plan.Groups) > 0) {
 		return nil
