@@ -66,6 +66,8 @@ func (f *fixture) waitForConfirmation() {
 		_, err := admin.ConfirmRecovery(f.t.Context(), f.router, false)
 		return err
 	})
+	// The shard leaders receive the map asynchronously.
+	time.Sleep(time.Second)
 }
 
 // loseMajorityAfterBackup leaves one survivor, which lacks puts that the returned backup on backupDisk has.
