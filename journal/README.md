@@ -172,6 +172,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A copy took a changed source for unmodified](bug-copy-misses-modified-source.md)
 - [Multipart copies of identical bytes were refused](bug-copy-of-identical-bytes-refused.md)
 - [A copy's retry got another refusal than its first try](bug-copy-retry-other-result.md)
+- [One damaged byte in `backup.json` made the whole backup unusable](bug-corrupt-backup-manifest.md)
 - [Other bytes with the same CRC replaced immutable content](bug-crc-collision-replaces-immutable.md)
 - [A create grant changed another key's upload](bug-create-grant-alters-foreign-upload.md)
 - [An administrator's completion got the 403 of another key](bug-create-grant-refusal-replayed-to-admin.md)
@@ -311,7 +312,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [A second rclone job let the first mix versions](bug-rclone-sends-no-if-match.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
 - [A reader kept an old size although it had reopened the key](bug-reader-uses-old-size.md)
+- [`recover` gave up a survivor that restarted, which then deleted its replicas](bug-recover-gives-up-restarting-survivor.md)
 - [`recover` ignored the state of damaged, diverged and replaced stores](bug-recover-ignores-damaged-replicas.md)
+- [`recover` without `--backup` lost writes that the backup had](bug-recover-ignores-newer-backup.md)
 - [A recovery turned off a retention that the bucket reported](bug-recovery-disables-retention.md)
 - [A read continued in the version that a recovery restored](bug-recovery-mixes-ranges.md)
 - [The recovery procedure left a manifest without its files](bug-recovery-procedure-leaves-manifest.md)
@@ -348,6 +351,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A removal with a narrow grant left a manifest without its files](bug-rm-with-narrow-grant-breaks-run.md)
 - [The check of the runs kept a manifest above other multipart content](bug-run-check-accepts-other-multipart-content.md)
 - [The check of the runs kept a manifest above another run's files](bug-run-check-keeps-manifest-above-other-run.md)
+- [A recovery that lost nothing broke a complete run](bug-run-check-renames-file-of-complete-run.md)
 - [The check of the runs renamed manifests that had lost nothing](bug-run-check-renames-intact-run.md)
 - [The check of the runs skipped a manifest with a charset](bug-run-check-skips-manifest-with-charset.md)
 - [The check of the runs waited for each unreadable run](bug-run-check-waits-for-each-unreadable-run.md)
