@@ -1,118 +1,94 @@
 package metadata_test
 
 import (
+	"bytes"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
-	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
-	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
-	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-func TestRunningRecoveryDoesNotGiveUpASurvivorThatStops(t *testing.T) {
+// The import would replace the replica on the only surviving server.
+func TestDamagedBackupDoesNotReplaceASurvivor(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObject(f.makeKeyInShard("kept-", 0), stripedSize)
+		time.Sleep(time.Second)
+		survivor := f.listMetadataNodes()[2]
+		survivor.Kill()
+		lostKey := f.makeKeyInShard("lost-", 0)
+		f.putObject(lostKey, stripedSize)
+		delete(f.contents, lostKey)
+		f.putObject(f.makeKeyInShard("only-in-backup-", 1), stripedSize)
+		backupDisk := filesystem.NewMemory()
+		source := f.updateBackup(backupDisk)
+		snapshotPath := "/backup/" + source.Groups[0].Snapshot.Name
+		require.NoError(t, filesystem.ReplaceFile(backupDisk, snapshotPath, []byte("damaged contents")))
+		powerOffNodes(f.listOtherMetadataNodes(survivor))
+		f.startNodes(survivor)
+
+		require.NoError(t, f.recoverGroups(source))
+		f.requireContents()
+	})
+}
+
+func TestRecoveryPrefersTheBackupToALongerLogOfAnEarlierTerm(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		key := f.makeKeyInShard("key-", 0)
+		staleStore := f.NewClient("stale")
+		_, err := staleStore.Put(t.Context(), bucketName, key, bytes.NewReader(nil), client.PutOptions{})
+		require.NoError(t, err)
+		survivor := f.GetLeader(0)
+		lostNodes := f.listOtherMetadataNodes(survivor)
+		f.separateHosts([]string{survivor.Config.Name, "stale"}, listHostNames(lostNodes...))
+		ctx := f.newContext(3 * time.Second)
+		var uncommittedPuts sync.WaitGroup
+		for index := range 100 {
+			staleKey := f.makeKeyInShard(fmt.Sprint("stale-", index, "-"), 0)
+			uncommittedPuts.Go(func() {
+				_, _ = staleStore.Put(ctx, bucketName, staleKey, bytes.NewReader(nil), client.PutOptions{})
+			})
+		}
+		uncommittedPuts.Wait()
+		f.putObject(key, stripedSize)
+		source := f.copyMetadata()
+		powerOffNodes(lostNodes)
+		f.Network.Heal()
+
+		shardPlan := f.planRecovery(nil).Groups[1]
+		require.Greater(t, shardPlan.LastIndex, source.Groups[shardPlan.GroupID].Index)
+		require.NoError(t, f.recoverGroups(source))
+		f.requireContents()
+	})
+}
+
+// A second run surveys the servers while the first imports a shard, and assigns it after its activation.
+func TestOutdatedImportAssignmentKeepsAcknowledgedWrites(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		source := f.copyMetadata()
-		f.putObjects()
-		time.Sleep(time.Second)
-		nodes := f.listMetadataNodes()
-		nodes[1].Kill()
-		f.emptyNodes(nodes[0])
+		target := f.listMetadataNodes()[0]
+		powerOffNodes(f.listOtherMetadataNodes(target))
+		f.emptyNodes(target)
+		require.NoError(t, f.recoverGroups(source))
+		f.putObject(f.makeKeyInShard("key-", 0), stripedSize)
 
-		run := f.startRecovery(operatorHost, source)
-		defer run.cancel()
-		time.Sleep(f.router.View().GetGenerationLease() / 2)
-		nodes[2].Kill()
-		require.ErrorContains(t, <-run.result, `["metadata-3"] have stopped reporting their replicas`)
-
-		f.startNodes(nodes[2])
+		assignment := &protocol.GroupAssignment{
+			GroupId: 0, StoreId: f.getStoreID(target), LastIndex: source.Groups[0].Index, ImportId: 1,
+		}
+		request := &protocol.RecoverGroupsRequest{
+			KnownEpoch: f.refreshView().Epoch(), Assignments: []*protocol.GroupAssignment{assignment},
+		}
+		call := rpc.Request{Method: protocol.Method_RECOVER_GROUPS, Message: request, Response: new(protocol.MapChange)}
+		require.NoError(t, f.NewNodeRouter(operatorHost).CallGroup(t.Context(), protocol.ControlGroupID, call))
+		time.Sleep(5 * time.Second)
+		require.Len(t, f.planRecovery(source).Groups, 1)
 		require.NoError(t, f.recoverGroups(source))
 		f.requireContents()
-	})
-}
-
-func TestReplicaThatARestoreMissedIsKeptUntilTheConfirmation(t *testing.T) {
-	for _, isConfirmed := range []bool{false, true} {
-		t.Run(fmt.Sprint("isConfirmed=", isConfirmed), func(t *testing.T) {
-			runSimulation(t, nil, func(t *testing.T, f *fixture) {
-				source := f.copyMetadata()
-				f.putObjects()
-				time.Sleep(time.Second)
-				nodes := f.listMetadataNodes()
-				nodes[2].PowerOff()
-				f.emptyNodes(nodes[:2]...)
-				require.NoError(t, f.recoverGroups(source))
-				f.startNodes(nodes[2])
-				time.Sleep(time.Minute)
-
-				if isConfirmed {
-					f.waitForConfirmation()
-					f.waitForHealthyStatus()
-					return
-				}
-				f.emptyNodes(nodes[:2]...)
-				require.NoError(t, f.recoverGroups(source))
-				f.requireContents()
-			})
-		})
-	}
-}
-
-func (f *fixture) waitForConfirmation() {
-	f.WaitUntil(time.Minute, func() error {
-		_, err := admin.ConfirmRecovery(f.t.Context(), f.router, false)
-		return err
-	})
-	// The shard leaders receive the map asynchronously.
-	time.Sleep(time.Second)
-}
-
-// loseMajorityAfterBackup leaves one survivor, which lacks puts that the returned backup on backupDisk has.
-func (f *fixture) loseMajorityAfterBackup(backupDisk *filesystem.Memory) *backup.Reader {
-	nodes := f.listMetadataNodes()
-	f.updateBackup(backupDisk)
-	time.Sleep(time.Second)
-	nodes[2].Kill()
-	f.putObjects()
-	source := f.updateBackup(backupDisk)
-	f.emptyNodes(nodes[:2]...)
-	f.startNodes(nodes[2])
-	time.Sleep(3 * time.Second)
-	return source
-}
-
-func TestRecoveryRefusesToOmitTheBackup(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		source := f.loseMajorityAfterBackup(filesystem.NewMemory())
-		_, err := recovery.PlanRecovery(t.Context(), f.newRecoveryOptions(nil))
-		require.ErrorContains(t, err, "--ignore-backup")
-		require.ErrorContains(t, f.recoverGroups(nil), "--ignore-backup")
-
-		require.NoError(t, f.recoverGroups(source))
-		require.NoError(t, f.recoverGroups(source))
-		f.requireContents()
-	})
-}
-
-func TestBackupThatARecoveryIgnoredIsReportedAndArchived(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		backupDisk := filesystem.NewMemory()
-		source := f.loseMajorityAfterBackup(backupDisk)
-		options := f.newRecoveryOptions(nil)
-		options.IgnoresBackup = true
-		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
-		require.ErrorContains(t, f.recoverGroups(source), "older than the backup")
-
-		f.waitForHealthyStatus()
-		f.waitForConfirmation()
-		f.updateBackup(backupDisk)
-
-		archive, err := backup.Open(backupDisk, "/backup/lost-commits-1")
-		require.NoError(t, err)
-		require.NoError(t, archive.Verify(t.Context(), func(int64) {}))
-		require.Equal(t, source.Groups[0], archive.Groups[0])
 	})
 }

@@ -1,0 +1,118 @@
+package metadata_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+)
+
+func TestRunningRecoveryDoesNotGiveUpASurvivorThatStops(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		source := f.copyMetadata()
+		f.putObjects()
+		time.Sleep(time.Second)
+		nodes := f.listMetadataNodes()
+		nodes[1].Kill()
+		f.emptyNodes(nodes[0])
+
+		run := f.startRecovery(operatorHost, source)
+		defer run.cancel()
+		time.Sleep(f.router.View().GetGenerationLease() / 2)
+		nodes[2].Kill()
+		require.ErrorContains(t, <-run.result, `["metadata-3"] have stopped reporting their replicas`)
+
+		f.startNodes(nodes[2])
+		require.NoError(t, f.recoverGroups(source))
+		f.requireContents()
+	})
+}
+
+func TestReplicaThatARestoreMissedIsKeptUntilTheConfirmation(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		t.Run(fmt.Sprint("isConfirmed=", isConfirmed), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				source := f.copyMetadata()
+				f.putObjects()
+				time.Sleep(time.Second)
+				nodes := f.listMetadataNodes()
+				nodes[2].PowerOff()
+				f.emptyNodes(nodes[:2]...)
+				require.NoError(t, f.recoverGroups(source))
+				f.startNodes(nodes[2])
+				time.Sleep(time.Minute)
+
+				if isConfirmed {
+					f.waitForConfirmation()
+					f.waitForHealthyStatus()
+					return
+				}
+				f.emptyNodes(nodes[:2]...)
+				require.NoError(t, f.recoverGroups(source))
+				f.requireContents()
+			})
+		})
+	}
+}
+
+func (f *fixture) waitForConfirmation() {
+	f.WaitUntil(time.Minute, func() error {
+		_, err := admin.ConfirmRecovery(f.t.Context(), f.router, false)
+		return err
+	})
+	// The shard leaders receive the map asynchronously.
+	time.Sleep(time.Second)
+}
+
+// loseMajorityAfterBackup leaves one survivor, which lacks puts that the returned backup on backupDisk has.
+func (f *fixture) loseMajorityAfterBackup(backupDisk *filesystem.Memory) *backup.Reader {
+	nodes := f.listMetadataNodes()
+	f.updateBackup(backupDisk)
+	time.Sleep(time.Second)
+	nodes[2].Kill()
+	f.putObjects()
+	source := f.updateBackup(backupDisk)
+	f.emptyNodes(nodes[:2]...)
+	f.startNodes(nodes[2])
+	time.Sleep(3 * time.Second)
+	return source
+}
+
+func TestRecoveryRefusesToOmitTheBackup(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		source := f.loseMajorityAfterBackup(filesystem.NewMemory())
+		_, err := recovery.PlanRecovery(t.Context(), f.newRecoveryOptions(nil))
+		require.ErrorContains(t, err, "--ignore-backup")
+		require.ErrorContains(t, f.recoverGroups(nil), "--ignore-backup")
+
+		require.NoError(t, f.recoverGroups(source))
+		require.NoError(t, f.recoverGroups(source))
+		f.requireContents()
+	})
+}
+
+func TestBackupThatARecoveryIgnoredIsReportedAndArchived(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		backupDisk := filesystem.NewMemory()
+		source := f.loseMajorityAfterBackup(backupDisk)
+		options := f.newRecoveryOptions(nil)
+		options.IgnoresBackup = true
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+		require.ErrorContains(t, f.recoverGroups(source), "older than the backup")
+
+		f.waitForHealthyStatus()
+		f.waitForConfirmation()
+		f.updateBackup(backupDisk)
+
+		archive, err := backup.Open(backupDisk, "/backup/lost-commits-1")
+		require.NoError(t, err)
+		require.NoError(t, archive.Verify(t.Context(), func(int64) {}))
+		require.Equal(t, source.Groups[0], archive.Groups[0])
+	})
+}
