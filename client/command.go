@@ -42,8 +42,8 @@ type commandSource struct {
 	ctx     context.Context
 	command *exec.Cmd
 	output  *os.File
-	// input is nil unless exec copies the command's Stdin.
-	input *io.PipeReader
+	// stopped is closed by stopCommand.
+	stopped chan struct{}
 	// interrupted ends the wait of Read for the exit.
 	interrupted chan struct{}
 	// startWait is first called after the last read, so that WaitDelay closes no pipe of a child that still produces.
@@ -68,8 +68,13 @@ func startCommandSource(ctx context.Context, command *exec.Cmd) (*commandSource,
 	command.WaitDelay = cmp.Or(command.WaitDelay, commandStopTimeout)
 	source := &commandSource{
 		ctx: ctx, command: command, output: readEnd, interrupted: make(chan struct{}, 1), exited: make(chan struct{}),
+		stopped: make(chan struct{}),
 	}
-	err = source.startCommand()
+	_, isFile := command.Stdin.(*os.File)
+	if !isFile && (command.Stdin != nil) {
+		command.Stdin = &commandInput{source: command.Stdin, stopped: source.stopped}
+	}
+	err = command.Start()
 	if err != nil {
 		return nil, errors.Join(err, readEnd.Close())
 	}
@@ -80,26 +85,6 @@ func startCommandSource(ctx context.Context, command *exec.Cmd) (*commandSource,
 		}()
 	})
 	return source, nil
-}
-
-// startCommand relays a Stdin that is no *os.File through s.input, because Wait waits for a blocked Read of Stdin.
-func (s *commandSource) startCommand() error {
-	stdin := s.command.Stdin
-	_, isFile := stdin.(*os.File)
-	if isFile || (stdin == nil) {
-		return s.command.Start()
-	}
-	readEnd, writeEnd := io.Pipe()
-	s.input = readEnd
-	s.command.Stdin = readEnd
-	err := s.command.Start()
-	if err == nil {
-		go func() {
-			_, err := io.Copy(writeEnd, stdin)
-			writeEnd.CloseWithError(err)
-		}()
-	}
-	return err
 }
 
 func (s *commandSource) Read(destination []byte) (int, error) {
@@ -130,11 +115,33 @@ func (s *commandSource) interruptRead() {
 func (s *commandSource) stopCommand() {
 	s.interruptRead()
 	_ = s.command.Process.Signal(syscall.SIGTERM)
-	if s.input != nil {
-		_ = s.input.Close()
-	}
+	close(s.stopped)
 	s.startWait()
 	timer := time.AfterFunc(commandStopTimeout, func() { _ = s.command.Process.Kill() })
 	defer timer.Stop()
 	<-s.exited
+}
+
+// commandInput lets Cmd.Wait return although a Read of the command's Stdin blocks.
+type commandInput struct {
+	source io.Reader
+	// stopped ends the current Read, which leaves buffer to its goroutine.
+	stopped <-chan struct{}
+	buffer  [32 << 10]byte
+}
+
+func (r *commandInput) Read(destination []byte) (int, error) {
+	var readCount int
+	var err error
+	finished := make(chan struct{})
+	go func() {
+		readCount, err = r.source.Read(r.buffer[:min(len(r.buffer), len(destination))])
+		close(finished)
+	}()
+	select {
+	case <-finished:
+		return copy(destination, r.buffer[:max(readCount, 0)]), err
+	case <-r.stopped:
+		return 0, os.ErrClosed
+	}
 }

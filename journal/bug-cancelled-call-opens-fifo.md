@@ -4,8 +4,12 @@ Found by the tester of the Go package, a model. After a call had timed out, the 
 
 **Cause.** A goroutine stayed in open(2), paired with that peer, and closed the file.
 
-**Fix.** On Linux, the open is non-blocking. A reader waits for a poll event, and a writer repeats the open every 10 ms, which is the cost. macOS keeps the old behaviour: its poll of a FIFO could not be tested.
+**Fix.** On Linux, a reader opens without blocking and waits for a poll event. A cancelled writer is released by opening the read end.
 
-**Rejected.** Opening the other end releases the blocked open, but also that of any other reader, which would see an empty stream.
+**Cost and limits.** That also releases any other waiting writer of the FIFO. The old behaviour remains for a writer without read permission,
+and for a reader on macOS, whose poll of a FIFO could not be tested.
 
-**Test.** `TestCancelledOpenLeavesFIFOToTheNextCall`.
+**Failed first.** The writer polled with `O_NONBLOCK`, so it did not count as a writer while it waited. The tester of that fix showed that gzip then
+compressed an empty stream.
+
+**Tests.** `TestCancelledOpenLeavesFIFOToTheNextCall`, `TestWaitingWriterKeepsNonBlockingReaderFromEOF`.

@@ -4,6 +4,8 @@ Found by the tester of the Go package, a model. With a `Stdin` that was no `*os.
 
 **Cause.** `Cmd.Wait` waits for its read of such an input, even after `WaitDelay`.
 
-**Fix.** The input is relayed through an `io.Pipe`, which passes on its errors and is closed when the command stops. That costs one copy.
+**Fix.** Each read runs on its own goroutine, which a failed put abandons. That costs one copy.
+
+**Failed first.** A relay through `io.Pipe` read ahead, and the tester of that fix saw its read outlast a successful put.
 
 **Test.** `TestPutCommandEndsWhileTheCommandIsSilent`.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
 	"time"
@@ -22,6 +23,16 @@ type cancelingWriter struct{ cancel context.CancelFunc }
 func (w cancelingWriter) Write(data []byte) (int, error) {
 	w.cancel()
 	return len(data), nil
+}
+
+// slowReader is an endless input that counts its reads in progress.
+type slowReader struct{ activeCount atomic.Int32 }
+
+func (r *slowReader) Read(destination []byte) (int, error) {
+	r.activeCount.Add(1)
+	defer r.activeCount.Add(-1)
+	time.Sleep(time.Second)
+	return copy(destination, "content"), nil
 }
 
 // runSilentCommand puts the output of command, whose input stays open and silent until the put has returned.
@@ -77,6 +88,15 @@ func TestPutCommandEndsWhileTheCommandIsSilent(t *testing.T) {
 			require.ErrorIs(t, err, expectedErr)
 			require.Equal(t, expectedErr == nil, info.Size == int64(len("content")))
 		}
+	})
+
+	t.Run("no read of the input outlasts a success", func(t *testing.T) {
+		input := &slowReader{}
+		command := exec.Command("head", "-c", "1")
+		command.Stdin = input
+		_, err := store.PutCommand(t.Context(), "runs", "other", command, client.PutOptions{})
+		require.NoError(t, err)
+		require.Zero(t, input.activeCount.Load())
 	})
 
 	t.Run("the client is closed", func(t *testing.T) {

@@ -5,27 +5,15 @@ import (
 	"context"
 	"errors"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// readerPollInterval is the time between two opens of a FIFO without a reader, whose arrival raises no event.
-const readerPollInterval = 10 * time.Millisecond
-
-// openFIFO never blocks in open(2), which cannot be cancelled and would pair with the peer of a later call.
-func openFIFO(ctx context.Context, path string, flag int) (*os.File, error) {
-	file, err := os.OpenFile(path, flag|unix.O_NONBLOCK, 0)
-	for errors.Is(err, unix.ENXIO) {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(readerPollInterval):
-		}
-		file, err = os.OpenFile(path, flag|unix.O_NONBLOCK, 0)
-	}
-	if (err != nil) || (flag != os.O_RDONLY) {
-		return file, err
+// openFIFOReader does not block in open(2). Releasing that by opening the write end would give other readers EOF.
+func openFIFOReader(ctx context.Context, path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { _ = file.Close() })
 	err = waitForWriter(file)

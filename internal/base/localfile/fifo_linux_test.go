@@ -63,3 +63,25 @@ func TestCancelledOpenLeavesFIFOToTheNextCall(t *testing.T) {
 		require.NoError(t, <-writeErrors)
 	}
 }
+
+// gzip opens its input with O_NONBLOCK, and would get EOF from a FIFO without a writer.
+func TestWaitingWriterKeepsNonBlockingReaderFromEOF(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "fifo")
+	require.NoError(t, syscall.Mkfifo(path, 0o600))
+	writeErrors := make(chan error, 1)
+	go func() {
+		writeErrors <- UseFile(t.Context(), path, os.O_WRONLY, func(file *os.File) error {
+			_, err := file.WriteString("content")
+			return err
+		})
+	}()
+	// No call shows that the writer waits without also releasing it.
+	time.Sleep(3 * time.Second)
+	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	require.NoError(t, err)
+	defer reader.Close()
+	actual, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.Equal(t, "content", string(actual))
+	require.NoError(t, <-writeErrors)
+}

@@ -14,7 +14,10 @@ import (
 	"regexp"
 	"strings"
 	"syscall"
+	"time"
 )
+
+const fifoReleaseTimeout = 5 * time.Second
 
 // maxLinkCount is the number of symbolic links that Linux follows in one path.
 const maxLinkCount = 40
@@ -52,7 +55,50 @@ func openFile(ctx context.Context, path string, flag int) (*os.File, error) {
 	if err != nil || info.Mode().Type() != fs.ModeNamedPipe {
 		return os.OpenFile(path, flag, 0)
 	}
+	if flag == os.O_RDONLY {
+		return openFIFOReader(ctx, path)
+	}
 	return openFIFO(ctx, path, flag)
+}
+
+// openFIFO blocks in open(2), so that a reader with O_NONBLOCK, such as gzip, finds a writer. At the end of ctx,
+// it releases a writer by opening the read end. Any other open outlives the call, and pairs with the next peer.
+func openFIFO(ctx context.Context, path string, flag int) (*os.File, error) {
+	var file *os.File
+	var err error
+	opened := make(chan struct{})
+	go func() {
+		file, err = os.OpenFile(path, flag, 0)
+		close(opened)
+	}()
+	select {
+	case <-opened:
+		return file, err
+	case <-ctx.Done():
+	}
+	closed := make(chan struct{})
+	go func() {
+		<-opened
+		_ = file.Close()
+		close(closed)
+	}()
+	if flag != os.O_RDONLY {
+		releaseFIFOWriter(path, closed)
+	}
+	return nil, ctx.Err()
+}
+
+// releaseFIFOWriter holds the read end open until the writer is closed. It times out if path names another file by now.
+func releaseFIFOWriter(path string, closed <-chan struct{}) {
+	reader, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return
+	}
+	defer reader.Close()
+	select {
+	case <-closed:
+	case <-time.After(fifoReleaseTimeout):
+	}
 }
 
 // splitPath returns the parent of path and its last element, and ignores trailing separators.
