@@ -43,6 +43,8 @@ type publication struct {
 	manifest Manifest
 	// isPublished is set while the call checks the files of an existing manifest.
 	isPublished bool
+	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
+	hasLostRace bool
 	// isStored is set once the files of manifest have been uploaded or found.
 	isStored bool
 	// writtenVersions maps a path to the version that was written since the latest intent, and so needs no renewal.
@@ -151,6 +153,8 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 		p.releaseClaim(ctx, holderID)
 	case (sourceID != 0) && p.hasConflicts():
 		p.releaseClaim(ctx, 0)
+	case (sourceID != 0) && p.hasLostRace:
+		p.releaseClaim(ctx, holderID)
 	}
 	return run, err
 }
@@ -506,6 +510,7 @@ func (p *publication) commitManifest(ctx context.Context, condition Condition) (
 		}
 		return newRunInfo(p.manifest, info), putErr
 	}
+	p.hasLostRace = true
 	// Another publisher was first. That is a success if it published the same content.
 	published, err := p.readPublishedRun(ctx)
 	if errors.Is(err, ErrNotFound) {

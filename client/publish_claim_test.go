@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
 const writeOnceBucket = "archive"
@@ -223,5 +224,34 @@ func TestSimultaneousNestedPublishersDoNotWaitForStageTimeout(t *testing.T) {
 			}
 		}
 		publishers.Wait()
+	})
+}
+
+// Some second publisher finds no manifest, and opens its intent after the first has committed.
+func TestPublisherThatConfirmsAnotherManifestLeavesNoClaim(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.SetDelay("client", node.Config.Name, 10*time.Millisecond)
+		}
+		ctx, cancel := context.WithTimeout(f.ctx, time.Minute)
+		defer cancel()
+		publishRun := func(directory, prefix string) {
+			_, err := f.store.Publish(ctx, directory, writeOnceBucket, prefix, client.PublishOptions{})
+			assert.NoError(t, err)
+		}
+		nested, enclosing := writeRun(t, newRunFiles("a", "same")), writeRun(t, newRunFiles("lane/a", "same"))
+		var publishers sync.WaitGroup
+		for index := range 30 {
+			publishers.Go(func() { publishRun(nested, fmt.Sprint(index, "/lane")) })
+			publishers.Go(func() {
+				time.Sleep(time.Duration(index) * 5 * time.Millisecond)
+				publishRun(nested, fmt.Sprint(index, "/lane"))
+			})
+		}
+		publishers.Wait()
+		for index := range 30 {
+			publishRun(enclosing, fmt.Sprint(index))
+		}
 	})
 }
