@@ -61,10 +61,7 @@ func (m *maintainer) replaySegment(start Position) error {
 			return err
 		}
 	}
-	unused := slices.DeleteFunc(subtractRanges(contents.allocated, used), func(pages pageRange) bool {
-		// A hard disk keeps many dead headers, and each would cost a seek.
-		return s.isHardDisk() && s.index.state.IsRebuilding && (pages.end-pages.start == 1)
-	})
+	unused := subtractRanges(contents.allocated, used)
 	s.index.removeUnreadablePages(segmentID, used[1:])
 	if contents.summaryError != nil {
 		// The unused pages may hold fragments with a damaged header, which only the summary locates.
@@ -81,6 +78,10 @@ func (m *maintainer) replaySegment(start Position) error {
 			"it is kept, and the page is read again when the disk is next opened", "segment", segmentID)
 		unused = nil
 	}
+	unused = slices.DeleteFunc(unused, func(pages pageRange) bool {
+		// A hard disk keeps many dead headers, and each would cost a seek.
+		return s.isHardDisk() && s.index.state.IsRebuilding && (pages.end-pages.start == 1)
+	})
 	err = m.punchHoles(segmentID, unused)
 	if (err != nil) && !filesystem.IsFull(err) {
 		return err

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 
@@ -105,6 +106,13 @@ func TestScrubReplacesDamagedSummaries(t *testing.T) {
 	})
 }
 
+func failSummaryReads(operation filesystem.Operation, path string) error {
+	if (operation == filesystem.OperationRead) && strings.Contains(path, summariesDirectory+"/") {
+		return syscall.EIO
+	}
+	return nil
+}
+
 // Only the summary locates a fragment whose header is damaged and has no copy.
 func TestTransientSummaryErrorDuringRebuildDestroysNoFragment(t *testing.T) {
 	runWithStore(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
@@ -118,12 +126,7 @@ func TestTransientSummaryErrorDuringRebuildDestroysNoFragment(t *testing.T) {
 		flipBit(t, memory, path, headerOffset+pageSize/2+30)
 		for _, damaged := range []*filesystem.Memory{memory, withBadSector} {
 			countRebuildReads(t, damaged, fragments)
-			damaged.SetFaultHook(func(operation filesystem.Operation, path string) error {
-				if (operation == filesystem.OperationRead) && strings.Contains(path, summariesDirectory+"/") {
-					return syscall.EIO
-				}
-				return nil
-			})
+			damaged.SetFaultHook(failSummaryReads)
 			rebuilt := openTestStore(t, damaged)
 			requirePresence(t, rebuilt, false, fragments[1])
 			require.NoError(t, rebuilt.ScrubSummaries(t.Context()))
@@ -136,6 +139,36 @@ func TestTransientSummaryErrorDuringRebuildDestroysNoFragment(t *testing.T) {
 			defer reopened.Close()
 			requireExactly(t, reopened, fragments[1])
 		}
+	})
+}
+
+// A hole separates the damaged header from the fragment, so each is a single page that the headers do not explain.
+func TestTransientSummaryErrorOnHardDiskDestroysNoSinglePageFragment(t *testing.T) {
+	runWithHardDisk(t, func(t *testing.T, memory *filesystem.Memory, store *Store) {
+		first := newFragment(0, 100)
+		writeEach(t, store, first)
+		batch := []Fragment{newFragment(1, 100_000), newFragment(2, 100)}
+		store.WriteBatch(batch, func(err error) { assert.NoError(t, err) })
+		time.Sleep(time.Second)
+		path, headerOffset, dataOffset := findPage(t, store, batch[1])
+		require.Greater(t, dataOffset, headerOffset+pageSize)
+		require.NoError(t, store.Delete(listIDs(batch[0])))
+		time.Sleep(time.Minute)
+		require.NoError(t, errors.Join(store.Close(), store.discardIndex()))
+		flipBit(t, memory, path, headerOffset+30)
+		flipBit(t, memory, path, headerOffset+pageSize/2+30)
+		countRebuildReads(t, memory, []Fragment{first, batch[1]})
+
+		memory.SetFaultHook(failSummaryReads)
+		rebuilt, err := Open(store.options)
+		require.NoError(t, err)
+		requirePresence(t, rebuilt, false, batch[1])
+		memory.SetFaultHook(nil)
+		require.NoError(t, rebuilt.Close())
+
+		reopened := openTestStore(t, memory)
+		defer reopened.Close()
+		requireExactly(t, reopened, first, batch[1])
 	})
 }
 
