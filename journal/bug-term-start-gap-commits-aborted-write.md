@@ -21,8 +21,10 @@ The starts now form a chain, so the fence detects any other gap. It records that
    since, of the latest record. The rule for skipping is unchanged, and holds for any such triple. So no acknowledged write is skipped.
 2. Take an entry of term t that is not skipped. It is committed if it is at or below the commit index, or if a start has P <= t < T: then P = t and its index is below j, so it
    precedes a committed entry of the same leader. If no start has a term above t, the leader of t had every reported abort in its log, and the entry is ordered against those.
+   That assumes that the recovery has read the latest save. The intersection of a half and a majority gives this only for unchanged storage servers with intact files:
+   see [their changes](bug-term-starts-not-saved-again.md) and [lost files](bug-lost-term-starts-count-toward-quorum.md).
    By log matching, each case also covers the earlier entries. Any other command sets the record.
-3. The map always has the latest saved start, and each bound drops the earliest ones. So an omission can only cause a refusal.
+3. The map always has the latest start that the recovery has read, and each bound drops the earliest ones. So an omission can only cause a refusal.
 4. The record is written in the batch that applies the entries, so a repeated fence keeps it. The activation deletes it.
 5. Earlier releases store the term records of a snapshot unread. No comparison or backup covers them. A recovery by v0.2.0 drops them, and one by v0.3.0 continues above
    their terms and indexes, so they contradict nothing.

@@ -69,6 +69,7 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 			report.IsReadOnly = isConfirmed && (stats.HorizonUnixMs > now.UnixMilli())
 			report.BackupAgeMs = computeBackupAgeMs(stats, now)
 			report.Repair = s.repair.GetReport(status.GroupID)
+			s.renewTermStarts(report)
 		}
 		request.Groups = append(request.Groups, report)
 	}

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -31,7 +32,7 @@ func (c *coordinator) readTermStarts(
 				saved := new(protocol.TermStarts)
 				err := c.callNode(ctx, witness.address, protocol.Method_MERGE_TERM_STARTS, request, saved)
 				if err != nil {
-					return err
+					return fmt.Errorf("server %q: %w", witness.name, err)
 				}
 				mutex.Lock()
 				starts[group.GroupID] = protocol.MergeTermStarts(starts[group.GroupID], saved.Starts)
