@@ -105,11 +105,14 @@ func (c *Client) checkRecoveredRun(
 		run, err := c.readCurrentRun(ctx, bucket, manifest.Key)
 		var missingFiles []ManifestFile
 		var lostIndex int
-		if (err == nil) && hasManifestContentType(run.ManifestInfo) {
+		// A run that was copied through S3 may lack the content type.
+		if (err == nil) && (len(run.Manifest.Files) > 0) {
 			missingFiles, lostIndex, err = c.checkRunFiles(ctx, run)
 		}
 		var isEnclosedFile bool
-		if (err == nil) && (len(missingFiles) > 0) && !run.ManifestInfo.IsImmutable {
+		// Publish makes its files immutable too, but gives them no content type.
+		isPublishedManifest := run.ManifestInfo.IsImmutable && hasManifestContentType(run.ManifestInfo)
+		if (err == nil) && (len(missingFiles) > 0) && !isPublishedManifest {
 			isEnclosedFile, err = c.isFileOfEnclosingRun(ctx, run)
 		}
 		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, IsUnreadable: isContentUnreadable(err)}
