@@ -57,7 +57,7 @@ func (a *application) newRecoverCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.allowsEmptyShards, "allow-empty-shards", false,
 		"give up all objects of each shard that has neither a replica nor a backup")
 	command.Flags().BoolVar(&flags.discardsDamagedReplicas, "discard-damaged-replicas", false,
-		"give up the log entries that only damaged or diverged replicas have")
+		"give up the log entries that only damaged, diverged or quarantined replicas have")
 	command.Flags().BoolVar(&flags.acceptsUnverifiedWrites, "accept-unverified-writes", false,
 		"commit a survivor's last writes even if a later leader may have aborted them")
 	command.Flags().BoolVar(&flags.areLostServersStopped, "lost-servers-are-stopped", false,

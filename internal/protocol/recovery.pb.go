@@ -468,8 +468,10 @@ type GetReplicasResponse struct {
 	UnappliedDeltas []*ClusterMap `protobuf:"bytes,5,rep,name=unapplied_deltas,json=unappliedDeltas,proto3" json:"unapplied_deltas,omitempty"`
 	// The replicas that have lost their rows, but have log entries. Only their IDs and last positions are set.
 	DamagedReplicas []*ReplicaReport `protobuf:"bytes,6,rep,name=damaged_replicas,json=damagedReplicas,proto3" json:"damaged_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Also set before the server has joined. Omits the stores whose Raft directory has been deleted.
+	QuarantinedStores []*QuarantinedStore `protobuf:"bytes,7,rep,name=quarantined_stores,json=quarantinedStores,proto3" json:"quarantined_stores,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetReplicasResponse) Reset() {
@@ -544,6 +546,83 @@ func (x *GetReplicasResponse) GetDamagedReplicas() []*ReplicaReport {
 	return nil
 }
 
+func (x *GetReplicasResponse) GetQuarantinedStores() []*QuarantinedStore {
+	if x != nil {
+		return x.QuarantinedStores
+	}
+	return nil
+}
+
+// QuarantinedStore describes a store by its membership record. The fields that the record does not supply are 0.
+type QuarantinedStore struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Path    string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	StoreId uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// Of the last map that its replicas followed.
+	GenesisId     uint64 `protobuf:"fixed64,3,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantinedStore) Reset() {
+	*x = QuarantinedStore{}
+	mi := &file_recovery_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantinedStore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantinedStore) ProtoMessage() {}
+
+func (x *QuarantinedStore) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantinedStore.ProtoReflect.Descriptor instead.
+func (*QuarantinedStore) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *QuarantinedStore) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *QuarantinedStore) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *QuarantinedStore) GetGenesisId() uint64 {
+	if x != nil {
+		return x.GenesisId
+	}
+	return 0
+}
+
+func (x *QuarantinedStore) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type ReplicaReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	GroupId   GroupID                `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -572,7 +651,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +663,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[8]
+	mi := &file_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +676,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{8}
+	return file_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaReport) GetGroupId() GroupID {
@@ -707,7 +786,7 @@ type RecoverGroupsRequest struct {
 
 func (x *RecoverGroupsRequest) Reset() {
 	*x = RecoverGroupsRequest{}
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +798,7 @@ func (x *RecoverGroupsRequest) String() string {
 func (*RecoverGroupsRequest) ProtoMessage() {}
 
 func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[9]
+	mi := &file_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +811,7 @@ func (x *RecoverGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverGroupsRequest.ProtoReflect.Descriptor instead.
 func (*RecoverGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{9}
+	return file_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoverGroupsRequest) GetKnownEpoch() uint64 {
@@ -780,7 +859,7 @@ type GroupAssignment struct {
 
 func (x *GroupAssignment) Reset() {
 	*x = GroupAssignment{}
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +871,7 @@ func (x *GroupAssignment) String() string {
 func (*GroupAssignment) ProtoMessage() {}
 
 func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[10]
+	mi := &file_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +884,7 @@ func (x *GroupAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupAssignment.ProtoReflect.Descriptor instead.
 func (*GroupAssignment) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{10}
+	return file_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GroupAssignment) GetGroupId() GroupID {
@@ -856,7 +935,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -868,7 +947,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[11]
+	mi := &file_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -881,7 +960,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{11}
+	return file_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaRequest) GetGroupId() GroupID {
@@ -914,7 +993,7 @@ type ListNonemptyBucketsRequest struct {
 
 func (x *ListNonemptyBucketsRequest) Reset() {
 	*x = ListNonemptyBucketsRequest{}
-	mi := &file_recovery_proto_msgTypes[12]
+	mi := &file_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1005,7 @@ func (x *ListNonemptyBucketsRequest) String() string {
 func (*ListNonemptyBucketsRequest) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[12]
+	mi := &file_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1018,7 @@ func (x *ListNonemptyBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{12}
+	return file_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListNonemptyBucketsRequest) GetShardId() ShardID {
@@ -958,7 +1037,7 @@ type ListNonemptyBucketsResponse struct {
 
 func (x *ListNonemptyBucketsResponse) Reset() {
 	*x = ListNonemptyBucketsResponse{}
-	mi := &file_recovery_proto_msgTypes[13]
+	mi := &file_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1049,7 @@ func (x *ListNonemptyBucketsResponse) String() string {
 func (*ListNonemptyBucketsResponse) ProtoMessage() {}
 
 func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[13]
+	mi := &file_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1062,7 @@ func (x *ListNonemptyBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListNonemptyBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListNonemptyBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{13}
+	return file_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListNonemptyBucketsResponse) GetBucketIds() []BucketID {
@@ -1029,7 +1108,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"e\n" +
 	"\x11InstallMapRequest\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
-	"\x10replaces_genesis\x18\x02 \x01(\bR\x0freplacesGenesis\"\xb5\x02\n" +
+	"\x10replaces_genesis\x18\x02 \x01(\bR\x0freplacesGenesis\"\xff\x02\n" +
 	"\x13GetReplicasResponse\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.cpstore.NodeR\x04node\x12\x1f\n" +
 	"\vis_enrolled\x18\x02 \x01(\bR\n" +
@@ -1037,7 +1116,14 @@ const file_recovery_proto_rawDesc = "" +
 	"\rapplied_epoch\x18\x03 \x01(\x04R\fappliedEpoch\x122\n" +
 	"\breplicas\x18\x04 \x03(\v2\x16.cpstore.ReplicaReportR\breplicas\x12>\n" +
 	"\x10unapplied_deltas\x18\x05 \x03(\v2\x13.cpstore.ClusterMapR\x0funappliedDeltas\x12A\n" +
-	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\"\xe9\x03\n" +
+	"\x10damaged_replicas\x18\x06 \x03(\v2\x16.cpstore.ReplicaReportR\x0fdamagedReplicas\x12H\n" +
+	"\x12quarantined_stores\x18\a \x03(\v2\x19.cpstore.QuarantinedStoreR\x11quarantinedStores\"v\n" +
+	"\x10QuarantinedStore\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
+	"\n" +
+	"genesis_id\x18\x03 \x01(\x06R\tgenesisId\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xe9\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1094,7 +1180,7 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_recovery_proto_goTypes = []any{
 	(*SurveyRequest)(nil),               // 0: cpstore.SurveyRequest
 	(*GetCachedMapResponse)(nil),        // 1: cpstore.GetCachedMapResponse
@@ -1104,34 +1190,36 @@ var file_recovery_proto_goTypes = []any{
 	(*TermStarts)(nil),                  // 5: cpstore.TermStarts
 	(*InstallMapRequest)(nil),           // 6: cpstore.InstallMapRequest
 	(*GetReplicasResponse)(nil),         // 7: cpstore.GetReplicasResponse
-	(*ReplicaReport)(nil),               // 8: cpstore.ReplicaReport
-	(*RecoverGroupsRequest)(nil),        // 9: cpstore.RecoverGroupsRequest
-	(*GroupAssignment)(nil),             // 10: cpstore.GroupAssignment
-	(*ReplicaRequest)(nil),              // 11: cpstore.ReplicaRequest
-	(*ListNonemptyBucketsRequest)(nil),  // 12: cpstore.ListNonemptyBucketsRequest
-	(*ListNonemptyBucketsResponse)(nil), // 13: cpstore.ListNonemptyBucketsResponse
-	(*ClusterMap)(nil),                  // 14: cpstore.ClusterMap
-	(*TermStart)(nil),                   // 15: cpstore.TermStart
-	(*Node)(nil),                        // 16: cpstore.Node
+	(*QuarantinedStore)(nil),            // 8: cpstore.QuarantinedStore
+	(*ReplicaReport)(nil),               // 9: cpstore.ReplicaReport
+	(*RecoverGroupsRequest)(nil),        // 10: cpstore.RecoverGroupsRequest
+	(*GroupAssignment)(nil),             // 11: cpstore.GroupAssignment
+	(*ReplicaRequest)(nil),              // 12: cpstore.ReplicaRequest
+	(*ListNonemptyBucketsRequest)(nil),  // 13: cpstore.ListNonemptyBucketsRequest
+	(*ListNonemptyBucketsResponse)(nil), // 14: cpstore.ListNonemptyBucketsResponse
+	(*ClusterMap)(nil),                  // 15: cpstore.ClusterMap
+	(*TermStart)(nil),                   // 16: cpstore.TermStart
+	(*Node)(nil),                        // 17: cpstore.Node
 }
 var file_recovery_proto_depIdxs = []int32{
-	14, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
-	14, // 1: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
-	14, // 2: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
-	14, // 3: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
-	15, // 4: cpstore.TermStarts.starts:type_name -> cpstore.TermStart
-	14, // 5: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
-	16, // 6: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
-	8,  // 7: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
-	14, // 8: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
-	8,  // 9: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
-	10, // 10: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
-	15, // 11: cpstore.GroupAssignment.term_starts:type_name -> cpstore.TermStart
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 0: cpstore.GetCachedMapResponse.map:type_name -> cpstore.ClusterMap
+	15, // 1: cpstore.BallotState.accepted_map:type_name -> cpstore.ClusterMap
+	15, // 2: cpstore.BallotRequest.map:type_name -> cpstore.ClusterMap
+	15, // 3: cpstore.BallotResponse.accepted_map:type_name -> cpstore.ClusterMap
+	16, // 4: cpstore.TermStarts.starts:type_name -> cpstore.TermStart
+	15, // 5: cpstore.InstallMapRequest.map:type_name -> cpstore.ClusterMap
+	17, // 6: cpstore.GetReplicasResponse.node:type_name -> cpstore.Node
+	9,  // 7: cpstore.GetReplicasResponse.replicas:type_name -> cpstore.ReplicaReport
+	15, // 8: cpstore.GetReplicasResponse.unapplied_deltas:type_name -> cpstore.ClusterMap
+	9,  // 9: cpstore.GetReplicasResponse.damaged_replicas:type_name -> cpstore.ReplicaReport
+	8,  // 10: cpstore.GetReplicasResponse.quarantined_stores:type_name -> cpstore.QuarantinedStore
+	11, // 11: cpstore.RecoverGroupsRequest.assignments:type_name -> cpstore.GroupAssignment
+	16, // 12: cpstore.GroupAssignment.term_starts:type_name -> cpstore.TermStart
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -1146,7 +1234,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -89,7 +89,7 @@ func TestQuarantinedStoreIsKeptAfterARecovery(t *testing.T) {
 		nodes := f.listMetadataNodes()[:2]
 		f.removeRaftLogs(nodes...)
 		f.startNodes(nodes...)
-		require.NoError(t, f.recoverGroups(nil))
+		f.recoverDiscardingDamagedReplicas(nil)
 		f.WaitUntilReady()
 		_, err := admin.ConfirmRecovery(f.newContext(time.Minute), f.router, false)
 		require.NoError(t, err)
@@ -118,7 +118,7 @@ func TestEarlierQuarantinedStoreIsDeletedOnlyIfRedundant(t *testing.T) {
 		nodes := f.listMetadataNodes()[:2]
 		f.removeRaftLogs(nodes...)
 		f.startNodes(nodes...)
-		require.NoError(t, f.recoverGroups(nil))
+		f.recoverDiscardingDamagedReplicas(nil)
 		f.WaitUntilReady()
 		_, err := admin.ConfirmRecovery(f.newContext(time.Minute), f.router, false)
 		require.NoError(t, err)

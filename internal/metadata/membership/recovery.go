@@ -52,6 +52,10 @@ func (m *Member) handleGetReplicas(
 	response := &protocol.GetReplicasResponse{
 		Node: m.describeNode(host.StoreID()), IsEnrolled: isEnrolled, AppliedEpoch: m.appliedEpoch.Load(),
 	}
+	response.QuarantinedStores, err = m.describeQuarantinedStores()
+	if err != nil {
+		return nil, err
+	}
 	if response.AppliedEpoch == 0 {
 		return response, nil
 	}
@@ -74,6 +78,27 @@ func (m *Member) handleGetReplicas(
 	}
 	response.UnappliedDeltas, err = control.DecodeEntries(entries)
 	return response, err
+}
+
+// describeQuarantinedStores also reports the stores that it cannot read, since they may have commits too.
+func (m *Member) describeQuarantinedStores() ([]*protocol.QuarantinedStore, error) {
+	names, err := m.listQuarantines()
+	if err != nil {
+		return nil, err
+	}
+	var stores []*protocol.QuarantinedStore
+	for _, name := range names {
+		exists, err := m.hasDirectory(m.options.FS.PathJoin(name, raftDirectoryName))
+		if !exists && (err == nil) {
+			continue
+		}
+		record, _ := readRecord(m.options.FS, m.joinPath(name)) // nil after an error
+		stores = append(stores, &protocol.QuarantinedStore{
+			Path: m.joinPath(name), StoreId: record.GetStoreId(),
+			GenesisId: record.GetMap().GetGenesisId(), Epoch: record.GetMap().GetEpoch(),
+		})
+	}
+	return stores, nil
 }
 
 // describeShardRows sets the fields of report that depend on the shard's rows.

@@ -105,6 +105,7 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 	return plan, errors.Join(
 		c.checkUnusableReplicas(plan), c.checkUnverifiedWrites(plan), c.checkLostCommits(s),
 		c.checkLostServersAreStopped(s), c.checkOmittedBackup(s, plan), c.checkUnusedBackup(s, plan),
+		c.checkQuarantinedStores(s, plan),
 	)
 }
 
@@ -197,6 +198,52 @@ func (c *coordinator) checkUnusableReplicas(plan *Plan) error {
 	return fmt.Errorf("no intact copy is as recent as a damaged or diverged replica: %s; wait while a peer restores "+
 		"it, start one of %q, pass a later --backup, or give up those entries with --discard-damaged-replicas",
 		strings.Join(descriptions, ", "), plan.SilentServers)
+}
+
+// checkQuarantinedStores fails if a quarantined store may have commits that the plan gives up, unless that is allowed.
+func (c *coordinator) checkQuarantinedStores(s *survey, plan *Plan) error {
+	var descriptions []string
+	for _, holder := range s.servers {
+		for _, store := range holder.GetQuarantinedStores() {
+			var groupNames []string
+			for _, group := range plan.Groups {
+				// A source with lost commits supersedes every other replica, even an intact one.
+				if !group.HasLostCommits && s.mayHaveReplica(holder, store, s.view.Group(group.GroupID)) {
+					groupNames = append(groupNames, group.FormatName())
+				}
+			}
+			if len(groupNames) > 0 {
+				description := fmt.Sprintf("%s on %q (%s)", store.Path, holder.name, strings.Join(groupNames, ", "))
+				descriptions = append(descriptions, description)
+			}
+		}
+	}
+	if (len(descriptions) == 0) || c.DiscardsDamagedReplicas {
+		return nil
+	}
+	return fmt.Errorf("a quarantined store may have later commits than every intact copy: %s; start the lost "+
+		"metadata servers with their original disks, or give up those commits with --discard-damaged-replicas",
+		strings.Join(descriptions, ", "))
+}
+
+// mayHaveReplica reports whether store, which holder has quarantined, may have a replica of group that no other
+// replica has replaced.
+func (s *survey) mayHaveReplica(holder *server, store *protocol.QuarantinedStore, group *protocol.Group) bool {
+	isOnStore := func(member *protocol.Replica) bool {
+		if store.StoreId != 0 {
+			return member.StoreId == store.StoreId
+		}
+		return (member.NodeID() == s.view.NodeByName(holder.name).GetId()) && (member.StoreId != holder.Node.StoreId)
+	}
+	if slices.ContainsFunc(group.Replicas, isOnStore) {
+		return true
+	}
+	// The map does not list the passive replicas of an unconfirmed recovery.
+	mayBePassive := group.HasUnconfirmedRecovery() && (store.GenesisId == s.view.GenesisID()) &&
+		(store.Epoch >= group.Recovery.Epoch)
+	usable, _ := s.classifySurvivors(group)
+	isOnHolder := func(survivor replica) bool { return survivor.server == holder }
+	return mayBePassive && !slices.ContainsFunc(usable, isOnHolder)
 }
 
 // buildPlan fails if a shard has no copy, unless that is allowed.

@@ -53,7 +53,7 @@ type Options struct {
 	IgnoresBackup bool
 	// AllowsEmptyShards restarts a shard without any copy as an empty one.
 	AllowsEmptyShards bool
-	// DiscardsDamagedReplicas gives up the log entries that only damaged or diverged replicas have.
+	// DiscardsDamagedReplicas gives up the log entries that only damaged, diverged or quarantined replicas have.
 	DiscardsDamagedReplicas bool
 	// AcceptsUnverifiedWrites continues from a survivor whose last writes a later leader may have aborted.
 	AcceptsUnverifiedWrites bool

@@ -1,0 +1,36 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func TestQuarantinedStoreMayHavePassiveReplica(t *testing.T) {
+	const genesisID, recoveryEpoch = 7, 10
+	for name, test := range map[string]struct {
+		genesisID, epoch                   uint64
+		isConfirmed, hasRejoined, expected bool
+	}{
+		"fenced":              {genesisID: genesisID, epoch: recoveryEpoch, expected: true},
+		"before the recovery": {genesisID: genesisID, epoch: recoveryEpoch - 1},
+		"other genesis":       {genesisID: genesisID + 1, epoch: recoveryEpoch},
+		"confirmed":           {genesisID: genesisID, epoch: recoveryEpoch, isConfirmed: true},
+		"rejoined":            {genesisID: genesisID, epoch: recoveryEpoch, hasRejoined: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			group := &protocol.Group{Recovery: &protocol.Recovery{Epoch: recoveryEpoch, IsConfirmed: test.isConfirmed}}
+			holder := &server{name: "metadata-1"}
+			s := &survey{view: clustermap.New(&protocol.ClusterMap{GenesisId: genesisID})}
+			if test.hasRejoined {
+				report := &protocol.ReplicaReport{ReplicaId: 1, VoterIds: []uint64{1}}
+				s.replicas = map[protocol.GroupID][]replica{group.Id: {{report, holder}}}
+			}
+			store := &protocol.QuarantinedStore{StoreId: 1, GenesisId: test.genesisID, Epoch: test.epoch}
+			require.Equal(t, test.expected, s.mayHaveReplica(holder, store, group))
+		})
+	}
+}
