@@ -363,6 +363,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [s3fs for Python mixed or truncated a download](bug-s3fs-truncated-download.md)
 - [With a damaged block in each replica, the salvages destroyed a whole shard](bug-salvage-destroys-every-replica.md)
 - [After `recover`, one flipped bit made the only survivor quarantine all its shards](bug-recover-quarantines-only-survivor.md)
+- [`recover` gave up a quarantined store without a refusal](bug-recover-ignores-quarantined-store.md)
 - [Under sustained writes, the scrubber never returned to old data](bug-scrub-never-wraps.md)
 - [A reader lost its fragments while a deletion of its bucket was undecided](bug-sealed-bucket-expires-reader.md)
 - [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)

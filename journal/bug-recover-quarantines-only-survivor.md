@@ -31,5 +31,5 @@ So only the shards of the damaged block are affected, and `recover` gives up the
 
 ## Not changed
 
-- A corrupt log or manifest still quarantines the store, as does a table's checksum error below revision 3. `recover` treats that store as lost.
+- A corrupt log or manifest still quarantines the store, as does a table's checksum error below revision 3. `recover` [then refuses](bug-recover-ignores-quarantined-store.md).
 - A store with a sole copy and an unreadable sector is not salvaged. It changes no file, but a fence that needs the sector cannot finish.
