@@ -45,6 +45,7 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 	}
 	healthyTimes := map[protocol.GroupID]time.Time{}
+	obsoleteReplicas := m.watchSuccessors(ctx, &workers)
 	for {
 		view := m.options.Router.View()
 		if view.Epoch() > m.appliedEpoch.Load() {
@@ -56,6 +57,11 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
+		case status := <-obsoleteReplicas:
+			err := m.removeObsoleteReplica(status)
+			if err != nil {
+				return errors.Join(err, m.host.Err())
+			}
 		case <-ticker.C:
 			healthyTimes = m.balanceLeaders(view, healthyTimes)
 		case <-m.host.Done():
@@ -103,9 +109,12 @@ func (m *Member) applyGroup(group *protocol.Group) (err error) {
 	status, _ := m.host.GetStatus(group.Id)
 	replicaID := findReplica(group, m.self).GetId()
 	passiveID := m.findPassiveID(group, status)
-	if passiveID != 0 {
+	switch {
+	case passiveID != 0:
 		err = m.host.FenceGroup(group.Id, passiveID, group.Recovery.TermStarts...)
-	} else if replicaID != status.ReplicaID {
+	case (replicaID == 0) && m.keepsReplacedReplica(group, status):
+		err = m.fenceReplacedReplica(status)
+	case replicaID != status.ReplicaID:
 		err = m.replaceReplica(group.Id, replicaID)
 	}
 	if errors.Is(err, multiraft.ErrReplicaRemoved) {

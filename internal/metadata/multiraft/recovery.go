@@ -24,6 +24,11 @@ func newPassiveConfiguration(replicaID uint64) *configuration {
 	return newConfiguration(&raftpb.ConfState{Voters: []uint64{replicaID ^ 1}}, 0, 0)
 }
 
+// IsPassive reports whether no configuration lists the replica, because it is fenced or holds an import.
+func (s GroupStatus) IsPassive() bool {
+	return slices.Equal(s.VoterIDs, newPassiveConfiguration(s.ReplicaID).voters)
+}
+
 // ReportReplicas describes every initialized replica, and every damaged one.
 // A damaged replica whose log position was lost with its rows reports the highest possible one.
 func (h *Host) ReportReplicas() (initialized, damaged []*protocol.ReplicaReport, err error) {

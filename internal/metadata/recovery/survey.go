@@ -34,6 +34,8 @@ type server struct {
 	// isForeign means that its map is from another genesis. It then counts as empty.
 	isForeign bool
 	clock     clockReading
+	// waitingView is the map of a metadata server that has yet to start its replicas, or nil.
+	waitingView *clustermap.View
 	// GetReplicasResponse is nil for a storage server.
 	*protocol.GetReplicasResponse
 }
@@ -55,6 +57,8 @@ type replica struct {
 type survey struct {
 	// view is the latest of their maps.
 	view *clustermap.View
+	// latestCachedMap is the latest map of a node, whereas view may come from the backup.
+	latestCachedMap *protocol.ClusterMap
 	// startEpoch is that of a map that is older than every answer.
 	startEpoch uint64
 	// servers is sorted by name, and omits the removed ones.
@@ -85,8 +89,24 @@ func (c *coordinator) surveyUntilConclusive(ctx context.Context) (*survey, error
 		if isOverdue || ((err == nil) && !s.hasJoiningServer()) {
 			return s, err
 		}
+		c.sendMapToWaitingServers(ctx, s)
 		if async.Sleep(ctx, surveyInterval) != nil {
 			return nil, errors.Join(ctx.Err(), err)
+		}
+	}
+}
+
+// sendMapToWaitingServers sends the latest cached map to each metadata server that cannot start, because too few of the
+// witnesses in its older map answer. It would have fetched that map from them.
+func (c *coordinator) sendMapToWaitingServers(ctx context.Context, s *survey) {
+	// A node of the same genesis only installs the map, but requires ReplacesGenesis outside a ballot.
+	request := &protocol.InstallMapRequest{Map: s.latestCachedMap, ReplacesGenesis: true}
+	for _, answered := range s.servers {
+		view := answered.waitingView
+		isOutdated := (view != nil) && (view.Epoch() < s.latestCachedMap.GetEpoch())
+		if isOutdated && (ballot.CheckQuorum(view, s.hasAnswered) != nil) {
+			// The next survey shows a failure, and repeats the call.
+			_ = c.callNode(ctx, answered.address, protocol.Method_INSTALL_MAP, request, nil)
 		}
 	}
 }
@@ -216,10 +236,17 @@ func (s *survey) addAnswer(answer nodeAnswer, hasBackup bool) error {
 	case !isForeign && (clusterMap.GetEpoch() > s.view.Epoch()):
 		s.view = clustermap.New(clusterMap)
 	}
+	if !isForeign && (clusterMap.GetEpoch() > s.latestCachedMap.GetEpoch()) {
+		s.latestCachedMap = clusterMap
+	}
+	var waitingView *clustermap.View
+	if !isForeign && (clusterMap != nil) && answer.replicas.GetIsEnrolled() && (answer.replicas.AppliedEpoch == 0) {
+		waitingView = clustermap.New(clusterMap)
+	}
 	if !s.hasAnswered(name) {
 		s.servers = append(s.servers, &server{
 			name: name, address: answer.address, isForeign: isForeign, clock: answer.clock,
-			GetReplicasResponse: answer.replicas,
+			GetReplicasResponse: answer.replicas, waitingView: waitingView,
 		})
 	}
 	return nil
