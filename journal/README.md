@@ -404,6 +404,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [An aborted write appeared after a recovery, if the storage servers had changed](bug-term-starts-not-saved-again.md)
 - [A lost file of term starts counted toward a recovery's quorum](bug-lost-term-starts-count-toward-quorum.md)
 - [A hard disk's rebuild removed a summary that alone located a small fragment](bug-hard-disk-rebuild-removes-summary.md)
+- [A returning metadata server deleted a shard's last copy](bug-replaced-replica-deleted-as-last-copy.md)
+- [A survivor waited for storage servers that had been drained](bug-survivor-waits-for-drained-servers.md)
 - [Two bit errors in different shards stopped nearly every shard](bug-two-bit-errors-stop-all-shards.md)
 - [A second process reopens a key for the first (open)](bug-two-processes-mix-ranges.md)
 - [An uncommitted put replaced a saved version](bug-uncommitted-put-replaces-saved-version.md)
