@@ -22,9 +22,6 @@ by snapshots, so a failover does not change it. A mismatch causes only an archiv
 **Cost.** One entry per term, a record of up to about 7 KiB per replica, and one log request per snapshot. If that request fails, the snapshot is read again.
 A copy that is 256 elections old cannot be compared, and is archived needlessly.
 
-**Still open.**
-- Before revision 3 there are no history IDs.
-- Raft itself still compares only terms, so a replica that returns with lost commits of a reused term suspends nothing. In 30 simulations the shard then lacked the earlier put 17 times,
-  lacked the later one 10 times, and joined both histories 3 times. [Two fixes failed](bug-reused-term-joins-histories.md).
+**Still open.** Before revision 3 there are no history IDs. [A later fix](bug-reused-term-joins-histories.md) makes Raft compare them too.
 
 **Tests.** `TestBackupHoldsOneHistoryAfterReusedTerm`, `TestBackupArchivesLostCommitsAfterLogTruncation` and `TestBackupArchivesCommitsThatAreLostWhileItsSnapshotWaits` fail without the fix.

@@ -1,13 +1,48 @@
 # A reused term hides lost commits
 
-Found by the model that fixed [the backup's part of it](bug-backup-misses-reused-term.md), in the simulated cluster only. **Open. Two fixes were tried and withdrawn.**
+Found by the model that fixed [the backup's part of it](bug-backup-misses-reused-term.md), in the simulated cluster only. Two fixes were withdrawn before the present one.
 
 **Symptom.** A [rollback](bug-short-rollback-loses-commits.md) undoes an election, and the group uses that term again. The replica with the lost commits, the *holder*,
 returns and suspends nothing. The shard lacks an acknowledged put of either history, or joins both.
 
 **Cause.** Raft and the check for lost commits take equal terms at an index as proof of equal logs.
 
-## Attempts
+**Fix.** From revision 3 on, every message carries the sender's [history ID](../docs/formats/raft.md#history-ids), which each replica now also computes for its unapplied entries.
+A message or snapshot that contradicts the receiver's log never reaches Raft. The leader then commits an empty entry, and tells the other replica that it is the holder.
+That one suspends the group, as for other lost commits. A configuration change now also follows an ID, and a follower confirms no read for a second leader of its term.
+
+## Safety argument
+
+*No false conflict.* The ID at an index is a function of the log up to it, and the applier and the event loop share that function. IDs are compared only at an index that both replicas
+have committed, or where both have an entry of one term. Without a rollback, Raft guarantees equal logs there. The only other conflict is an ID in the receiver's own term as leader, beyond its log.
+An evicted ID is compared with nothing. An append is not sent if its preceding entry was replaced after Raft created it. A fence records no IDs, so a passive replica neither sends nor checks claims,
+and a new generation copies one source. No claim is sent before revision 3, which excludes v0.3.0. Every other new effect is a lost message, a missing read confirmation or an entry that no state machine sees.
+
+*No join.* A follower takes entries only if the IDs agree before them, and at each one that it would keep for its equal term. Below its commit index Raft acknowledges without a comparison,
+so the leader counts that only if its own log has the claimed entry and ID. The comparison uses the saved log, so a second sender's append is dropped until the first one's is saved.
+A snapshot is compared at the receiver's commit index, and where the receiver's log would continue it.
+
+*No vote.* A request and its response both carry claims, so the replica with the higher commit index compares the committed histories before the vote counts.
+
+*One holder.* A leader names a holder only after a quorum has accepted an entry that it proposed after the conflict. A paused leader of the other history cannot commit one.
+
+## Cost and limits
+
+Each message grows by 6 to about 35 bytes. The 257 idle groups of `TestLatencyAndIdleTraffic` send 50,744 bytes per second, so its limit rose from 40 to 52 KiB.
+Those groups have no ID yet; one adds about 9 bytes per message. A start reads the unapplied entries that are not commands once more.
+
+- A conflicting entry of a reused term suspends the group even if it was never acknowledged, since Raft could not overwrite it.
+- A lost restart of the cluster also suspends the control group. Only the holder's log then names it, and only the later writes can be kept.
+
+From reading the code, without a test:
+
+- Histories that both precede revision 3 have no IDs, and neither has a damaged replica until its snapshot.
+- A paused leader of the lost history can have a read confirmed by a replica that knows no leader at that moment.
+
+**Tests.** `TestLostCommitsOfReusedTermSuspendGroup`, `TestConflictingHistoriesFormNoQuorum`, `TestLostCommitsOfReusedTermAreReportedAndRecovered` and `TestLostCommitsOfReusedTermCanBeGivenUp`
+fail without the fix. `TestHistoryIDsCoverUncommittedEntriesAfterRestart` and `TestSecondLeaderOfTermGetsNoReadConfirmation` call the checks directly.
+
+## Withdrawn attempts
 
 Both prototypes move each new candidate to a higher term, with a made-up `MsgTimeoutNow`. Raft permits skipped terms, and no format changes.
 Every campaign must skip, since a replica that never restarted can win the lost term with the vote of one that was rolled back.
@@ -30,13 +65,3 @@ Conversely, a repeated recovery puts the terms 12 days ahead of the clock, and n
 A wrongly marked replica stores the mark, and keeps its group suspended after the holder has stopped. Two more defects follow from the arithmetic, and were not run:
 about one rollback in 1,024 still reuses a group's term, and about 2,000 elections can use up a generation's 2^20 terms, with the same loss as under a fast clock.
 Any other range trades one for the other.
-
-## Not tried
-
-- **Random skips of about 2^20, with generations 2^40 terms apart.** `Recovery` needs a field for its first term, which must also be high enough if the map
-  comes from a backup of an earlier revision.
-- **History IDs in appends and votes.** They must cover unapplied entries, or an append joins the histories before either side can compare them.
-
-Both also need a rule for the holder that does not use the order of terms, such as the replica that a quorum contradicts, and a suspension that names nobody until then.
-
-**Test.** `TestKnownIssueLostCommitsOfReusedTermSuspendNoShard` shows the bug. Both prototypes ended its symptom in 20 of 20 runs, so it alone cannot accept a fix.

@@ -110,3 +110,64 @@ func TestRecoveryRefusesToDeleteLostCommitsWithTheirBucket(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrNotFound)
 	})
 }
+
+// loseFailover rolls one server back to before a failover and a put of key. Unlike loseTermBetween, it loses no change
+// of the cluster map. It returns the server that holds key, which is stopped.
+func (f *fixture) loseFailover(key string) (holder *simcluster.Node) {
+	time.Sleep(time.Minute)
+	formerLeader := f.GetLeader(f.computeShardID(key))
+	others := f.listOtherMetadataNodes(formerLeader)
+	f.separateHosts(listHostNames(others...), listHostNames(f.ListNodes("storage")...))
+	formerLeader.PowerOff()
+	oldDisk := others[1].GetFileSystem().Clone()
+	f.putObject(key, 100)
+	time.Sleep(time.Second)
+	others[0].PowerOff()
+	others[1].ReplaceDisk(oldDisk)
+	f.Network.Heal()
+	f.startNodes(formerLeader, others[1])
+	return others[0]
+}
+
+// requireSuspensionOnReturn puts laterKey into the shard of "lost", and then starts holder.
+func (f *fixture) requireSuspensionOnReturn(holder *simcluster.Node) (laterKey string) {
+	laterKey = f.makeKeyInShard("later-", f.computeShardID("lost"))
+	f.putObject(laterKey, 100)
+	time.Sleep(30 * time.Second)
+	f.startNodes(holder)
+	time.Sleep(10 * time.Second)
+	for _, key := range []string{"lost", laterKey} {
+		_, err := f.readObject(f.newContext(10*time.Second), key)
+		require.Error(f.t, err)
+		require.NotErrorIs(f.t, err, client.ErrNotFound)
+	}
+	return laterKey
+}
+
+func TestLostCommitsOfReusedTermAreReportedAndRecovered(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		holder := f.loseFailover("lost")
+		laterKey := f.requireSuspensionOnReturn(holder)
+		_, err := admin.WaitUntilHealthy(f.newContext(20*time.Second), f.router)
+		require.ErrorContains(t, err, `only "`+holder.Config.Name+`" has commits`)
+
+		require.NoError(t, f.recoverGroups(nil))
+		_, err = f.readObject(f.newContext(time.Minute), "lost")
+		require.NoError(t, err)
+		_, err = f.readObject(f.newContext(time.Minute), laterKey)
+		require.ErrorIs(t, err, client.ErrNotFound)
+	})
+}
+
+func TestLostCommitsOfReusedTermCanBeGivenUp(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		holder := f.loseTermBetween("lost", func() { time.Sleep(5 * time.Second) })
+		f.requireSuspensionOnReturn(holder)
+
+		holder.PowerOff()
+		f.replaceStore(holder)
+		f.requireContents()
+		_, err := f.readObject(f.newContext(time.Minute), "lost")
+		require.ErrorIs(t, err, client.ErrNotFound)
+	})
+}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -149,6 +151,12 @@ func (r *readTracker) sendRound(round *round, isSelected func(protocol.NodeID) b
 	return nodeIDs
 }
 
+// permitsLeader is false in a later term, and under another leader of term, which only a rollback can cause.
+func (v *groupView) permitsLeader(nodeID protocol.NodeID, term uint64) bool {
+	hasOtherLeader := (v.leaderID != raft.None) && (getNodeID(v.leaderID) != nodeID)
+	return (v.term < term) || ((v.term == term) && !hasOtherLeader)
+}
+
 // answerConfirmRequest confirms each named replica that is here and has not entered a
 // higher term. The event loop publishes a term before it votes in it.
 func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
@@ -165,7 +173,7 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 		term := decoder.ReadUint()
 		g := groups[groupID]
 		if g != nil && !g.isFenced.Load() && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), sequence) &&
-			g.view.Load().term <= term && !g.hasLostCommits.Load() {
+			g.view.Load().permitsLeader(header.nodeID, term) && !g.hasLostCommits.Load() {
 			response = codec.AppendUints(response, slot, uint64(sequence))
 		}
 	}

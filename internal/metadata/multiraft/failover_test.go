@@ -291,7 +291,8 @@ func TestLatencyAndIdleTraffic(t *testing.T) {
 		time.Sleep(time.Second)
 		sentBytes := c.sentBytes.Load()
 		time.Sleep(time.Second)
-		require.Less(t, c.sentBytes.Load()-sentBytes, int64(40<<10))
+		// The history claims of the heartbeats and their responses take 12 KiB.
+		require.Less(t, c.sentBytes.Load()-sentBytes, int64(52<<10))
 
 		for _, node := range c.nodes {
 			c.delayLogWrites(node.id, syncDelay)

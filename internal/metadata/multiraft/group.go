@@ -77,6 +77,7 @@ type group struct {
 	exchange           checksumExchange
 	// identifiedTerm is the last term in which proposeHistoryID has appended an entry.
 	identifiedTerm uint64
+	history        logHistory
 	// damage is nil unless the replica has lost its rows. node is then nil.
 	damage                     *replicaDamage
 	isSendingRequestedSnapshot bool
@@ -237,7 +238,7 @@ func decodeAppliedState(encoded []byte) (appliedState, error) {
 func (g *group) loadCaches(db *pebble.DB) error {
 	return errors.Join(
 		g.stateMachine.Load(db), g.comparison.loadRecord(db, g.GroupID), g.loadMinorityRecord(db),
-		g.loadLostCommitsRecord(db), g.loadInstallationID(db),
+		g.loadLostCommitsRecord(db), g.loadInstallationID(db), g.loadHistoryRecord(db),
 	)
 }
 
@@ -290,6 +291,9 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 // startNode starts Raft for g from its log and from state, which is durable.
 func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 	err = g.log.Reconcile(state.index, state.term)
+	if err == nil {
+		err = g.startHistory(state.index)
+	}
 	if err != nil {
 		return err
 	}

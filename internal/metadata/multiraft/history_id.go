@@ -47,6 +47,26 @@ func decodeHistoryRecord(decoder *codec.Decoder) (historyRecord, error) {
 	return record, decoder.Err
 }
 
+func readHistoryRecord(reader pebble.Reader, groupID protocol.GroupID) (historyRecord, error) {
+	decoder, err := readComparisonRecord(reader, makeHistoryKey(groupID))
+	if err != nil {
+		return historyRecord{}, err
+	}
+	return decodeHistoryRecord(decoder)
+}
+
+// listSpans returns at least one span. Only the last one has its term.
+func (r historyRecord) listSpans() (spans historySpans) {
+	if len(r.ids) < maxHistoryIDs {
+		spans = append(spans, historySpan{})
+	}
+	for i, id := range r.ids {
+		spans = append(spans, historySpan{startIndex: r.startIndexes[i], id: id})
+	}
+	spans[len(spans)-1].term = r.lastTerm
+	return spans
+}
+
 // findID returns the history ID at index, or 0 if the record does not reach back to it.
 func (r historyRecord) findID(index uint64) uint64 {
 	startedCount, _ := slices.BinarySearch(r.startIndexes, index+1)
@@ -60,12 +80,11 @@ func isHistoryEntry(entry *raftpb.Entry) bool {
 	return (entry.GetType() == entryTypeComparison) && bytes.HasPrefix(entry.Data, []byte{historyEntryTag})
 }
 
-// proposeHistoryID precedes proposeQueued. It appends an ID if the queued proposals may be the first of their term.
+// proposeHistoryID precedes each proposal of commands or of a configuration change. It appends one ID per term.
 func (l *eventLoop) proposeHistoryID(g *group) {
 	// A candidate's own vote counts only after it is saved, so a leader's saved term is current.
 	term := g.log.HardState().Term
-	isDue := (len(g.queuedProposals) > 0) && (term != g.identifiedTerm)
-	if !isDue || (l.host.options.GetRevision() < protocol.Revision3) {
+	if (term == g.identifiedTerm) || (l.host.options.GetRevision() < protocol.Revision3) {
 		return
 	}
 	data := codec.AppendUints(nil, historyEntryTag, newRandomID())
@@ -77,33 +96,37 @@ func (l *eventLoop) proposeHistoryID(g *group) {
 	}
 }
 
-// recordHistoryID applies an entry of proposeHistoryID, or an empty one, which changes the ID if it begins a term.
+// computeNextSpan returns the span of entry, which follows an entry of s. Only an entry of proposeHistoryID changes the
+// ID, or an empty one that begins a term.
+func (s historySpan) computeNextSpan(entry *raftpb.Entry) (historySpan, error) {
+	next := historySpan{startIndex: entry.GetIndex(), term: entry.GetTerm()}
+	if isHistoryEntry(entry) {
+		decoder := codec.Decoder{Remaining: entry.Data[1:]}
+		next.id = decoder.ReadUint()
+		return next, decoder.Err
+	}
+	isEmpty := (entry.GetType() == raftpb.EntryNormal) && (len(entry.Data) == 0)
+	if !isEmpty || (s.id == 0) || (next.term == s.term) {
+		return s, nil
+	}
+	next.id = xxh3.HashSeed(codec.AppendUints(nil, next.term, next.startIndex), s.id) | 1
+	return next, nil
+}
+
+// recordHistoryID applies an entry of proposeHistoryID, or an empty one.
 func recordHistoryID(batch *pebble.Batch, groupID protocol.GroupID, entry *raftpb.Entry) error {
-	key := makeHistoryKey(groupID)
-	decoder, err := readComparisonRecord(batch, key)
+	record, err := readHistoryRecord(batch, groupID)
 	if err != nil {
 		return err
 	}
-	record, err := decodeHistoryRecord(decoder)
-	if err != nil {
+	last := historySpan{term: record.lastTerm, id: record.findID(entry.GetIndex())}
+	next, err := last.computeNextSpan(entry)
+	if (err != nil) || (next == last) {
 		return err
-	}
-	historyID := record.findID(entry.GetIndex())
-	switch {
-	case isHistoryEntry(entry):
-		decoder = &codec.Decoder{Remaining: entry.Data[1:]}
-		historyID = decoder.ReadUint()
-		if decoder.Err != nil {
-			return decoder.Err
-		}
-	case (historyID != 0) && (entry.GetTerm() != record.lastTerm):
-		historyID = xxh3.HashSeed(codec.AppendUints(nil, entry.GetTerm(), entry.GetIndex()), historyID) | 1
-	default:
-		return nil
 	}
 	droppedCount := max(len(record.ids)+1-maxHistoryIDs, 0)
-	encoded := codec.AppendUints(nil, comparisonVersion, entry.GetTerm())
-	encoded = codec.AppendList(encoded, append(record.startIndexes[droppedCount:], entry.GetIndex()))
-	encoded = codec.AppendList(encoded, append(record.ids[droppedCount:], historyID))
-	return batch.Set(key, encoded, nil)
+	encoded := codec.AppendUints(nil, comparisonVersion, next.term)
+	encoded = codec.AppendList(encoded, append(record.startIndexes[droppedCount:], next.startIndex))
+	encoded = codec.AppendList(encoded, append(record.ids[droppedCount:], next.id))
+	return batch.Set(makeHistoryKey(groupID), encoded, nil)
 }

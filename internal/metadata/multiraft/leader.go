@@ -49,6 +49,9 @@ type leadership struct {
 	// snapshotBytes holds what has been sent of the last snapshot for each replica.
 	snapshotBytes map[uint64]*atomic.Int64
 
+	// conflictBarrierIndex is the entry that confirmHistory waits for, or 0.
+	conflictBarrierIndex uint64
+
 	isChangingConfiguration bool
 	isTransferring          bool
 	transferTick            int64 // when the last transfer began

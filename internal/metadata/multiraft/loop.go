@@ -220,7 +220,9 @@ func (l *eventLoop) processDirtyGroups() {
 			l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))
 			continue
 		}
-		l.proposeHistoryID(g)
+		if len(g.queuedProposals) > 0 {
+			l.proposeHistoryID(g)
+		}
 		isProposing := l.proposeQueued(g)
 		if isProposing || g.node.HasReady() {
 			l.processReady(g, isProposing)
@@ -245,6 +247,7 @@ func (l *eventLoop) processReady(g *group, isProposing bool) {
 		g.assertSave(hardState, ready.Entries)
 	}
 	g.log.Save(hardState, ready.Entries)
+	g.extendHistory(ready.Entries)
 	if isProposing {
 		g.recordProposals(hardState.Term)
 	}

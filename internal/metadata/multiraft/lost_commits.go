@@ -113,7 +113,7 @@ func (l *eventLoop) admitMessage(g *group, m *incomingMessage) bool {
 		l.receiveLostCommits(g, m)
 		return false
 	}
-	if l.isSuspended(g) {
+	if l.isSuspended(g) || !l.admitHistory(g, m) {
 		return false
 	}
 	// Raft compares the terms of an append that begins above the commit index. It answers a deposed leader with its
@@ -144,7 +144,7 @@ func (l *eventLoop) checkSnapshotHistory(g *group, snapshot *incomingSnapshot) e
 	if (conflictIndex >= 0) && (snapshot.state.term >= g.log.HardState().Term) {
 		l.recordLostCommits(g, positions[conflictIndex])
 	}
-	if (conflictIndex >= 0) || g.hasLostCommits.Load() {
+	if (conflictIndex >= 0) || g.hasLostCommits.Load() || g.contradictsSnapshot(snapshot) {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the snapshot of group %d lacks entries that this replica has committed", g.GroupID)
 	}

@@ -175,6 +175,7 @@ func (l *eventLoop) proposeChange(g *group, change *raftpb.ConfChangeV2, epoch u
 	change.Context = codec.AppendUints(nil, epoch, completedEpoch)
 	status := g.node.BasicStatus()
 	if status.RaftState == raft.StateLeader && status.GetTerm() == g.leadership.term {
+		l.proposeHistoryID(g)
 		g.leadership.isChangingConfiguration = g.node.ProposeConfChange(change) == nil
 		l.markDirty(g)
 	}

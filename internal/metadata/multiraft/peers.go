@@ -220,12 +220,16 @@ func (l *eventLoop) sendMessage(g *group, message *raftpb.Message) {
 	if isElectionMessage(message.GetType()) {
 		g.attachCommitPosition(message)
 	}
+	claim, isCurrent := l.makeHistoryClaim(g, message)
+	if !isCurrent {
+		return
+	}
 	commitIndex := l.computeAnnouncedIndex(g, message)
 	if invariants.Enabled {
 		g.assertMessage(message, commitIndex)
 	}
 	p := l.getPeer(nodeID)
-	p.batch = appendMessage(p.batch, g.GroupID, message, commitIndex)
+	p.batch = appendMessage(p.batch, g.GroupID, message, commitIndex, claim)
 	if len(p.batch) >= targetBatchBytes {
 		l.sendBatch(p)
 	} else {

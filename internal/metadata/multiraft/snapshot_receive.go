@@ -41,6 +41,7 @@ type incomingSnapshot struct {
 	updatedAt time.Time
 	// termStarts holds committed positions of the sender's history.
 	termStarts []logPosition
+	history    historyRecord
 	budget     snapshotBudget
 	// closedBytes is the estimated size of the finished tables.
 	closedBytes uint64
@@ -166,6 +167,7 @@ func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 	span := getGroupSpan(s.next.groupID)
 	termStartPrefix := makeTermStartPrefix(s.next.groupID)
 	installationKey := makeInstallationKey(s.next.groupID)
+	historyKey := makeHistoryKey(s.next.groupID)
 	for decoder.HasMore() || s.lastKey == nil {
 		key := decoder.ReadBytes()
 		value := decoder.ReadBytes()
@@ -184,7 +186,8 @@ func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 				)
 			}
 		}
-		err := errors.Join(s.collectTermStart(termStartPrefix, key, value), s.copyRow(installationKey, key, value))
+		err := errors.Join(s.collectTermStart(termStartPrefix, key, value), s.collectHistory(historyKey, key, value),
+			s.copyRow(installationKey, key, value))
 		if err != nil {
 			return fmt.Errorf("write snapshot of group %d: %w", s.next.groupID, err)
 		}

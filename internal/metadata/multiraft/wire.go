@@ -90,16 +90,29 @@ func GetSenderID(batch []byte) protocol.NodeID {
 	return protocol.NodeID(binary.LittleEndian.Uint32(batch[7:]))
 }
 
+// messageFlagHasClaim is added to the type and reject bit of a message with a historyClaim. It needs Revision3.
+const messageFlagHasClaim = 1 << 8
+
 // appendMessage encodes message with commitIndex in place of its own.
-func appendMessage(batch []byte, groupID protocol.GroupID, message *raftpb.Message, commitIndex uint64) []byte {
+func appendMessage(
+	batch []byte, groupID protocol.GroupID, message *raftpb.Message, commitIndex uint64, claim historyClaim,
+) []byte {
 	typeAndReject := uint64(message.GetType()) << 1
 	if message.GetReject() {
 		typeAndReject |= 1
+	}
+	hasClaim := claim.commit.index != 0
+	if hasClaim {
+		typeAndReject |= messageFlagHasClaim
 	}
 	// The node IDs of both replicas follow from the batch, so only their sequences are sent.
 	batch = codec.AppendUints(batch, uint64(groupID), typeAndReject, uint64(uint32(message.GetTo())),
 		uint64(uint32(message.GetFrom())),
 		message.GetTerm(), message.GetLogTerm(), message.GetIndex(), commitIndex, message.GetRejectHint())
+	if hasClaim {
+		batch = codec.AppendUints(batch,
+			claim.commit.index, claim.commit.term, claim.startIndex, claim.id, claim.previousID)
+	}
 	return appendEntries(codec.AppendBytes(batch, message.Context), message.Entries)
 }
 
@@ -115,6 +128,7 @@ func appendEntries(batch []byte, entries []*raftpb.Entry) []byte {
 type incomingMessage struct {
 	message                                            raftpb.Message
 	to, from, term, logTerm, index, commit, rejectHint uint64
+	claim                                              historyClaim
 	incarnation                                        uint64 // of the sender
 	groupID                                            protocol.GroupID
 	messageType                                        raftpb.MessageType
@@ -128,7 +142,7 @@ func decodeMessages(body []byte, fromNodeID, toNodeID protocol.NodeID) ([]*incom
 	for decoder.HasMore() {
 		m := &incomingMessage{groupID: protocol.GroupID(decoder.ReadUint32())}
 		typeAndReject := decoder.ReadUint32()
-		m.messageType = raftpb.MessageType(typeAndReject >> 1)
+		m.messageType = raftpb.MessageType((typeAndReject &^ messageFlagHasClaim) >> 1)
 		m.isRejection = typeAndReject&1 != 0
 		m.to = protocol.NewReplicaID(toNodeID, decoder.ReadUint32())
 		m.from = protocol.NewReplicaID(fromNodeID, decoder.ReadUint32())
@@ -137,6 +151,12 @@ func decodeMessages(body []byte, fromNodeID, toNodeID protocol.NodeID) ([]*incom
 		m.index = decoder.ReadUint()
 		m.commit = decoder.ReadUint()
 		m.rejectHint = decoder.ReadUint()
+		if typeAndReject&messageFlagHasClaim != 0 {
+			m.claim = historyClaim{
+				commit:     logPosition{index: decoder.ReadUint(), term: decoder.ReadUint()},
+				startIndex: decoder.ReadUint(), id: decoder.ReadUint(), previousID: decoder.ReadUint(),
+			}
+		}
 		m.message = raftpb.Message{
 			Type: &m.messageType, To: &m.to, From: &m.from, Term: &m.term, LogTerm: &m.logTerm, Index: &m.index,
 			Commit: &m.commit,
@@ -177,7 +197,7 @@ func isRemoteMessageType(messageType raftpb.MessageType) bool {
 	switch messageType {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgTimeoutNow,
-		messageTypeChecksums, messageTypeSnapshotRequest, messageTypeLostCommits:
+		messageTypeChecksums, messageTypeSnapshotRequest, messageTypeLostCommits, messageTypeHistoryConflict:
 		return true
 	}
 	return false

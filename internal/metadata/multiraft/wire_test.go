@@ -14,6 +14,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+var exampleClaim = historyClaim{commit: logPosition{term: 2, index: 9}, startIndex: 4, id: 1 << 63, previousID: 6}
+
 func makeAppend() *raftpb.Message {
 	return &raftpb.Message{
 		Type: raftpb.MsgApp.Enum(), From: new(protocol.NewReplicaID(1, 7)), To: new(protocol.NewReplicaID(2, 9)),
@@ -25,15 +27,16 @@ func makeAppend() *raftpb.Message {
 }
 
 func TestMessageRoundTrip(t *testing.T) {
-	messages, err := decodeMessages(appendMessage(nil, math.MaxUint32, makeAppend(), 8), 1, 2)
+	messages, err := decodeMessages(appendMessage(nil, math.MaxUint32, makeAppend(), 8, exampleClaim), 1, 2)
 	require.NoError(t, err)
 	require.Len(t, messages, 1)
 	require.EqualValues(t, uint32(math.MaxUint32), messages[0].groupID)
+	require.Equal(t, exampleClaim, messages[0].claim)
 	require.True(t, proto.Equal(makeAppend(), &messages[0].message))
 }
 
 func TestDamagedBatchIsRefused(t *testing.T) {
-	batch := new(Host).finishBatch(appendMessage(startBatch(nil), 1, makeAppend(), 8), 2, kindMessages, 0)
+	batch := new(Host).finishBatch(appendMessage(startBatch(nil), 1, makeAppend(), 8, exampleClaim), 2, kindMessages, 0)
 	for i := range batch {
 		_, _, err := parseBatch(batch[:i])
 		require.Error(t, err)
@@ -48,11 +51,11 @@ func TestDamagedBatchIsRefused(t *testing.T) {
 }
 
 func FuzzDecodeMessages(f *testing.F) {
-	f.Add(appendMessage(nil, 1, makeAppend(), 8))
+	f.Add(appendMessage(nil, 1, makeAppend(), 8, exampleClaim))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		messages, _ := decodeMessages(body, 1, 2)
 		for _, m := range messages {
-			decoded, err := decodeMessages(appendMessage(nil, m.groupID, &m.message, m.commit), 1, 2)
+			decoded, err := decodeMessages(appendMessage(nil, m.groupID, &m.message, m.commit, m.claim), 1, 2)
 			require.NoError(t, err)
 			require.True(t, proto.Equal(&m.message, &decoded[0].message))
 		}

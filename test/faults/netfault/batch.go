@@ -18,6 +18,8 @@ const (
 	batchKindOffset     = 5
 	batchHeaderBytes    = 39
 	batchKindMessages   = 1
+	messageFlagHasClaim = 1 << 8
+	claimFieldCount     = 5
 )
 
 // The names of the steps of a replica move, in their order. An abandoned move also has a "RemoveNode".
@@ -53,6 +55,11 @@ func splitBatch(batch []byte) (messages []raftMessage) {
 		var fields [9]uint64
 		for index := range fields {
 			fields[index] = decoder.ReadUint()
+		}
+		if fields[1]&messageFlagHasClaim != 0 {
+			for range claimFieldCount {
+				decoder.ReadUint()
+			}
 		}
 		decoder.ReadBytes() // The context.
 		message := raftMessage{groupID: fields[0], commitIndex: fields[7], entryCount: decoder.ReadCount(1)}

@@ -195,6 +195,12 @@ func (g *Group) truncate(index uint64) {
 
 func (g *Group) getLocation(index uint64) *location { return &g.locations[index-g.truncatedIndex-1] }
 
+// IsCommand reports whether the entry at index, which the log must hold, is a normal one with data. It performs no I/O.
+func (g *Group) IsCommand(index uint64) bool {
+	entry := g.getLocation(index)
+	return (entry.entryType == raftpb.EntryNormal) && (entry.dataBytes > 0)
+}
+
 // getLastIndexBefore returns the last index whose data starts before position.
 func (g *Group) getLastIndexBefore(position uint64) uint64 {
 	return g.truncatedIndex + uint64(sort.Search(len(g.locations), func(i int) bool {
