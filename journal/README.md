@@ -155,13 +155,16 @@ Start with [the commit protocol](commit-protocol.md).
 - [Behind a TCP load balancer, one client closed the connections of others](bug-balancer-shares-anonymous-budget.md)
 - [An SDK's retry undid a later change of a bucket](bug-bucket-retry-applied-twice.md)
 - [Commands exited with 130 although their change took effect](bug-bucket-update-commits-with-exit-130.md)
+- [A cancelled `GetFile` or `PutFile` opened its FIFO later](bug-cancelled-call-opens-fifo.md)
 - [`status --wait` ignored a drain while a recovery was unconfirmed](bug-check-ignores-drain-before-confirmation.md)
 - [The health check passed before a restored disk was audited](bug-check-passes-on-old-disk.md)
 - [The health check passed while puts were refused](bug-check-passes-while-puts-are-refused.md)
 - [A step of a client's clock made its next writes fail](bug-client-clock-step-refuses-writes.md)
 - [Wrong clocks expired new objects for good](bug-clock-jump-expires-objects.md)
 - [Clocks that are ahead together leave shards read-only (open)](bug-clock-jump-makes-shards-read-only.md)
+- [`Client.Close` left a `PutCommand` running, and hid an unknown outcome](bug-close-leaves-calls-running.md)
 - [One slow put cut a client's conditional writes to a tenth for good](bug-commit-window-never-regrows.md)
+- [`CompleteUpload` stored unchecked checksums](bug-completion-trusts-part-checksums.md)
 - [Overlapping changes of one bucket got 412](bug-concurrent-bucket-changes-get-412.md)
 - [A run of `recover` acted on an outdated survey](bug-concurrent-recover-deletes-shards.md)
 - [Two runs of `recover` left the cluster down for good](bug-concurrent-recover-splits-map.md)
@@ -198,10 +201,12 @@ Start with [the commit protocol](commit-protocol.md).
 - [A new lifecycle rule deleted the files of a successful `publish`](bug-expiry-breaks-published-run.md)
 - [A pass deleted the files of a restored run](bug-expiry-breaks-undeleted-run.md)
 - [A failed change of a bucket applied after a later one](bug-failed-bucket-change-follows-later-one.md)
+- [A cancelled or uncommitted deletion removed a bucket after CreateBucket](bug-failed-deletion-follows-creation.md)
 - [A put that got 503 replaced a later acknowledged put](bug-failed-put-replaces-later-put.md)
 - [A failed `recover` with a fast clock destroyed the recovered cluster](bug-failed-recover-with-fast-clock.md)
 - [A start on the wrong machine destroyed a healthy metadata store](bug-failed-start-takes-over-name.md)
 - [One failed `stat` at a start deleted the metadata database](bug-failed-stat-deletes-database.md)
+- [A publisher that succeeded left its claim](bug-finished-publisher-leaves-claim.md)
 - [With --follow-links, a run lacked a file whose target was inaccessible](bug-follow-links-omits-inaccessible-target.md)
 - [A form's field forged the audited address](bug-form-field-forges-audit-address.md)
 - [A frozen disk stopped serving reads at the first uncached segment](bug-frozen-disk-cold-segment.md)
@@ -213,6 +218,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A shard that had just become full left puts with an unknown outcome](bug-full-shard-refuses-retry.md)
 - [A gateway read from and wrote to an empty cluster](bug-gateway-uses-empty-cluster.md)
 - [A get dropped the user attributes of a read-only file with an ACL](bug-get-drops-user-attributes.md)
+- [`GetTo` panicked if its writer returned -1](bug-get-panics-on-invalid-count.md)
 - [A class in a glob matched the separator](bug-glob-class-matches-separator.md)
 - [A replaced generation served after a partition healed](bug-healed-partition-serves-old-generation.md)
 - [One hung disk kept its server's hard disks from opening](bug-hung-disk-blocks-start.md)
@@ -220,6 +226,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A metadata server with a hung disk was never replaced](bug-hung-metadata-disk-is-never-replaced.md)
 - [A leader whose disk reads hung kept its shards](bug-hung-reads-keep-leadership.md)
 - [A hung metadata disk held requests that the next leader could answer](bug-hung-metadata-disk-holds-requests.md)
+- [The manual's advice failed for an `IdempotencyKey`](bug-idempotency-key-advice.md)
 - [Idle connections took all descriptors of a gateway](bug-idle-connections-exhaust-descriptors.md)
 - [An ignored open let a download mix two versions](bug-ignored-open-mixes-versions.md)
 - [Forms and links committed a body that failed its digest](bug-ignored-upload-checksums.md)
@@ -259,6 +266,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A maintenance raised `CpstoreDeletesStalled`](bug-maintenance-raises-alert.md)
 - [`maintenance start` ignored fragments that an online disk lacked](bug-maintenance-with-degraded-stripes.md)
 - [`MakeImmutable` took effect after `ErrUnavailable`](bug-make-immutable-commits-after-unavailable.md)
+- [`MakeImmutable` reported an existing key as absent](bug-make-immutable-reports-absent-key.md)
 - [Pebble panicked after a failed manifest write](bug-manifest-write-panic.md)
 - [A file that was written through a mapping was stored as a mixture, on overlayfs and tmpfs](bug-mapped-write-stores-mixed-file.md)
 - [`mc ls` lets `mc mv` delete a source that it has truncated (open)](bug-mc-listing-lets-move-delete-source.md)
@@ -303,7 +311,9 @@ Start with [the commit protocol](commit-protocol.md).
 - [Publish stored the remains of an unfinished download below the top level](bug-publish-stores-unfinished-download.md)
 - [`publish` timed out on a link of 7 MB/s](bug-publish-times-out-on-slow-link.md)
 - [PutCommand did not end with its context](bug-put-command-outlives-context.md)
+- [`PutCommand` outlasted its context on a stalled input](bug-put-command-waits-for-input.md)
 - [put --exec left its command running after the put had failed](bug-put-exec-keeps-command-after-failure.md)
+- [`Put` called an immutable version mutable](bug-put-omits-inherited-immutability.md)
 - [A pyarrow dataset truncated a small file](bug-pyarrow-small-file-truncated.md)
 - [A damaged metadata server could not rebuild its store on a disk over half full](bug-quarantine-fills-metadata-disk.md)
 - [Two racing publishers left a write-once prefix unusable](bug-racing-publishers-block-prefix.md)
@@ -324,10 +334,12 @@ Start with [the commit protocol](commit-protocol.md).
 - [A repeated `publish` advised deleting a file of another run](bug-repeated-publish-advises-harmful-delete.md)
 - [A repeated `publish` succeeded without a manifest](bug-repeated-publish-succeeds-without-manifest.md)
 - [A repeated put printed metadata that was not stored](bug-repeated-put-prints-unstored-metadata.md)
+- [A repeated Go put returned metadata that was not stored](bug-repeated-put-returns-unstored-metadata.md)
 - [A replaced control leader could make a node call a valid key unknown](bug-replaced-leader-denies-new-key.md)
 - [A replaced metadata server evicted its successor](bug-replaced-servers-boot-again.md)
 - [Replacements with the old host names pass the check for running servers (open)](bug-repointed-names-keep-old-generation.md)
 - [The spelling of a rack or machine cannot be corrected](bug-respelled-rack-is-refused.md)
+- [A restaged `Put` stored a file that had changed](bug-restaged-put-stores-changed-file.md)
 - [A restarted whole GET bypassed the range guard](bug-restarted-get-skips-range-guard.md)
 - [The range guard forgot readers after a restart, and did not refuse](bug-restarted-majority-loses-sessions.md)
 - [An interrupted restore could not be continued](bug-restore-waits-for-unenrolled-target.md)
@@ -354,6 +366,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A recovery that lost nothing broke a complete run](bug-run-check-renames-file-of-complete-run.md)
 - [The check of the runs renamed manifests that had lost nothing](bug-run-check-renames-intact-run.md)
 - [The check of the runs skipped a manifest with a charset](bug-run-check-skips-manifest-with-charset.md)
+- [The check of the runs skipped a manifest without a content type](bug-run-check-skips-untyped-manifest.md)
 - [The check of the runs waited for each unreadable run](bug-run-check-waits-for-each-unreadable-run.md)
 - [`publish` still timed out at 6 MB/s, and with a high concurrency](bug-run-window-never-shrinks.md)
 - [`s3cmd mv` committed a truncated copy](bug-s3cmd-move-truncated.md)
@@ -364,6 +377,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [With a damaged block in each replica, the salvages destroyed a whole shard](bug-salvage-destroys-every-replica.md)
 - [After `recover`, one flipped bit made the only survivor quarantine all its shards](bug-recover-quarantines-only-survivor.md)
 - [`recover` gave up a quarantined store without a refusal](bug-recover-ignores-quarantined-store.md)
+- [A salvage never finished if the `OPTIONS` file was unreadable too](bug-salvage-reads-options-file.md)
 - [Under sustained writes, the scrubber never returned to old data](bug-scrub-never-wraps.md)
 - [A reader lost its fragments while a deletion of its bucket was undecided](bug-sealed-bucket-expires-reader.md)
 - [A second loss of flash took the hard disks offline](bug-second-flash-failure.md)
@@ -388,17 +402,21 @@ Start with [the commit protocol](commit-protocol.md).
 - [A slow retry committed a second time](bug-slow-retry-commits-twice.md)
 - [With slow syncs, leaders handed over and no election completed](bug-slow-syncs-leave-no-leader.md)
 - [An upload that outlasts `write_id_retention` fails (open)](bug-slow-upload-expires-id.md)
+- [One split or lost vote left a group without a leader for 51 s](bug-split-vote-lasts-51-seconds.md)
+- [`Commit` stored the metadata of a later `Stage`](bug-stage-keeps-caller-maps.md)
 - [If-Modified-Since got 304 for changed content](bug-stale-not-modified.md)
 - [A metadata disk on which each sync took 15 s was never replaced](bug-stalling-disk-is-never-replaced.md)
 - [SIGHUP to `cpstore start` killed every node of the machine](bug-start-sighup.md)
 - [A status page whose URL had a fragment never reloaded](bug-status-page-never-reloads.md)
 - [The status page showed wrong figures and conditions](bug-status-page-wrong-figures.md)
 - [A suffix range of an empty object got 416](bug-suffix-of-empty-object-refused.md)
+- [A suspended metadata server kept its generation lease](bug-suspended-server-keeps-lease.md)
 - [`aws s3 sync` misses an overwrite during its copy](bug-sync-misses-overwrite-during-copy.md)
 - [A retry of PutObjectTagging tagged a later version](bug-tagging-retry-applied-twice.md)
 - [A TLS key update failed an upload that had lasted 10 s](bug-tls-key-update-fails-upload.md)
 - [bcftools and pyarrow mishandle a refused range (open)](bug-tools-mishandle-refused-range.md)
 - [A transient read error during recovery destroyed intact data](bug-transient-read-error-destroys-data.md)
+- [A transient read error of a summary destroyed intact fragments](bug-transient-summary-error-destroys-fragments.md)
 - [An aborted write appeared after a recovery, if the log had been truncated](bug-truncated-log-hides-term-start.md)
 - [An aborted write appeared after a recovery, if a term start was missing](bug-term-start-gap-commits-aborted-write.md)
 - [An aborted write appeared after a recovery, if the storage servers had changed](bug-term-starts-not-saved-again.md)
