@@ -70,3 +70,22 @@ func TestRevocationThatRecoveryHasLostIsNotConfirmed(t *testing.T) {
 		require.NoError(t, admin.WaitForRevocation(ctx, f.router, key.ID))
 	})
 }
+
+func TestRevocationThatRecoveryHasKeptIsConfirmed(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		ctx := f.newContext(10 * time.Minute)
+		key, err := admin.CreateKey(ctx, f.router, "leaked", true, nil)
+		require.NoError(t, err)
+		silentNodes := f.ListNodes(config.RoleStorage)[:1]
+		powerOffNodes(silentNodes)
+		require.NoError(t, admin.RevokeKey(ctx, f.router, key.ID))
+		result := make(chan error, 1)
+		go func() { result <- admin.WaitForRevocation(ctx, f.router, key.ID) }()
+		time.Sleep(time.Second)
+		source := f.copyMetadata()
+		powerOffNodes(f.listMetadataNodes())
+		f.restoreMetadata(source)
+		f.startNodes(silentNodes...)
+		require.NoError(t, <-result)
+	})
+}

@@ -43,7 +43,7 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 	if err != nil {
 		return nil, err
 	}
-	// The record of a revoked key never changes, until it is dropped or a recovery loses it.
+	// The record of a revoked key never changes, until it is dropped, or a recovery loses or restamps it.
 	epoch := view.Epoch()
 	key := view.Key(id)
 	if key.GetIsRevoked() {
@@ -57,9 +57,13 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 		if err != nil {
 			return pendingNames, err
 		}
-		err = checkRevocation(ctx, router, id, epoch)
+		currentEpoch, err := fetchRevocationEpoch(ctx, router, id)
 		if err != nil {
 			return pendingNames, err
+		}
+		if currentEpoch > epoch {
+			epoch = currentEpoch
+			clear(hasConfirmed)
 		}
 		for _, node := range status.Nodes {
 			if node.EnforcedEpoch >= epoch {
@@ -77,18 +81,18 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 	}
 }
 
-// checkRevocation fails unless the present map lacks the key, or has had it revoked since epoch.
+// fetchRevocationEpoch returns the epoch of the key's record, or 0 if it was dropped. It fails if the key is valid.
 // It must follow each status, because a recovered map has a higher epoch but may lack the revocation.
-func checkRevocation(ctx context.Context, router *routing.Router, id string, epoch uint64) error {
-	view, err := router.Refresh(ctx)
+func fetchRevocationEpoch(ctx context.Context, router *routing.Router, id string) (uint64, error) {
+	view, err := router.RefreshConfirmed(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	key := view.Key(id)
-	if (key != nil) && (!key.IsRevoked || (key.Epoch > epoch)) {
-		return errRevocationLost
+	if (key != nil) && !key.IsRevoked {
+		return 0, errRevocationLost
 	}
-	return nil
+	return key.GetEpoch(), nil
 }
 
 func listUnconfirmedNodes(view *clustermap.View, hasConfirmed map[protocol.NodeID]bool) (names []string) {
