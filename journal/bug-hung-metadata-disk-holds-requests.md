@@ -7,7 +7,7 @@ If it was reading its log for a lagging follower, new clients' requests failed f
 A log read blocks the event loop, which is also what steps down and expires requests.
 
 **Fix.** A watchdog closes the connections with unanswered calls when the database is stalled and a shard's leadership has ended, or when the event loop
-has not ticked for 1.5 s. Until the next tick, the server then refuses the methods that need a leader with `UNAVAILABLE`. Clients are unchanged.
+has not ticked for 1.5 s. Until the next tick, the server then refuses the methods that need a leader with `UNAVAILABLE`, [except what only it can answer](bug-watchdog-refuses-servable-reads.md). Clients are unchanged.
 A listing or a request for verdicts that has only redirects skips its queue, whose slots the blocked handlers hold.
 
 **Safety.** A refusal precedes the handler, so the request has no effect. A closed connection gives `OUTCOME_UNKNOWN` while the handler may continue, as after any

@@ -19,7 +19,7 @@ const (
 func (s *Server) runWatchdog() {
 	server := s.options.Server
 	var previousTickCount int64
-	idlePollCount := 0
+	var idlePollCount, previousTimeoutCount int
 	for async.Sleep(s.ctx, watchdogInterval) == nil {
 		idlePollCount++
 		tickCount := s.host.GetTickCount()
@@ -28,8 +28,14 @@ func (s *Server) runWatchdog() {
 			idlePollCount = 0
 			server.SetMethodFilter(nil)
 		}
+		var electedCount, timeoutCount int
+		if idlePollCount >= blockedLoopPollCount-multiraft.ProbeTimeoutPollCount {
+			electedCount, timeoutCount = s.host.ProbeReads()
+		}
 		switch {
-		case idlePollCount == blockedLoopPollCount:
+		// While quorums confirm all of this server's leaderships, no other replica can answer their requests.
+		case (idlePollCount == blockedLoopPollCount) && ((electedCount == 0) || (timeoutCount > 0)),
+			(idlePollCount > blockedLoopPollCount) && (timeoutCount > previousTimeoutCount):
 			server.SetMethodFilter(refuseGroupMethod)
 			server.AbortOpenCalls()
 			s.options.Logger.Warn("refusing requests while the Raft event loop is blocked; the disk may be hung")
@@ -38,10 +44,11 @@ func (s *Server) runWatchdog() {
 			s.hasLostLeadership.Store(false)
 			server.AbortOpenCalls()
 		}
+		previousTimeoutCount = timeoutCount
 	}
 }
 
-// refuseGroupMethod admits only Raft's traffic and the methods that need no leader.
+// refuseGroupMethod admits only Raft's traffic, the methods that need no leader, and reads.
 func refuseGroupMethod(method protocol.Method) error {
 	switch method {
 	case protocol.Method_RAFT_MESSAGES, protocol.Method_RAFT_SNAPSHOT, protocol.Method_WATCH_MAP,
@@ -51,6 +58,10 @@ func refuseGroupMethod(method protocol.Method) error {
 		protocol.Method_GET_CACHED_MAP, protocol.Method_INSTALL_MAP, protocol.Method_SAVE_MAP,
 		protocol.Method_PREPARE_BALLOT, protocol.Method_ACCEPT_BALLOT, protocol.Method_DECIDE_BALLOT:
 		return nil
+	case protocol.Method_LOOKUP, protocol.Method_FORWARD_LOOKUPS, protocol.Method_LIST_OBJECTS,
+		protocol.Method_LIST_VERSIONS, protocol.Method_LIST_UPLOADS, protocol.Method_LIST_PARTS,
+		protocol.Method_GET_BUCKET_USAGE, protocol.Method_GET_OUTCOME, protocol.Method_GET_MAP:
+		return nil // The host refuses these per group; see ProbeReads.
 	default:
 		return protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"the metadata server's Raft event loop has been blocked for over %s; its disk may be hung",

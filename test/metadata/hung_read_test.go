@@ -97,3 +97,29 @@ func TestHungTableReadFailsNoPendingRequest(t *testing.T) {
 		f.checkRequestsOfNewClients()
 	})
 }
+
+func TestHungLogReadFailsNoReadWithoutSuccessor(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.waitForPreferredLeaders()
+		leader := f.GetLeader(f.computeShardID(requestedKey))
+		followers := f.listOtherMetadataNodes(leader)
+		require.NoError(t, followers[0].Shutdown())
+		f.putDistinctInlineObjects()
+		time.Sleep(3 * time.Second)
+		blockedCount, resume := blockReads(leader, "/raft/log/")
+		defer resume()
+		f.startNodes(followers[0])
+		require.Eventually(t, func() bool { return blockedCount.Load() > 0 }, 10*time.Second, time.Millisecond)
+		followers[1].Kill()
+		for range 5 {
+			time.Sleep(3 * time.Second)
+			_, err := f.NewClient("reader").Stat(f.newContext(8*time.Second), bucketName, requestedKey)
+			require.NoError(t, err)
+		}
+
+		// The first follower can now vote for a successor.
+		f.startNodes(followers[1])
+		time.Sleep(5 * time.Second)
+		f.checkRequestsOfNewClients()
+	})
+}

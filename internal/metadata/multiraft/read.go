@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -27,6 +29,8 @@ type groupReads struct {
 	queuedRowReads []func(error)
 	// confirmed wait for the applier.
 	confirmed []*readBatch
+	// probe is not guarded by the mutex.
+	probe readProbe
 }
 
 // readBatch is the reads of one group in one round.
@@ -103,7 +107,7 @@ func (h *Host) ConfirmRowRead(groupID protocol.GroupID, done func(err error)) {
 // same leadership. It is false unless Options.AllowsFollowerLag selects the group. docs/reads.md has the proof.
 func (h *Host) AllowsProvisionalRead(groupID protocol.GroupID) bool {
 	g := h.getGroup(groupID)
-	if (g == nil) || !g.allowsFollowerLag {
+	if (g == nil) || !g.allowsFollowerLag || h.hasProbeTimedOut(g) {
 		return false
 	}
 	batch := readBatch{group: g, view: g.view.Load()}
@@ -111,8 +115,12 @@ func (h *Host) AllowsProvisionalRead(groupID protocol.GroupID) bool {
 }
 
 func (h *Host) queueRead(groupID protocol.GroupID, isRowRead bool, done func(err error)) {
-	g := h.getElectedGroup(groupID)
-	if g == nil {
+	g := h.getGroup(groupID)
+	if h.hasProbeTimedOut(g) {
+		done(newNotLeaderError(groupID, raft.None))
+		return
+	}
+	if (g == nil) || !g.view.Load().isElected {
 		h.redirectRequest(groupID, done)
 		return
 	}
