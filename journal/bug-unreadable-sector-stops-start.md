@@ -10,7 +10,7 @@ They would forget the sync counts that reveal a rollback, or a ballot's promise,
 
 **Safety.** The replacement is read linearizably after the start, from a leader with the generation lease, at revision 3. So it includes every committed change that the
 node had saved. A node with a `ballot` file refuses, because its map may be a decided one that the control group lacks. The map must list the node as a storage server or
-gateway, since a cluster that has formed again refuses those of the original. An intact `witness` proves the cluster ID. The node serves nothing until the file is replaced.
+gateway, and [a witnessed store](bug-unreadable-map-adopts-other-genesis.md). An intact `witness` proves the cluster ID. The node serves nothing until the file is replaced.
 
 **Cost.** Such a start waits up to 5 s for the control group.
 

@@ -208,7 +208,9 @@ func (n *Node) openDataDirectory() error {
 	if err == nil {
 		err = n.lockDirectory(n.config.DataDirectory)
 	}
-	if !errors.Is(err, syscall.EROFS) || (n.config.Role != config.RoleStorage) {
+	// A disk on another file system would accept fragments while the node saves no sync count of their commits.
+	hasMountedDisk := len(n.config.ListMountedPaths()) > 0
+	if !errors.Is(err, syscall.EROFS) || (n.config.Role != config.RoleStorage) || hasMountedDisk {
 		return err
 	}
 	// Each disk has its own lock, and a read-only one still serves reads.
@@ -257,11 +259,12 @@ func (n *Node) connect() (err error) {
 	registerRPCMetrics(n.registry, n.server)
 	n.onClose(n.server.Close)
 	sysctlAdvisor, _ := n.environment.Network.(rpc.SysctlAdvisor)
+	_, isReadOnly := n.agentFS.(*deferredLockFS)
 	n.agent, err = agent.Open(agent.Options{
 		FS: n.agentFS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
 		Clock: n.clock, SysctlAdvisor: sysctlAdvisor, RestartNode: func() { n.cancel(ErrRestartRequired) },
-		Started: n.started,
+		Started: n.started, IsReadOnly: isReadOnly,
 	})
 	return err
 }

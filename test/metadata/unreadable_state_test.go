@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -45,6 +48,24 @@ func TestUnreadableCachedMapIsReplacedOnlyByConfirmedMap(t *testing.T) {
 		f.WaitUntilReady()
 		_, err := filesystem.ReadFile(node.GetFileSystem(), cachedMapPath)
 		require.NoError(t, err)
+	})
+}
+
+func TestUnreadableCachedMapIsNotReplacedByMapOfOtherGenesis(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		node := f.GetNode("storage-1")
+		originalFileSystem := node.GetFileSystem()
+		nodes := append(f.listMetadataNodes(), node)
+		powerOffNodes(nodes)
+		for _, emptied := range nodes {
+			emptied.ReplaceDisk(filesystem.NewMemory())
+		}
+		f.startNodes(nodes...)
+		time.Sleep(30 * time.Second)
+		require.NoError(t, node.Shutdown())
+		node.ReplaceDisk(originalFileSystem)
+		require.ErrorIs(t, startWithReadErrors(node, cachedMapPath), syscall.EIO)
 	})
 }
 
@@ -95,12 +116,7 @@ func TestStorageServerStartsWithReadOnlyDataDirectory(t *testing.T) {
 		require.NoError(t, err)
 		lock, err := memory.Lock(simcluster.DataDirectory + "/LOCK")
 		require.NoError(t, err)
-		memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
-			if operation != filesystem.OperationRead {
-				return syscall.EROFS
-			}
-			return nil
-		})
+		memory.SetFaultHook(refuseWrites)
 		f.startNodes(node)
 		time.Sleep(5 * time.Second)
 		f.GetNode("storage-2").Kill()
@@ -120,4 +136,56 @@ func TestStorageServerStartsWithReadOnlyDataDirectory(t *testing.T) {
 		require.NoError(t, lock.Close())
 		require.True(t, savesMapAfterRestart("storage-3"))
 	})
+}
+
+func TestReadOnlyWitnessReportsNoSyncCount(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		node := f.GetNode("storage-1")
+		node.Kill()
+		node.GetFileSystem().SetFaultHook(refuseWrites)
+		f.startNodes(node)
+		clientConfig := f.NewClientConfig("other-node")
+		clientConfig.AccessKey = protocol.NodeKeyID
+		clientConfig.SecretKey = node.Config.NodeSecrets[0]
+		router, err := config.Client(clientConfig).NewRouter(nil)
+		require.NoError(t, err)
+		defer router.Close()
+		queryWitness := func(storeID uint64) error {
+			_, err := router.Pool().Call(f.newContext(5*time.Second), "storage-1:7400", rpc.Request{
+				Method: protocol.Method_GET_WITNESS, Message: &protocol.GetWitnessRequest{StoreId: storeID},
+				Response: new(protocol.GetWitnessResponse),
+			})
+			return err
+		}
+		time.Sleep(5 * time.Second)
+		require.NoError(t, queryWitness(0))
+		require.ErrorContains(t, queryWitness(1), "read-only")
+
+		node.GetFileSystem().SetFaultHook(nil)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, queryWitness(1))
+	})
+}
+
+func TestReadOnlyDataDirectoryStopsServerWithSeparateDisk(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		node := f.GetNode("storage-1")
+		node.Kill()
+		require.NoError(t, filesystem.CreateDirectory(node.GetFileSystem(), "/separate"))
+		node.Config.Disks = append(node.Config.GetDiskPaths(), "/separate")
+		node.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if strings.HasPrefix(path, simcluster.DataDirectory) {
+				return refuseWrites(operation, path)
+			}
+			return nil
+		})
+		require.ErrorIs(t, node.Start(), syscall.EROFS)
+	})
+}
+
+func refuseWrites(operation filesystem.Operation, _ string) error {
+	if operation != filesystem.OperationRead {
+		return syscall.EROFS
+	}
+	return nil
 }

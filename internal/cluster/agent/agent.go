@@ -41,9 +41,11 @@ type Options struct {
 	FS vfs.FS
 	// Directory is created if it is absent.
 	Directory string
-	ClusterID string
-	NodeName  string
-	Router    *routing.Router
+	// IsReadOnly means that Directory was not writable at the start.
+	IsReadOnly bool
+	ClusterID  string
+	NodeName   string
+	Router     *routing.Router
 	// Server is nil for a node without a native listener.
 	Server *rpc.Server
 	// Clock is reported and corrected by the heartbeats. It defaults to that of the operating system.
@@ -82,6 +84,8 @@ type Agent struct {
 	checkedEpoch atomic.Uint64
 	// durableEpoch is that of the map that loadState has read or saveMap has written.
 	durableEpoch atomic.Uint64
+	// isReadOnly is Options.IsReadOnly until saveWitness succeeds.
+	isReadOnly atomic.Bool
 
 	// termStartsMutex guards the files of the term starts.
 	termStartsMutex sync.Mutex
@@ -97,6 +101,7 @@ type Agent struct {
 func Open(options Options) (*Agent, error) {
 	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
 	a := &Agent{options: options}
+	a.isReadOnly.Store(options.IsReadOnly)
 	err := a.loadBallotState()
 	if err == nil {
 		err = a.loadState()
@@ -133,6 +138,10 @@ func Open(options Options) (*Agent, error) {
 func (a *Agent) handleGetWitness(
 	_ context.Context, _ *rpc.Call, request *protocol.GetWitnessRequest,
 ) (rpc.Message, error) {
+	if (request.StoreId != 0) && a.isReadOnly.Load() {
+		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
+			"the data_directory of node %q is read-only, so its sync counts may be stale", a.options.NodeName)
+	}
 	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId), NodeName: a.options.NodeName}
 	// The view is read afterwards, so it includes the map of a ballot that is reported as closed.
 	response.HasOpenBallot = a.HasOpenBallot()
@@ -180,6 +189,10 @@ func (a *Agent) loadState() error {
 	if err != nil {
 		return err
 	}
+	if hasCounts {
+		a.witness.record(counts.SyncCounts)
+		_, a.savedWitnessRevision = a.witness.listCounts()
+	}
 	hasMap, err := a.loadFile(mapFileName, clusterMap)
 	if errors.Is(err, syscall.EIO) && hasCounts && a.fetchSupersedingMap() {
 		a.options.Logger.Warn("replacing the unreadable cluster-map file with the control group's map")
@@ -197,8 +210,6 @@ func (a *Agent) loadState() error {
 		// This marks the directory with the cluster ID before anything else is stored in it.
 		return a.saveFile(witnessFileName, new(protocol.HeartbeatResponse))
 	}
-	a.witness.record(counts.SyncCounts)
-	_, a.savedWitnessRevision = a.witness.listCounts()
 	return nil
 }
 
@@ -214,9 +225,17 @@ func (a *Agent) fetchSupersedingMap() bool {
 	if (err != nil) || (view.Settings().GetRevision() < protocol.Revision3) {
 		return false
 	}
-	// A cluster that has formed again lists its metadata servers, but refuses the other nodes of the original one.
 	node := view.NodeByName(a.options.NodeName)
-	return (node != nil) && (node.Role != protocol.Role_ROLE_METADATA)
+	if (node == nil) || (node.Role == protocol.Role_ROLE_METADATA) {
+		return false
+	}
+	// A cluster that has formed again may have the same node names, but has none of the witnessed stores.
+	for _, server := range view.ListWitnesses() {
+		if a.witness.getCount(server.StoreId) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *Agent) saveMap() error {
@@ -238,12 +257,13 @@ func (a *Agent) saveWitness() error {
 	a.saveMutex.Lock()
 	defer a.saveMutex.Unlock()
 	counts, revision := a.witness.listCounts()
-	if revision > a.savedWitnessRevision {
+	if (revision > a.savedWitnessRevision) || a.isReadOnly.Load() {
 		err := a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts})
 		if err != nil {
 			return err
 		}
 		a.savedWitnessRevision = revision
+		a.isReadOnly.Store(false)
 	}
 	return nil
 }
