@@ -1,7 +1,7 @@
 package multiraft
 
-// Reads need no event loop, but only that loop learns of a new leader. While it is blocked, probes find the groups whose
-// reads would never complete. They only cause refusals, so they cannot affect safety.
+// Reads need no event loop, but only that loop learns of a new leader. While it is blocked, probes find the groups
+// whose reads would never complete. They only cause refusals, so they cannot affect safety.
 
 import "sync/atomic"
 
