@@ -164,7 +164,8 @@ func (c *Client) checkRecoveredRun(
 	return nil
 }
 
-// isFileOfEnclosingRun is isListedWithoutAllFiles for the current runs above run.
+// isFileOfEnclosingRun reports whether a current run above run lists its manifest, and either does not list all of its
+// files or has lost none of its own.
 func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo) (bool, error) {
 	for directory := range runfence.ListDirectories(run.ManifestInfo.Key) {
 		key := directory + ManifestName
@@ -180,6 +181,17 @@ func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo) (bool, e
 		}
 		enclosingRun := newPlannedRun(newCurrentEntry(outer.ManifestInfo), outer.Manifest.Files)
 		if isListedWithoutAllFiles(run, []plannedRun{enclosingRun}) {
+			return true, nil
+		}
+		if !enclosingRun.listsManifest(run) {
+			continue
+		}
+		// The versions in a copied manifest belong to other keys, so only outer identifies a retained file.
+		_, lostIndex, err := c.checkRunFiles(ctx, outer)
+		if err != nil {
+			return false, fmt.Errorf("it is a file of the run of %q: %w", key, err)
+		}
+		if lostIndex < 0 {
 			return true, nil
 		}
 	}

@@ -259,10 +259,14 @@ func isListedWithoutAllFiles(run RunInfo, enclosingRuns []plannedRun) bool {
 			outerFile, isListed := outer.findKey(getManifestDirectory(key) + file.Path)
 			return !isListed || !haveSameBytes(file, outerFile)
 		}
-		listed, isListed := outer.findKey(key)
-		isOuterFile := isListed && newCurrentEntry(run.ManifestInfo).mayHoldFile(listed)
-		return isOuterFile && slices.ContainsFunc(run.Manifest.Files, lacksFile)
+		return outer.listsManifest(run) && slices.ContainsFunc(run.Manifest.Files, lacksFile)
 	})
+}
+
+// listsManifest reports whether the manifest of nested is a file of r.
+func (r plannedRun) listsManifest(nested RunInfo) bool {
+	listed, isListed := r.findKey(nested.ManifestInfo.Key)
+	return isListed && newCurrentEntry(nested.ManifestInfo).mayHoldFile(listed)
 }
 
 // checkCurrentRuns fails with ErrPreconditionFailed if run is deleted, and needs

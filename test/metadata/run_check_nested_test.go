@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -48,5 +49,38 @@ func TestRunCheckKeepsManifestThatIsAFileOfAnEnclosingRun(t *testing.T) {
 		f.requireCompleteRun(bucketName, "intact")
 		f.requireNoManifest("damaged/input")
 		f.requireNoManifest("damaged")
+	})
+}
+
+func TestRunCheckKeepsNestedManifestWhoseFileIsRetainedForTheEnclosingRun(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.updateRetention(time.Hour)
+		inputDirectory := f.createDirectoryWithFiles(2)
+		// The nested manifest must not list the version of the enclosing run's file by chance.
+		for range 50 {
+			f.putObject(f.makeKeyInShard("padding-", f.computeShardID("input/0.bam")), 100)
+		}
+		f.requirePublish(inputDirectory, bucketName, "input")
+		reader, err := f.store.Get(t.Context(), bucketName, "input/manifest.json", client.GetOptions{})
+		require.NoError(t, err)
+		manifest, err := io.ReadAll(reader)
+		require.NoError(t, errors.Join(err, reader.Close()))
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(filepath.Join(directory, "input"), os.DirFS(inputDirectory)))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "input", client.ManifestName), manifest, 0o600))
+		f.requirePublish(directory, bucketName, "retained")
+		f.requirePublish(directory, bucketName, "overwritten")
+		_, err = f.store.Delete(t.Context(), bucketName, "retained/input/0.bam", client.DeleteOptions{})
+		require.NoError(t, err)
+		_, err = f.store.Delete(t.Context(), bucketName, "overwritten/input/0.bam", client.DeleteOptions{})
+		require.NoError(t, err)
+		f.putObject("overwritten/input/0.bam", 7)
+
+		f.restoreMetadata(f.copyMetadata())
+
+		_, err = f.store.Download(t.Context(), bucketName, "retained", t.TempDir(), client.DownloadOptions{})
+		require.NoError(t, err)
+		f.requireNoManifest("overwritten/input")
+		f.requireNoManifest("overwritten")
 	})
 }
