@@ -34,27 +34,30 @@ func TestRunningRecoveryDoesNotGiveUpASurvivorThatStops(t *testing.T) {
 	})
 }
 
-func TestReplicaThatARestoreMissedIsKeptUntilTheConfirmation(t *testing.T) {
-	for _, isConfirmed := range []bool{false, true} {
-		t.Run(fmt.Sprint("isConfirmed=", isConfirmed), func(t *testing.T) {
-			runSimulation(t, nil, func(t *testing.T, f *fixture) {
-				source := f.copyMetadata()
-				f.putObjects()
-				time.Sleep(time.Second)
-				nodes := f.listMetadataNodes()
-				nodes[2].PowerOff()
-				f.emptyNodes(nodes[:2]...)
-				require.NoError(t, f.recoverGroups(source))
-				f.startNodes(nodes[2])
-				time.Sleep(time.Minute)
+// restoreWithoutSurvivors restores a backup that lacks f.contents while the last survivorCount metadata servers are
+// down, and then starts those with their disks.
+func (f *fixture) restoreWithoutSurvivors(survivorCount int) *backup.Reader {
+	source := f.copyMetadata()
+	f.putObjects()
+	time.Sleep(time.Second)
+	nodes := f.listMetadataNodes()
+	lostCount := len(nodes) - survivorCount
+	powerOffNodes(nodes[lostCount:])
+	f.emptyNodes(nodes[:lostCount]...)
+	require.NoError(f.t, f.recoverGroups(source))
+	f.startNodes(nodes[lostCount:]...)
+	time.Sleep(time.Minute)
+	return source
+}
 
-				if isConfirmed {
-					f.waitForConfirmation()
-					f.waitForHealthyStatus()
-					return
-				}
-				f.emptyNodes(nodes[:2]...)
-				require.NoError(t, f.recoverGroups(source))
+func TestServersThatReturnAfterARestoreVoteBeforeTheConfirmation(t *testing.T) {
+	for _, survivorCount := range []int{1, 2} {
+		t.Run(fmt.Sprint("survivorCount=", survivorCount), func(t *testing.T) {
+			runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+				f.restoreWithoutSurvivors(survivorCount)
+				f.waitForHealthyStatus()
+				f.putObjects()
+				f.listMetadataNodes()[0].PowerOff()
 				f.requireContents()
 			})
 		})

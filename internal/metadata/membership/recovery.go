@@ -171,8 +171,7 @@ func (m *Member) handleActivateReplica(
 
 // findPassiveID returns the ID under which the store keeps its replica of an earlier generation of group, or 0 if it
 // has none or must remove it. It keeps the copy from which the new generation starts. Until the confirmation or
-// another assignment, it also keeps any other, from which a repeated recovery can start. A replica with later entries
-// than an imported source outlasts an assignment too.
+// another assignment, it also keeps any other, from which a repeated recovery can start.
 func (m *Member) findPassiveID(group *protocol.Group, status multiraft.GroupStatus) uint64 {
 	recovery := group.Recovery
 	if !status.IsInitialized || (status.AppliedIndex >= recovery.GetFirstIndex()) {
@@ -183,10 +182,7 @@ func (m *Member) findPassiveID(group *protocol.Group, status multiraft.GroupStat
 	// Another run may have activated the replica after the survey.
 	isOverwritten := (recovery.ImportId != 0) && (status.AppliedIndex <= recovery.SurveyedIndex)
 	isSource := (assignedID == passiveID) && !isOverwritten
-	// AppliedIndex is the end of the log only after the fence.
-	mayExceedImport := (recovery.ImportId != 0) && (assignedID != passiveID) &&
-		((status.ReplicaID != passiveID) || (status.AppliedIndex > recovery.SurveyedIndex))
-	if isSource || (((assignedID == 0) || mayExceedImport) && !recovery.IsConfirmed) {
+	if isSource || ((assignedID == 0) && !recovery.IsConfirmed) {
 		return passiveID
 	}
 	return 0

@@ -120,16 +120,8 @@ func (m *Member) applyGroup(group *protocol.Group) (err error) {
 	if errors.Is(err, multiraft.ErrReplicaRemoved) {
 		return fmt.Errorf("%w: it has followed a map that a recovery has lost: %w", errUnusableStore, err)
 	}
-	switch {
-	case (err != nil) || (replicaID == 0):
-	case (passiveID == 0) || (passiveID == replicaID):
+	if (err == nil) && (replicaID != 0) {
 		m.host.SetMembership(group.Id, group.Epoch, listVoterIDs(group))
-	case status.ReplicaID != passiveID:
-		// The fence has applied the log, so findPassiveID can now compare it.
-		return m.applyGroup(group)
-	default:
-		m.options.Logger.Warn("keeping a replica with later entries than the source of the recovery; this server "+
-			"joins the group after 'cpstore confirm-recovery'", "group_id", group.Id, "index", status.AppliedIndex)
 	}
 	return err
 }
