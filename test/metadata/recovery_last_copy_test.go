@@ -119,3 +119,28 @@ func TestBackupThatARecoveryIgnoredIsReportedAndArchived(t *testing.T) {
 		require.Equal(t, source.Groups[0], archive.Groups[0])
 	})
 }
+
+func TestRepeatedRecoveryAdvisesNoRestoreOfADamagedBackup(t *testing.T) {
+	for _, ignoresBackup := range []bool{false, true} {
+		t.Run(fmt.Sprint("ignoresBackup=", ignoresBackup), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				backupDisk := filesystem.NewMemory()
+				source := f.loseMajorityAfterBackup(backupDisk)
+				shardID := f.computeShardID("key-0")
+				logPath := "/backup/" + source.Groups[shardID].Log.Name
+				require.NoError(t, filesystem.ReplaceFile(backupDisk, logPath, []byte("damaged contents")))
+				if !ignoresBackup {
+					require.NoError(t, f.recoverGroups(source))
+					require.NoError(t, f.recoverGroups(source))
+					return
+				}
+				options := f.newRecoveryOptions(nil)
+				options.IgnoresBackup = true
+				require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+				err := f.recoverGroups(source)
+				require.ErrorContains(t, err, fmt.Sprintf("its copies of shards [%d] are damaged", shardID))
+				require.NotContains(t, err.Error(), "empty the metadata servers")
+			})
+		})
+	}
+}

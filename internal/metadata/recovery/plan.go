@@ -88,15 +88,13 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 		return nil, err
 	}
 	for _, group := range plan.Groups {
-		_, isVerified := c.isCopyDamaged[group.GroupID]
-		if isVerified || (group.Source != SourceBackup) || !group.hasSurvivor {
+		if (group.Source != SourceBackup) || !group.hasSurvivor {
 			continue
 		}
-		err := c.Backup.VerifyGroup(ctx, group.GroupID, func(int64) {})
-		if (err != nil) && !errors.Is(err, backup.ErrCorrupt) {
-			return nil, fmt.Errorf("verify the backup of %s: %w", group.FormatName(), err)
+		err := c.verifyCopy(ctx, group.GroupID)
+		if err != nil {
+			return nil, err
 		}
-		c.isCopyDamaged[group.GroupID] = err != nil
 	}
 	plan, err = c.buildPlan(s)
 	if err != nil {
@@ -104,9 +102,23 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 	}
 	return plan, errors.Join(
 		c.checkUnusableReplicas(plan), c.checkUnverifiedWrites(plan), c.checkLostCommits(s),
-		c.checkLostServersAreStopped(s), c.checkOmittedBackup(s, plan), c.checkUnusedBackup(s, plan),
+		c.checkLostServersAreStopped(s), c.checkOmittedBackup(s, plan), c.checkUnusedBackup(ctx, s, plan),
 		c.checkQuarantinedStores(s, plan),
 	)
+}
+
+// verifyCopy sets isCopyDamaged[groupID], unless it is already set.
+func (c *coordinator) verifyCopy(ctx context.Context, groupID protocol.GroupID) error {
+	_, isVerified := c.isCopyDamaged[groupID]
+	if isVerified {
+		return nil
+	}
+	err := c.Backup.VerifyGroup(ctx, groupID, func(int64) {})
+	if (err != nil) && !errors.Is(err, backup.ErrCorrupt) {
+		return fmt.Errorf("verify the backup of %s: %w", GroupPlan{GroupID: groupID}.FormatName(), err)
+	}
+	c.isCopyDamaged[groupID] = err != nil
+	return nil
 }
 
 // checkOmittedBackup fails if a lost shard has a backup that the plan could not compare, unless that is allowed.
@@ -123,8 +135,9 @@ func (c *coordinator) checkOmittedBackup(s *survey, plan *Plan) error {
 	return nil
 }
 
-// checkUnusedBackup fails if no group is left to recover, but an unconfirmed recovery omits entries of the backup.
-func (c *coordinator) checkUnusedBackup(s *survey, plan *Plan) error {
+// checkUnusedBackup fails if no group is left to recover, but an unconfirmed recovery omits entries of an intact
+// copy in the backup.
+func (c *coordinator) checkUnusedBackup(ctx context.Context, s *survey, plan *Plan) error {
 	if (c.Backup == nil) || (len(plan.Groups) > 0) {
 		return nil
 	}
@@ -139,9 +152,27 @@ func (c *coordinator) checkUnusedBackup(s *survey, plan *Plan) error {
 	if (len(shardIDs) == 0) || (c.installedEpoch != 0) {
 		return nil
 	}
-	return fmt.Errorf("shards %v already serve from a source that is older than the backup; to restore the backup and "+
-		"give up all later writes, empty the metadata servers and repeat the command; to keep the present state, "+
-		"repeat it without --backup", shardIDs)
+	// A restore needs the copy of every shard.
+	var damagedIDs []protocol.ShardID
+	for shardID := range protocol.ShardID(s.view.Settings().ShardCount) {
+		err := c.verifyCopy(ctx, shardID)
+		if err != nil {
+			return err
+		}
+		if c.isCopyDamaged[shardID] {
+			damagedIDs = append(damagedIDs, shardID)
+		}
+	}
+	shardIDs = slices.DeleteFunc(shardIDs, func(shardID protocol.ShardID) bool { return c.isCopyDamaged[shardID] })
+	if len(shardIDs) == 0 {
+		return nil
+	}
+	advice := "to restore the backup and give up all later writes, empty the metadata servers and repeat the command"
+	if len(damagedIDs) > 0 {
+		advice = fmt.Sprintf("the backup cannot be restored, because its copies of shards %v are damaged", damagedIDs)
+	}
+	return fmt.Errorf("shards %v already serve from a source that is older than the backup; %s; to keep the present "+
+		"state, repeat the command without --backup", shardIDs, advice)
 }
 
 // checkUnverifiedWrites fails if the plan may commit a write that was reported as aborted, unless that is allowed.
