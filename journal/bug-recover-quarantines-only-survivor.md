@@ -10,7 +10,7 @@ refusal, and 100 of 100 later puts were lost.
 |---|---|---|
 | A store with a [sole copy](bug-drain-discards-sole-replica.md) was quarantined instead of salvaged, and a survey sees no quarantine. `recover` makes each source a sole copy, as does `replica_count = 1`. | From revision 3 on, every checksum error in a table is salvaged. | `TestBitErrorOfOnlySurvivorCostsOnlyItsShard`, `TestBitErrorOfSingleServerCostsOnlyItsShard` |
 | The survey omitted a damaged replica whose log is empty, as that of a passive or idle one is. It could also be activated. | It reports the highest log position, and its activation is refused. | `TestDamagedReplicaWithEmptyLogIsReportedAndNotActivated` |
-| If the fence met the damage, the next start replaced the damaged source by an empty replica, which no survey reports. | Open: `FenceGroup` can keep it, but `findPassiveID` does not select it yet. | `TestFencedDamagedReplicaIsNotRestored` |
+| If the fence met the damage, the next start replaced the damaged source by an empty replica, which no survey reports. | The source is kept, and ignores its generation. | `read_by_fence` of the first test, `TestFencedDamagedReplicaIsNotRestored` |
 
 So only the shards of the damaged block are affected, and `recover` gives up their later writes only with `--discard-damaged-replicas`.
 

@@ -38,7 +38,7 @@ func (f *fixture) requireLossOfOnlyOneShard(node *simcluster.Node, source *backu
 }
 
 func TestBitErrorOfOnlySurvivorCostsOnlyItsShard(t *testing.T) {
-	for name, isReadByFence := range map[string]bool{"read after activation": false} {
+	for name, isReadByFence := range map[string]bool{"read after activation": false, "read by fence": true} {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, nil, func(t *testing.T, f *fixture) {
 				const damagedKey = "inline-50"

@@ -174,7 +174,7 @@ func (m *Member) handleActivateReplica(
 // another assignment, it also keeps any other, from which a repeated recovery can start.
 func (m *Member) findPassiveID(group *protocol.Group, status multiraft.GroupStatus) uint64 {
 	recovery := group.Recovery
-	if !status.IsInitialized || (status.AppliedIndex >= recovery.GetFirstIndex()) {
+	if (!status.IsInitialized && !status.IsDamaged) || (status.AppliedIndex >= recovery.GetFirstIndex()) {
 		return 0
 	}
 	passiveID := protocol.NewReplicaID(m.self.Id, recovery.ReplicaSequence)
@@ -182,7 +182,8 @@ func (m *Member) findPassiveID(group *protocol.Group, status multiraft.GroupStat
 	// Another run may have activated the replica after the survey.
 	isOverwritten := (recovery.ImportId != 0) && (status.AppliedIndex <= recovery.SurveyedIndex)
 	isSource := (assignedID == passiveID) && !isOverwritten
-	if isSource || ((assignedID == 0) && !recovery.IsConfirmed) {
+	// A damaged source stays, so that the next survey reports the entries that another source would give up.
+	if isSource || ((assignedID == 0) && !recovery.IsConfirmed && !status.IsDamaged) {
 		return passiveID
 	}
 	return 0
