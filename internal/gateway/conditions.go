@@ -107,10 +107,10 @@ func recordOtherContentTime(ctx context.Context, unixMs *int64) context.Context 
 	return readsession.WithAccess(ctx, access)
 }
 
-// hasAmbiguousDate reports whether prefix+If-Modified-Since applies, and may be the Last-Modified of another content.
-func hasAmbiguousDate(header http.Header, prefix string, otherContentUnixMs int64) bool {
-	date, isSet := parseDate(header[prefix+"If-Modified-Since"])
-	return isSet && (header[prefix+"If-None-Match"] == nil) && (date.UnixMilli() <= otherContentUnixMs)
+// hasAmbiguousDate reports whether If-Modified-Since applies, and may be the Last-Modified of another content.
+func hasAmbiguousDate(header http.Header, otherContentUnixMs int64) bool {
+	date, isSet := parseDate(header["If-Modified-Since"])
+	return isSet && (header["If-None-Match"] == nil) && (date.UnixMilli() <= otherContentUnixMs)
 }
 
 func containsETag(list, etag string) bool {

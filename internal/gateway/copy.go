@@ -30,8 +30,6 @@ type copySource struct {
 	versionID   client.VersionID
 	// isCopiedWhole is set for a part whose upload has wholeCopyKey.
 	isCopiedWhole bool
-	// isWriteOnce is set before the read. It then holds for the read, since no bucket reuses a write-once name.
-	isWriteOnce bool
 	// currentVersion is the result of findCurrentOwnVersion.
 	currentVersion uint64
 }
@@ -62,8 +60,7 @@ func (c *call) parseCopySource() (copySource, error) {
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.
 func (c *call) openCopySource(source copySource, requested *client.Range) (*client.Reader, error) {
-	var otherContentUnixMs int64
-	ctx := recordOtherContentTime(c.newReadContext(source.versionID, c.selectCopyStep(requested)), &otherContentUnixMs)
+	ctx := c.newReadContext(source.versionID, c.selectCopyStep(requested))
 	options := client.GetOptions{VersionID: source.versionID, Range: requested}
 	reader, err := c.Client.Get(ctx, source.bucket, source.key, options)
 	switch {
@@ -77,7 +74,7 @@ func (c *call) openCopySource(source copySource, requested *client.Range) (*clie
 	info := reader.Info()
 	c.setReadVersionID(sourceVersionIDHeader, &info)
 	isModified, err := evaluateReadConditions(c.request.Header, copySourceHeader+"-", &info)
-	if (err == nil) && !isModified && !hasAmbiguousDate(c.request.Header, copySourceHeader+"-", otherContentUnixMs) {
+	if err == nil && !isModified {
 		err = apierror.PreconditionFailed.Errorf(
 			"the source does not satisfy x-amz-copy-source-if-none-match or -if-modified-since",
 		)
@@ -206,8 +203,7 @@ func (c *call) storeCopiedObject(
 		// The keep-alive may send the headers before the commit.
 		c.removeUnconfirmedSourceVersionID(selected)
 	}
-	hasPendingHeader := c.response.Header().Get(sourceVersionIDHeader) != proposed.SourceVersionID
-	stopKeepAlive := c.startKeepAlive(body.size, hasPendingHeader)
+	stopKeepAlive := c.startKeepAlive(body.size)
 	defer stopKeepAlive()
 	return c.storeObject(body, options, proposed)
 }
@@ -249,7 +245,6 @@ func (c *call) copyPart() error {
 		return err
 	}
 	selected.isCopiedWhole = prepared.isWholeCopy
-	selected.isWriteOnce = c.Router.View().BucketByName(selected.bucket).GetIsWriteOnce()
 	selected.currentVersion, err = c.findCurrentOwnVersion(selected)
 	if err != nil {
 		return err
@@ -281,7 +276,7 @@ func (c *call) copyPart() error {
 }
 
 func (c *call) storeCopiedPart(partNumber int, body *content, source string) (client.PartInfo, error) {
-	stopKeepAlive := c.startKeepAlive(body.size, false)
+	stopKeepAlive := c.startKeepAlive(body.size)
 	defer stopKeepAlive()
 	return c.storePart(partNumber, body, map[string]string{partSourceKey: source})
 }

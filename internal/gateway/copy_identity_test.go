@@ -100,10 +100,9 @@ func TestMultipartCopyContinuesInIdenticalBytesWithOtherParts(t *testing.T) {
 			copyPart(0)
 			writer.put(path, nil, source, "X-Amz-Metadata-Directive: REPLACE")
 			copyPart(1)
-			if path == "/runs/source" {
-				f.send("POST "+upload, formatCompletion(parts...)).requireError(http.StatusBadRequest, "InvalidPart")
-				copyPart(0)
-			}
+			// The checksums differ, and after a recovery even a write-once key can have had two contents.
+			f.send("POST "+upload, formatCompletion(parts...)).requireError(http.StatusBadRequest, "InvalidPart")
+			copyPart(0)
 			f.send("POST "+upload, formatCompletion(parts...)).requireOK()
 			f.requireContent("/runs/copy", slices.Concat(parts...))
 		}
@@ -127,24 +126,23 @@ func TestRetriedCopyReportsSourceAndChecksumOfFirstTry(t *testing.T) {
 	})
 }
 
-func TestCopyIfModifiedSinceDetectsOverwriteInSameSecond(t *testing.T) {
+func TestCopyIfModifiedSinceIgnoresDeletesOfOtherKeys(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
-		getCondition := func() string {
-			date := f.send("HEAD /runs/source", nil).requireOK().header.Get("Last-Modified")
-			return "X-Amz-Copy-Source-If-Modified-Since: " + date
-		}
 		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-		f.put("/runs/source", []byte("run-1"))
-		condition := getCondition()
-		f.put("/runs/source", []byte("run-2"))
-		require.Equal(f, condition, getCondition())
-		f.put("/runs/copy", nil, sourceHeader, condition)
-		f.requireContent("/runs/copy", []byte("run-2"))
-		f.put(f.createUpload("/runs/copy")+"&partNumber=1", nil, sourceHeader, condition)
-
-		time.Sleep(2 * time.Second)
-		f.put("/runs/source", []byte("run-3"))
-		f.send("PUT /runs/copy", nil, sourceHeader, getCondition()).requireStatus(http.StatusPreconditionFailed)
+		// Some of these keys share the source's shard.
+		for index := range 12 {
+			path := fmt.Sprintf("/runs/temporary-%d", index)
+			f.put(path, []byte("scratch"))
+			f.send("DELETE "+path, nil).requireStatus(http.StatusNoContent)
+		}
+		f.put("/runs/source", []byte("template"))
+		f.put("/runs/copy", []byte("edited"))
+		date := f.send("HEAD /runs/source", nil).requireOK().header.Get("Last-Modified")
+		for _, target := range []string{"/runs/copy", f.createUpload("/runs/copy") + "&partNumber=1"} {
+			f.send("PUT "+target, nil, sourceHeader, "X-Amz-Copy-Source-If-Modified-Since: "+date).
+				requireStatus(http.StatusPreconditionFailed)
+		}
+		f.requireContent("/runs/copy", []byte("edited"))
 	})
 }
 
@@ -165,14 +163,23 @@ func TestPartChecksumOfObjectWithoutChecksumIsComposite(t *testing.T) {
 	})
 }
 
-func TestLongCopyIntoUnversionedBucketReportsSourceVersion(t *testing.T) {
+func TestLongCopyFromVersionedBucketOutlastsReadTimeout(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
+		const invocationHeader = "Amz-Sdk-Invocation-Id: 7c0d2e41-5b9a-4f36-8e12-6a4b3c5d7e90"
 		f.setVersioning("Enabled").requireOK()
 		f.put("/mirror", nil)
-		versionID := f.put("/runs/source", testutil.GenerateBytes(1<<20)).getVersionID()
-		f.delayStorage(400 * time.Millisecond)
-		response := f.put("/mirror/copy", nil, sourceHeader,
-			"Amz-Sdk-Invocation-Id: 7c0d2e41-5b9a-4f36-8e12-6a4b3c5d7e90")
-		require.Equal(f, versionID, response.header.Get("X-Amz-Copy-Source-Version-Id"))
+		content := testutil.GenerateBytes(1 << 20)
+		versionID := f.put("/runs/source", content).getVersionID()
+		f.delayStorage(time.Second)
+		sendCopy := func(path string, headers ...string) (sourceVersionID string) {
+			connection := f.dial()
+			connection.reader.Reset(timeoutReader{connection})
+			response := connection.sendHeader("PUT "+path, headers...).receive().requireOK()
+			require.Equal(f, []string{computeETag(content)}, response.findElements("ETag"))
+			return response.header.Get("X-Amz-Copy-Source-Version-Id")
+		}
+		sendCopy("/mirror/current", sourceHeader, invocationHeader)
+		require.Equal(f, versionID, sendCopy("/mirror/named", sourceHeader+"?versionId="+versionID, invocationHeader))
+		require.Equal(f, versionID, sendCopy("/mirror/without-id", sourceHeader))
 	})
 }

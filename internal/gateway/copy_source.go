@@ -45,8 +45,6 @@ const (
 	needsSuccessorFlag
 	// currentOwnVersionFlag marks a numbered version that was the current one of the upload's own key.
 	currentOwnVersionFlag
-	// writeOnceFlag marks a source in a write-once bucket, where all versions of a key have the same bytes.
-	writeOnceFlag
 )
 
 func hashObjectName(bucket, key string) uint64 { return xxh3.HashString(bucket + "/" + key) }
@@ -128,9 +126,6 @@ func (c *call) encodePartSource(source client.ObjectInfo, selected copySource, r
 	}
 	if selected.currentVersion != 0 {
 		flags |= currentOwnVersionFlag
-	}
-	if selected.isWriteOnce {
-		flags |= writeOnceFlag
 	}
 	isRange := requested != nil
 	if isRange && (requested.Offset == 0) {
@@ -215,7 +210,7 @@ func checkSourceCoverage(parts []copiedPart) error {
 }
 
 // checkPartSources refuses parts that combine a range of a key with another content of that key.
-// Whole versions of one key may be concatenated.
+// Whole versions of one key may be concatenated. A write-once key is not exempt: a recovery can lose its first put.
 func checkPartSources(copiedParts []copiedPart) error {
 	rangesByName := map[uint64]copiedPart{}
 	for _, part := range copiedParts {
@@ -225,8 +220,7 @@ func checkPartSources(copiedParts []copiedPart) error {
 	}
 	for _, part := range copiedParts {
 		other, hasRange := rangesByName[part.nameHash]
-		isWriteOnce := (part.flags & other.flags & writeOnceFlag) != 0
-		if hasRange && !isWriteOnce && (other.contentHash != part.contentHash) {
+		if hasRange && (other.contentHash != part.contentHash) {
 			return apierror.InvalidPart.Errorf(
 				"the source was overwritten during the copy: part %d is from version %d, and part %d from version %d",
 				part.number, part.version, other.number, other.version)

@@ -147,7 +147,7 @@ func (c *call) prepareRead(
 	c.setHeader("ETag", encodeHeaderValue(quoteETag(info.ETag)))
 	c.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
 	c.setVersionHeaders(info.Version, info.WriteID)
-	if !isModified && !hasAmbiguousDate(c.request.Header, "", otherContentUnixMs) {
+	if !isModified && !hasAmbiguousDate(c.request.Header, otherContentUnixMs) {
 		return selection{status: http.StatusNotModified}, nil
 	}
 	// A date in If-Range never matches, since a key can change twice in one second.

@@ -19,9 +19,9 @@ const (
 	exactStatusTimeout = 20 * time.Second
 )
 
-// startKeepAlive sends blanks during a copy of size bytes. hasPendingHeader means that a header depends on the commit.
+// startKeepAlive sends blanks during a copy of size bytes.
 // The caller must not use the response until it has called stop.
-func (c *call) startKeepAlive(size int64, hasPendingHeader bool) (stop func()) {
+func (c *call) startKeepAlive(size int64) (stop func()) {
 	// HTTP/1.0 has no chunks, so a connection that finishDocument closes would end a complete response with status 200.
 	if !isLargeTransfer(size) || !c.request.ProtoAtLeast(1, 1) {
 		return func() {}
@@ -33,7 +33,7 @@ func (c *call) startKeepAlive(size int64, hasPendingHeader bool) (stop func()) {
 		}
 	}
 	// The new version's ID is a header too. A part has none.
-	if hasPendingHeader || (c.isVersioned(c.bucket) && !c.query.Has("uploadId")) {
+	if c.isVersioned(c.bucket) && !c.query.Has("uploadId") {
 		delay = exactStatusTimeout
 	}
 	stopped := make(chan struct{})
