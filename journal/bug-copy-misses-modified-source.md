@@ -4,6 +4,10 @@ Found by the tester of the S3 gateway, a model. `x-amz-copy-source-if-modified-s
 
 **Cause.** Only GET and HEAD checked whether the date may be that of other content.
 
-**Fix.** Copies make the same check. It uses the row that they have already read, so it costs nothing and leaves the read path unchanged.
+**Attempt, undone.** Copies made the same check. The tester of the gateway's fixes, a model, then saw a copy of an unchanged source overwrite its destination.
+A shard keeps one time for all its removals, so a new key's date is ambiguous if any key of the shard was written and deleted in that second.
+A needless 200 costs a GET one transfer, but costs a copy its destination. An exact answer needs a record per deleted key.
 
-**Test.** `TestCopyIfModifiedSinceDetectsOverwriteInSameSecond`.
+**Open.** A copy compares only the date. The refusal loses no data, and `x-amz-copy-source-if-none-match` is exact.
+
+**Tests.** `TestCopyIfModifiedSinceIgnoresDeletesOfOtherKeys`, and the expected failure `s3/copy_misses_modified_source`.

@@ -5,10 +5,11 @@ A completion of parts from before and after that change got `InvalidPart`, also 
 
 **Cause.** The guard took the `partNumber` of UploadPartCopy for a part of the source, and so compared part boundaries. The completion compares checksums, which depend on them.
 
-**Fix.** A copy's range compares content, as a GET's does. A part records whether its source bucket is write-once, and two such parts of one key are not compared.
+**Fix.** A copy's range compares content, as a GET's does. This is safe because a copy selects bytes by offset, and it costs nothing.
 
-**Safety.** A copy selects bytes by offset. A write-once key never has a second content, and its bucket's name is never reused. A part from an earlier gateway lacks the flag, and is compared as before.
+**Attempt, undone.** The completion did not compare two parts of one write-once key. The tester of the gateway's fixes, a model, then committed a mix of two contents:
+a recovery lost the key's first put while the upload survived, and the key was stored again. All parts are compared again, which only adds a refusal before the commit.
 
-**Cost.** None. In other buckets that completion is still refused, and a new copy succeeds: only the CRC-64 is independent of the boundaries, and an equal CRC would let a commit mix different bytes.
+**Open.** The completion is refused, and a new copy succeeds: only the CRC-64 is independent of the boundaries, and an equal CRC would let a commit mix different bytes.
 
-**Test.** `TestMultipartCopyContinuesInIdenticalBytesWithOtherParts`.
+**Tests.** `TestMultipartCopyContinuesInIdenticalBytesWithOtherParts`, and the expected failure `s3/copy_of_identical_bytes_is_refused`.

@@ -8,6 +8,9 @@ Found by the tester of the S3 gateway, a model. A response was lost, and the sou
 
 **Safety.** The commit is unchanged. A receipt is opaque to the shard, and earlier gateways ignore the new field. For a receipt without it, the header is omitted.
 
-**Cost.** Up to 32 bytes per receipt. A copy with an invocation ID from a versioned bucket delays its status for up to 20 s instead of 0.5 s. After that it omits the source's version, unless the request named it.
+**Cost.** Up to 32 bytes per receipt. A long copy with an invocation ID, whose headers precede its commit, names the source's version only if the request did (expected failure `s3/long_copy_omits_source_version`).
 
-**Test.** `TestRetriedCopyReportsSourceAndChecksumOfFirstTry`.
+**Attempt, undone.** Such a copy delayed its headers for up to 20 s. The tester of the gateway's fixes, a model, saw s3fs time out after its default of 15 s.
+A copy into a versioned bucket still has that delay, for its own version ID (expected failure `s3/copy_into_versioned_bucket_times_out`).
+
+**Test.** `TestRetriedCopyReportsSourceAndChecksumOfFirstTry`, `TestLongCopyFromVersionedBucketOutlastsReadTimeout`.

@@ -11,4 +11,10 @@ An upload with that header must cover its source, or its completion gets `Invali
 
 **Cost.** Such a `chmod` fails while the mount has the old size.
 
+**Open.** The tester of the gateway's fixes, a model, found two cases, each now an expected failure.
+
+- `s3/s3fs_fuse_truncation_is_refused` is caused by this fix. s3fs-fuse 1.97 flushes `ftruncate` and a following `fchmod` in one upload, so `close` gets EIO.
+  In traces, that upload and its `chmod` with an outdated size have the same requests and header names. The refusal stays, since the alternative silently loses acknowledged data.
+- `s3/s3fs_fuse_touch_zeroes_tail` also occurs in v0.3.0. For `touch` of an open file that has grown, 1.90 uploads zeros as a part, which the gateway cannot tell from a write.
+
 **Test.** `TestMetadataChangeOfS3fsFuseCoversItsSource`.

@@ -13,21 +13,9 @@ import s3_support as s3
 OLD_CONTENT, NEW_CONTENT = b"A" * 1000, b"B" * 1500
 
 
-def mount_bucket():
-    url = f"http://{cluster.GATEWAY_ADDRESS}"
-    environment = s3.build_tool_environment(
-        url, AWSACCESSKEYID=cluster.credentials["access_key"], AWSSECRETACCESSKEY=cluster.credentials["secret_key"])
-    os.mkdir("mount")
-    command = ["s3fs", "runs", "mount", "-f", "-o", f"url={url},use_path_request_style"]
-    cluster.processes["s3fs"] = subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL)
-    cluster.mount_points.append(os.path.abspath("mount"))
-    if not cluster.wait_until(lambda: os.path.ismount("mount"), 30, 0.1):
-        raise RuntimeError(f"{command} did not mount")
-
-
 def run_scenario():
     s3.start_default_cluster()
-    mount_bucket()
+    s3.mount_bucket()
     s3.put_content("log", OLD_CONTENT)
     if not s3.IS_CONTROL:
         os.stat("mount/log")
