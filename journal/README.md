@@ -320,6 +320,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [`TestRandomFaults` read a removed replica](bug-raft-test-reads-removed-replica.md)
 - [The range guard forgot readers](bug-range-guard-lost-pairs.md)
 - [A second rclone job let the first mix versions](bug-rclone-sends-no-if-match.md)
+- [Storage servers that started read-only accepted a rolled-back metadata store](bug-read-only-witness-accepts-rollback.md)
 - [Added metadata servers formed a second cluster](bug-readded-initial-servers.md)
 - [A reader kept an old size although it had reopened the key](bug-reader-uses-old-size.md)
 - [`recover` gave up a survivor that restarted, which then deleted its replicas](bug-recover-gives-up-restarting-survivor.md)
@@ -448,6 +449,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Unread downloads made a gateway hold twice its transfer budget](bug-unread-downloads-fill-gateway.md)
 - [One bad sector stopped the backup of every group](bug-unreadable-backup-file.md)
 - [`recover` ended its check of the runs without the unreadable manifests](bug-unreadable-manifest-skips-run-check.md)
+- [An unreadable map was replaced by that of a cluster that had formed again](bug-unreadable-map-adopts-other-genesis.md)
 - [One unreadable sector failed gets, and stopped its server after every start](bug-unreadable-metadata-sector.md)
 - [One unreadable sector stopped a node at every start](bug-unreadable-sector-stops-start.md)
 - [A storage server did not start with a read-only data directory](bug-read-only-data-directory-stops-start.md)
@@ -477,3 +479,4 @@ Start with [the commit protocol](commit-protocol.md).
 - [watch --runs reported a run's own manifest.json](bug-watch-reports-nested-manifest.md)
 - [watch --runs reported an older manifest of a key after the newer one](bug-watch-reports-older-manifest-last.md)
 - [watch --runs reported a saved copy of another run's manifest](bug-watch-reports-saved-manifest.md)
+- [The metadata watchdog refused reads that no other replica could answer](bug-watchdog-refuses-servable-reads.md)

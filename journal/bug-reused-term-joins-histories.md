@@ -36,7 +36,7 @@ Those groups have no ID yet; one adds about 9 bytes per message. A start reads t
 
 From reading the code, without a test:
 
-- Histories that both precede revision 3 have no IDs, and neither has a damaged replica until its snapshot.
+- Histories that both precede revision 3 have no IDs, and neither has a damaged replica until its snapshot. An evicted ID is compared with nothing.
 - A paused leader of the lost history can have a read confirmed by a replica that knows no leader at that moment.
 
 **Tests.** `TestLostCommitsOfReusedTermSuspendGroup`, `TestConflictingHistoriesFormNoQuorum`, `TestLostCommitsOfReusedTermAreReportedAndRecovered` and `TestLostCommitsOfReusedTermCanBeGivenUp`
