@@ -32,6 +32,8 @@ func startWithReadErrors(node *simcluster.Node, pathPart string) error {
 
 func TestUnreadableCachedMapIsReplacedOnlyByConfirmedMap(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		// Without the sync counts of a heartbeat, a node cannot identify its cluster, and accepts no map.
+		time.Sleep(5 * time.Second)
 		node := f.GetNode("storage-1")
 		require.NoError(t, node.Shutdown())
 		require.NoError(t, node.GetFileSystem().DamageSector(cachedMapPath, 0))
