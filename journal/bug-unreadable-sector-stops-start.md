@@ -16,3 +16,4 @@ gateway, and [a witnessed store](bug-unreadable-map-adopts-other-genesis.md). An
 
 **Tests.** `TestUnreadableCachedMapIsReplacedOnlyByConfirmedMap`, `TestUnreadableWitnessIsKeptAndNamesRemedy`, `TestUnreadableStoreIsKeptAndNamesRemedy`;
 `TestKnownIssueUnreadableStateStopsNode` shows what stays.
+`TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration` is the only one that fails if the node accepts a leader without the generation lease.

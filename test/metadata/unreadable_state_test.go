@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -49,6 +50,46 @@ func TestUnreadableCachedMapIsReplacedOnlyByConfirmedMap(t *testing.T) {
 		f.startNodes(node)
 		f.WaitUntilReady()
 		_, err := filesystem.ReadFile(node.GetFileSystem(), cachedMapPath)
+		require.NoError(t, err)
+	})
+}
+
+// The replaced majority still has a control leader, whose map lacks the recovery that the node has saved.
+func TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		time.Sleep(5 * time.Second)
+		metadataNames := listHostNames(f.listMetadataNodes()...)
+		storageNames := listHostNames(f.ListNodes(config.RoleStorage)...)
+		replacedNames := slices.Concat(metadataNames[:2], []string{"stale"})
+		recoveredNames := slices.Concat(metadataNames[2:], storageNames[1:], []string{operatorHost, "client"})
+		f.separateHosts(replacedNames, slices.Concat(recoveredNames, storageNames[:1]))
+		// The node misses the recovery's ballot, because it would accept no map with a ballot file.
+		node := f.GetNode(storageNames[0])
+		require.NoError(t, node.Shutdown())
+		require.NoError(t, f.recoverGroups(nil))
+		f.startNodes(node)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, node.Shutdown())
+		require.NoError(t, node.GetFileSystem().DamageSector(cachedMapPath, 0))
+
+		// The node changes sides. The stall keeps the recovered map from reaching the replaced servers meanwhile.
+		for _, name := range replacedNames {
+			f.Network.Stall(name)
+		}
+		f.Network.Heal()
+		f.separateHosts(slices.Concat(replacedNames, storageNames[:1]), recoveredNames)
+		for _, name := range replacedNames {
+			f.Network.Resume(name)
+		}
+		staleView, err := f.NewRouter("stale").Refresh(f.newContext(5 * time.Second))
+		require.NoError(t, err)
+		require.False(t, staleView.HasRecoveryAfter(0))
+		require.ErrorIs(t, node.Start(), syscall.EIO)
+
+		f.Network.Heal()
+		time.Sleep(10 * time.Second)
+		f.startNodes(node)
+		_, err = filesystem.ReadFile(node.GetFileSystem(), cachedMapPath)
 		require.NoError(t, err)
 	})
 }
