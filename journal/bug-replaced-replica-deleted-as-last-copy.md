@@ -15,8 +15,8 @@ and `recover` finds no replica.
    and `recover` then refuses without `--accept-unverified-writes`. A later fence keeps that record.
 4. Otherwise the copy is a prefix of the committed log, like an old backup. A later replica or backup is preferred.
 
-**Still removed at once:** a replica of the control group, which the cached maps replace, a damaged one, one whose server gets a new replica of the shard,
-and one whose server learns of the replacement while it runs.
+**Still removed at once:** a replica of the control group, which the cached maps replace, and a damaged one.
+[A later fix](bug-running-server-deletes-last-copy.md) covers running servers.
 
 **Cost.** The copy keeps its space until its shard answers.
 

@@ -54,8 +54,6 @@ type Member struct {
 	isStoreNew bool
 	// hasQuarantine is set if a quarantined store exists, which proves that the cluster does.
 	hasQuarantine bool
-	// hasJoined is set once Join has succeeded.
-	hasJoined bool
 	// self is this server's node in the map, with this store's ID. Join sets it.
 	self *protocol.Node
 	// successorStartID is the Node.start_id of the store that had replaced this one when Join admitted it, or 0.
@@ -121,7 +119,6 @@ func (m *Member) Join(ctx context.Context) (*multiraft.Host, protocol.NodeID, er
 		return nil, 0, err
 	}
 	m.gate.recordAdmission()
-	m.hasJoined = true
 	return m.host, m.self.Id, nil
 }
 

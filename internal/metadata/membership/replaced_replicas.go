@@ -3,23 +3,38 @@ package membership
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// A replica that was replaced while its server was down is its shard's last copy if the successors have been lost too.
+// A replica that has been replaced is its shard's last copy if the successors were lost before its server got that map.
 // So the server keeps it as a passive replica until the shard answers.
 
-const successorPollInterval = time.Second
+const successorPollInterval = 250 * time.Millisecond
 
-// keepsReplacedReplica reports whether the replica with status stays, although the map assigns none of group here.
-func (m *Member) keepsReplacedReplica(group *protocol.Group, status multiraft.GroupStatus) bool {
-	isCurrentGeneration := status.IsInitialized && (status.AppliedIndex >= group.Recovery.GetFirstIndex())
-	return (group.Id != protocol.ControlGroupID) && isCurrentGeneration && (!m.hasJoined || status.IsPassive())
+// isReplacedReplica reports whether status is an intact replica of a shard's present generation that view has dropped.
+func (m *Member) isReplacedReplica(view *clustermap.View, status multiraft.GroupStatus) bool {
+	group := view.Group(status.GroupID)
+	isCurrentGeneration := status.IsInitialized && (status.AppliedIndex >= group.GetRecovery().GetFirstIndex())
+	if (status.GroupID == protocol.ControlGroupID) || !isCurrentGeneration {
+		return false
+	}
+	assignedID := findReplica(group, m.self).GetId()
+	// A leader before Revision2 never answers confirmShardLeader, so a new replica must not wait for that.
+	mayDelayJoin := view.Settings().Revision >= protocol.Revision2
+	return (assignedID == 0) || ((assignedID > status.ReplicaID) && mayDelayJoin)
+}
+
+func (m *Member) listReplacedReplicas(view *clustermap.View) []multiraft.GroupStatus {
+	return slices.DeleteFunc(m.host.ListGroups(), func(status multiraft.GroupStatus) bool {
+		return !m.isReplacedReplica(view, status)
+	})
 }
 
 // fenceReplacedReplica makes a replica passive. Its uncommitted commands are unverified, because no leader saves term
@@ -34,33 +49,63 @@ func (m *Member) fenceReplacedReplica(status multiraft.GroupStatus) error {
 	return m.host.FenceGroup(status.GroupID, passiveID, unknownStart)
 }
 
-// watchSuccessors returns a channel that gets the status of each kept replica once its shard has answered.
-func (m *Member) watchSuccessors(ctx context.Context, workers *sync.WaitGroup) <-chan multiraft.GroupStatus {
-	statuses := m.host.ListGroups()
-	obsolete := make(chan multiraft.GroupStatus, len(statuses))
-	for _, status := range statuses {
-		group := m.options.Router.View().Group(status.GroupID)
-		if !status.IsPassive() || !m.keepsReplacedReplica(group, status) {
+// watchSuccessors sends the fenced replicas whose shards have answered to obsolete, until ctx ends or the store fails.
+func (m *Member) watchSuccessors(ctx context.Context, obsolete chan<- []multiraft.GroupStatus) error {
+	isUnfenced := func(status multiraft.GroupStatus) bool { return !status.IsPassive() }
+	for async.Sleep(ctx, successorPollInterval) == nil {
+		fenced := slices.DeleteFunc(m.listReplacedReplicas(m.options.Router.View()), isUnfenced)
+		statuses, err := m.findObsoleteReplicas(ctx, fenced, groupReadTimeout)
+		if err != nil {
+			return err
+		}
+		if len(statuses) == 0 {
 			continue
 		}
-		workers.Go(func() {
-			for m.confirmShardLeader(ctx, status.GroupID) != nil {
-				if async.Sleep(ctx, successorPollInterval) != nil {
-					return
-				}
-			}
-			obsolete <- status
-		})
+		select {
+		case obsolete <- statuses:
+		case <-ctx.Done():
+		}
 	}
-	return obsolete
+	return ctx.Err()
 }
 
-// removeObsoleteReplica removes the replica with status, unless a later map has replaced it or recovered its shard.
-func (m *Member) removeObsoleteReplica(status multiraft.GroupStatus) error {
-	current, _ := m.host.GetStatus(status.GroupID)
-	group := m.options.Router.View().Group(status.GroupID)
-	if (current.ReplicaID != status.ReplicaID) || !m.keepsReplacedReplica(group, current) {
-		return nil
+// findObsoleteReplicas returns those of replaced whose shards answer within timeout.
+func (m *Member) findObsoleteReplicas(
+	ctx context.Context, replaced []multiraft.GroupStatus, timeout time.Duration,
+) ([]multiraft.GroupStatus, error) {
+	readCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var obsolete []multiraft.GroupStatus
+	var mutex sync.Mutex
+	var reads sync.WaitGroup
+	for _, status := range replaced {
+		reads.Go(func() {
+			if m.confirmShardLeader(readCtx, status.GroupID) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				obsolete = append(obsolete, status)
+			}
+		})
 	}
-	return m.replaceReplica(status.GroupID, 0)
+	reads.Wait()
+	if len(obsolete) == 0 {
+		return nil, nil
+	}
+	// This installs the witnesses' maps, which show each recovery that has produced one of those leaders.
+	return obsolete, m.checkRunningStore(ctx)
+}
+
+// removeObsoleteReplicas skips each replica whose shard a later map has recovered. The saved map must list none.
+func (m *Member) removeObsoleteReplicas(obsolete []multiraft.GroupStatus) error {
+	for _, status := range obsolete {
+		current, _ := m.host.GetStatus(status.GroupID)
+		if (current.ReplicaID != status.ReplicaID) || !m.isReplacedReplica(m.options.Router.View(), current) {
+			continue
+		}
+		err := m.replaceReplica(status.GroupID, 0)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

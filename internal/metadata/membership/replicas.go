@@ -45,7 +45,8 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 	}
 	healthyTimes := map[protocol.GroupID]time.Time{}
-	obsoleteReplicas := m.watchSuccessors(ctx, &workers)
+	obsoleteReplicas := make(chan []multiraft.GroupStatus)
+	workers.Go(func() { cancel(m.watchSuccessors(ctx, obsoleteReplicas)) })
 	for {
 		view := m.options.Router.View()
 		if view.Epoch() > m.appliedEpoch.Load() {
@@ -57,8 +58,12 @@ func (m *Member) Run(ctx context.Context) error {
 		}
 		select {
 		case <-changed:
-		case status := <-obsoleteReplicas:
-			err := m.removeObsoleteReplica(status)
+		case statuses := <-obsoleteReplicas:
+			err := m.removeObsoleteReplicas(statuses)
+			if err == nil {
+				// The map may assign new replicas of those shards.
+				err = m.applyMap(m.options.Router.View())
+			}
 			if err != nil {
 				return errors.Join(err, m.host.Err())
 			}
@@ -97,7 +102,7 @@ func (m *Member) applyMap(view *clustermap.View) error {
 		}
 	}
 	for _, group := range view.Groups() {
-		err := m.applyGroup(group)
+		err := m.applyGroup(view, group)
 		if err != nil {
 			return fmt.Errorf("change the replica of group %d: %w", group.Id, err)
 		}
@@ -105,14 +110,14 @@ func (m *Member) applyMap(view *clustermap.View) error {
 	return nil
 }
 
-func (m *Member) applyGroup(group *protocol.Group) (err error) {
+func (m *Member) applyGroup(view *clustermap.View, group *protocol.Group) (err error) {
 	status, _ := m.host.GetStatus(group.Id)
 	replicaID := findReplica(group, m.self).GetId()
 	passiveID := m.findPassiveID(group, status)
 	switch {
 	case passiveID != 0:
 		err = m.host.FenceGroup(group.Id, passiveID, group.Recovery.TermStarts...)
-	case (replicaID == 0) && m.keepsReplacedReplica(group, status):
+	case m.isReplacedReplica(view, status):
 		err = m.fenceReplacedReplica(status)
 	case replicaID != status.ReplicaID:
 		err = m.replaceReplica(group.Id, replicaID)
