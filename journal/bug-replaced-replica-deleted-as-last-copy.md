@@ -16,7 +16,7 @@ and `recover` finds no replica.
 4. Otherwise the copy is a prefix of the committed log, like an old backup. A later replica or backup is preferred.
 
 **Still removed at once:** a replica of the control group, which the cached maps replace, and a damaged one.
-[A later fix](bug-running-server-deletes-last-copy.md) covers running servers.
+[A later fix](bug-running-server-deletes-last-copy.md) covers running servers, and [another](bug-full-disk-blocks-fence.md) full disks.
 
 **Cost.** The copy keeps its space until its shard answers.
 

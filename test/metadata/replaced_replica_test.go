@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -21,6 +22,36 @@ func (f *fixture) surveyServer(node *simcluster.Node) *protocol.GetReplicasRespo
 	require.NoError(f.t, err)
 	payload.Release()
 	return response
+}
+
+func TestServerWithFullDiskRemovesReplacedReplica(t *testing.T) {
+	for _, isShardDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("isShardDown=", isShardDown), func(t *testing.T) {
+			runSimulation(t, configureFourMetadataServers, func(t *testing.T, f *fixture) {
+				replaced := f.GetLeader(0)
+				others := f.listOtherMetadataNodes(replaced)
+				// These rows are unflushed, and larger than the reserve file.
+				for range 100 {
+					require.NoError(t, f.putInlineObject())
+				}
+				replaced.PowerOff()
+				f.waitForNoReplicas(replaced, 30*time.Minute)
+				time.Sleep(15 * time.Second)
+				f.setFreeBytes(0, replaced)
+				if isShardDown {
+					powerOffNodes(others)
+				}
+				f.startNodes(replaced)
+				if isShardDown {
+					time.Sleep(time.Minute)
+					f.startNodes(others...)
+				}
+				time.Sleep(30 * time.Second)
+				require.NotZero(t, f.surveyServer(replaced).AppliedEpoch)
+				f.requireContents()
+			})
+		})
+	}
 }
 
 func TestRecoveryContinuesFromReplicaReplacedDuringPartition(t *testing.T) {

@@ -192,6 +192,10 @@ func (m *Member) admitStore(ctx context.Context) error {
 			return err
 		}
 	}
+	err = m.removeObsoleteReplicasBeforeStart(ctx)
+	if err != nil {
+		return err
+	}
 	// A replica that a recovery has replaced must not start.
 	return m.applyMap(m.options.Router.View())
 }

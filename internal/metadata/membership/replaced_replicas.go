@@ -109,3 +109,25 @@ func (m *Member) removeObsoleteReplicas(obsolete []multiraft.GroupStatus) error 
 	}
 	return nil
 }
+
+// removeObsoleteReplicasBeforeStart frees their space before any log is applied, because a later removal needs a flush.
+// A fence needs one too, so it waits while a replaced replica remains and no flush fits.
+func (m *Member) removeObsoleteReplicasBeforeStart(ctx context.Context) error {
+	const waitMessage = "the metadata disk is full; waiting for free space, or for the shards of its replaced replicas"
+	return m.pollUntil(ctx, waitMessage, func() (bool, error) {
+		view := m.options.Router.View()
+		err := m.saveMap(view)
+		if err != nil {
+			return false, err
+		}
+		replaced := m.listReplacedReplicas(view)
+		obsolete, err := m.findObsoleteReplicas(ctx, replaced, peerTimeout)
+		if err == nil {
+			err = m.removeObsoleteReplicas(obsolete)
+		}
+		if (err != nil) || (len(obsolete) == len(replaced)) {
+			return true, err
+		}
+		return m.host.HasSpaceForFlush(), nil
+	})
+}

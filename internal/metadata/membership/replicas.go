@@ -91,15 +91,9 @@ func (m *Member) updateRegistration(ctx context.Context) {
 // installs the saved one: no later view, in any process, is older. The server then also knows its
 // newest buckets and keys after a power loss, without the control group.
 func (m *Member) applyMap(view *clustermap.View) error {
-	err := m.checkStoreIsCurrent(view)
+	err := m.saveMap(view)
 	if err != nil {
 		return err
-	}
-	if m.record.Map.Epoch < view.Epoch() {
-		err := m.saveRecord(m.record.Genesis, view.Delta(0))
-		if err != nil {
-			return err
-		}
 	}
 	for _, group := range view.Groups() {
 		err := m.applyGroup(view, group)
@@ -108,6 +102,15 @@ func (m *Member) applyMap(view *clustermap.View) error {
 		}
 	}
 	return nil
+}
+
+// saveMap records view, unless that has replaced the store.
+func (m *Member) saveMap(view *clustermap.View) error {
+	err := m.checkStoreIsCurrent(view)
+	if (err != nil) || (view.Epoch() <= m.record.Map.Epoch) {
+		return err
+	}
+	return m.saveRecord(m.record.Genesis, view.Delta(0))
 }
 
 func (m *Member) applyGroup(view *clustermap.View, group *protocol.Group) (err error) {

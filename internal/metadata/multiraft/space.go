@@ -106,6 +106,12 @@ func (u diskUsage) computeSpace() Space {
 // GetSpace returns the latest measurement. It never blocks.
 func (h *Host) GetSpace() Space { return *h.space.Load() }
 
+// HasSpaceForFlush measures whether the log and the next flush fit. It is true if the measurement fails.
+func (h *Host) HasSpaceForFlush() bool {
+	usage, err := h.measureUsage()
+	return (err != nil) || (usage.freeBytes >= usage.computeFloorBytes())
+}
+
 // HasSpaceQuorum reports whether a quorum of the group's voters is on hosts that are not known to be full.
 // Without one, the caller should propose nothing that makes the state grow. It never blocks.
 func (h *Host) HasSpaceQuorum(groupID protocol.GroupID) bool {
