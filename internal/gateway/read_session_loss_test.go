@@ -16,6 +16,11 @@ func (f *fixture) overwriteSmallKey(fill byte) {
 	f.withUserAgent("writer").put("/runs/key", append(make([]byte, 999), fill))
 }
 
+func (f *fixture) recreateSmallKey(fill byte) {
+	f.withUserAgent("writer").deletePath("/runs/key")
+	f.overwriteSmallKey(fill)
+}
+
 func (f *fixture) restartMetadataServers() {
 	for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
 		node.Kill()
@@ -118,6 +123,11 @@ func TestLostSessionIsRefusedAfterSeveralChanges(t *testing.T) {
 			f.overwriteSmallKey(1)
 			f.overwriteSmallKey(2)
 		},
+		"delete and put": func(f *fixture) { f.recreateSmallKey(2) },
+		"overwrite, delete and put of equal content": func(f *fixture) {
+			f.overwriteSmallKey(2)
+			f.recreateSmallKey(2)
+		},
 		"promotion": func(f *fixture) {
 			f.overwriteSmallKey(2)
 			writer := f.withUserAgent("writer")
@@ -139,6 +149,38 @@ func TestLostSessionIsRefusedAfterSeveralChanges(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLostSessionContinuesInRecreatedKeyOnlyWithEqualContent(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.overwriteSmallKey(1)
+		otherReader := f.withUserAgent("other")
+		otherReader.send("HEAD /runs/key", nil).requireOK()
+		f.send("HEAD /runs/key", nil).requireOK()
+		f.restartMetadataServers()
+		time.Sleep(2 * time.Second)
+		f.recreateSmallKey(1)
+		otherReader.requireContinuation(make([]byte, 200))
+		f.recreateSmallKey(2)
+		f.requireRefusal(laterRange)
+
+		f.withUserAgent("writer").put("/runs/new", make([]byte, 1000))
+		f.send("GET /runs/new", nil, laterRange).requireStatus(http.StatusPartialContent)
+	})
+}
+
+func TestReadThatStartsInRecreatedKeyIsServedDespiteLostSessions(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.overwriteSmallKey(1)
+		f.restartMetadataServers()
+		time.Sleep(2 * time.Second)
+		f.recreateSmallKey(2)
+		f.sendListing()
+		f.requireContinuation(make([]byte, 200))
+		time.Sleep(2 * time.Second)
+		f.restartMetadataServers()
+		f.requireContinuation(make([]byte, 200))
+	})
 }
 
 func TestStaleListingSessionDoesNotHideEviction(t *testing.T) {

@@ -233,14 +233,17 @@ func (l sessionLookup) findSessionLoss(
 	s := l.server
 	object := l.response.GetObject()
 	createdUnixMs := cmp.Or(object.GetFirstVersionUnixMs(), object.GetModifiedUnixMs())
-	lostUnixMs := max(peerLostUnixMs, s.getLossUnixMs(protocol.ShardID(l.session.ShardID), l.session.ID))
 	oldestUnixMs = s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli()
 	if stored.ID != 0 {
 		// The reader has opened no later version before its last request in stored.
 		remainingSeconds := int64(stored.ExpirySeconds) - int64(s.readSessions.getTable().GetSeconds())
 		oldestUnixMs += (remainingSeconds - 1) * 1000
 	}
-	return oldestUnixMs, lostUnixMs >= max(oldestUnixMs, createdUnixMs)
+	return oldestUnixMs, l.getLatestLossUnixMs(peerLostUnixMs) >= max(oldestUnixMs, createdUnixMs)
+}
+
+func (l sessionLookup) getLatestLossUnixMs(peerLostUnixMs int64) int64 {
+	return max(peerLostUnixMs, l.server.getLossUnixMs(protocol.ShardID(l.session.ShardID), l.session.ID))
 }
 
 // mayHaveLostOtherContent reports whether a lost session may have held other content than the current version.
@@ -256,6 +259,10 @@ func (l sessionLookup) mayHaveLostOtherContent(stored readsession.Session, peerL
 		return mayBeLost
 	}
 	object := l.response.Object
+	if l.getLatestLossUnixMs(peerLostUnixMs) >= object.RecreatedUnixMs {
+		// The lost session may have begun in the recreated key; see journal/bug-lost-session-misses-recreated-key.md.
+		oldestUnixMs = max(oldestUnixMs, object.RecreatedUnixMs)
+	}
 	// No row records a change of only the part boundaries.
 	mayHaveOtherParts := l.rule.ComparesParts && (object.FirstVersionUnixMs != 0) &&
 		(object.ModifiedUnixMs > oldestUnixMs)

@@ -15,6 +15,7 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 	}
 	otherUnixMs := max(previous.GetModifiedUnixMs(), previous.GetOtherContentUnixMs())
 	if next == nil {
+		t.recordRemoval(previous)
 		if otherUnixMs > t.state.MaxRemovedUnixMs {
 			t.state.MaxRemovedUnixMs = otherUnixMs
 			t.saveState()
@@ -22,18 +23,29 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 		return
 	}
 	nowUnixMs := t.getEventUnixMs()
+	replacedUnixMs := nowUnixMs
+	var recreatedUnixMs int64
+	if previous == nil {
+		otherUnixMs = t.state.MaxRemovedUnixMs
+		previous = t.findRemoval()
+		if previous != nil {
+			replacedUnixMs = previous.ModifiedUnixMs
+			recreatedUnixMs = nowUnixMs
+		}
+	}
 	firstUnixMs := getFirstVersionUnixMs(previous)
 	next.ContentChangedUnixMs = previous.GetContentChangedUnixMs()
+	next.RecreatedUnixMs = cmp.Or(recreatedUnixMs, previous.GetRecreatedUnixMs())
 	switch {
 	case next.ModifiedUnixMs < nowUnixMs:
 		// A retained version has become current with its original time.
 		firstUnixMs = min(cmp.Or(firstUnixMs, nowUnixMs), getFirstVersionUnixMs(next))
 		next.ContentChangedUnixMs = nowUnixMs
+		next.RecreatedUnixMs = 0
 		otherUnixMs = max(nowUnixMs, t.state.MaxRemovedUnixMs)
-	case previous == nil:
-		otherUnixMs = t.state.MaxRemovedUnixMs
-	case !hasEqualBytes(previous, next):
-		next.ContentChangedUnixMs = nowUnixMs
+	case (previous != nil) && !hasEqualBytes(previous, next):
+		next.ContentChangedUnixMs = replacedUnixMs
+		next.RecreatedUnixMs = recreatedUnixMs
 	}
 	next.FirstVersionUnixMs = firstUnixMs
 	next.OtherContentUnixMs = 0
