@@ -10,8 +10,14 @@ and opens do not check for a loss.
 small keys that were overwritten within the hour, so that the first GET is served if they have grown since.
 
 A first fix refused objects of any size. A tester of the range guard, a model, found that a large listing then failed 129 of 150 downloads of
-`aws s3 sync`, by evicting their low-priority sessions. The exemption leaves a gap: no row records the size of a replaced version, so the retry
-still receives a small version that has replaced a large one.
+`aws s3 sync`, by evicting their low-priority sessions. The exemption let the retry receive a small version that had replaced a large one.
+
+**Second fix.** The row records that change in `shrunk_unix_ms`. The GET is refused if the change follows the latest loss, since no lost session can then hold the small
+version. That only adds refusals, and the field depends only on the log, from revision 3.
+
+**Open** if sessions are lost after the change, or if a recovery has lost the large version. The retry then looks like the first GET of a reader that has opened the small one.
+Refusing regardless of that order was built and run: `aws s3 sync` failed 20 of 20 files that had shrunk before it started, both after a restart and after evictions at its
+first GET. It fails none with the second fix. See also [sessions on disk](bug-listing-hides-lost-session.md#sessions-on-disk).
 
 **Safety.** The first GET was answered after a majority held its session. The retry asks a majority, so it finds that session or a time of loss,
 and [the rule for continuations](bug-range-guard-lost-pairs.md) applies. The check precedes `needs_reopen`, whose second lookup has no `reopen_limit`.
@@ -22,4 +28,4 @@ becomes large between its listing and its GET. Both tools get one if a large ove
 A program that gives boto3's transfer manager the size, and so sends no HEAD, is refused like any unknown reader.
 
 **Tests.** `TestRepeatedGetIsRefusedAfterLostSession`, `TestWholeGetAfterListingIsServedDespiteLostSessions`,
-`TestWholeGetOfSmallObjectIsServedAfterLostSession`, and for the gap `TestKnownIssueRepeatedGetReturnsSmallVersionAfterLostSession`.
+`TestWholeGetOfSmallObjectIsServedAfterLostSession`, `TestRepeatedGetOfShrunkObjectIsRefusedAfterLostSession`, and for the gap `TestKnownIssueRepeatedGetReturnsSmallVersionAfterLostSession`.

@@ -20,8 +20,9 @@ func TestKnownIssueRepeatedGetReturnsSmallVersionAfterLostSession(t *testing.T) 
 		content := f.overwriteKey()
 		reader.send("HEAD /runs/key", nil).requireOK()
 		reader.requireContent("/runs/key", content)
-		f.restartMetadataServers()
 		f.overwriteSmallKey(1)
+		time.Sleep(2 * time.Second)
+		f.restartMetadataServers()
 		status := reader.send("GET /runs/key", nil).status
 		require.Contains(f, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
 		testutil.RequireKnownIssue(f.T, status == http.StatusOK,

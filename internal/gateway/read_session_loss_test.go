@@ -305,6 +305,31 @@ func TestRepeatedGetIsRefusedAfterLostSession(t *testing.T) {
 	})
 }
 
+func TestRepeatedGetOfShrunkObjectIsRefusedAfterLostSession(t *testing.T) {
+	changes := map[string]func(*fixture, byte){
+		"overwrite": (*fixture).overwriteSmallKey, "delete and put": (*fixture).recreateSmallKey,
+	}
+	for name, changeKey := range changes {
+		t.Run(name, func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				reader := f.withUserAgent(awsCopyAgent)
+				content := f.overwriteKey()
+				reader.send("HEAD /runs/key", nil).requireOK()
+				reader.requireContent("/runs/key", content)
+				f.restartMetadataServers()
+				time.Sleep(2 * time.Second)
+				changeKey(f, 1)
+				reader.requireRefusal()
+				changeKey(f, 2)
+				reader.requireRefusal()
+
+				reader.sendListing()
+				reader.requireContent("/runs/key", append(make([]byte, 999), 2))
+			})
+		})
+	}
+}
+
 func TestWholeGetOfSmallObjectIsServedAfterLostSession(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		reader := f.withUserAgent(awsCopyAgent)

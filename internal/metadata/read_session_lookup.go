@@ -153,9 +153,7 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 		return readsession.Session{}, nil
 	}
 	clearsOldSize := stored.MayUseOldSize && !l.rule.IgnoresSize
-	// A small object is exempt, since any large listing evicts its session.
-	isLarge := l.session.MayExceedSize(maxSmallObjectBytes)
-	if continuesLargeObject(l.request) && isLarge && l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
+	if continuesLargeObject(l.request) && l.mayHaveLostLargeContent(stored, peerLostUnixMs) {
 		return readsession.Session{}, l.explainLoss(stored)
 	}
 	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
@@ -267,4 +265,15 @@ func (l sessionLookup) mayHaveLostOtherContent(stored readsession.Session, peerL
 	mayHaveOtherParts := l.rule.ComparesParts && (object.FirstVersionUnixMs != 0) &&
 		(object.ModifiedUnixMs > oldestUnixMs)
 	return mayBeLost && ((object.ContentChangedUnixMs > oldestUnixMs) || mayHaveOtherParts)
+}
+
+// mayHaveLostLargeContent is mayHaveLostOtherContent for a whole GET. A small object is exempt, since any large listing
+// evicts its session, unless it has replaced a large one since the latest loss.
+func (l sessionLookup) mayHaveLostLargeContent(stored readsession.Session, peerLostUnixMs int64) bool {
+	if !l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
+		return false
+	}
+	oldestUnixMs, _ := l.findSessionLoss(stored, peerLostUnixMs)
+	hasShrunk := l.response.GetObject().GetShrunkUnixMs() > max(oldestUnixMs, l.getLatestLossUnixMs(peerLostUnixMs))
+	return hasShrunk || l.session.MayExceedSize(maxSmallObjectBytes)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -21,7 +22,7 @@ const (
 	// sessionCacheDivisor is the ratio of the block cache's size to that of the session table.
 	sessionCacheDivisor = 32
 	// Objects of up to maxSmallObjectBytes are seldom read with several requests.
-	maxSmallObjectBytes = 256 << 10
+	maxSmallObjectBytes = shard.MaxSmallObjectBytes
 )
 
 // The rules of a lookup's steps. A step of a later release has none, and is ignored.

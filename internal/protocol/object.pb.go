@@ -264,6 +264,8 @@ type Object struct {
 	ContentChangedUnixMs int64 `protobuf:"varint,212,opt,name=content_changed_unix_ms,json=contentChangedUnixMs,proto3" json:"content_changed_unix_ms,omitempty"`
 	// From Revision3, when a commit or an undelete last ended such an absence. 0 after a later change of content.
 	RecreatedUnixMs int64 `protobuf:"varint,213,opt,name=recreated_unix_ms,json=recreatedUnixMs,proto3" json:"recreated_unix_ms,omitempty"`
+	// From Revision3, when a version of at most 256 KiB last followed a larger one, or 0.
+	ShrunkUnixMs int64 `protobuf:"varint,214,opt,name=shrunk_unix_ms,json=shrunkUnixMs,proto3" json:"shrunk_unix_ms,omitempty"`
 	// From Revision3, if the version has been undeleted: its modified_unix_ms before the first undelete.
 	CommittedUnixMs int64 `protobuf:"varint,270,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
 	// From Revision3, in a delete marker: its Delete had if_renewal_index, and so followed that of the key's manifests.
@@ -431,6 +433,13 @@ func (x *Object) GetContentChangedUnixMs() int64 {
 func (x *Object) GetRecreatedUnixMs() int64 {
 	if x != nil {
 		return x.RecreatedUnixMs
+	}
+	return 0
+}
+
+func (x *Object) GetShrunkUnixMs() int64 {
+	if x != nil {
+		return x.ShrunkUnixMs
 	}
 	return 0
 }
@@ -1140,7 +1149,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xe6\x05\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x8d\x06\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1166,7 +1175,8 @@ const file_object_proto_rawDesc = "" +
 	"\x15first_version_unix_ms\x18\xd2\x01 \x01(\x03R\x12firstVersionUnixMs\x122\n" +
 	"\x15other_content_unix_ms\x18\xd3\x01 \x01(\x03R\x12otherContentUnixMs\x126\n" +
 	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\x12+\n" +
-	"\x11recreated_unix_ms\x18\xd5\x01 \x01(\x03R\x0frecreatedUnixMs\x12+\n" +
+	"\x11recreated_unix_ms\x18\xd5\x01 \x01(\x03R\x0frecreatedUnixMs\x12%\n" +
+	"\x0eshrunk_unix_ms\x18\xd6\x01 \x01(\x03R\fshrunkUnixMs\x12+\n" +
 	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\x12%\n" +
 	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\"\xae\x02\n" +
 	"\n" +

@@ -102,6 +102,7 @@ func (m *Object) CloneVT() *Object {
 	r.OtherContentUnixMs = m.OtherContentUnixMs
 	r.ContentChangedUnixMs = m.ContentChangedUnixMs
 	r.RecreatedUnixMs = m.RecreatedUnixMs
+	r.ShrunkUnixMs = m.ShrunkUnixMs
 	r.CommittedUnixMs = m.CommittedUnixMs
 	r.IsRunRemoval = m.IsRunRemoval
 	if rhs := m.Checksum; rhs != nil {
@@ -521,6 +522,9 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.RecreatedUnixMs != that.RecreatedUnixMs {
+		return false
+	}
+	if this.ShrunkUnixMs != that.ShrunkUnixMs {
 		return false
 	}
 	if this.CommittedUnixMs != that.CommittedUnixMs {
@@ -1021,6 +1025,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ShrunkUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShrunkUnixMs))
+		i--
+		dAtA[i] = 0xd
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RecreatedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecreatedUnixMs))
@@ -1918,6 +1929,9 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.RecreatedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecreatedUnixMs))
+	}
+	if m.ShrunkUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShrunkUnixMs))
 	}
 	if m.CommittedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedUnixMs))
@@ -3087,6 +3101,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecreatedUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 214:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShrunkUnixMs", wireType)
+			}
+			m.ShrunkUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShrunkUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

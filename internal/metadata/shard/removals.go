@@ -16,11 +16,13 @@ func (t *transaction) makeRemovalKey(period uint64) rowKey {
 // recordRemoval follows the removal of the current version of the command's key.
 func (t *transaction) recordRemoval(removed *protocol.Object) {
 	t.setRow(t.makeRemovalKey(t.state.ShardTimeMs/removalPeriodMs), &protocol.Object{
+		Size:                 removed.Size,
 		Checksum:             removed.Checksum,
 		Crc64:                removed.Crc64,
 		ModifiedUnixMs:       t.getEventUnixMs(),
 		FirstVersionUnixMs:   getFirstVersionUnixMs(removed),
 		ContentChangedUnixMs: removed.ContentChangedUnixMs,
+		ShrunkUnixMs:         removed.ShrunkUnixMs,
 	})
 }
 

@@ -7,6 +7,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// MaxSmallObjectBytes is the size limit that defines Object.shrunk_unix_ms. A change needs a new revision.
+const MaxSmallObjectBytes = 256 << 10
+
 // recordSuccession stores in next what readers may remember of the key's earlier versions.
 // previous or next is nil if the key is absent before or after the change.
 func (t *transaction) recordSuccession(previous, next *protocol.Object) {
@@ -48,6 +51,10 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 		next.RecreatedUnixMs = recreatedUnixMs
 	}
 	next.FirstVersionUnixMs = firstUnixMs
+	next.ShrunkUnixMs = previous.GetShrunkUnixMs()
+	if (previous.GetSize() > MaxSmallObjectBytes) && (next.Size <= MaxSmallObjectBytes) {
+		next.ShrunkUnixMs = nowUnixMs
+	}
 	next.OtherContentUnixMs = 0
 	// HTTP dates have whole seconds.
 	if otherUnixMs/1000 >= next.ModifiedUnixMs/1000 {
