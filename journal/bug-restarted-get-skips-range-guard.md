@@ -13,5 +13,13 @@
 - **Cost.** One more lookup and one retry for those tools, also in buckets without the guard.
 - **Test.** `TestRestartOfWholeGetReturnsNoOtherContent`. `TestRestartOfAbandonedGetReopensNoSession` lists before its last range.
 
-**Still open,** found by the second reader, a model. For other readers the session stays on the old content. If that is stored again, a resumed range returns it.
-The first fix closed this with a 503 for every reader, which broke the documented restart. `TestKnownIssueRestartedGetResumesInRevertedContent` shows it.
+## A resumed range returned reverted content
+
+- **Found by** the second reader, a model.
+- **Cause.** For other readers the session stayed on the old content. If that was stored again, a resumed range returned it.
+- **Fix.** Their restart uses `READ_STEP_RESTART`, from revision 3. It makes a session with other content [ambiguous](bug-ignored-open-mixes-versions.md).
+- **Safety.** The reader has either abandoned the GET or receives the new content, and an ambiguous session admits neither. The step asks a majority like a
+  continuation, and a majority holds its result before the reply. It starts no session, leaves one of the same or a later version alone, and does not set
+  `FollowsListings`, as the first fix did. So it only adds refusals.
+- **Cost.** A reader that had abandoned the GET gets 412 in reverted content too.
+- **Test.** `TestRestartedGetIsNotResumedInRevertedContent`.

@@ -40,7 +40,7 @@ func (c *call) headObject() error {
 //
 // A restart never opens a read session: the client may have abandoned this request, and be reading ranges of the old
 // version through another gateway. So a range that opens one fails with 503, and the client's retry opens it.
-// A whole GET restarts outside its session.
+// A whole GET restarts with the result of selectRestartStep.
 func (c *call) getObject() error {
 	requested := parseRange(c.request.Header.Get("Range"))
 	step := c.selectGetStep(requested)
@@ -62,7 +62,7 @@ func (c *call) getObject() error {
 			return err
 		}
 		if isWholeGet {
-			step = protocol.ReadStep_READ_STEP_NONE
+			step = c.selectRestartStep()
 		} else if step != protocol.ReadStep_READ_STEP_CONTINUE {
 			return err
 		}
@@ -73,6 +73,14 @@ func (c *call) getObject() error {
 		}
 		c.reservations = c.reservations[:initialReservationCount]
 	}
+}
+
+// selectRestartStep classifies the restart of a whole GET. With hasGuardedWholeGets, it returns no other content.
+func (c *call) selectRestartStep() protocol.ReadStep {
+	if c.hasGuardedWholeGets() || (c.Router.View().Settings().Revision < protocol.Revision3) {
+		return protocol.ReadStep_READ_STEP_NONE
+	}
+	return protocol.ReadStep_READ_STEP_RESTART
 }
 
 // isVersionPinned reports whether a condition of the request refers to a version that the client expects to read.

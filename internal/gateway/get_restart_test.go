@@ -116,3 +116,35 @@ func TestRestartOfWholeGetReturnsNoOtherContent(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartedGetIsNotResumedInRevertedContent(t *testing.T) {
+	const readLease = time.Second
+	configure := func(options *simcluster.Options) { options.Settings.ReadLease.Duration = readLease }
+	runWithOptions(t, "http", configure, func(f *fixture) {
+		second := testutil.GenerateBytes(2 << 20)
+		first := second[1:]
+		writer := f.withUserAgent("writer").viaGateway(1)
+		writer.put("/runs/key", first)
+		f.send("HEAD /runs/key", nil).requireOK()
+		gatewayName := f.cluster.ListNodes(config.RoleGateway)[0].Config.Name
+		for _, node := range f.cluster.ListNodes(config.RoleStorage) {
+			f.cluster.Network.Block(gatewayName, node.Config.Name)
+		}
+		stalled := f.dial().sendHeader("GET /runs/key")
+		time.Sleep(100 * time.Millisecond)
+		f.cluster.Network.Isolate(gatewayName)
+		writer.put("/runs/key", second)
+		time.Sleep(15 * readLease)
+		f.cluster.Network.Heal()
+		restarted := stalled.receive()
+		require.Equal(f, http.StatusOK, restarted.status)
+		require.Len(f, restarted.body, len(second))
+
+		writer.put("/runs/key", first)
+		f.requireRefusal(laterRange)
+		f.getLeader("key").PowerOff()
+		f.requireRefusal(laterRange)
+		f.send("HEAD /runs/key", nil).requireOK()
+		f.requireContinuation(first)
+	})
+}

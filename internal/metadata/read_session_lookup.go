@@ -22,8 +22,8 @@ var errOldSize = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 	"the key was overwritten, and this reader may have used the size of an earlier version; %s", restartAdvice)
 
 var errAmbiguousSession = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-	"the key was overwritten, and this reader opened it with a signature older than that of a previous open; "+
-		"check the client's clock, and %s", restartAdvice)
+	"the key was overwritten, and this reader opened it with a GET that stalled for a read lease, or with a "+
+		"signature older than that of a previous open; check the client's clock, and %s", restartAdvice)
 
 var errLostSession = protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 	"the key was overwritten within the last hour, and an eviction or a restart of the metadata servers "+
@@ -152,6 +152,9 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 		}
 		return readsession.Session{}, nil
 	}
+	if l.request.ReadStep == protocol.ReadStep_READ_STEP_RESTART {
+		return l.recordUncertainOpen(stored), nil
+	}
 	clearsOldSize := stored.MayUseOldSize && !l.rule.IgnoresSize
 	if continuesLargeObject(l.request) && l.mayHaveLostLargeContent(stored, peerLostUnixMs) {
 		return readsession.Session{}, l.explainLoss(stored)
@@ -161,12 +164,8 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 	}
 	isReopen := l.rule.MayChangeContent && (!stored.HasSameParts(l.session) || clearsOldSize)
 	if isReopen && l.session.IsSupersededBy(stored) {
-		if stored.HasSameParts(l.session) || (l.session.Version <= stored.Version) {
-			return readsession.Session{}, nil
-		}
-		// The client has either abandoned this request or a clock that is behind, so it may continue in no content.
-		stored, _ = table.Update(stored.MakeAmbiguous(l.session), openRule)
-		return stored, nil
+		// The client has either abandoned this request or a clock that is behind.
+		return l.recordUncertainOpen(stored), nil
 	}
 	if isReopen && (l.request.OpenedObject == nil) {
 		// The request may be late: its client may have abandoned it, and be reading an earlier version.
@@ -200,6 +199,16 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 			stored.Version, l.session.Version, restartAdvice)
 	}
 	return stored, nil
+}
+
+// recordUncertainOpen handles an open whose reply the reader may not receive. If stored has other content, the reader
+// may continue in neither. The result is that of updateSession.
+func (l sessionLookup) recordUncertainOpen(stored readsession.Session) readsession.Session {
+	if stored.HasSameParts(l.session) || (l.session.Version <= stored.Version) {
+		return readsession.Session{}
+	}
+	stored, _ = l.server.readSessions.getTable().Update(stored.MakeAmbiguous(l.session), openRule)
+	return stored
 }
 
 // restoreSession handles a continuation whose stored session is absent or below the current version. If a later

@@ -84,6 +84,8 @@ const (
 	ReadStep_READ_STEP_LIST ReadStep = 4
 	// From Revision3, fails with PRECONDITION_FAILED if the session has may_use_old_size. It changes no session.
 	ReadStep_READ_STEP_CHECK_SIZE ReadStep = 5
+	// From Revision3, for a request that the reader may have abandoned. It makes a session with other content ambiguous.
+	ReadStep_READ_STEP_RESTART ReadStep = 6
 )
 
 // Enum value maps for ReadStep.
@@ -95,6 +97,7 @@ var (
 		3: "READ_STEP_CONTINUE_OR_OPEN",
 		4: "READ_STEP_LIST",
 		5: "READ_STEP_CHECK_SIZE",
+		6: "READ_STEP_RESTART",
 	}
 	ReadStep_value = map[string]int32{
 		"READ_STEP_NONE":             0,
@@ -103,6 +106,7 @@ var (
 		"READ_STEP_CONTINUE_OR_OPEN": 3,
 		"READ_STEP_LIST":             4,
 		"READ_STEP_CHECK_SIZE":       5,
+		"READ_STEP_RESTART":          6,
 	}
 )
 
@@ -3254,14 +3258,15 @@ const file_shard_proto_rawDesc = "" +
 	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopen*<\n" +
 	"\vReopenLimit\x12\x15\n" +
 	"\x11REOPEN_LIMIT_NONE\x10\x00\x12\x16\n" +
-	"\x12REOPEN_LIMIT_SMALL\x10\x02*\x98\x01\n" +
+	"\x12REOPEN_LIMIT_SMALL\x10\x02*\xaf\x01\n" +
 	"\bReadStep\x12\x12\n" +
 	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +
 	"\x0eREAD_STEP_OPEN\x10\x01\x12\x16\n" +
 	"\x12READ_STEP_CONTINUE\x10\x02\x12\x1e\n" +
 	"\x1aREAD_STEP_CONTINUE_OR_OPEN\x10\x03\x12\x12\n" +
 	"\x0eREAD_STEP_LIST\x10\x04\x12\x18\n" +
-	"\x14READ_STEP_CHECK_SIZE\x10\x05B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x14READ_STEP_CHECK_SIZE\x10\x05\x12\x15\n" +
+	"\x11READ_STEP_RESTART\x10\x06B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
