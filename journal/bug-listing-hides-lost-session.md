@@ -12,6 +12,18 @@ So the servers can only refuse both or serve both.
 |---|---|
 | The listing starts an ambiguous session if a lost one may have held other content | Tried. The tester's script passed. But new pyarrow processes failed 4 of 4 times to read a dataset of 20 files that was rewritten after a restart, each at another file; they succeed 4 of 4 times without it. Evictions count as losses too, so a busy cluster would do that without a fault |
 | The listing starts no session then | Not tried: the same readers would be refused for an hour |
-| Sessions on disk, without evictions | Exact. Not built: it needs a synced write on a majority for each open |
+| Sessions on disk, without evictions | Tried as a prototype; see below |
 
 **Tests.** The known issue `s3/listing_hides_lost_session`.
+
+## Sessions on disk
+
+In a prototype, each replica synced sessions to a second Pebble database before it acknowledged them, read that for queries, and reported no loss.
+It passed this scenario and `s3/lost_session_misses_recreated_key`. It was dropped:
+
+- With one holder of a session down, and the other restarted with an old copy of that database, a range got 206 after a plain overwrite.
+  A server cannot tell that its disk is old, so it must still report a loss until it has heard from every other replica. The issue would remain for that time, and after a recovery.
+- Reads used metadata space: 130 MiB for 2,000 listings of 1,000 keys. Reads must continue on full disks, so sessions would be lost there too.
+
+A complete version would make losses much rarer. It also needs expiry, fetches from disk, and the handling of damaged and hung files, none of which was built.
+Throughput was not measured.

@@ -25,7 +25,7 @@ after an `mc get` that found new content.
 
 **Open.** mc [still truncates](bug-mc-truncated-download.md) its copy, also in another store; only the source is now kept. mc prints the refusal, but exits with 0. The check and the delete are not atomic: as on any
 S3 store, `mv` deletes a version that is stored after its GET. A HEAD or a whole GET by s3fs clears the mark even if its cached listing stays, which is the sequence of
-[a second process](bug-two-processes-mix-ranges.md).
+[a second process](bug-two-processes-mix-ranges.md). If the mark survived a HEAD, a new process that starts with one would be refused.
 
 **Tests.** `TestShortRangeDoesNotValidateCachedSizeOfS3fs`, `TestMoveOfMcKeepsSourceThatChangedBeforeGet`, `TestListedSizeIsNotUsedInRestoredContent`.
 The known issue `s3/s3fs_uses_listed_size_after_head` gets 51 of 52 MiB after such a HEAD, and a refusal without it.

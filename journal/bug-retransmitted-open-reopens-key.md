@@ -20,4 +20,12 @@ If one reader spans hosts with different clocks, the slower host can get a needl
 
 **Rejected.** Sending an interim response and waiting for its TCP acknowledgement proves nothing behind a proxy, and waits for delayed acknowledgements.
 
+**Tried for the limit.** An open with an equal date was treated like one with an earlier date. The scenario passed, but pyarrow then failed 43 of 50 reads that each started after
+a completed overwrite, 100 ms apart. It fails none without that. Until the close arrives, these are the same bytes to the gateway, and for a presigned URL at any interval:
+
+| Requests | Right answer to the last |
+|---|---|
+| HEAD, a range; an overwrite; the abandoned HEAD; the next range | 412 |
+| HEAD, a range; an overwrite; the HEAD of a new read; its range | 206 |
+
 **Tests.** `TestRetransmittedOpenReopensNoSession`, and the known issue `known/late_open_with_equal_date` for the limit.
