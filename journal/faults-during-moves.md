@@ -56,6 +56,8 @@ the mutant for 20 seeds. It now lacks that detection as well, and must still vio
 That one run exceeded 10 min in its final checks, with tracing on a loaded machine, and wrote no report. The simulation of this mutant
 therefore skips them after a violation of watch or progress too. Such a seed counts as missed.
 
+The history IDs later [masked it again](bug-history-ids-mask-append-mutant.md).
+
 ## Wrong guesses
 
 - Bursts alone found nothing, probably because the acknowledgements of a write and of the step then arrive together, so that no write

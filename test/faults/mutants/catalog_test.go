@@ -261,6 +261,11 @@ var mutants = []mutant{
 				"contradictsCommits(position logPosition) bool {",
 				"contradictsCommits(position logPosition) bool { if true { return false }",
 			},
+			// So does the comparison of history IDs, which also drops the acknowledgements of a diverged replica.
+			{
+				"internal/metadata/multiraft/history_conflict.go",
+				"hasComparableHistory() bool {", "hasComparableHistory() bool { if true { return false }",
+			},
 			{
 				"internal/metadata/multiraft/commit_index.go",
 				"max(leader.appendCommitIndex, g.lastControlEntryIndex)", "leader.appendCommitIndex",
