@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -19,18 +18,5 @@ func TestKnownIssueRecoveryRefusesAfterTermStartEviction(t *testing.T) {
 			require.ErrorContains(t, err, "--accept-unverified-writes")
 		}
 		testutil.RequireKnownIssue(t, err != nil, "recover refuses the survivor")
-	})
-}
-
-func TestKnownIssueServerThatMissedARestoreDeletesLaterReplicas(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		source := f.restoreWithoutSurvivors(1)
-		f.emptyNodes(f.listMetadataNodes()[:2]...)
-		require.NoError(t, f.recoverGroups(source))
-		_, err := f.readObject(t.Context(), "key-0")
-		if err != nil {
-			require.ErrorIs(t, err, client.ErrNotFound)
-		}
-		testutil.RequireKnownIssue(t, err != nil, "the returned server has deleted the later puts")
 	})
 }

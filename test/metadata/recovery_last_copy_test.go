@@ -11,6 +11,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 func TestRunningRecoveryDoesNotGiveUpASurvivorThatStops(t *testing.T) {
@@ -36,8 +37,14 @@ func TestRunningRecoveryDoesNotGiveUpASurvivorThatStops(t *testing.T) {
 
 // restoreWithoutSurvivors restores a backup that lacks f.contents while the last survivorCount metadata servers are
 // down, and then starts those with their disks.
-func (f *fixture) restoreWithoutSurvivors(survivorCount int) *backup.Reader {
-	source := f.copyMetadata()
+func (f *fixture) restoreWithoutSurvivors(survivorCount int) {
+	f.startNodes(f.restoreWhileSurvivorsAreDown(filesystem.NewMemory(), survivorCount)...)
+	time.Sleep(time.Minute)
+}
+
+// restoreWhileSurvivorsAreDown returns the stopped survivors.
+func (f *fixture) restoreWhileSurvivorsAreDown(backupDisk *filesystem.Memory, survivorCount int) []*simcluster.Node {
+	source := f.updateBackup(backupDisk)
 	f.putObjects()
 	time.Sleep(time.Second)
 	nodes := f.listMetadataNodes()
@@ -45,9 +52,7 @@ func (f *fixture) restoreWithoutSurvivors(survivorCount int) *backup.Reader {
 	powerOffNodes(nodes[lostCount:])
 	f.emptyNodes(nodes[:lostCount]...)
 	require.NoError(f.t, f.recoverGroups(source))
-	f.startNodes(nodes[lostCount:]...)
-	time.Sleep(time.Minute)
-	return source
+	return nodes[lostCount:]
 }
 
 func TestServersThatReturnAfterARestoreVoteBeforeTheConfirmation(t *testing.T) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -17,6 +18,8 @@ type Reader struct {
 	Manifest
 	fileSystem vfs.FS
 	directory  string
+	// groupDirectories holds the path of each copy that is in a subdirectory.
+	groupDirectories map[protocol.GroupID]string
 }
 
 // Open reads the manifest of a backup directory. The error matches fs.ErrNotExist if there is none.
@@ -25,7 +28,12 @@ func Open(fileSystem vfs.FS, directory string) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{Manifest: manifest, fileSystem: fileSystem, directory: directory}, nil
+	r := &Reader{Manifest: manifest, fileSystem: fileSystem, directory: directory}
+	err = r.addOmittedCommits()
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
 }
 
 // groupFiles holds the open files of a group's copy, which stay readable if a backup removes them.
@@ -47,12 +55,13 @@ func (r *Reader) openGroup(groupID protocol.GroupID) (groupFiles, error) {
 		return groupFiles{}, fmt.Errorf("the backup in %s is incomplete: it has no copy of %s",
 			r.directory, formatGroupName(groupID))
 	}
+	directory := cmp.Or(r.groupDirectories[groupID], r.directory)
 	for {
-		files, openErr := r.openFiles(group)
+		files, openErr := r.openFiles(directory, group)
 		if !errors.Is(openErr, fs.ErrNotExist) {
 			return files, classifyFileError(openErr)
 		}
-		latest, err := readManifest(r.fileSystem, r.directory)
+		latest, err := readManifest(r.fileSystem, directory)
 		successor, exists := latest.Groups[groupID]
 		if !exists || (latest.GenesisID != r.GenesisID) || (successor.Snapshot == group.Snapshot) {
 			return groupFiles{}, errors.Join(fmt.Errorf("%w: %w", ErrCorrupt, openErr), err)
@@ -61,12 +70,12 @@ func (r *Reader) openGroup(groupID protocol.GroupID) (groupFiles, error) {
 	}
 }
 
-func (r *Reader) openFiles(group Group) (groupFiles, error) {
-	snapshot, err := r.fileSystem.Open(r.fileSystem.PathJoin(r.directory, group.Snapshot.Name))
+func (r *Reader) openFiles(directory string, group Group) (groupFiles, error) {
+	snapshot, err := r.fileSystem.Open(r.fileSystem.PathJoin(directory, group.Snapshot.Name))
 	if err != nil {
 		return groupFiles{}, err
 	}
-	log, err := r.fileSystem.Open(r.fileSystem.PathJoin(r.directory, group.Log.Name))
+	log, err := r.fileSystem.Open(r.fileSystem.PathJoin(directory, group.Log.Name))
 	if err != nil {
 		return groupFiles{}, errors.Join(err, snapshot.Close())
 	}

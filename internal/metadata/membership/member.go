@@ -64,6 +64,8 @@ type Member struct {
 	// appliedEpoch is that of the map which the replicas follow, or 0 before Run.
 	appliedEpoch atomic.Uint64
 	gate         batchGate
+	// savedReplicaIDs holds the passive replicas that saveOmittedCommits has reported to Run.
+	savedReplicaIDs map[protocol.GroupID]uint64
 
 	// mutex guards the fields below against RPC handlers. Their only writer reads them without it.
 	mutex sync.Mutex

@@ -171,7 +171,8 @@ func (m *Member) handleActivateReplica(
 
 // findPassiveID returns the ID under which the store keeps its replica of an earlier generation of group, or 0 if it
 // has none or must remove it. It keeps the copy from which the new generation starts. Until the confirmation or
-// another assignment, it also keeps any other, from which a repeated recovery can start.
+// another assignment, it also keeps any other, from which a repeated recovery can start. That assignment waits until
+// the commits that the recovery has omitted are saved.
 func (m *Member) findPassiveID(group *protocol.Group, status multiraft.GroupStatus) uint64 {
 	recovery := group.Recovery
 	if (!status.IsInitialized && !status.IsDamaged) || (status.AppliedIndex >= recovery.GetFirstIndex()) {
@@ -183,7 +184,13 @@ func (m *Member) findPassiveID(group *protocol.Group, status multiraft.GroupStat
 	isOverwritten := (recovery.ImportId != 0) && (status.AppliedIndex <= recovery.SurveyedIndex)
 	isSource := (assignedID == passiveID) && !isOverwritten
 	// A damaged source stays, so that the next survey reports the entries that another source would give up.
-	if isSource || ((assignedID == 0) && !recovery.IsConfirmed && !status.IsDamaged) {
+	if isSource {
+		return passiveID
+	}
+	if recovery.IsConfirmed || status.IsDamaged || (assignedID == passiveID) {
+		return 0
+	}
+	if (assignedID == 0) || m.hasUnsavedCommits(group, status) {
 		return passiveID
 	}
 	return 0

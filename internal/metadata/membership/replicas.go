@@ -47,6 +47,9 @@ func (m *Member) Run(ctx context.Context) error {
 	healthyTimes := map[protocol.GroupID]time.Time{}
 	obsoleteReplicas := make(chan []multiraft.GroupStatus)
 	workers.Go(func() { cancel(m.watchSuccessors(ctx, obsoleteReplicas)) })
+	m.savedReplicaIDs = map[protocol.GroupID]uint64{}
+	savedReplicas := make(chan *protocol.ReplicaReport)
+	workers.Go(func() { m.saveOmittedCommits(ctx, savedReplicas) })
 	for {
 		view := m.options.Router.View()
 		if view.Epoch() > m.appliedEpoch.Load() {
@@ -64,6 +67,12 @@ func (m *Member) Run(ctx context.Context) error {
 				// The map may assign new replicas of those shards.
 				err = m.applyMap(m.options.Router.View())
 			}
+			if err != nil {
+				return errors.Join(err, m.host.Err())
+			}
+		case report := <-savedReplicas:
+			m.savedReplicaIDs[report.GroupId] = report.ReplicaId
+			err := m.applyMap(m.options.Router.View())
 			if err != nil {
 				return errors.Join(err, m.host.Err())
 			}

@@ -1,0 +1,17 @@
+# A server that had missed a restore deleted the last copy of later writes
+
+- **Found by** the backup tester, a model.
+- **Symptom.** On real processes, 60 of 60 puts after the backup were gone for good once the server with their only copy had returned.
+- **Cause.** A store holds one replica of a group, so the server removed the old one to join the new generation.
+- **Fix.** It fences the replica, saves its rows in the format of a backup, logs that, and then joins. A backup directory uses such subdirectories.
+  The operator can so repeat the restore until the confirmation, which holds all fragments. That brought back 60 of 60.
+- **Rejected.** Keeping the replica passive [left shards with one voter](bug-recover-gives-up-restarting-survivor.md). Without a run: a quarantine also removes
+  the replicas of healthy groups, and no command reads it or a checkpoint.
+- **Safety.** The fence is that of any survivor, with the recovery's term starts, so the replica neither votes nor serves. The removal follows the durable manifest,
+  and a restart repeats the save. Nothing reads the copy unless an operator supplies it. A restore from it starts another generation.
+- **Cost.** The server joins each shard after that copy, whose space the operator frees. Without space beyond the reserve, it joins only after the confirmation.
+- **Limits.** Only the log reports the copy. A server that returns after the confirmation saves nothing, since the fragments are then reclaimed.
+- **Open.** The map has only the highest surveyed index, so a later term in a shorter log goes unnoticed: `TestKnownIssueServerDeletesLaterCommitsOfAShorterLog`.
+  Recording the source's term in the recovery would fix that, and has not been tried.
+- **Tests.** `TestServerThatMissedARestoreSavesItsLaterCommits`, `TestServerThatMissedTwoRecoveriesSavesItsLaterCommits`, `TestServerKeepsLaterCommitsUntilItHasSavedThem`.
+  The former expected failure required a plain second `recover` to prefer the old history. That would discard the new generation's acknowledged writes unasked.

@@ -1,0 +1,95 @@
+package metadata_test
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+func (f *fixture) listOmittedCommits(node *simcluster.Node) []string {
+	names, err := node.GetFileSystem().List(node.Config.DataDirectory)
+	require.NoError(f.t, err)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "omitted-commits-") })
+}
+
+// restoreOmittedCommits follows "A server returns with later commits" in docs/operations.md.
+func (f *fixture) restoreOmittedCommits(backupDisk *filesystem.Memory) {
+	for _, node := range f.listMetadataNodes() {
+		for _, name := range f.listOmittedCommits(node) {
+			sourcePath := path.Join(node.Config.DataDirectory, name)
+			_, err := vfs.Clone(node.GetFileSystem(), backupDisk, sourcePath, path.Join("/backup", name))
+			require.NoError(f.t, err)
+		}
+	}
+	source, err := backup.Open(backupDisk, "/backup")
+	require.NoError(f.t, err)
+	require.NoError(f.t, source.Verify(f.t.Context(), func(int64) {}))
+	f.restoreMetadata(source)
+}
+
+func TestServerThatMissedARestoreSavesItsLaterCommits(t *testing.T) {
+	// With five servers, no survivor has every shard.
+	for metadataCount, survivorCount := range map[int]int{3: 1, 5: 3} {
+		t.Run(fmt.Sprint("metadataCount=", metadataCount), func(t *testing.T) {
+			configure := func(options *simcluster.Options) { options.MetadataCount = metadataCount }
+			runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+				backupDisk := filesystem.NewMemory()
+				survivors := f.restoreWhileSurvivorsAreDown(backupDisk, survivorCount)
+				f.startNodes(survivors...)
+				time.Sleep(time.Minute)
+				f.waitForHealthyStatus()
+				powerOffNodes(survivors)
+				f.restoreOmittedCommits(backupDisk)
+				f.requireContents()
+			})
+		})
+	}
+}
+
+func TestServerKeepsLaterCommitsUntilItHasSavedThem(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		backupDisk := filesystem.NewMemory()
+		survivor := f.restoreWhileSurvivorsAreDown(backupDisk, 1)[0]
+		survivor.GetFileSystem().SetFaultHook(func(_ filesystem.Operation, name string) error {
+			if strings.Contains(name, "omitted-commits-") && strings.HasSuffix(name, ".snapshot") {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.startNodes(survivor)
+		time.Sleep(time.Minute)
+		survivor.PowerOff()
+		f.startNodes(survivor)
+		time.Sleep(time.Minute)
+		f.waitForHealthyStatus()
+		f.restoreOmittedCommits(backupDisk)
+		f.requireContents()
+	})
+}
+
+func TestServerThatMissedTwoRecoveriesSavesItsLaterCommits(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		backupDisk := filesystem.NewMemory()
+		survivors := f.restoreWhileSurvivorsAreDown(backupDisk, 1)
+		time.Sleep(30 * time.Second)
+		f.emptyNodes(f.listMetadataNodes()[0])
+		source, err := backup.Open(backupDisk, "/backup")
+		require.NoError(t, err)
+		require.NoError(t, f.recoverGroups(source))
+		f.startNodes(survivors...)
+		time.Sleep(time.Minute)
+		f.restoreOmittedCommits(backupDisk)
+		f.requireContents()
+	})
+}
