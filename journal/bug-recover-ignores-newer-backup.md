@@ -8,6 +8,6 @@
 - **Safety.** The changes only refuse, or keep files. The check repeats after the fence, which applies a record that was only in the log.
 - **Regression,** found by the recovery tester, a model. The repetition compared only the indexes, and so advised to empty the servers for a damaged copy, which left that shard without any.
   It now verifies every shard's copy first. A damaged one does not count as later, and excludes that advice. `TestRepeatedRecoveryAdvisesNoRestoreOfADamagedBackup` shows both.
-- **Limit.** A survivor that has been down since before the first backup has no record of it.
+- **Limit.** A survivor that has been down since before the first backup has no record of it, so [the map records it too](bug-survivor-misses-first-backup.md).
 - **Cost.** A runbook that omits an existing backup must change.
 - **Tests.** `TestRecoveryRefusesToOmitTheBackup`, `TestBackupThatARecoveryIgnoredIsReportedAndArchived`.

@@ -18,15 +18,6 @@ and `recover` finds no replica.
 **Still removed at once:** a replica of the control group, which the cached maps replace, and a damaged one.
 [A later fix](bug-running-server-deletes-last-copy.md) covers running servers, and [another](bug-full-disk-blocks-fence.md) full disks.
 
-**Cost.** The copy keeps its space until its shard answers.
+**Cost.** The copy keeps its space until its shard answers. It could also [hide a later backup](bug-survivor-misses-first-backup.md), which is fixed.
 
 **Tests.** `TestRecoveryContinuesFromReplacedReplica` and `TestReplacedReplicaIsRemovedOnceItsShardAnswers` fail without the fix.
-
-## Two regressions (open)
-
-The tester of this fix, a model, found both. The fix stays, because the old bug destroyed the last copy. No fix for either has been tried.
-
-| Expected failure in `procedures/` | Cause | Possible fix |
-|---|---|---|
-| `full_disk_blocks_fence_of_replaced_replicas` | The fence flushes the database, and waits for the space that only the later removal frees | First remove the replicas whose shards answer |
-| `replaced_replica_hides_backup` | The kept replica predates the first backup, so `recover` uses it without asking for `--backup` | Require `--backup` or `--ignore-backup` for a replaced source |

@@ -80,10 +80,11 @@ type Server struct {
 	closeErr  error
 
 	// These are set before isServing, and before any handler is registered.
-	host    *multiraft.Host
-	shards  []*shardState
-	metrics metrics
-	repair  *repair.Service
+	host           *multiraft.Host
+	shards         []*shardState
+	metrics        metrics
+	repair         *repair.Service
+	controlService *control.Service
 	// listings bounds the listings that run at a time.
 	listings, verdicts *admission.Queue
 	proposals          admission.ProcessorQueue
@@ -206,13 +207,13 @@ func (s *Server) run() error {
 	}
 	s.registerMetrics()
 	host.Start(nodeID)
-	controlService := control.Start(control.Options{
+	s.controlService = control.Start(control.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
 		ReadRecentTime: s.options.Clock.ReadRecentTime, RefreshExpiredClock: s.options.Agent.RefreshExpiredClock,
 		CheckGenerationLease: s.checkGenerationLease,
 		WallClock:            s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
-	defer controlService.Close()
+	defer s.controlService.Close()
 	s.repair = repair.Start(repair.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetShard: s.getShard,
 		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,

@@ -1068,8 +1068,10 @@ type Group struct {
 	Recovery *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// Control group only: the requests per second, by shard ID, for which the leaders are placed. It may be empty.
 	ShardRequestRates []uint32 `protobuf:"varint,10,rep,packed,name=shard_request_rates,json=shardRequestRates,proto3" json:"shard_request_rates,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Control group only, from Revision3: a backup has read the cluster. It is never cleared.
+	HasBackup     bool `protobuf:"varint,11,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Group) Reset() {
@@ -1142,6 +1144,13 @@ func (x *Group) GetShardRequestRates() []uint32 {
 		return x.ShardRequestRates
 	}
 	return nil
+}
+
+func (x *Group) GetHasBackup() bool {
+	if x != nil {
+		return x.HasBackup
+	}
+	return false
 }
 
 // Recovery describes the latest time that a group was rebuilt from a copy, which may have lacked committed entries.
@@ -2366,7 +2375,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\toutage_ms\x18Z \x01(\x04R\boutageMs\x12\x1f\n" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
 	"drainEpoch\x12(\n" +
-	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xf3\x01\n" +
+	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\x92\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12,\n" +
@@ -2374,7 +2383,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
-	" \x03(\rR\x11shardRequestRates\"\xd5\x02\n" +
+	" \x03(\rR\x11shardRequestRates\x12\x1d\n" +
+	"\n" +
+	"has_backup\x18\v \x01(\bR\thasBackup\"\xd5\x02\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +

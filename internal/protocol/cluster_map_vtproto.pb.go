@@ -229,6 +229,7 @@ func (m *Group) CloneVT() *Group {
 	r.Id = m.Id
 	r.PreferredLeaderNodeId = m.PreferredLeaderNodeId
 	r.Recovery = m.Recovery.CloneVT()
+	r.HasBackup = m.HasBackup
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Replica, len(rhs))
 		for k, v := range rhs {
@@ -1044,6 +1045,9 @@ func (this *Group) EqualVT(that *Group) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.HasBackup != that.HasBackup {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2354,6 +2358,16 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasBackup {
+		i--
+		if m.HasBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.ShardRequestRates) > 0 {
 		var pksize2 int
@@ -3785,6 +3799,9 @@ func (m *Group) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasBackup {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6436,6 +6453,26 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardRequestRates", wireType)
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
+// loseShardCommitBetween is loseCommitBetween for the key "lost", with callbacks that may run a backup. A cluster's
+// first backup changes the map, so one precedes them, and the control group loses no commit.
+func (f *fixture) loseShardCommitBetween(beforeRollback, afterRollback func()) (holder *simcluster.Node) {
+	f.copyMetadata()
+	return f.loseCommitBetween("lost", beforeRollback, afterRollback)
+}
+
 // backUpAcrossRollback backs up "lost-" keys that a rollback then loses, and updates the backup after laterPutCount
 // further puts to their shard. It returns the contents at the first backup.
 func (f *fixture) backUpAcrossRollback(fileSystem *filesystem.Memory, laterPutCount int) map[string][]byte {
@@ -26,7 +33,7 @@ func (f *fixture) backUpAcrossRollback(fileSystem *filesystem.Memory, laterPutCo
 		}
 	}
 	var lostContents map[string][]byte
-	holder := f.loseCommitBetween("lost", func() {
+	holder := f.loseShardCommitBetween(func() {
 		putKeys("lost-", 20)
 		lostContents = maps.Clone(f.contents)
 		f.updateBackup(fileSystem)
@@ -72,7 +79,7 @@ func TestBackupReplacesCopyAfterRollbackDuringRun(t *testing.T) {
 		}
 		shardID := f.computeShardID("lost")
 		results := make(chan error, 1)
-		holder := f.loseCommitBetween("lost", func() {
+		holder := f.loseShardCommitBetween(func() {
 			for index := range 20 {
 				f.putObject(f.makeKeyInShard(fmt.Sprint("lost-", index, "-"), shardID), 100)
 			}

@@ -11,6 +11,8 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -38,31 +40,43 @@ func TestDamagedBackupDoesNotReplaceASurvivor(t *testing.T) {
 	})
 }
 
+// loseMajorityWithUncommittedPuts leaves one survivor, whose log of shard 0 is longer than that in the returned backup
+// on backupDisk, but lacks a put of a later term.
+func (f *fixture) loseMajorityWithUncommittedPuts(backupDisk *filesystem.Memory) *backup.Reader {
+	t := f.t
+	key := f.makeKeyInShard("key-", 0)
+	staleStore := f.NewClient("stale")
+	_, err := staleStore.Put(t.Context(), bucketName, key, bytes.NewReader(nil), client.PutOptions{})
+	require.NoError(t, err)
+	survivor := f.GetLeader(0)
+	lostNodes := f.listOtherMetadataNodes(survivor)
+	f.separateHosts([]string{survivor.Config.Name, "stale"}, listHostNames(lostNodes...))
+	ctx := f.newContext(3 * time.Second)
+	var uncommittedPuts sync.WaitGroup
+	for index := range 100 {
+		staleKey := f.makeKeyInShard(fmt.Sprint("stale-", index, "-"), 0)
+		uncommittedPuts.Go(func() {
+			_, _ = staleStore.Put(ctx, bucketName, staleKey, bytes.NewReader(nil), client.PutOptions{})
+		})
+	}
+	uncommittedPuts.Wait()
+	f.putObject(key, stripedSize)
+	source := f.updateBackup(backupDisk)
+	powerOffNodes(lostNodes)
+	f.Network.Heal()
+
+	options := f.newRecoveryOptions(nil)
+	options.IgnoresBackup = true
+	plan, err := recovery.PlanRecovery(t.Context(), options)
+	require.NoError(t, err)
+	shardPlan := plan.Groups[1]
+	require.Greater(t, shardPlan.LastIndex, source.Groups[shardPlan.GroupID].Index)
+	return source
+}
+
 func TestRecoveryPrefersTheBackupToALongerLogOfAnEarlierTerm(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		key := f.makeKeyInShard("key-", 0)
-		staleStore := f.NewClient("stale")
-		_, err := staleStore.Put(t.Context(), bucketName, key, bytes.NewReader(nil), client.PutOptions{})
-		require.NoError(t, err)
-		survivor := f.GetLeader(0)
-		lostNodes := f.listOtherMetadataNodes(survivor)
-		f.separateHosts([]string{survivor.Config.Name, "stale"}, listHostNames(lostNodes...))
-		ctx := f.newContext(3 * time.Second)
-		var uncommittedPuts sync.WaitGroup
-		for index := range 100 {
-			staleKey := f.makeKeyInShard(fmt.Sprint("stale-", index, "-"), 0)
-			uncommittedPuts.Go(func() {
-				_, _ = staleStore.Put(ctx, bucketName, staleKey, bytes.NewReader(nil), client.PutOptions{})
-			})
-		}
-		uncommittedPuts.Wait()
-		f.putObject(key, stripedSize)
-		source := f.copyMetadata()
-		powerOffNodes(lostNodes)
-		f.Network.Heal()
-
-		shardPlan := f.planRecovery(nil).Groups[1]
-		require.Greater(t, shardPlan.LastIndex, source.Groups[shardPlan.GroupID].Index)
+		source := f.loseMajorityWithUncommittedPuts(filesystem.NewMemory())
 		require.NoError(t, f.recoverGroups(source))
 		f.requireContents()
 	})

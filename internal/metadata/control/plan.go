@@ -97,6 +97,7 @@ func (d *draft) plan(observed *observation) {
 	d.finishDrains(observed.groupReports)
 	d.finishRelabeling(observed.groupReports)
 	d.raiseRevision()
+	d.recordReportedBackup(observed.groupReports)
 }
 
 // isMostStorageSilent reports whether over half of the active storage servers, and more than m, have no fresh

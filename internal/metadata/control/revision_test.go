@@ -65,3 +65,16 @@ func TestStorageServerOfRevision0IsRefused(t *testing.T) {
 	_, err = f.send(f.newRegistration(node))
 	require.NoError(t, err)
 }
+
+func TestReportedBackupIsRecordedFromRevision3(t *testing.T) {
+	f := newMapFixture(t)
+	f.plan(newObservation())
+	require.False(t, f.Group(protocol.ControlGroupID).HasBackup)
+	observed := newObservation()
+	observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{0: {BackupAgeMs: 1}}
+	for _, revision := range []uint32{protocol.Revision2, protocol.Revision3} {
+		f.setRevision(revision)
+		f.changeDraft(func(d *draft) { d.plan(observed) })
+		require.Equal(t, revision == protocol.Revision3, f.Group(protocol.ControlGroupID).HasBackup)
+	}
+}

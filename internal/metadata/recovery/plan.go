@@ -121,18 +121,39 @@ func (c *coordinator) verifyCopy(ctx context.Context, groupID protocol.GroupID) 
 	return nil
 }
 
-// checkOmittedBackup fails if a lost shard has a backup that the plan could not compare, unless that is allowed.
+// checkOmittedBackup fails if a lost shard may have a backup that the plan has not compared, unless that is allowed.
 func (c *coordinator) checkOmittedBackup(s *survey, plan *Plan) error {
 	if (c.Backup != nil) || c.IgnoresBackup {
 		return nil
 	}
+	hasBackup := s.hasRecordedBackup()
+	// Revision2 is the only one that has backups, but does not record them in the map.
+	mayLackRecord := s.view.Settings().Revision == protocol.Revision2
 	for _, group := range plan.Groups {
-		if !group.HasLostCommits && slices.ContainsFunc(s.replicas[group.GroupID], replica.GetHasBackup) {
+		if (group.GroupID == protocol.ControlGroupID) || group.HasLostCommits {
+			continue
+		}
+		if hasBackup {
 			return fmt.Errorf("%s has a backup, which may have later writes than its surviving replicas; pass "+
 				"--backup, or give up those writes with --ignore-backup", group.FormatName())
 		}
+		if mayLackRecord && group.hasSurvivor && s.view.NodeByName(group.Server).GetIsDown() {
+			return fmt.Errorf("%s may have a backup that %q has missed while it was down, because the cluster map "+
+				"records none before v0.4.0; pass --backup, or --ignore-backup if there is none",
+				group.FormatName(), group.Server)
+		}
 	}
 	return nil
+}
+
+// hasRecordedBackup reports whether the map or any replica records a backup, which covers all shards.
+func (s *survey) hasRecordedBackup() bool {
+	for _, replicas := range s.replicas {
+		if slices.ContainsFunc(replicas, replica.GetHasBackup) {
+			return true
+		}
+	}
+	return s.view.Group(protocol.ControlGroupID).GetHasBackup()
 }
 
 // checkUnusedBackup fails if no group is left to recover, but an unconfirmed recovery omits entries of an intact
