@@ -1173,7 +1173,10 @@ type Recovery struct {
 	// Shards only: a replica that is fenced skips the entries that these exclude. The confirmation clears the field.
 	TermStarts []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// The time of the recovery, or 0 if it preceded Revision3.
-	UnixMs        int64 `protobuf:"varint,21,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	UnixMs int64 `protobuf:"varint,21,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// Of the source's last entry. source_term is 0 if it is unknown, or does not compare with the terms of other copies.
+	SourceTerm    uint64 `protobuf:"varint,30,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	SourceIndex   uint64 `protobuf:"varint,31,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1270,20 @@ func (x *Recovery) GetTermStarts() []*TermStart {
 func (x *Recovery) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Recovery) GetSourceTerm() uint64 {
+	if x != nil {
+		return x.SourceTerm
+	}
+	return 0
+}
+
+func (x *Recovery) GetSourceIndex() uint64 {
+	if x != nil {
+		return x.SourceIndex
 	}
 	return 0
 }
@@ -2385,7 +2402,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x13shard_request_rates\x18\n" +
 	" \x03(\rR\x11shardRequestRates\x12\x1d\n" +
 	"\n" +
-	"has_backup\x18\v \x01(\bR\thasBackup\"\xd5\x02\n" +
+	"has_backup\x18\v \x01(\bR\thasBackup\"\x99\x03\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2397,7 +2414,10 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12has_unchecked_runs\x18\b \x01(\bR\x10hasUncheckedRuns\x123\n" +
 	"\vterm_starts\x18\x14 \x03(\v2\x12.cpstore.TermStartR\n" +
 	"termStarts\x12\x17\n" +
-	"\aunix_ms\x18\x15 \x01(\x03R\x06unixMsJ\x04\b\x02\x10\x03\"u\n" +
+	"\aunix_ms\x18\x15 \x01(\x03R\x06unixMs\x12\x1f\n" +
+	"\vsource_term\x18\x1e \x01(\x04R\n" +
+	"sourceTerm\x12!\n" +
+	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndexJ\x04\b\x02\x10\x03\"u\n" +
 	"\tTermStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -266,6 +266,8 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.SurveyedIndex = m.SurveyedIndex
 	r.HasUncheckedRuns = m.HasUncheckedRuns
 	r.UnixMs = m.UnixMs
+	r.SourceTerm = m.SourceTerm
+	r.SourceIndex = m.SourceIndex
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -1104,6 +1106,12 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		}
 	}
 	if this.UnixMs != that.UnixMs {
+		return false
+	}
+	if this.SourceTerm != that.SourceTerm {
+		return false
+	}
+	if this.SourceIndex != that.SourceIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2458,6 +2466,20 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SourceTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.UnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
@@ -3842,6 +3864,12 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.UnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
+	if m.SourceTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceTerm))
+	}
+	if m.SourceIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6699,6 +6727,44 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceTerm", wireType)
+			}
+			m.SourceTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceIndex", wireType)
+			}
+			m.SourceIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -853,6 +853,8 @@ type GroupAssignment struct {
 	ImportId uint64 `protobuf:"fixed64,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	// As in Recovery.
 	TermStarts    []*TermStart `protobuf:"bytes,20,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	SourceTerm    uint64       `protobuf:"varint,30,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	SourceIndex   uint64       `protobuf:"varint,31,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +922,20 @@ func (x *GroupAssignment) GetTermStarts() []*TermStart {
 		return x.TermStarts
 	}
 	return nil
+}
+
+func (x *GroupAssignment) GetSourceTerm() uint64 {
+	if x != nil {
+		return x.SourceTerm
+	}
+	return 0
+}
+
+func (x *GroupAssignment) GetSourceIndex() uint64 {
+	if x != nil {
+		return x.SourceIndex
+	}
+	return 0
 }
 
 // ReplicaRequest names the first replica of a generation.
@@ -1148,7 +1164,7 @@ const file_recovery_proto_rawDesc = "" +
 	"knownEpoch\x12:\n" +
 	"\vassignments\x18\x02 \x03(\v2\x18.cpstore.GroupAssignmentR\vassignments\x12.\n" +
 	"\x13unlisted_bucket_ids\x18\x03 \x03(\rR\x11unlistedBucketIds\x12$\n" +
-	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\xb8\x01\n" +
+	"\x0eends_run_check\x18\x04 \x01(\bR\fendsRunCheck\"\xfc\x01\n" +
 	"\x0fGroupAssignment\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
@@ -1156,7 +1172,10 @@ const file_recovery_proto_rawDesc = "" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\timport_id\x18\x04 \x01(\x06R\bimportId\x123\n" +
 	"\vterm_starts\x18\x14 \x03(\v2\x12.cpstore.TermStartR\n" +
-	"termStarts\"r\n" +
+	"termStarts\x12\x1f\n" +
+	"\vsource_term\x18\x1e \x01(\x04R\n" +
+	"sourceTerm\x12!\n" +
+	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndex\"r\n" +
 	"\x0eReplicaRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +

@@ -306,6 +306,8 @@ func (m *GroupAssignment) CloneVT() *GroupAssignment {
 	r.StoreId = m.StoreId
 	r.LastIndex = m.LastIndex
 	r.ImportId = m.ImportId
+	r.SourceTerm = m.SourceTerm
+	r.SourceIndex = m.SourceIndex
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -846,6 +848,12 @@ func (this *GroupAssignment) EqualVT(that *GroupAssignment) bool {
 				return false
 			}
 		}
+	}
+	if this.SourceTerm != that.SourceTerm {
+		return false
+	}
+	if this.SourceIndex != that.SourceIndex {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1736,6 +1744,20 @@ func (m *GroupAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.SourceTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.TermStarts) > 0 {
 		for iNdEx := len(m.TermStarts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.TermStarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2236,6 +2258,12 @@ func (m *GroupAssignment) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SourceTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceTerm))
+	}
+	if m.SourceIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4281,6 +4309,44 @@ func (m *GroupAssignment) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceTerm", wireType)
+			}
+			m.SourceTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceIndex", wireType)
+			}
+			m.SourceIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

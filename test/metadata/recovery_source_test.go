@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // The import would replace the replica on the only surviving server.
@@ -79,6 +80,24 @@ func TestRecoveryPrefersTheBackupToALongerLogOfAnEarlierTerm(t *testing.T) {
 		source := f.loseMajorityWithUncommittedPuts(filesystem.NewMemory())
 		require.NoError(t, f.recoverGroups(source))
 		f.requireContents()
+	})
+}
+
+func TestIgnoredBackupOfALaterTermIsReportedAndArchived(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 1 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		backupDisk := filesystem.NewMemory()
+		source := f.loseMajorityWithUncommittedPuts(backupDisk)
+		options := f.newRecoveryOptions(nil)
+		options.IgnoresBackup = true
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+		require.ErrorContains(t, f.recoverGroups(source), "older than the backup")
+
+		f.waitForConfirmation()
+		f.updateBackup(backupDisk)
+		archive, err := backup.Open(backupDisk, "/backup/lost-commits-1")
+		require.NoError(t, err)
+		require.Equal(t, source.Groups[0], archive.Groups[0])
 	})
 }
 

@@ -84,10 +84,17 @@ type File struct {
 // GetSizeBytes returns the size of the copy's files.
 func (g Group) GetSizeBytes() int64 { return g.Snapshot.SizeBytes + g.Log.SizeBytes }
 
-// HasEntriesOmittedBy reports whether the copy precedes recovery, which may be nil, and ends after every log that the
-// recovery has surveyed.
+// HasEntriesOmittedBy reports whether the copy precedes recovery, which may be nil, and has a later term or index than
+// its source. Without the source's term, the copy must end after every log that the recovery has surveyed.
 func (g Group) HasEntriesOmittedBy(recovery *protocol.Recovery) bool {
-	return (g.Index > recovery.GetSurveyedIndex()) && (g.Index < recovery.GetFirstIndex())
+	switch {
+	case g.Index >= recovery.GetFirstIndex():
+		return false
+	case recovery.SourceTerm == 0:
+		return g.Index > recovery.SurveyedIndex
+	default:
+		return (g.Term > recovery.SourceTerm) || (g.Index > recovery.SourceIndex)
+	}
 }
 
 func (g Group) listFileNames() []string { return []string{g.Snapshot.Name, g.Log.Name} }

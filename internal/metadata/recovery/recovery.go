@@ -191,6 +191,11 @@ func (c *coordinator) newAssignment(group GroupPlan) *protocol.GroupAssignment {
 	assignment := &protocol.GroupAssignment{
 		GroupId: group.GroupID, StoreId: group.target.Node.StoreId, LastIndex: group.surveyedIndex,
 	}
+	// After lost commits, the terms of the other copies belong to the history that is discarded.
+	if !group.HasLostCommits {
+		assignment.SourceTerm = group.sourceTerm
+		assignment.SourceIndex = group.LastIndex
+	}
 	if group.Source != SourceReplica {
 		assignment.ImportId = c.importID
 	}
