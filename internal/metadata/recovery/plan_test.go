@@ -57,3 +57,19 @@ func TestOmittedBackupIsRefusedIfTheMapCannotRecordIt(t *testing.T) {
 		})
 	}
 }
+
+func TestReplacedReplicaDoesNotDisplaceLaterDivergedSurvivorSilently(t *testing.T) {
+	newReplica := func(name string, report *protocol.ReplicaReport) replica {
+		return replica{report, &server{name: name, GetReplicasResponse: &protocol.GetReplicasResponse{}}}
+	}
+	diverged := newReplica("metadata-1", &protocol.ReplicaReport{
+		ReplicaId: 1, VoterIds: []uint64{1, 2, 3}, LastTerm: 3, LastIndex: 100, IsInMinority: true,
+	})
+	replaced := newReplica("metadata-4", &protocol.ReplicaReport{
+		ReplicaId: 4, VoterIds: []uint64{5}, LastTerm: 2, LastIndex: 10,
+	})
+	s := &survey{replicas: map[protocol.GroupID][]replica{0: {diverged, replaced}}}
+	p := &planner{survey: s, coordinator: &coordinator{}, groupCounts: map[*server]int{}}
+	plan := &Plan{Groups: []GroupPlan{p.planGroup(&protocol.Group{})}}
+	require.ErrorContains(t, p.coordinator.checkUnusableReplicas(plan), `shard 0 has later entries on "metadata-1"`)
+}

@@ -82,6 +82,7 @@ type coordinator struct {
 	// isCopyDamaged has an element for each group whose copy in the backup has been verified.
 	isCopyDamaged map[protocol.GroupID]bool
 	// survivorStoreIDs holds, by server name, each store that has reported a replica to this run.
+	// The ID 0 matches any store. It marks a server that has reported only damaged replicas or quarantined stores.
 	survivorStoreIDs map[string]uint64
 }
 

@@ -354,6 +354,11 @@ func (c *coordinator) recordSurvivors(s *survey) {
 		if s.hasJoined(answered) && (len(answered.Replicas) > 0) && (c.survivorStoreIDs[answered.name] == 0) {
 			c.survivorStoreIDs[answered.name] = answered.Node.StoreId
 		}
+		hasUnusableReplicas := (len(answered.GetDamagedReplicas()) > 0) || (len(answered.GetQuarantinedStores()) > 0)
+		_, isRecorded := c.survivorStoreIDs[answered.name]
+		if hasUnusableReplicas && !isRecorded && !c.DiscardsDamagedReplicas {
+			c.survivorStoreIDs[answered.name] = 0
+		}
 	}
 }
 
@@ -362,7 +367,8 @@ func (c *coordinator) recordSurvivors(s *survey) {
 func (c *coordinator) checkSurvivors(s *survey) error {
 	missingStoreIDs := maps.Clone(c.survivorStoreIDs)
 	for _, answered := range s.servers {
-		if missingStoreIDs[answered.name] == answered.GetNode().GetStoreId() {
+		storeID := missingStoreIDs[answered.name]
+		if (answered.GetReplicasResponse != nil) && ((storeID == 0) || (storeID == answered.Node.StoreId)) {
 			delete(missingStoreIDs, answered.name)
 		}
 	}
