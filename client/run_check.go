@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -271,7 +272,7 @@ func (c *Client) findLostFile(ctx context.Context, run RunInfo, missingFiles []M
 
 // isRetainedForRun reports whether the published version of file is retained, and only unfenced deletes have followed
 // it, after the commit of manifest. Then the run still downloads, and the key holds no other content.
-// It cannot tell whether a recovery has lost an unfenced delete of manifest.
+// It is false if a restore may have lost an earlier delete of manifest, but cannot tell that for a lagging survivor.
 func (c *Client) isRetainedForRun(ctx context.Context, manifest ObjectInfo, file ManifestFile) (bool, error) {
 	key := getManifestDirectory(manifest.Key) + file.Path
 	for entry, err := range c.ListKeyVersions(ctx, manifest.Bucket, key, MaxPageSize) {
@@ -281,13 +282,24 @@ func (c *Client) isRetainedForRun(ctx context.Context, manifest ObjectInfo, file
 		isPublished := (entry.Version == file.Version) || (uint64(entry.VersionID) == file.Version)
 		if isPublished && entry.mayHoldFile(file) {
 			// One that was retired before the manifest was undeleted lacks its own undelete.
-			return entry.IsLatest || !entry.RetiredAt.Before(manifest.ModifiedAt), nil
+			followsManifest := !entry.RetiredAt.Before(manifest.ModifiedAt)
+			return entry.IsLatest || (followsManifest && !c.isRestoredFromBefore(manifest, entry.RetiredAt)), nil
 		}
 		if !entry.IsDeleteMarker || entry.isRunRemoval {
 			return false, nil
 		}
 	}
 	return false, nil
+}
+
+// isRestoredFromBefore reports whether the shard of manifest awaits the check after a restore of a backup that is older
+// than eventTime.
+func (c *Client) isRestoredFromBefore(manifest ObjectInfo, eventTime time.Time) bool {
+	view := c.router.View()
+	bucketID := view.BucketByName(manifest.Bucket).GetId()
+	group := view.Group(protocol.ComputeShardID(bucketID, manifest.Key, view.Settings().ShardCount))
+	backupUnixMs := group.GetRecovery().GetBackupUnixMs()
+	return group.HasUncheckedRuns() && (backupUnixMs != 0) && (backupUnixMs < eventTime.UnixMilli())
 }
 
 // getRenamedKeyFormat returns the prefix of the new keys of a manifest, and the base of the version that follows it.

@@ -10,14 +10,24 @@
 - **Cost.** A manifest is also renamed if a user has overwritten one of its files, although the published version is retained.
 - **Tests.** `TestRecoveryRevivesNoManifestAboveAnotherRun` fails without the fix.
 
+## A restore revived the manifest of a deleted run
+
+If nothing had written the deleted keys again, the manifest returned with files absent. Its run downloaded until they expired, and S3 reads of them got 404.
+The rows equal those of a run from which a user has deleted only these files. Telling the two apart needs the time up to which the copy of the manifest's shard is complete.
+
+- **Fix.** The map records the time of a restored copy. A retained file counts only if it was deleted by the time of the copy that holds the manifest.
+- **Safety argument.** The copy has every write that was acknowledged before its time. If a file's delete precedes that, the manifest was current without
+  the file before the loss too. Otherwise the manifest is renamed, which loses no content. Both times are cluster times, and an error in them only
+  chooses between a rename and a manifest whose run downloads.
+- **Cost.** A manifest is also renamed if a user has deleted only a file after the backup, and that delete has survived.
+- **Test.** `TestRestoreRevivesNoManifestOfRunThatWasDeletedKeyByKey` fails without the fix.
+
 ## Still open
 
-If nothing has written the deleted keys again, the manifest returns with files absent. Its run downloads until they expire, and S3 reads of them get 404.
-`procedures/restore_revives_manifest_of_deleted_run` shows this. The rows equal those of a run from which a user has deleted only these files.
-
-Telling the two apart needs the time up to which the copy of the manifest's shard is complete. Neither of these designs was built:
+A survivor that lags has no such time. `TestKnownIssueLaggingSurvivorRevivesManifestOfDeletedRun` shows this. None of these designs was built:
 
 | Design | Obstacle |
 |---|---|
-| Take the time of the copy's last write | An idle shard looks outdated, so intact runs are renamed again. It compares the clocks of two leaders. |
-| Record the backup's time in the map | A survivor that lags has no such time. |
+| Take the time of the survivor's last write | The rows hold only the time of the last tick. An idle shard looks outdated, so intact runs are renamed again. |
+| Make no exception for a manifest on a recovered shard | It [renames manifests](bug-run-check-renames-intact-run.md) after a recovery that has lost nothing. |
+| Require that some file is present on a shard that was not recovered | It misses an interrupted deletion, and renames a small run from which a user has deleted one file. |

@@ -1175,8 +1175,10 @@ type Recovery struct {
 	// The time of the recovery, or 0 if it preceded Revision3.
 	UnixMs int64 `protobuf:"varint,21,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Of the source's last entry. source_term is 0 if it is unknown, or does not compare with the terms of other copies.
-	SourceTerm    uint64 `protobuf:"varint,30,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
-	SourceIndex   uint64 `protobuf:"varint,31,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	SourceTerm  uint64 `protobuf:"varint,30,opt,name=source_term,json=sourceTerm,proto3" json:"source_term,omitempty"`
+	SourceIndex uint64 `protobuf:"varint,31,opt,name=source_index,json=sourceIndex,proto3" json:"source_index,omitempty"`
+	// If the source is a backup: a cluster time before which it has every acknowledged write. Otherwise 0.
+	BackupUnixMs  int64 `protobuf:"varint,32,opt,name=backup_unix_ms,json=backupUnixMs,proto3" json:"backup_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1284,6 +1286,13 @@ func (x *Recovery) GetSourceTerm() uint64 {
 func (x *Recovery) GetSourceIndex() uint64 {
 	if x != nil {
 		return x.SourceIndex
+	}
+	return 0
+}
+
+func (x *Recovery) GetBackupUnixMs() int64 {
+	if x != nil {
+		return x.BackupUnixMs
 	}
 	return 0
 }
@@ -2402,7 +2411,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x13shard_request_rates\x18\n" +
 	" \x03(\rR\x11shardRequestRates\x12\x1d\n" +
 	"\n" +
-	"has_backup\x18\v \x01(\bR\thasBackup\"\x99\x03\n" +
+	"has_backup\x18\v \x01(\bR\thasBackup\"\xbf\x03\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2417,7 +2426,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\aunix_ms\x18\x15 \x01(\x03R\x06unixMs\x12\x1f\n" +
 	"\vsource_term\x18\x1e \x01(\x04R\n" +
 	"sourceTerm\x12!\n" +
-	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndexJ\x04\b\x02\x10\x03\"u\n" +
+	"\fsource_index\x18\x1f \x01(\x04R\vsourceIndex\x12$\n" +
+	"\x0ebackup_unix_ms\x18  \x01(\x03R\fbackupUnixMsJ\x04\b\x02\x10\x03\"u\n" +
 	"\tTermStart\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -268,6 +268,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.UnixMs = m.UnixMs
 	r.SourceTerm = m.SourceTerm
 	r.SourceIndex = m.SourceIndex
+	r.BackupUnixMs = m.BackupUnixMs
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -1112,6 +1113,9 @@ func (this *Recovery) EqualVT(that *Recovery) bool {
 		return false
 	}
 	if this.SourceIndex != that.SourceIndex {
+		return false
+	}
+	if this.BackupUnixMs != that.BackupUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2466,6 +2470,13 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BackupUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUnixMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.SourceIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceIndex))
@@ -3870,6 +3881,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.SourceIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceIndex))
+	}
+	if m.BackupUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6765,6 +6779,25 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)
+			}
+			m.BackupUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

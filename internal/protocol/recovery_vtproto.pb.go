@@ -308,6 +308,7 @@ func (m *GroupAssignment) CloneVT() *GroupAssignment {
 	r.ImportId = m.ImportId
 	r.SourceTerm = m.SourceTerm
 	r.SourceIndex = m.SourceIndex
+	r.BackupUnixMs = m.BackupUnixMs
 	if rhs := m.TermStarts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -853,6 +854,9 @@ func (this *GroupAssignment) EqualVT(that *GroupAssignment) bool {
 		return false
 	}
 	if this.SourceIndex != that.SourceIndex {
+		return false
+	}
+	if this.BackupUnixMs != that.BackupUnixMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1744,6 +1748,13 @@ func (m *GroupAssignment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUnixMs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.SourceIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceIndex))
 		i--
@@ -2264,6 +2275,9 @@ func (m *GroupAssignment) SizeVT() (n int) {
 	}
 	if m.SourceIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceIndex))
+	}
+	if m.BackupUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4343,6 +4357,25 @@ func (m *GroupAssignment) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUnixMs", wireType)
+			}
+			m.BackupUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

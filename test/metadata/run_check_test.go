@@ -254,6 +254,28 @@ func TestRecoveryRevivesNoManifestAboveAnotherRun(t *testing.T) {
 	})
 }
 
+func TestRestoreRevivesNoManifestOfRunThatWasDeletedKeyByKey(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		f.updateRetention(time.Hour)
+		f.requirePublish(f.createRunDirectory(), bucketName, "43")
+		f.restoreSkewedRun("43", true, func() {
+			time.Sleep(time.Second)
+			f.deleteKeysInReverseOrder()
+		})
+		f.requireNoManifest("43")
+	})
+}
+
+// deleteKeysInReverseOrder deletes the manifest of a run from createRunDirectory before its files.
+func (f *fixture) deleteKeysInReverseOrder() {
+	page, err := f.store.ListPage(f.t.Context(), bucketName, client.ListOptions{})
+	require.NoError(f.t, err)
+	for _, entry := range slices.Backward(page.Entries) {
+		_, err := f.store.Delete(f.t.Context(), bucketName, entry.Key, client.DeleteOptions{})
+		require.NoError(f.t, err)
+	}
+}
+
 func TestRunCheckKeepsRunWhoseDeletedFileIsRetained(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.updateRetention(time.Hour)

@@ -200,6 +200,9 @@ func (c *coordinator) newAssignment(group GroupPlan) *protocol.GroupAssignment {
 	if group.Source != SourceReplica {
 		assignment.ImportId = c.importID
 	}
+	if group.Source == SourceBackup {
+		assignment.BackupUnixMs = group.BackupTime.UnixMilli()
+	}
 	return assignment
 }
 
