@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,41 @@ type RecoveredRun struct {
 // manifest that lacks a file, and needs the node credential. It may call report concurrently.
 // If a manifest or a file that it must compare is unreadable, it checks the other runs and fails with ErrUnreadable.
 func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRun)) error {
+	return c.checkRuns(protocol.WithRunCheck(ctx), c.renameManifest, report)
+}
+
+// ListIncompleteRuns is for cpstore's own commands, and not part of the supported API. It returns BUCKET/KEY of each
+// manifest that precedes the latest recovery and that CheckRecoveredRuns would rename, in order. It changes nothing.
+func (c *Client) ListIncompleteRuns(ctx context.Context) ([]string, error) {
+	var mutex sync.Mutex
+	var names []string
+	recordManifest := func(ctx context.Context, bucket string, manifest runfence.Object) (string, error) {
+		// A removal of the whole run may have begun since the manifest was read.
+		info, err := c.Stat(ctx, bucket, manifest.Key)
+		if err != nil {
+			return "", err
+		}
+		mayBeRecoveredLater := func(group *protocol.Group) bool {
+			unixMs := group.Recovery.GetUnixMs()
+			return group.HasUnconfirmedRecovery() && ((unixMs == 0) || (unixMs >= info.ModifiedAt.UnixMilli()))
+		}
+		if (info.Version == manifest.Version) && slices.ContainsFunc(c.router.View().Groups(), mayBeRecoveredLater) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			names = append(names, bucket+"/"+manifest.Key)
+		}
+		return "", nil
+	}
+	err := c.checkRuns(ctx, recordManifest, func(RecoveredRun) {})
+	slices.Sort(names)
+	return names, err
+}
+
+// incompleteRunHandler is called concurrently for the manifests that lack a file. It returns RecoveredRun.NewKey.
+// ErrPreconditionFailed and ErrNotFound mean that the manifest has changed.
+type incompleteRunHandler func(ctx context.Context, bucket string, manifest runfence.Object) (string, error)
+
+func (c *Client) checkRuns(ctx context.Context, handle incompleteRunHandler, report func(RecoveredRun)) error {
 	var unreadableCount atomic.Int64
 	countAndReport := func(run RecoveredRun) {
 		if run.IsUnreadable {
@@ -49,7 +85,7 @@ func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRu
 		report(run)
 	}
 	// One unreadable run fails the check, so further timeouts would only withhold the manifests for longer.
-	ctx = withSharedReadTimeout(protocol.WithRunCheck(ctx))
+	ctx = withSharedReadTimeout(ctx)
 	view, err := c.refreshView(ctx)
 	if err != nil {
 		return err
@@ -58,7 +94,7 @@ func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRu
 		if bucket.IsDeleted {
 			continue
 		}
-		err := c.checkBucketRuns(ctx, bucket.Name, countAndReport)
+		err := c.checkBucketRuns(ctx, bucket.Name, handle, countAndReport)
 		if (err != nil) && !errors.Is(err, ErrBucketNotFound) {
 			return err
 		}
@@ -72,7 +108,9 @@ func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRu
 }
 
 // checkBucketRuns checks the longest keys first, since a nested manifest may be a file of an enclosing run.
-func (c *Client) checkBucketRuns(ctx context.Context, bucket string, report func(RecoveredRun)) error {
+func (c *Client) checkBucketRuns(
+	ctx context.Context, bucket string, handle incompleteRunHandler, report func(RecoveredRun),
+) error {
 	var manifests []runfence.Object
 	for entry, err := range c.List(ctx, bucket, ListOptions{}) {
 		if err != nil {
@@ -86,7 +124,7 @@ func (c *Client) checkBucketRuns(ctx context.Context, bucket string, report func
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentRunChecks)
 	for index, manifest := range manifests {
-		checks.Go(func() error { return c.checkRecoveredRun(ctx, bucket, manifest, report) })
+		checks.Go(func() error { return c.checkRecoveredRun(ctx, bucket, manifest, handle, report) })
 		if (index+1 < len(manifests)) && (len(manifests[index+1].Key) == len(manifest.Key)) {
 			continue
 		}
@@ -100,7 +138,8 @@ func (c *Client) checkBucketRuns(ctx context.Context, bucket string, report func
 
 // checkRecoveredRun repeats the check if the manifest is written or renewed meanwhile.
 func (c *Client) checkRecoveredRun(
-	ctx context.Context, bucket string, manifest runfence.Object, report func(RecoveredRun),
+	ctx context.Context, bucket string, manifest runfence.Object, handle incompleteRunHandler,
+	report func(RecoveredRun),
 ) error {
 	for manifest.Version != 0 {
 		run, err := c.readCurrentRun(ctx, bucket, manifest.Key)
@@ -144,7 +183,7 @@ func (c *Client) checkRecoveredRun(
 		}
 		result.Problem = fmt.Sprintf("%d of %d files are absent or have other content, such as %q",
 			len(missingFiles), len(run.Manifest.Files), missingFiles[lostIndex].Path)
-		result.NewKey, err = c.renameManifest(ctx, bucket, manifest)
+		result.NewKey, err = handle(ctx, bucket, manifest)
 		if err == nil {
 			report(result)
 		}

@@ -214,7 +214,15 @@ func (a *application) newConfirmRecoveryCommand() *cobra.Command {
 		Long: "After 'cpstore recover', no fragment is deleted, so the recovery can be repeated from a better copy.\n" +
 			"This command irreversibly lets the cluster delete the fragments that its metadata does not reference.",
 		Args: cobra.NoArgs,
-		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, _ []string) error {
+		RunE: a.runWithRouter(func(ctx context.Context, router *routing.Router, _ []string) error {
+			if !isForced {
+				err := a.checkRunsAreComplete(ctx, router)
+				if err != nil {
+					return err
+				}
+			}
+			ctx, cancel := context.WithTimeout(ctx, a.requestTimeout)
+			defer cancel()
 			shardCount, err := admin.ConfirmRecovery(ctx, router, isForced)
 			if err != nil {
 				return err
@@ -223,6 +231,34 @@ func (a *application) newConfirmRecoveryCommand() *cobra.Command {
 			return a.printResult(result, "confirmed the recovery of %d shards", shardCount)
 		}),
 	}
-	command.Flags().BoolVar(&isForced, "force", false, "confirm although stripes lack fragments that may yet be found")
+	command.Flags().BoolVar(&isForced, "force", false,
+		"confirm although stripes lack fragments that may yet be found, or manifests lack files")
 	return command
+}
+
+// checkRunsAreComplete fails if a manifest has lost a file since the check of an unconfirmed recovery, as when an
+// operator has removed only the unreadable files of its run.
+func (a *application) checkRunsAreComplete(ctx context.Context, router *routing.Router) error {
+	requestContext, cancel := context.WithTimeout(ctx, a.requestTimeout)
+	defer cancel()
+	status, err := admin.CheckRecoveredStripes(requestContext, router)
+	if (err != nil) || (status.UnconfirmedRecoveryShardCount == 0) {
+		return err
+	}
+	view, err := router.Refresh(requestContext)
+	// Before the check by recover, no manifest is served, and the control group refuses the confirmation.
+	if (err != nil) || view.HasUncheckedRuns() {
+		return err
+	}
+	store, err := client.New(client.Config{Timeout: a.requestTimeout}, client.WithRouter(router))
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	names, err := store.ListIncompleteRuns(ctx)
+	if (err != nil) || (len(names) == 0) {
+		return err
+	}
+	return fmt.Errorf("the manifests %q lack files; publish each run again or remove it with 'rm --recursive', "+
+		"or keep them with --force", names)
 }

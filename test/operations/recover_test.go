@@ -200,4 +200,13 @@ func TestFsckNamesManifestsOfFilesThatRecoveryLeftUnreadable(t *testing.T) {
 	require.Contains(t, output, "incomplete: "+bucketName+"/removed/manifest.json")
 	require.NotContains(t, output, "intact/manifest.json")
 	require.Contains(t, output, " 2 unreadable objects")
+
+	d.runSuccessfully("rm", bucketName+"/intact/unlisted")
+	d.runSuccessfully("rm", bucketName+"/removed/lane/reads.bam")
+	d.waitUntil(func(t *assert.CollectT) {
+		assert.NotContains(t, d.run("confirm-recovery").Stderr, "the recovery is incomplete")
+	})
+	require.Contains(t, d.run("confirm-recovery").Stderr, bucketName+"/removed/manifest.json")
+	d.runSuccessfully("rm", bucketName+"/removed", "--recursive")
+	d.runSuccessfully("confirm-recovery")
 }

@@ -18,27 +18,40 @@ const (
 // ConfirmRecovery lets the recovered shards delete every fragment that they do not reference, and returns their number.
 // Unless isForced is set, it fails while a stripe may lack a fragment, since one of those could replace it.
 func ConfirmRecovery(ctx context.Context, router *routing.Router, isForced bool) (shardCount uint32, err error) {
-	status, err := GetStatus(ctx, router)
+	getStatus := CheckRecoveredStripes
+	if isForced {
+		getStatus = GetStatus
+	}
+	status, err := getStatus(ctx, router)
 	if err != nil || status.UnconfirmedRecoveryShardCount == 0 {
 		return 0, err
 	}
+	request := &protocol.ConfirmRecoveryRequest{KnownEpoch: status.Epoch}
+	_, err = changeMap(ctx, router, protocol.Method_CONFIRM_RECOVERY, request)
+	return status.UnconfirmedRecoveryShardCount, err
+}
+
+// CheckRecoveredStripes is GetStatus, but fails if a recovery is unconfirmed and a stripe may lack a fragment.
+func CheckRecoveredStripes(ctx context.Context, router *routing.Router) (*Status, error) {
+	status, err := GetStatus(ctx, router)
+	if err != nil || status.UnconfirmedRecoveryShardCount == 0 {
+		return status, err
+	}
 	// The leaders of a recovered cluster keep moving for a while, and each new one counts again.
-	for !isForced && (status.DegradedStripeCount == 0) && (status.UncountedShardCount > 0) {
+	for (status.DegradedStripeCount == 0) && (status.UncountedShardCount > 0) {
 		refusal := status.newIncompleteRecoveryError()
 		err = async.Sleep(ctx, recountPollInterval)
 		if err == nil {
 			status, err = GetStatus(ctx, router)
 		}
 		if err != nil {
-			return 0, refusal
+			return nil, refusal
 		}
 	}
-	if !isForced && (status.DegradedStripeCount > 0 || status.UncountedShardCount > 0) {
-		return 0, status.newIncompleteRecoveryError()
+	if status.DegradedStripeCount > 0 || status.UncountedShardCount > 0 {
+		return nil, status.newIncompleteRecoveryError()
 	}
-	request := &protocol.ConfirmRecoveryRequest{KnownEpoch: status.Epoch}
-	_, err = changeMap(ctx, router, protocol.Method_CONFIRM_RECOVERY, request)
-	return status.UnconfirmedRecoveryShardCount, err
+	return status, nil
 }
 
 // newIncompleteRecoveryError advises no removal while a search may still make an object readable.
