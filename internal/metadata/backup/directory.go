@@ -112,7 +112,7 @@ func (d *directory) loadManifest(identity Manifest) (err error) {
 
 // removeUnlistedFiles removes the unfinished and the replaced copies that an interrupted backup has left.
 func (d *directory) removeUnlistedFiles() error {
-	isListed := map[string]bool{}
+	isListed := map[string]bool{mirrorMarkerName: true}
 	for _, group := range d.manifest.Groups {
 		isListed[group.Snapshot.Name] = true
 		isListed[group.Log.Name] = true

@@ -172,7 +172,7 @@ func (f *fixture) requireCurrentBackup() {
 // requireNoUnlistedFiles requires that no backup is running.
 func (f *fixture) requireNoUnlistedFiles() {
 	f.t.Helper()
-	expected := []string{"backup.json", "backup.mirror.json", "backup.lock"}
+	expected := []string{"backup.json", "backup.mirror.json", "backup.lock", "control-0000000000000000.log"}
 	for _, group := range f.openBackup().Groups {
 		expected = append(expected, group.Snapshot.Name, group.Log.Name)
 	}

@@ -19,6 +19,9 @@ const (
 	manifestFileName = "backup.json"
 	// manifestMirrorName holds the same contents, because no record file is usable without the manifest.
 	manifestMirrorName = "backup.mirror.json"
+	// mirrorMarkerName is an empty file that exists while the mirror is maintained. v0.3.0, which does not write the
+	// mirror, removes it as an unlisted record file.
+	mirrorMarkerName = "control-0000000000000000.log"
 )
 
 // ErrCorrupt marks the error for a file of a backup that is damaged, truncated or unreadable.
@@ -150,7 +153,17 @@ func readManifest(fileSystem vfs.FS, directory string) (Manifest, error) {
 		return Manifest{}, fmt.Errorf("%w; its mirror is unusable too, so use another directory: %s",
 			err, mirrorErr.Error())
 	}
+	if isMirrorMarkerMissing(fileSystem, directory) {
+		return Manifest{}, fmt.Errorf("%w; its mirror may be outdated, because v0.3.0 has used the directory; to give "+
+			"up the writes after %s, copy %s to %s",
+			err, manifest.GetTime().Format(time.RFC3339), manifestMirrorName, manifestFileName)
+	}
 	return manifest, nil
+}
+
+func isMirrorMarkerMissing(fileSystem vfs.FS, directory string) bool {
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, mirrorMarkerName))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // verifyManifestFiles fails if either file is damaged. A backup of v0.3.0 has no mirror.
@@ -194,6 +207,9 @@ func writeManifest(fileSystem vfs.FS, directory string, manifest Manifest) error
 		if err != nil {
 			return err
 		}
+	}
+	if isMirrorMarkerMissing(fileSystem, directory) {
+		return filesystem.ReplaceFile(fileSystem, fileSystem.PathJoin(directory, mirrorMarkerName), nil)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -257,6 +258,39 @@ func TestDamagedManifestFileIsToleratedReportedAndRepaired(t *testing.T) {
 			require.NoError(t, f.runBackup())
 			f.requireCurrentBackup()
 		}
+	})
+}
+
+func TestMirrorThatAnEarlierReleaseHasOutdatedIsRefused(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects(8, stripedSize)
+		require.NoError(t, f.runBackup())
+		// v0.3.0 starts by removing every record file that the manifest does not list.
+		listedNames := map[string]bool{}
+		for _, group := range f.openBackup().Groups {
+			listedNames[group.Snapshot.Name] = true
+			listedNames[group.Log.Name] = true
+		}
+		recordFilePattern := regexp.MustCompile(`^(control|shard-\d{4})-[0-9a-f]{16}\.(snapshot|log)$`)
+		names, err := f.fileSystem.List(directory)
+		require.NoError(t, err)
+		for _, name := range names {
+			if recordFilePattern.MatchString(name) && !listedNames[name] {
+				require.NoError(t, f.fileSystem.Remove(path.Join(directory, name)))
+			}
+		}
+		var intactContents []byte
+		f.rewriteFile("backup.json", func(contents []byte) []byte {
+			intactContents = contents
+			return bytes.ToUpper(contents)
+		})
+		_, err = backup.Open(f.fileSystem, directory)
+		require.ErrorContains(t, err, "v0.3.0 has used the directory")
+
+		f.rewriteFile("backup.json", func([]byte) []byte { return intactContents })
+		require.NoError(t, f.runBackup())
+		f.rewriteFile("backup.json", bytes.ToUpper)
+		require.Equal(t, f.versions, f.readVersions(f.openBackup()))
 	})
 }
 
