@@ -11,7 +11,7 @@
   and a restart repeats the save. Nothing reads the copy unless an operator supplies it. A restore from it starts another generation.
 - **Cost.** The server joins each shard after that copy, whose space the operator frees. Without space beyond the reserve, it joins only after the confirmation.
 - **Limits.** Only the log reports the copy. A server that returns after the confirmation saves nothing, since the fragments are then reclaimed.
-- **Open.** The map has only the highest surveyed index, so a later term in a shorter log goes unnoticed: `TestKnownIssueServerDeletesLaterCommitsOfAShorterLog`.
-  Recording the source's term in the recovery would fix that, and has not been tried.
+- **A second case.** A later term in a shorter log went unnoticed at first. The server now compares it with [the source's term](bug-ignored-backup-of-later-term.md),
+  which only saves more replicas. `TestServerSavesLaterCommitsOfAShorterLog` shows that.
 - **Tests.** `TestServerThatMissedARestoreSavesItsLaterCommits`, `TestServerThatMissedTwoRecoveriesSavesItsLaterCommits`, `TestServerKeepsLaterCommitsUntilItHasSavedThem`.
   The former expected failure required a plain second `recover` to prefer the old history. That would discard the new generation's acknowledged writes unasked.

@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -89,6 +90,34 @@ func TestServerThatMissedTwoRecoveriesSavesItsLaterCommits(t *testing.T) {
 		require.NoError(t, f.recoverGroups(source))
 		f.startNodes(survivors...)
 		time.Sleep(time.Minute)
+		f.restoreOmittedCommits(backupDisk)
+		f.requireContents()
+	})
+}
+
+func TestServerSavesLaterCommitsOfAShorterLog(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 1 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		backupDisk := filesystem.NewMemory()
+		earlierBackup := f.updateBackup(backupDisk)
+		source, others := f.stopFollowers()
+		var puts sync.WaitGroup
+		for range 50 {
+			puts.Go(func() { f.putWithoutQuorum() })
+			time.Sleep(time.Millisecond)
+		}
+		puts.Wait()
+		source.PowerOff()
+		f.runElections(others, 1)
+		f.putObject("later", 100)
+		others[0].PowerOff()
+		f.emptyNodes(others[1])
+		f.startNodes(source)
+		require.NoError(t, f.recoverGroups(earlierBackup))
+		f.startNodes(others[0])
+		time.Sleep(time.Minute)
+		f.waitForHealthyStatus()
+		require.NotEmpty(t, f.listOmittedCommits(others[0]))
 		f.restoreOmittedCommits(backupDisk)
 		f.requireContents()
 	})

@@ -80,6 +80,10 @@ func TestRecoveryPrefersTheBackupToALongerLogOfAnEarlierTerm(t *testing.T) {
 		source := f.loseMajorityWithUncommittedPuts(filesystem.NewMemory())
 		require.NoError(t, f.recoverGroups(source))
 		f.requireContents()
+
+		recovered := f.refreshView().Group(0).Recovery
+		uncommittedLog := backup.Group{Term: recovered.SourceTerm - 1, Index: recovered.SurveyedIndex}
+		require.False(t, uncommittedLog.HasEntriesOmittedBy(recovered))
 	})
 }
 

@@ -87,13 +87,13 @@ type File struct {
 // GetSizeBytes returns the size of the copy's files.
 func (g Group) GetSizeBytes() int64 { return g.Snapshot.SizeBytes + g.Log.SizeBytes }
 
-// HasEntriesOmittedBy reports whether the copy precedes recovery, which may be nil, and has a later term or index than
-// its source. Without the source's term, the copy must end after every log that the recovery has surveyed.
+// HasEntriesOmittedBy reports whether the copy precedes recovery, which may be nil, and ends after every log that the
+// recovery has surveyed, or after its source in the order of a Raft election.
 func (g Group) HasEntriesOmittedBy(recovery *protocol.Recovery) bool {
 	switch {
 	case g.Index >= recovery.GetFirstIndex():
 		return false
-	case recovery.SourceTerm == 0:
+	case (recovery.SourceTerm == 0) || (g.Term < recovery.SourceTerm):
 		return g.Index > recovery.SurveyedIndex
 	default:
 		return (g.Term > recovery.SourceTerm) || (g.Index > recovery.SourceIndex)

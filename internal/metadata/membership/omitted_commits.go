@@ -23,14 +23,15 @@ const (
 )
 
 // hasOmittedCommits reports whether the replica in report precedes an unconfirmed recovery of its shard, and ends after
-// every log that the recovery has surveyed, or belongs to an earlier generation than those.
+// that recovery's source, or belongs to an earlier generation than the surveyed logs.
 func hasOmittedCommits(group *protocol.Group, report *protocol.ReplicaReport) bool {
 	hasWrongRows := report.IsInMinority || (report.LastIndex == multiraft.ImportIndex)
 	if (group.Id == protocol.ControlGroupID) || !group.HasUnconfirmedRecovery() || hasWrongRows {
 		return false
 	}
 	isOfEarlierGeneration := report.LastIndex+minGenerationDistance < group.Recovery.SurveyedIndex
-	return isOfEarlierGeneration || backup.Group{Index: report.LastIndex}.HasEntriesOmittedBy(group.Recovery)
+	position := backup.Group{Term: report.LastTerm, Index: report.LastIndex}
+	return isOfEarlierGeneration || position.HasEntriesOmittedBy(group.Recovery)
 }
 
 // hasUnsavedCommits reports whether the replica with status must stay until saveOmittedCommits has saved it.

@@ -200,7 +200,7 @@ func (c *coordinator) newAssignment(group GroupPlan) *protocol.GroupAssignment {
 	if group.Source != SourceReplica {
 		assignment.ImportId = c.importID
 	}
-	if group.Source == SourceBackup {
+	if !group.BackupTime.IsZero() {
 		assignment.BackupUnixMs = group.BackupTime.UnixMilli()
 	}
 	return assignment
