@@ -21,7 +21,7 @@ hid the commit of one enter-joint step in four from two of the three peers.
 | without only `contradictsID` | yes | 4 | 3 | 0 |
 | without the comparison | yes | 6 | 3 | 3 |
 | at `a019085a` | no | 3 | 1 | 1 |
-| with the comparison | no | 3 | 0 | 0 |
+| with the comparison | no | 15 | 4, of which 3 with that log line and a suspension | 0 |
 | without only `contradictsID` | no | 3 | 1 | 1, in the final checks |
 | without the comparison | no | 13 | 4 | 4 |
 
