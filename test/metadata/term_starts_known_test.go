@@ -3,6 +3,7 @@
 package metadata_test
 
 import (
+	"path"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,13 +11,17 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
-func TestKnownIssueMissingTermStartsCountTowardQuorum(t *testing.T) {
+// The storage servers get the state files of v0.3.0, which saves no term starts.
+func TestKnownIssueRecoveryCommitsAbortOfEarlierRelease(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		survivor, holders := f.abortWriteWithHalfOfStorage()
 		f.loseAllMetadataExcept(survivor)
 		f.clearStorageFaults()
-		powerOffNodes(holders[1:])
-		require.NoError(t, holders[0].GetFileSystem().Remove(f.getTermStartsPath(holders[0])))
+		for _, holder := range holders {
+			filePath := f.getTermStartsPath(holder)
+			require.NoError(t, holder.GetFileSystem().Remove(filePath))
+			require.NoError(t, holder.GetFileSystem().Remove(path.Join(path.Dir(filePath), "term-start-index")))
+		}
 		err := f.recoverGroups(nil)
 		if err == nil {
 			_, err = f.store.Stat(t.Context(), bucketName, abortedKey)

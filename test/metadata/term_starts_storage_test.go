@@ -14,6 +14,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -133,5 +136,66 @@ func TestRecoveryCountsNoCorruptTermStartsTowardQuorum(t *testing.T) {
 
 		f.startNodes(holders...)
 		f.requireRecoveryWithoutAbortedKey()
+	})
+}
+
+func TestRecoveryCountsNoLostTermStartsTowardQuorum(t *testing.T) {
+	for name, loseTermStarts := range map[string]func(*fixture, *simcluster.Node){
+		"missing file": func(f *fixture, holder *simcluster.Node) {
+			require.NoError(f.t, holder.GetFileSystem().Remove(f.getTermStartsPath(holder)))
+		},
+		"missing directory": func(f *fixture, holder *simcluster.Node) {
+			holder.PowerOff()
+			require.NoError(f.t, holder.GetFileSystem().RemoveAll(path.Dir(f.getTermStartsPath(holder))))
+			f.startNodes(holder)
+		},
+		"corrupt file that a deposed leader replaces": func(f *fixture, holder *simcluster.Node) {
+			err := filesystem.ReplaceFile(holder.GetFileSystem(), f.getTermStartsPath(holder), []byte("corrupt"))
+			require.NoError(f.t, err)
+			shardID := f.computeShardID(abortedKey)
+			request := rpc.Request{Method: protocol.Method_MERGE_TERM_STARTS, Message: &protocol.TermStarts{
+				GenesisId: f.router.View().GenesisID(), GroupId: shardID,
+				Starts: []*protocol.TermStart{{GroupId: shardID, Term: 1, Index: 1}},
+			}}
+			payload, err := f.NewNodeRouter(operatorHost).Pool().Call(f.t.Context(), holder.Config.Address, request)
+			require.NoError(f.t, err)
+			payload.Release()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				survivor, holders := f.abortWriteWithHalfOfStorage()
+				f.loseAllMetadataExcept(survivor)
+				f.clearStorageFaults()
+				powerOffNodes(holders[1:])
+				loseTermStarts(f, holders[0])
+				require.ErrorContains(t, f.recoverGroups(nil), "have lost term starts")
+
+				f.startNodes(holders[1:]...)
+				f.requireRecoveryWithoutAbortedKey()
+			})
+		})
+	}
+}
+
+func TestRecoveryRefusesWithoutAnyHolderOfTermStarts(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		survivor, holders := f.abortWriteWithHalfOfStorage()
+		f.loseAllMetadataExcept(survivor)
+		f.clearStorageFaults()
+		powerOffNodes(holders)
+		require.ErrorContains(t, f.recoverGroups(nil), "a recovery needs a majority")
+
+		for _, holder := range holders {
+			require.NoError(t, holder.GetFileSystem().Remove(f.getTermStartsPath(holder)))
+		}
+		f.startNodes(holders...)
+		require.ErrorContains(t, f.recoverGroups(nil), "--accept-unverified-writes")
+
+		options := f.newRecoveryOptions(nil)
+		options.AcceptsUnverifiedWrites = true
+		require.NoError(t, recovery.RecoverGroups(f.newContext(10*time.Minute), options))
+		f.contents[abortedKey] = []byte("aborted")
+		f.requireContents()
 	})
 }

@@ -206,11 +206,18 @@ func (a *Agent) loadState() error {
 		a.durableEpoch.Store(clusterMap.Epoch)
 		a.options.Router.Install(clusterMap)
 	}
-	if !hasCounts {
-		// This marks the directory with the cluster ID before anything else is stored in it.
-		return a.saveFile(witnessFileName, new(protocol.HeartbeatResponse))
+	if hasCounts {
+		return nil
 	}
-	return nil
+	// The directory may replace a lost one, unless recordFirstRegistration follows.
+	if a.isFileAbsent(termStartIndexFileName) {
+		err = a.saveFile(termStartIndexFileName, new(protocol.TermStartIndex))
+		if err != nil {
+			return err
+		}
+	}
+	// This marks the directory with the cluster ID before any map or data is stored in it.
+	return a.saveFile(witnessFileName, new(protocol.HeartbeatResponse))
 }
 
 // fetchSupersedingMap reports whether it has installed a map that includes every change in the saved one.

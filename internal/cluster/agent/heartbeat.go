@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -64,7 +65,13 @@ func (a *Agent) Register(
 			return nil, fmt.Errorf("register node %q: %w", node.Name, err)
 		}
 		a.registeredAddress.Store(new(node.Address))
-		a.saveWithTimeout(a.saveMap)
+		isNewStorageServer := (node.Role == protocol.Role_ROLE_STORAGE) && (request.PreviousStartId == 0)
+		a.saveWithTimeout(func() error {
+			if isNewStorageServer {
+				return errors.Join(a.saveMap(), a.recordFirstRegistration())
+			}
+			return a.saveMap()
+		})
 		return response, nil
 	}
 }

@@ -22,6 +22,7 @@ func (c *coordinator) readTermStarts(
 ) (map[protocol.GroupID][]*protocol.TermStart, error) {
 	starts := map[protocol.GroupID][]*protocol.TermStart{}
 	hasAnswered := map[string]bool{}
+	completeNames := map[protocol.GroupID][]string{}
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentNodes)
@@ -29,13 +30,16 @@ func (c *coordinator) readTermStarts(
 		calls.Go(func() error {
 			for _, group := range groups {
 				request := &protocol.TermStarts{GenesisId: s.view.GenesisID(), GroupId: group.GroupID}
-				saved := new(protocol.TermStarts)
+				saved := new(protocol.SavedTermStarts)
 				err := c.callNode(ctx, witness.address, protocol.Method_MERGE_TERM_STARTS, request, saved)
 				if err != nil {
 					return fmt.Errorf("server %q: %w", witness.name, err)
 				}
 				mutex.Lock()
 				starts[group.GroupID] = protocol.MergeTermStarts(starts[group.GroupID], saved.Starts)
+				if !saved.IsIncomplete {
+					completeNames[group.GroupID] = append(completeNames[group.GroupID], witness.name)
+				}
 				mutex.Unlock()
 			}
 			mutex.Lock()
@@ -49,7 +53,46 @@ func (c *coordinator) readTermStarts(
 	if err != nil {
 		return nil, errors.Join(err, callErr)
 	}
+	for _, group := range groups {
+		if !c.AcceptsUnverifiedWrites && mayHaveOverwrittenEntries(group, starts[group.GroupID]) {
+			err = checkTermStartsAreComplete(group, completeNames[group.GroupID])
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
 	return starts, nil
+}
+
+// mayHaveOverwrittenEntries reports whether a term that starts omit could exclude an entry of group's source.
+// With any start after the source's last term, the fence decides each entry or detects the gap.
+func mayHaveOverwrittenEntries(group GroupPlan, starts []*protocol.TermStart) bool {
+	hasLaterTerm := (len(starts) > 0) && (starts[0].Term > group.sourceTerm)
+	if (group.Source != SourceReplica) || group.HasLostCommits || hasLaterTerm {
+		return false
+	}
+	return slices.ContainsFunc(group.survey.replicas[group.GroupID], func(survivor replica) bool {
+		// A passive replica has also applied its uncommitted entries.
+		isPassive := !slices.Contains(survivor.VoterIds, survivor.ReplicaId)
+		return (survivor.server == group.target) && (isPassive || (survivor.AppliedIndex < survivor.LastIndex))
+	})
+}
+
+// checkTermStartsAreComplete fails if the storage servers outside completeNames suffice for a save.
+func checkTermStartsAreComplete(group GroupPlan, completeNames []string) error {
+	nodes := ballot.ListWitnessesByRole(group.survey.view, protocol.Role_ROLE_STORAGE)
+	var otherNames []string
+	for _, node := range nodes {
+		if !slices.Contains(completeNames, node.Name) {
+			otherNames = append(otherNames, node.Name)
+		}
+	}
+	if 2*len(otherNames) < max(len(nodes), 1) {
+		return nil
+	}
+	return fmt.Errorf("the last writes of %s on %q may have been either acknowledged or aborted, because storage "+
+		"servers %q do not answer or have lost term starts; start those that are down, or commit the writes with "+
+		"--accept-unverified-writes", group.FormatName(), group.Server, otherNames)
 }
 
 // selectTermStarts returns those of starts, which is in descending order, that the map records for the fences of group.
