@@ -34,7 +34,7 @@ Those groups have no ID yet; one adds about 9 bytes per message. A start reads t
 - A conflicting entry of a reused term suspends the group even if it was never acknowledged, since Raft could not overwrite it.
 - A lost restart of the cluster also suspends the control group. Only the holder's log then names it, and only the later writes can be kept.
 
-From reading the code, without a test:
+From reading the code. Only the damaged replica has a test, `TestKnownIssueDamagedReplicaJoinsHistories`, and no fix was attempted:
 
 - Histories that both precede revision 3 have no IDs, and neither has a damaged replica until its snapshot. An evicted ID is compared with nothing.
 - A paused leader of the lost history can have a read confirmed by a replica that knows no leader at that moment.
