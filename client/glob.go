@@ -114,6 +114,19 @@ func (s globSet) matchesPath(localPath string, isDirectory bool) bool {
 	return slices.ContainsFunc(s, func(elements []string) bool { return matchElements(elements, names, isDirectory) })
 }
 
+// mayMatchBelow reports whether the leading elements of a pattern match directoryPath, with further ones remaining.
+func (s globSet) mayMatchBelow(directoryPath string) bool {
+	names := strings.Split(directoryPath, "/")
+	for _, elements := range s {
+		for elementCount := 1; elementCount < len(elements); elementCount++ {
+			if matchElements(elements[:elementCount], names, true) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // matchElements returns to the latest anyDepthElement after a mismatch, and lets that consume one more name.
 func matchElements(elements, names []string, isDirectory bool) bool {
 	elementIndex, nameIndex := 0, 0

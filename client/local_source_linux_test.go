@@ -173,3 +173,31 @@ func TestVerifyReportsAWriteThroughAMappingDuringTheCall(t *testing.T) {
 		require.Equal(t, []string{"mapped"}, listProblemPaths(t, err))
 	})
 }
+
+func TestVerifyReportsUnreadableDirectoryThatMayHoldIncludedFile(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, newRunFiles("lane1/reads.bam", "reads"))
+		_, err := f.publishRun(directory, "run")
+		require.NoError(t, err)
+		root, err := os.OpenRoot(directory)
+		require.NoError(t, err)
+		defer root.Close()
+		// Not even root can read a directory whose path exceeds PATH_MAX.
+		require.NoError(t, root.MkdirAll("lane2"+strings.Repeat("/"+strings.Repeat("n", 250), 17), 0o700))
+		require.NoError(t, unix.Mkfifo(directory+"/fifo", 0o600))
+
+		for glob, mayMatch := range map[string]bool{
+			"*.bam": true, "lane[12]/**/reads.bam": true, "lane1/**/*.bam": false, "lane[12]/reads.bam": false,
+		} {
+			options := client.VerifyOptions{Directory: directory, Include: []string{glob}}
+			_, err = f.store.Verify(f.ctx, bucket, "run", options)
+			if !mayMatch {
+				require.NoError(t, err, glob)
+				continue
+			}
+			require.ErrorIs(t, err, client.ErrVerificationFailed, glob)
+			require.ErrorContains(t, err, "lane2")
+			require.NotContains(t, listProblemPaths(t, err), "fifo")
+		}
+	})
+}

@@ -83,9 +83,13 @@ func (v *verification) scanAndCompare(ctx context.Context, local localRun, inclu
 	if err != nil {
 		return err
 	}
+	isDirectory := map[string]bool{}
+	for _, directory := range v.scan.manifest.Directories {
+		isDirectory[directory.GetLocalPath()] = true
+	}
 	v.problems = slices.DeleteFunc(v.scan.problems, func(problem RunProblem) bool {
-		// The path may be an unreadable directory that holds included files.
-		return len(include) > 0 && !include.coversPath(problem.Path, true)
+		mayHoldIncluded := isDirectory[problem.Path] && include.mayMatchBelow(problem.Path)
+		return (len(include) > 0) && !include.coversPath(problem.Path, true) && !mayHoldIncluded
 	})
 	v.problems = append(v.problems, compareStructure(v.scan.manifest.selectEntries(include, nil), expected)...)
 	return nil
