@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"io/fs"
 	"os"
@@ -199,5 +200,34 @@ func TestVerifyReportsUnreadableDirectoryThatMayHoldIncludedFile(t *testing.T) {
 			require.ErrorContains(t, err, "lane2")
 			require.NotContains(t, listProblemPaths(t, err), "fifo")
 		}
+	})
+}
+
+func TestPublishersOfDifferentDirectoriesAtOnePathShareNoClaim(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		// The link substitutes for a mount point in two mount namespaces.
+		path := t.TempDir() + "/mount"
+		setTarget := func(directory string) {
+			assert.NoError(t, os.RemoveAll(path))
+			assert.NoError(t, os.Symlink(directory, path))
+		}
+		first, second := writeNumberedRun(t, 0, "first"), writeNumberedRun(t, 20, "other")
+		setTarget(first)
+		firstContext, interrupt := context.WithCancel(f.ctx)
+		defer interrupt()
+		options := client.PublishOptions{Concurrency: 1, Progress: func(client.Progress) { interrupt() }}
+		_, err := f.store.Publish(firstContext, path, writeOnceBucket, "run", options)
+		require.ErrorIs(t, err, context.Canceled)
+
+		setTarget(second)
+		secondContext, cancel := context.WithTimeout(f.ctx, 10*time.Second)
+		defer cancel()
+		_, err = f.store.Publish(secondContext, path, writeOnceBucket, "run", client.PublishOptions{})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
+		setTarget(first)
+		_, err = f.store.Publish(f.ctx, path, writeOnceBucket, "run", client.PublishOptions{})
+		require.NoError(t, err)
 	})
 }

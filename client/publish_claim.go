@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -41,8 +42,14 @@ func (p *publication) computeSourceID() (uint64, error) {
 		return 0, nil
 	}
 	hostname, hostnameErr := os.Hostname()
-	directory, err := filepath.Abs(p.scan.directory)
-	return xxh3.HashString(hostname+"\n"+directory) | 1, errors.Join(hostnameErr, err)
+	directory, pathErr := filepath.Abs(p.scan.directory)
+	info, statErr := os.Stat(p.scan.directory)
+	err := errors.Join(hostnameErr, pathErr, statErr)
+	if err != nil {
+		return 0, err
+	}
+	// Containers with one host name may mount different directories at one path.
+	return xxh3.HashString(hostname+"\n"+directory+"\n"+localfile.GetFileID(info)) | 1, nil
 }
 
 // commitRunWhenUnclaimed is commitRun, but waits until another source's intent has been committed or aborted.

@@ -4,6 +4,7 @@ package localfile
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"syscall"
@@ -23,6 +24,12 @@ func lockDirectory(path string) (*os.File, error) {
 		return nil, errors.Join(err, directory.Close())
 	}
 	return directory, nil
+}
+
+// GetFileID returns the device and inode numbers, which identify a file on one host in every mount namespace.
+func GetFileID(info fs.FileInfo) string {
+	status := info.Sys().(*syscall.Stat_t)
+	return fmt.Sprintf("%d:%d", status.Dev, status.Ino)
 }
 
 func isOwnedByUser(info fs.FileInfo) bool {
