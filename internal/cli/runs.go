@@ -31,7 +31,7 @@ func (a *application) newPublishCommand() *cobra.Command {
 		if err != nil {
 			return adviseResuming(ctx, err)
 		}
-		a.warnOfExternalLinks(run.Manifest.Links)
+		a.warnOfExternalLinks(arguments[0], run.Manifest)
 		return a.printRun("published", run)
 	}
 	command := &cobra.Command{
@@ -70,16 +70,25 @@ func (a *application) planPublish(ctx context.Context, directory, runPath string
 	if err != nil {
 		return err
 	}
-	a.warnOfExternalLinks(run.Manifest.Links)
+	a.warnOfExternalLinks(directory, run.Manifest)
 	return a.printDryRun(run)
 }
 
 // warnOfExternalLinks precedes the result, after which the user may delete targets that were not stored.
-func (a *application) warnOfExternalLinks(links []client.ManifestLink) {
+func (a *application) warnOfExternalLinks(directory string, manifest client.Manifest) {
+	isStored := map[string]bool{".": true}
+	for _, file := range manifest.Files {
+		isStored[file.GetLocalPath()] = true
+	}
+	for _, subdirectory := range manifest.Directories {
+		isStored[subdirectory.GetLocalPath()] = true
+	}
 	var external []client.ManifestLink
-	for _, link := range links {
+	for _, link := range manifest.Links {
+		targetPath, err := resolveLink(directory, link)
+		isOmitted := (err == nil) && !isStored[targetPath]
 		isAbsolute := path.IsAbs(link.Target) || filepath.IsAbs(link.Target)
-		if isAbsolute || !filepath.IsLocal(path.Join(path.Dir(link.Path), link.Target)) {
+		if isOmitted || isAbsolute || !filepath.IsLocal(path.Join(path.Dir(link.Path), link.Target)) {
 			external = append(external, link)
 		}
 	}
@@ -88,6 +97,20 @@ func (a *application) warnOfExternalLinks(links []client.ManifestLink) {
 			"the run holds the links, not their targets (see --follow-links)\n",
 			len(external), external[0].GetLocalPath(), external[0].GetLocalTarget())
 	}
+}
+
+// resolveLink returns the final target of link, relative to directory and with slashes. It fails for a dangling link.
+func resolveLink(directory string, link client.ManifestLink) (string, error) {
+	root, err := filepath.EvalSymlinks(directory)
+	if err != nil {
+		return "", err
+	}
+	target, err := filepath.EvalSymlinks(filepath.Join(root, link.GetLocalPath()))
+	if err != nil {
+		return "", err
+	}
+	relativePath, err := filepath.Rel(root, target)
+	return filepath.ToSlash(relativePath), err
 }
 
 // printDryRun prints one line for each entry, and then the totals.

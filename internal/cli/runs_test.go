@@ -150,3 +150,23 @@ func TestExcludeOmitsOnlyMatchingEntries(t *testing.T) {
 		f.runCommand(exitSuccess, "verify", "runs/42", directory)
 	})
 }
+
+func TestPublishWarnsOfLinkWithExcludedTarget(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		require.NoError(t, os.Mkdir(filepath.Join(directory, "work"), 0o700))
+		for _, name := range []string{"notes", "work/reads"} {
+			require.NoError(t, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+		}
+		targets := map[string]string{"result": "work/reads", "dangling": "absent", "top": ".", "indirect": "top/notes"}
+		for name, target := range targets {
+			require.NoError(t, os.Symlink(target, filepath.Join(directory, name)))
+		}
+		for _, flag := range []string{"--dry-run=true", "--dry-run=false"} {
+			output := f.runCommand(exitSuccess, "publish", directory, "runs/whole", flag)
+			assert.NotContains(t, output.stderr, "outside the run")
+			output = f.runCommand(exitSuccess, "publish", directory, "runs/partial", flag, "--exclude", "work")
+			assert.Contains(t, output.stderr, `1 of the symbolic links point outside the run, such as "result"`)
+		}
+	})
+}
