@@ -92,6 +92,9 @@ func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
 var errOverwriteDenied = fmt.Errorf("%w: %w: the key exists, and a create grant allows no overwrite",
 	ErrPermissionDenied, ErrPreconditionFailed)
 
+// errOutcomeUnrecorded is the shard's answer to a probe whose condition holds.
+var errOutcomeUnrecorded = fmt.Errorf("%w: the shard reported the outcome unrecorded", ErrOutcomeUnknown)
+
 // proposeWrite proposes a command with a write ID. Any outcome but a commit is an *Error with the write ID.
 func (c *Client) proposeWrite(
 	ctx context.Context, operation string, t target, write *protocol.Write, command *protocol.Command,
@@ -122,6 +125,8 @@ func (c *Client) proposeWrite(
 		err = ErrWriteAborted
 	case result.GetOutcome().GetRequiredContent() != nil:
 		err = comparisonError{required: result.Outcome.RequiredContent}
+	case outcome.Kind == OutcomeUnrecorded:
+		err = errOutcomeUnrecorded
 	case outcome.Kind != OutcomePreconditionFailed:
 		err = fmt.Errorf("%w: the shard reported the outcome %s", ErrOutcomeUnknown, outcome.Kind)
 	default:

@@ -82,8 +82,15 @@ func (s *StagedObject) probeCondition(ctx context.Context) error {
 		return err
 	}
 	s.write = s.client.newWrite(s.options.Identity)
-	commit := &protocol.Commit{Write: s.write, Condition: condition, Object: object}
-	_, err = s.client.commitObject(ctx, "put", s.target, commit, false)
+	commit := &protocol.Commit{Write: s.write, Condition: condition, Object: object, Comparison: &protocol.Comparison{}}
+	command := &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}}
+	_, err = s.client.proposeWrite(ctx, "put", s.target, s.write, command)
+	_, needsComparison := errors.AsType[comparisonError](err)
+	if needsComparison || errors.Is(err, errOutcomeUnrecorded) {
+		// The condition has become true, so only the commit with the content can decide the write.
+		return nil
+	}
+	err = convertWriteError(err, writeState{})
 	if errors.Is(err, ErrPreconditionFailed) || errors.Is(err, ErrOutcomeUnknown) {
 		return err
 	}

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -40,5 +42,31 @@ func TestStaleConditionIsRejectedBeforeStaging(t *testing.T) {
 		_, _, err = putIfAbsent(loserID)
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 		f.requireAbsent("key")
+	})
+}
+
+// requirePutAfterStaleLookup deletes "key" between the lookup and the probe of a put with IfAbsent.
+func (f *fixture) requirePutAfterStaleLookup(data []byte) {
+	store := f.newInterceptedClient(protocol.Method_PROPOSE, "key", func() { assert.NoError(f.t, f.deleteKey("key")) })
+	options := client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+	_, err := store.Put(f.ctx, bucket, "key", bytes.NewReader(data), options)
+	require.NoError(f.t, err)
+	f.requireContent("key", data)
+}
+
+func TestPutCommitsIfConditionHoldsAtProbe(t *testing.T) {
+	runInCluster(t, func(_ *testing.T, f *fixture) {
+		f.putData("key", nil)
+		f.requirePutAfterStaleLookup(testutil.GenerateBytes(1 << 20))
+	})
+}
+
+func TestProbeIsNotComparedWithImmutableContent(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.DeleteBucket(f.ctx, bucket))
+		require.NoError(t, f.store.CreateBucket(f.ctx, bucket, client.BucketOptions{IsWriteOnce: true}))
+		data := testutil.GenerateBytes(1 << 20)
+		f.putImmutableInParts("key", data)
+		f.requirePutAfterStaleLookup(data)
 	})
 }
