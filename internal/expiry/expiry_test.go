@@ -283,3 +283,25 @@ func TestPublishedOldFilesStayAndExpiredRunCanBeUndeleted(t *testing.T) {
 		require.Equal(f, []string{"run/file", "run/manifest.json"}, f.listKeys())
 	})
 }
+
+func TestNullMarkerAddedAfterListingSurvives(t *testing.T) {
+	const requestDelay = 100 * time.Millisecond
+	runWithBucket(t, client.BucketOptions{Versioning: client.VersioningEnabled}, func(f *fixture) {
+		deleteKey := func() {
+			_, err := f.store.Delete(f.Context(), bucket, "key", client.DeleteOptions{})
+			require.NoError(f, err)
+		}
+		f.putKeys("key")
+		update := client.BucketUpdate{Versioning: new(client.VersioningSuspended)}
+		require.NoError(f, f.store.UpdateBucket(f.Context(), bucket, update))
+		deleteKey()
+		_, err := f.store.Undelete(f.Context(), bucket, "key", client.UndeleteOptions{})
+		require.NoError(f, err)
+		f.setRules(client.LifecycleRule{RemovesDeleteMarkers: true})
+		result := f.startEarlyPass(requestDelay, true)
+		time.Sleep(requestDelay * 5 / 2)
+		deleteKey()
+		require.NoError(f, <-result)
+		require.Empty(f, f.listKeys())
+	})
+}

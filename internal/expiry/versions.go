@@ -83,8 +83,9 @@ func (p *pass) deleteVersion(ctx context.Context, entry client.VersionEntry) err
 	getAgeMs := getNoncurrentAgeMs
 	if entry.IsDeleteMarker {
 		getAgeMs = getMarkerAgeMs
-		// An object may have replaced a marker with the null version ID.
+		// An object or another marker may have replaced a marker with the null version ID.
 		request.Condition = &protocol.Condition{IfAbsent: true}
+		request.MarkerVersion = entry.Version
 	}
 	operation := &protocol.Command_DeleteVersion{DeleteVersion: request}
 	_, err := p.sendRemoval(ctx, &protocol.Command{Key: entry.Key, Operation: operation}, getAgeMs)

@@ -235,8 +235,11 @@ type DeleteVersion struct {
 	// Required to delete a version while retention_ms is positive. The leader
 	// clears it unless the caller is an administrator or a node.
 	BypassesRetention bool `protobuf:"varint,4,opt,name=bypasses_retention,json=bypassesRetention,proto3" json:"bypasses_retention,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From Revision3, a nonzero value is the required Object.version of the selected delete marker,
+	// whose version ID may be the reused null ID.
+	MarkerVersion uint64 `protobuf:"varint,5,opt,name=marker_version,json=markerVersion,proto3" json:"marker_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteVersion) Reset() {
@@ -297,6 +300,13 @@ func (x *DeleteVersion) GetBypassesRetention() bool {
 	return false
 }
 
+func (x *DeleteVersion) GetMarkerVersion() uint64 {
+	if x != nil {
+		return x.MarkerVersion
+	}
+	return 0
+}
+
 var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
@@ -315,13 +325,14 @@ const file_retention_proto_rawDesc = "" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x03 \x01(\x04R\tversionId\"\xb5\x01\n" +
+	"version_id\x18\x03 \x01(\x04R\tversionId\"\xdc\x01\n" +
 	"\rDeleteVersion\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x03 \x01(\x04R\tversionId\x12-\n" +
-	"\x12bypasses_retention\x18\x04 \x01(\bR\x11bypassesRetention*W\n" +
+	"\x12bypasses_retention\x18\x04 \x01(\bR\x11bypassesRetention\x12%\n" +
+	"\x0emarker_version\x18\x05 \x01(\x04R\rmarkerVersion*W\n" +
 	"\n" +
 	"Versioning\x12\x17\n" +
 	"\x13VERSIONING_DISABLED\x10\x00\x12\x16\n" +

@@ -69,6 +69,7 @@ func (m *DeleteVersion) CloneVT() *DeleteVersion {
 	r.Condition = m.Condition.CloneVT()
 	r.VersionId = m.VersionId
 	r.BypassesRetention = m.BypassesRetention
+	r.MarkerVersion = m.MarkerVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -155,6 +156,9 @@ func (this *DeleteVersion) EqualVT(that *DeleteVersion) bool {
 		return false
 	}
 	if this.BypassesRetention != that.BypassesRetention {
+		return false
+	}
+	if this.MarkerVersion != that.MarkerVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -327,6 +331,11 @@ func (m *DeleteVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkerVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkerVersion))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BypassesRetention {
 		i--
 		if m.BypassesRetention {
@@ -433,6 +442,9 @@ func (m *DeleteVersion) SizeVT() (n int) {
 	}
 	if m.BypassesRetention {
 		n += 2
+	}
+	if m.MarkerVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkerVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -886,6 +898,25 @@ func (m *DeleteVersion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BypassesRetention = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerVersion", wireType)
+			}
+			m.MarkerVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkerVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

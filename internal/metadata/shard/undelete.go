@@ -114,8 +114,10 @@ func (t *transaction) deleteVersion(request *protocol.DeleteVersion, current *ro
 	failure := newFailedOutcome(current)
 	isProtected := (content != nil) && (t.getRetentionPolicy(bucketID).GetRetentionMs() > 0)
 	failure.ViolatesRetention = isProtected && !request.BypassesRetention
+	isMarkerReplaced := (request.MarkerVersion != 0) && (request.MarkerVersion != selected.GetVersion()) &&
+		(t.getRevision() >= protocol.Revision3)
 	switch {
-	case failure.ViolatesRetention || !request.Condition.IsMet(content):
+	case failure.ViolatesRetention || isMarkerReplaced || !request.Condition.IsMet(content):
 		failure.IsVersionMissing = selected == nil
 		return failure
 	case isCurrent:
