@@ -19,6 +19,10 @@ func (a *application) newGetCommand() *cobra.Command {
 		RunE: a.runOnObject(0,
 			func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
 				path := arguments[1]
+				err := localfile.CheckInherited(path)
+				if err != nil {
+					return err
+				}
 				if a.isStandardOutput(path) {
 					path = standardStreamPath
 				}

@@ -39,7 +39,7 @@ func (a *application) newPutCommand() *cobra.Command {
 			if p.isExec {
 				return a.runOnObject(0, p.putObject)(command, arguments)
 			}
-			err := p.checkSourceEnd(arguments[0])
+			err := cmp.Or(p.checkSourceDescriptor(arguments[0]), p.checkSourceEnd(arguments[0]))
 			if err != nil {
 				return err
 			}
@@ -67,6 +67,22 @@ func (p *putCommand) validateArguments(command *cobra.Command, arguments []strin
 		return errors.New("--exec expects BUCKET/KEY -- COMMAND [ARGUMENT...]")
 	}
 	return nil
+}
+
+// checkSourceDescriptor refuses a descriptor that the Go runtime may have opened instead of the caller.
+func (p *putCommand) checkSourceDescriptor(path string) error {
+	if path == standardStreamPath {
+		file, isFile := p.stdin.(*os.File)
+		if !isFile {
+			return nil
+		}
+		path = file.Name()
+	}
+	if !p.options.HasSize && localfile.MayBeClosedStream(path) {
+		return newUsageError("the input %q is closed, or is %s opened for reading and writing: "+
+			"to store an empty object, pass --size 0", path, os.DevNull)
+	}
+	return localfile.CheckInherited(path)
 }
 
 // checkSourceEnd refuses a source whose end does not show that the content is complete.

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -41,17 +40,11 @@ func getChangedUnixNs(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat
 // openDescriptor opens a path that matches descriptorPattern for writing. An open on Linux starts at
 // offset 0, so a descriptor of this process is duplicated, and that of another process is appended to.
 func openDescriptor(path string) (*os.File, error) {
-	match := descriptorPattern.FindStringSubmatch(path)
-	// This differs from os.Getpid if /proc belongs to another PID namespace.
-	processID, err := os.Readlink("/proc/self")
-	if err != nil || match[1] != processID {
+	descriptor, isOwnDescriptor := findOwnDescriptor(path)
+	if !isOwnDescriptor {
 		return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 	}
-	descriptor, err := strconv.ParseUint(match[2], 10, 31)
-	if err != nil {
-		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
-	}
-	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	if err != nil {
 		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
 	}
