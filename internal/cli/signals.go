@@ -20,12 +20,19 @@ type signalHandler struct {
 	// Both channels receive each signal. A goroutine reads trigger to cancel the context. Nothing
 	// reads record, so its length shows a signal even before that goroutine has run.
 	trigger, record chan os.Signal
-	cancel          context.CancelFunc
+	// backgroundRecord is as record, but is never stopped. It receives SIGINT if the process has inherited that as
+	// ignored, like a script's background job. signal.Stop would then restore SIG_IGN instead of termination.
+	backgroundRecord chan os.Signal
+	cancel           context.CancelFunc
 }
 
 func startSignalHandler() (context.Context, *signalHandler) {
 	ctx, cancel := context.WithCancel(context.Background())
 	h := &signalHandler{trigger: make(chan os.Signal, 1), record: make(chan os.Signal, 1), cancel: cancel}
+	if signal.Ignored(os.Interrupt) {
+		h.backgroundRecord = make(chan os.Signal, 1)
+		signal.Notify(h.backgroundRecord, os.Interrupt)
+	}
 	signal.Notify(h.record, stopSignals...)
 	signal.Notify(h.trigger, stopSignals...)
 	if len(h.record) > 0 {
@@ -58,7 +65,7 @@ func (h *signalHandler) terminateOnSignal() {
 // input, which one thread can read and commit before another thread has handled the signal.
 func (h *signalHandler) checkInterrupted() error {
 	flushSignals()
-	if len(h.record) > 0 {
+	if (len(h.record) > 0) || (len(h.backgroundRecord) > 0) {
 		return errInterrupted
 	}
 	return nil
