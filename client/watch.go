@@ -30,7 +30,7 @@ type WatchOptions struct {
 	// it omits a run's own files named ManifestName, which are committed before the run is complete.
 	// A copied manifest is reported once all its files are stored.
 	RunsOnly bool
-	// Cursor, unless empty, is a result of Watcher.GetCursor for the same bucket, Prefix and Suffix.
+	// Cursor, unless empty, is a result of Watcher.GetCursor for the same bucket, Prefix, Suffix and RunsOnly.
 	Cursor []byte
 	// CursorFile is the path that Watcher.SaveCursor writes. If the file exists, the watch resumes from it.
 	// It cannot be combined with Cursor.

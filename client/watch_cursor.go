@@ -27,6 +27,7 @@ type watchCursor struct {
 	Bucket        string `json:"bucket"`
 	Prefix        string `json:"prefix"`
 	Suffix        string `json:"suffix"`
+	RunsOnly      bool   `json:"runs_only,omitzero"`
 	watchHistory
 	// Shards is indexed by shard ID.
 	Shards []shardPosition `json:"shards"`
@@ -79,7 +80,8 @@ func newWatchCursor(view *clustermap.View, bucket string, options WatchOptions) 
 	initial := []shardPosition{{NextIndex: protocol.FirstWatchIndex}}
 	return &watchCursor{
 		FormatVersion: watchCursorVersion, Bucket: bucket, Prefix: options.Prefix, Suffix: options.Suffix,
-		watchHistory: history, Shards: slices.Repeat(initial, int(view.Settings().ShardCount)),
+		RunsOnly: options.RunsOnly, watchHistory: history,
+		Shards: slices.Repeat(initial, int(view.Settings().ShardCount)),
 	}, err
 }
 
@@ -144,6 +146,11 @@ func (c *watchCursor) resumeFrom(stored *watchCursor) error {
 	if (stored.Bucket != c.Bucket) || (stored.Prefix != c.Prefix) || (stored.Suffix != c.Suffix) {
 		return fmt.Errorf("%w: it belongs to bucket %.80q, prefix %.1100q and suffix %.1100q",
 			ErrInvalidCursor, stored.Bucket, stored.Prefix, stored.Suffix)
+	}
+	// The opposite change is accepted, because v0.3.0 does not record RunsOnly.
+	if stored.RunsOnly && !c.RunsOnly {
+		return fmt.Errorf("%w: it belongs to a watch of runs only, which omits other keys with suffix %q",
+			ErrInvalidCursor, c.Suffix)
 	}
 	err := stored.checkCurrent(c.watchHistory)
 	if err != nil {
