@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strings"
 	"syscall"
 	"time"
@@ -61,6 +62,8 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 func (a *application) runWatch(
 	ctx context.Context, store *client.Client, bucket string, options client.WatchOptions,
 ) error {
+	// A write to a pipe without a reader then fails with EPIPE instead of terminating the process.
+	signal.Ignore(syscall.SIGPIPE)
 	startCtx, cancelStart := a.cancelAtBrokenPipe(ctx)
 	watcher, err := a.startWatcher(startCtx, store, bucket, options)
 	cancelStart()
@@ -81,6 +84,10 @@ func (a *application) runWatch(
 			return err
 		}
 		printedCount, err := a.printObjects(ctx, objects)
+		if errors.Is(err, syscall.EPIPE) {
+			// The cursor is not saved, since the reader may have left the earlier lines unread too.
+			return nil
+		}
 		if (err == nil) && (printedCount > 0) && (options.CursorFile != "") {
 			err = syncOutput(a.stdout)
 		}

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"io"
 	"io/fs"
 	"os"
+	"syscall"
 
 	"github.com/curlew-genomics/cpstore/client"
 )
@@ -18,6 +20,9 @@ func (a *application) printObjects(ctx context.Context, objects []client.ObjectI
 		}
 		// Each line is one write, so that a killed command leaves no partial line in a pipe.
 		err := a.printObject(object)
+		if errors.Is(err, syscall.EPIPE) && a.isOutputInterrupted(ctx) {
+			break
+		}
 		if err != nil {
 			return printedCount, err
 		}
@@ -27,7 +32,7 @@ func (a *application) printObjects(ctx context.Context, objects []client.ObjectI
 }
 
 // isOutputInterrupted also detects a signal that is not yet delivered, if the output's reader has gone. Ctrl-C ends
-// that reader too, and a write would then terminate this process before it saves its cursor.
+// that reader too, and a write would then end the watch before it saves its cursor.
 func (a *application) isOutputInterrupted(ctx context.Context) bool {
 	return (ctx.Err() != nil) || (isBrokenPipe(a.stdout) && (a.signals.checkInterrupted() != nil))
 }
