@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -57,6 +59,17 @@ func revokeUnsavedKey(ctx context.Context, router *routing.Router, id string, sa
 		fmt.Errorf("%w: access key %s was created, and its revocation failed: %w", admin.ErrOutcomeUnknown, id, err))
 }
 
+// printNewKey prints the secret of key, and revokes key if that fails.
+func (a *application) printNewKey(ctx context.Context, router *routing.Router, key admin.Key) error {
+	// SIGPIPE would terminate the process before the revocation.
+	signal.Ignore(syscall.SIGPIPE)
+	err := a.printResult(key, "access_key = %q\nsecret_key = %q", key.ID, key.Secret)
+	if err != nil {
+		return revokeUnsavedKey(ctx, router, key.ID, err)
+	}
+	return nil
+}
+
 func (a *application) newKeyCreateCommand() *cobra.Command {
 	var readPaths, createPaths, writePaths []string
 	var isAdmin bool
@@ -85,7 +98,7 @@ but not runs/seq10/a. 'runs/seq1*' covers both.`,
 				return err
 			}
 			if outputPath == "" {
-				return a.printResult(key, "access_key = %q\nsecret_key = %q", key.ID, key.Secret)
+				return a.printNewKey(ctx, router, key)
 			}
 			clientConfig, err := a.loadClientConfig()
 			if err != nil {
