@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,7 +98,7 @@ func (a *application) newListCommand() *cobra.Command {
 			if isRecursive {
 				options.Delimiter = ""
 			}
-			output := bufio.NewWriter(a.stdout)
+			output := bufio.NewWriter(interruptibleWriter{ctx, a.stdout})
 			a.stdout = output
 			var err error
 			if listsVersions {
@@ -106,7 +107,7 @@ func (a *application) newListCommand() *cobra.Command {
 			} else {
 				err = printEntries(store.List(ctx, bucket, options), a.printListEntry)
 			}
-			return errors.Join(err, output.Flush())
+			return cmp.Or(err, output.Flush())
 		}),
 	}
 	command.Flags().BoolVar(&listsVersions, "versions", false,

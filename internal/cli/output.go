@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -24,4 +27,28 @@ func quoteText(text string) string {
 		return strconv.Quote(text)
 	}
 	return text
+}
+
+// atomicPipeWriteBytes is PIPE_BUF on Linux.
+const atomicPipeWriteBytes = 4096
+
+// interruptibleWriter fails with errInterrupted instead of blocking on a full output once ctx has ended.
+type interruptibleWriter struct {
+	ctx    context.Context
+	output io.Writer
+}
+
+func (w interruptibleWriter) Write(data []byte) (writtenBytes int, _ error) {
+	for chunk := range slices.Chunk(data, atomicPipeWriteBytes) {
+		waitUntilWritable(w.ctx, w.output)
+		if (w.ctx.Err() != nil) && isOutputFull(w.output) {
+			return writtenBytes, errInterrupted
+		}
+		length, err := w.output.Write(chunk)
+		writtenBytes += length
+		if err != nil {
+			return writtenBytes, err
+		}
+	}
+	return writtenBytes, nil
 }

@@ -26,6 +26,9 @@ func pollOutput(output io.Writer, events int16, timeout time.Duration) (returned
 // isBrokenPipe reports whether output is a pipe without a reader.
 func isBrokenPipe(output io.Writer) bool { return pollOutput(output, 0, 0)&unix.POLLERR != 0 }
 
+// isOutputFull reports whether a write to output may block.
+func isOutputFull(output io.Writer) bool { return pollOutput(output, unix.POLLOUT, 0) == 0 }
+
 // waitUntilWritable returns once a write of up to PIPE_BUF bytes to output does not block, or ctx ends.
 func waitUntilWritable(ctx context.Context, output io.Writer) {
 	for ctx.Err() == nil {

@@ -10,5 +10,8 @@ import (
 // isBrokenPipe leaves the detection to the next write.
 func isBrokenPipe(io.Writer) bool { return false }
 
+// isOutputFull lets the next write block.
+func isOutputFull(io.Writer) bool { return false }
+
 // waitUntilWritable leaves the wait to the next write.
 func waitUntilWritable(context.Context, io.Writer) {}
