@@ -76,6 +76,7 @@ func (a *application) newRootCommand() *cobra.Command {
 			// Cobra checks these after this hook.
 			err := errors.Join(command.ValidateRequiredFlags(), command.ValidateFlagGroups())
 			err = errors.Join(err, validateDurations(command))
+			a.requestTimeout = cmp.Or(a.requestTimeout, client.DefaultTimeout)
 			a.hasStarted = err == nil
 			return err
 		},
