@@ -152,7 +152,11 @@ func (t *transaction) removeCurrent(current *row.Version) {
 
 // replaceVersion changes the command's key from previous to next. Either may be nil.
 func (t *transaction) replaceVersion(previous, next *row.Version) {
-	t.recordSuccession(previous.GetObject(), next.GetObject())
+	previousObject := previous.GetObject()
+	if (t.getRevision() >= protocol.Revision3) && mayLackSuccession(previous, t.state.ClockUnixMs) {
+		previousObject = t.inferSuccession(t.command.BucketId, t.command.Key, previousObject)
+	}
+	t.recordSuccession(previousObject, next.GetObject())
 	key := t.makeVersionKey(t.command.BucketId, t.command.Key)
 	if next == nil {
 		t.deleteRow(key)

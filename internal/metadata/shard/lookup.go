@@ -63,6 +63,12 @@ func (s *Shard) lookUpKey(
 	case !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts):
 		return nil, nil
 	}
+	if (request.ReaderId != 0) && mayLackSuccession(version, s.published.Load().ClockUnixMs) {
+		if !isSnapshot {
+			return nil, nil
+		}
+		version.Object = r.inferSuccession(request.BucketId, request.Key, version.Object)
+	}
 	response := r.readRange(version, request.Offset, request.Length)
 	if request.IncludeParts {
 		response.Parts = r.listCommittedParts(version)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -60,6 +61,27 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 	if otherUnixMs/1000 >= next.ModifiedUnixMs/1000 {
 		next.OtherContentUnixMs = otherUnixMs
 	}
+}
+
+// mayLackSuccession reports a version from before Revision3 whose predecessor a read session may still hold at
+// nowUnixMs. version may be nil.
+func mayLackSuccession(version *row.Version, nowUnixMs int64) bool {
+	return (version != nil) && (version.ModifiedMs == nil) && (version.Object.FirstVersionUnixMs == 0) &&
+		(version.Object.ModifiedUnixMs > nowUnixMs-removalPeriodMs)
+}
+
+// inferSuccession takes an object with mayLackSuccession. Unless the outcome of its write shows that it has replaced no
+// version, the result is a copy that has changed the content of a key of unknown age.
+func (r *reader) inferSuccession(bucketID protocol.BucketID, key string, object *protocol.Object) *protocol.Object {
+	write := r.locateWriteAtRevision(bucketID, key, &protocol.Write{Id: object.WriteId}, protocol.Revision2)
+	recorded := &row.Outcome{}
+	if (r.readOutcome(write, recorded) != nil) && (recorded.Outcome.GetPreviousVersion() == 0) {
+		return object
+	}
+	inferred := object.CloneVT()
+	inferred.FirstVersionUnixMs = 1
+	inferred.ContentChangedUnixMs = object.ModifiedUnixMs
+	return inferred
 }
 
 // hasEqualBytes is readsession.Session.HasSameContent for objects. A checksum also depends on the part boundaries.
