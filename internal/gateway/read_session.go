@@ -38,6 +38,10 @@ func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep
 	// mc names the version that its HEAD of the key has returned, and keeps the size from that HEAD.
 	usesSizeOfCurrentVersion := isWholeGet && reader.cutsWholeGets
 	if (versionID == client.NullVersionID) && !usesSizeOfCurrentVersion {
+		if (step == protocol.ReadStep_READ_STEP_CONTINUE) || (step == protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN) {
+			// The client may have taken the version ID from its HEAD of the key.
+			access.FallbackReaderID = access.ReaderID
+		}
 		// The null version need not be current, so opening it must not reopen the current one.
 		access.ReaderID = xxh3.HashStringSeed(versionID.String(), access.ReaderID) | 1
 	} else if c.authorization.IsPresigned {

@@ -70,7 +70,7 @@ func (c *lookupCall) checkSessions() {
 func (c *lookupCall) updateSessions(lookups []sessionLookup, peerLostUnixMs int64) {
 	var unreplicated []readsession.Session
 	for _, l := range lookups {
-		stored, err := l.updateSession(peerLostUnixMs)
+		stored, err := l.selectSession().updateSession(peerLostUnixMs)
 		if err != nil {
 			l.err = err
 		}
@@ -133,6 +133,21 @@ func (l sessionLookup) listQueriedIDs() []uint64 {
 		return nil
 	}
 	return slices.DeleteFunc([]uint64{l.session.ID, l.fallbackID}, func(id uint64) bool { return id == 0 })
+}
+
+// selectSession lets a continuation of the null version without a session of its own use that of the key,
+// unless the reader has opened a later version. It is shared and not copied, so that a new HEAD ends a refusal.
+func (l sessionLookup) selectSession() sessionLookup {
+	if (l.request.VersionId != protocol.NullVersionID) || l.rule.MayChangeContent {
+		return l
+	}
+	table := l.server.readSessions.getTable()
+	openedVersion := table.FindSession(l.fallbackID).Version
+	if (table.FindSession(l.session.ID).ID == 0) && (openedVersion != 0) && (openedVersion <= l.session.Version) {
+		l.session.ID = l.fallbackID
+	}
+	l.fallbackID = 0
+	return l
 }
 
 // updateSession returns the session that the reply depends on, or the zero value. peerLostUnixMs

@@ -2711,6 +2711,7 @@ type LookupRequest struct {
 	IgnoresSize bool        `protobuf:"varint,230,opt,name=ignores_size,json=ignoresSize,proto3" json:"ignores_size,omitempty"`
 	ReopenLimit ReopenLimit `protobuf:"varint,213,opt,name=reopen_limit,json=reopenLimit,proto3,enum=cpstore.ReopenLimit" json:"reopen_limit,omitempty"`
 	// If reader_id has no session, a continuation adopts that of this reader.
+	// One of the null version shares it instead, unless it holds a later version.
 	FallbackReaderId uint64 `protobuf:"fixed64,214,opt,name=fallback_reader_id,json=fallbackReaderId,proto3" json:"fallback_reader_id,omitempty"`
 	// The date of the reader's signature, or 0. An open moves no session that has seen an open with a later one.
 	SignedUnixSeconds uint32 `protobuf:"varint,215,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
