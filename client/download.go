@@ -201,7 +201,8 @@ func (d *download) fetchFile(
 	if !errors.Is(currentErr, ErrVersionChanged) {
 		return currentErr
 	}
-	versionID, err := d.client.findRetainedFile(ctx, d.bucket, key, verifier.expected, true)
+	retained, err := d.client.findRetainedFile(ctx, d.bucket, key, verifier.expected, true)
+	versionID := retained.VersionID
 	if versionID == 0 {
 		return cmp.Or(err, currentErr)
 	}

@@ -23,6 +23,8 @@ type Condition struct {
 	checksRenewal                                            bool
 	// keepsHistory fails a Delete or an Undelete that would destroy a version.
 	keepsHistory bool
+	// selectedChecksum fails an Undelete of NullVersionID with ErrNotFound if other content has reused that ID.
+	selectedChecksum Checksum
 }
 
 func (c Condition) encode() *protocol.Condition {

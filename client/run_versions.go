@@ -30,16 +30,16 @@ func (c *Client) selectFileVersion(
 	return nil, nil
 }
 
-// findRetainedFile returns the ID of a version of key with the expected content, or 0.
+// findRetainedFile returns a version of key with the expected content, or the zero value.
 // That may be the current one, since an undelete may have followed the caller's lookup.
 // trustsLast is as in selectFileVersion, for a caller that verifies what it reads.
 func (c *Client) findRetainedFile(
 	ctx context.Context, bucket, key string, expected ManifestFile, trustsLast bool,
-) (VersionID, error) {
+) (ObjectInfo, error) {
 	var candidates []VersionEntry
 	for entry, err := range c.ListKeyVersions(ctx, bucket, key, MaxPageSize) {
 		if err != nil {
-			return 0, err
+			return ObjectInfo{}, err
 		}
 		if entry.mayHoldFile(expected) {
 			candidates = append(candidates, entry)
@@ -47,7 +47,7 @@ func (c *Client) findRetainedFile(
 	}
 	selected, err := c.selectFileVersion(ctx, candidates, expected, trustsLast)
 	if (selected == nil) || (err != nil) {
-		return 0, err
+		return ObjectInfo{}, err
 	}
-	return selected.VersionID, nil
+	return selected.ObjectInfo, nil
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,7 @@ func (r *prefixRestoration) restoreManifest(
 	if (err != nil) && !errors.Is(err, ErrInvalidManifest) {
 		return err
 	}
+	condition.selectedChecksum = cmp.Or(run.ManifestInfo.Checksum, condition.selectedChecksum)
 	if (err != nil) || (!isRun && !hasManifestContentType(run.ManifestInfo)) {
 		_, err = r.client.Undelete(ctx, r.bucket, key, UndeleteOptions{Condition: condition, VersionID: versionID})
 		return err
@@ -110,8 +112,9 @@ func (r *prefixRestoration) renewFile(ctx context.Context, key string, file Mani
 
 // restoreDeletedFile also succeeds if the key is no longer absent.
 func (r *prefixRestoration) restoreDeletedFile(ctx context.Context, key string, file ManifestFile) error {
-	versionID, err := r.client.findRetainedFile(ctx, r.bucket, key, file, false)
-	condition := Condition{IfAbsent: true}
+	retained, err := r.client.findRetainedFile(ctx, r.bucket, key, file, false)
+	versionID := retained.VersionID
+	condition := Condition{IfAbsent: true, selectedChecksum: retained.Checksum}
 	switch {
 	case err != nil:
 	case versionID == 0:

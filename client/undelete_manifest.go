@@ -127,10 +127,11 @@ func (r *prefixRestoration) undeleteManifest(
 	ctx context.Context, key string, options UndeleteOptions,
 ) (outcome Outcome, _ error) {
 	r.client.refreshFenceEpoch(ctx)
-	files, err := r.readRequiredFiles(ctx, key, options.VersionID)
+	files, checksum, err := r.readRequiredFiles(ctx, key, options.VersionID)
 	if err != nil {
 		return Outcome{}, err
 	}
+	options.selectedChecksum = checksum
 	if len(files) == 0 {
 		return r.client.Undelete(ctx, r.bucket, key, options)
 	}
@@ -153,19 +154,22 @@ func (r *prefixRestoration) undeleteManifest(
 }
 
 // readRequiredFiles returns none for another program's file, or for a copy that a current enclosing run lists.
-func (r *prefixRestoration) readRequiredFiles(ctx context.Context, key string, id VersionID) ([]ManifestFile, error) {
+// The checksum is that of the version that it has read.
+func (r *prefixRestoration) readRequiredFiles(
+	ctx context.Context, key string, id VersionID,
+) ([]ManifestFile, Checksum, error) {
 	run, err := r.client.readManifestVersion(ctx, r.bucket, key, id)
 	if errors.Is(err, ErrInvalidManifest) && !errors.Is(err, errLaterFormat) {
-		return nil, nil
+		return nil, run.ManifestInfo.Checksum, nil
 	}
 	if (err != nil) || hasManifestContentType(run.ManifestInfo) {
-		return run.Manifest.Files, err
+		return run.Manifest.Files, run.ManifestInfo.Checksum, err
 	}
 	enclosingRuns, err := r.openEnclosingRuns(ctx, true)
 	if isCopiedManifest(run, enclosingRuns) {
-		return nil, nil
+		return nil, run.ManifestInfo.Checksum, nil
 	}
-	return run.Manifest.Files, err
+	return run.Manifest.Files, run.ManifestInfo.Checksum, err
 }
 
 // renewCurrentFile is renewFile, but fails with ErrRunIncomplete instead of restoring a version.

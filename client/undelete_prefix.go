@@ -292,6 +292,7 @@ func (r *prefixRestoration) writeVersion(ctx context.Context, plan *keyRestorati
 	if selected.IsLatest || (err != nil) {
 		return err
 	}
+	condition.selectedChecksum = selected.Checksum
 	if runfence.IsManifestKey(selected.Key) {
 		return r.commitRun(ctx, selected.ObjectInfo, plan.needsFileCheck(), condition)
 	}

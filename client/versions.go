@@ -80,6 +80,9 @@ func (c *Client) Undelete(ctx context.Context, bucket, key string, options Undel
 	}
 	return c.runWrite(ctx, "undelete", bucket, key, options.Identity, func(write *protocol.Write) *protocol.Command {
 		request := &protocol.Undelete{Write: write, Condition: options.encode(), VersionId: uint64(options.VersionID)}
+		if (options.VersionID == NullVersionID) && (options.selectedChecksum != Checksum{}) {
+			request.Checksum = options.selectedChecksum[:]
+		}
 		return &protocol.Command{Operation: &protocol.Command_Undelete{Undelete: request}}
 	})
 }

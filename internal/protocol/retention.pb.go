@@ -168,7 +168,9 @@ type Undelete struct {
 	// Evaluated on the current version.
 	Condition *Condition `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
 	// 0 selects the newest retained version, and requires that the key is absent.
-	VersionId     uint64 `protobuf:"varint,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	VersionId uint64 `protobuf:"varint,3,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// From Revision3, if this is set, a selected version with another Object.checksum counts as missing.
+	Checksum      []byte `protobuf:"bytes,4,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,6 +224,13 @@ func (x *Undelete) GetVersionId() uint64 {
 		return x.VersionId
 	}
 	return 0
+}
+
+func (x *Undelete) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
 }
 
 // DeleteVersion permanently removes one version or delete marker. If that was the key's latest entry and the next
@@ -320,12 +329,13 @@ const file_retention_proto_rawDesc = "" +
 	"versioning\x12!\n" +
 	"\fis_recovered\x18\x04 \x01(\bR\visRecovered\x12(\n" +
 	"\x0fsurviving_epoch\x18\xb4\x01 \x01(\x04R\x0esurvivingEpoch\x12&\n" +
-	"\x0erecovery_epoch\x18\xb5\x01 \x01(\x04R\rrecoveryEpoch\"\x81\x01\n" +
+	"\x0erecovery_epoch\x18\xb5\x01 \x01(\x04R\rrecoveryEpoch\"\x9d\x01\n" +
 	"\bUndelete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x03 \x01(\x04R\tversionId\"\xdc\x01\n" +
+	"version_id\x18\x03 \x01(\x04R\tversionId\x12\x1a\n" +
+	"\bchecksum\x18\x04 \x01(\fR\bchecksum\"\xdc\x01\n" +
 	"\rDeleteVersion\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12\x1d\n" +

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 
@@ -54,7 +55,9 @@ func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.V
 	} else {
 		retained = t.findRetained(t.command.BucketId, t.command.Key, request.VersionId)
 	}
-	if (retained == nil) || retained.Version.Object.IsDeleteMarker {
+	isReplaced := (len(request.Checksum) > 0) && (t.getRevision() >= protocol.Revision3) &&
+		!bytes.Equal(request.Checksum, retained.GetVersion().GetObject().GetChecksum())
+	if (retained == nil) || retained.Version.Object.IsDeleteMarker || isReplaced {
 		failure.IsVersionMissing = true
 		return failure
 	}
