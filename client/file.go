@@ -73,7 +73,7 @@ func convertLocalError(ctx context.Context, err error) error {
 	if errors.Is(err, localfile.ErrNotEmpty) {
 		return convertInvalid(err)
 	}
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+	if isDescriptorExhaustion(err) {
 		err = fmt.Errorf("no file descriptor is free (ulimit -n, fs.file-max): %w", err)
 		return convertError(ctx, err, ErrUnavailable)
 	}
@@ -81,6 +81,10 @@ func convertLocalError(ctx context.Context, err error) error {
 		return convertError(ctx, err, ErrUnavailable)
 	}
 	return err
+}
+
+func isDescriptorExhaustion(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func copyToFile(file *os.File, content io.WriterTo, progress func(int64)) error {

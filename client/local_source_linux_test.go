@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 	"testing/fstest"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // mountFileSystem returns the mount point of a new file system, or skips the test.
@@ -229,5 +231,27 @@ func TestPublishersOfDifferentDirectoriesAtOnePathShareNoClaim(t *testing.T) {
 		setTarget(first)
 		_, err = f.store.Publish(f.ctx, path, writeOnceBucket, "run", client.PublishOptions{})
 		require.NoError(t, err)
+	})
+}
+
+// The test is not parallel, since the limit applies to the process.
+func TestExhaustedDescriptorsAreNoDifference(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := simcluster.Start(t, func(*simcluster.Options) {}).NewClient("client")
+		require.NoError(t, store.CreateBucket(t.Context(), bucket, client.BucketOptions{}))
+		directory := writeNumberedRun(t, 0, "content")
+		_, err := store.Publish(t.Context(), directory, bucket, "run", client.PublishOptions{})
+		require.NoError(t, err)
+		var limit unix.Rlimit
+		require.NoError(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+
+		options := client.VerifyOptions{Directory: directory, Concurrency: 1, Progress: func(client.Progress) {
+			assert.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Max: limit.Max}))
+		}}
+		_, err = store.Verify(t.Context(), bucket, "run", options)
+		require.NoError(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit))
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.NotErrorIs(t, err, client.ErrVerificationFailed)
+		require.ErrorContains(t, err, "ulimit -n")
 	})
 }

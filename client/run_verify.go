@@ -110,14 +110,20 @@ func (v *verification) verifyLateChanges(ctx context.Context, include globSet, e
 		return !current.IsModifiedSince(earlier) && !current.IsInodeChangedSince(earlier) && !mayBeMapped
 	})
 	return forEachFile(ctx, changedFiles, v.options.Concurrency, func(ctx context.Context, file *ManifestFile) error {
-		v.addProblem(file.GetLocalPath(), v.verifyLocalFile(ctx, *file))
+		err := v.recordLocalDifference(ctx, *file)
+		if err != nil {
+			return err
+		}
 		return convertError(ctx, ctx.Err(), ErrUnavailable)
 	})
 }
 
 func (v *verification) verifyFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
 	if v.scan != nil {
-		v.addProblem(file.GetLocalPath(), v.verifyLocalFile(ctx, *file))
+		err := v.recordLocalDifference(ctx, *file)
+		if err != nil {
+			return err
+		}
 	}
 	err := v.verifyObject(ctx, *file, addBytes)
 	if ctx.Err() != nil {
@@ -128,6 +134,16 @@ func (v *verification) verifyFile(ctx context.Context, file *ManifestFile, addBy
 		return nil
 	}
 	return err
+}
+
+// recordLocalDifference adds the result of verifyLocalFile to v.problems. It fails if no file descriptor is free.
+func (v *verification) recordLocalDifference(ctx context.Context, expected ManifestFile) error {
+	err := v.verifyLocalFile(ctx, expected)
+	if errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	v.addProblem(expected.GetLocalPath(), err)
+	return nil
 }
 
 // verifyLocalFile accepts a file that the scan lacks or could not open, since that problem is already recorded.

@@ -80,6 +80,11 @@ func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
 		s.manifest.FormatVersion = s.manifest.selectFormatVersion()
 		err = s.readStates(ctx)
 	}
+	for _, problem := range s.problems {
+		if (err == nil) && isDescriptorExhaustion(problem.Err) {
+			err = problem.Err
+		}
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read directory %s: %w", r.directory, convertLocalError(ctx, err))
 	}
