@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -39,5 +41,22 @@ func TestKnownIssueRacingPublishersBothFail(t *testing.T) {
 			}
 		}
 		testutil.RequireKnownIssue(t, (firstErr != nil) && (secondErr != nil), "both publishers failed")
+	})
+}
+
+func TestKnownIssueRefusedPublisherFailsRunningPublisher(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		conflicting := writeRun(t, newRunFiles("reads", "other"))
+		files := newRunFiles("reads", "first")
+		_, err := f.publishWithInterception(t, files, protocol.Method_PROPOSE, "format_version", func() {
+			_, err := f.publishRun(conflicting, "run")
+			assert.ErrorIs(t, err, client.ErrPreconditionFailed)
+		})
+		if err != nil {
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			require.ErrorContains(t, err, "conflicting publish")
+			f.publishFiles(bucket, "run", files)
+		}
+		testutil.RequireKnownIssue(t, err != nil, "the running publisher failed")
 	})
 }

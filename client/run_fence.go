@@ -27,9 +27,9 @@ const (
 	intentRefreshesPerAge = 4
 )
 
-// errCommitInterrupted means that a deleter or a timeout has invalidated the renewals for a manifest's commit.
-var errCommitInterrupted = fmt.Errorf("%w: objects of the run were being deleted during each of %d tries to "+
-	"commit its manifest; repeat the command once the removal has ended", ErrUnavailable, maxIntentCount)
+// errCommitInterrupted means that a fence or a timeout has invalidated the renewals for a manifest's commit.
+var errCommitInterrupted = fmt.Errorf("%w: a removal or a conflicting publish interrupted each of %d tries "+
+	"to commit the run's manifest; repeat the command once that has ended", ErrUnavailable, maxIntentCount)
 
 // errRunUnknown accompanies an ErrPermissionDenied for a manifest key that may also be absent.
 var errRunUnknown = errors.New("the access key cannot check whether that manifest exists")
