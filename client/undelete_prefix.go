@@ -329,6 +329,10 @@ func (r *prefixRestoration) checkReplacement(ctx context.Context, plan *keyResto
 	needsDelete := plan.current.IsImmutable || isOtherManifest
 	err := r.client.checkRetainable(plan.current.ObjectInfo, needsDelete && plan.hasRetainedNull)
 	if (err == nil) && r.options.IsDryRun {
+		if isOtherManifest {
+			// deleteOtherManifest would delete it, not replace it.
+			selected = nil
+		}
 		_, err = r.fenceReplacement(ctx, plan.current.ListEntry, selected)
 	}
 	return err

@@ -285,3 +285,22 @@ func TestUndeletePrefixRestoresSelectedRunBesideCopiedManifestOfLaterRun(t *test
 		}
 	})
 }
+
+func TestUndeleteDryRunRefusesToDeleteManifestThatEnclosingRunLists(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		nested := f.copyManifest("run/lane", newRunFiles("reads", "earlier"))
+		earlier, err := f.store.Stat(f.ctx, bucket, "run/lane/manifest.json")
+		require.NoError(t, err)
+		f.publishFiles(bucket, "run", newRunFiles("lane/manifest.json", nested, "lane/reads", "earlier"))
+		require.NoError(t, f.deleteKey(earlier.Key))
+		f.publishFiles(bucket, "run/lane", newRunFiles("notes", "later"))
+
+		options := client.UndeletePrefixOptions{ManifestVersionID: earlier.VersionID}
+		for _, options.IsDryRun = range []bool{false, true} {
+			_, err = f.store.UndeletePrefix(f.ctx, bucket, "run/lane", options)
+			require.ErrorIs(t, err, client.ErrPreconditionFailed, "IsDryRun=%t", options.IsDryRun)
+			require.ErrorContains(t, err, `belongs to the run of "run/manifest.json"`)
+		}
+	})
+}
