@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// deferredLockFS is for a directory that was read-only at the start. It locks lockPath before it first creates a file,
-// which is how each write of the agent begins.
+// deferredLockFS is for a directory that may be read-only at the start, or replaced later. It locks lockPath before it
+// creates a file, which is how each write of the agent begins.
 type deferredLockFS struct {
 	vfs.FS
 	lockPath string
@@ -49,6 +49,16 @@ func (f *deferredLockFS) acquireLock() error {
 // Close releases the lock, if it is held.
 func (f *deferredLockFS) Close() error {
 	f.isClosed.Store(true)
+	return f.releaseLock()
+}
+
+// renewLock locks the file that lockPath names now. It fails if the directory is absent.
+func (f *deferredLockFS) renewLock() error {
+	_ = f.releaseLock() // The previous file may be on a failed device.
+	return f.acquireLock()
+}
+
+func (f *deferredLockFS) releaseLock() error {
 	lock := f.lock.Swap(nil)
 	if lock == nil {
 		return nil

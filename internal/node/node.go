@@ -14,11 +14,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -64,7 +64,9 @@ type Node struct {
 	server      *rpc.Server
 	agent       *agent.Agent
 	// agentFS writes only while the data directory is locked.
-	agentFS vfs.FS
+	agentFS *deferredLockFS
+	// isDataReadOnly means that the data directory was not writable at the start.
+	isDataReadOnly bool
 	// clock replaces environment.WallClock for every role.
 	clock *agent.Clock
 
@@ -203,10 +205,11 @@ func (n *Node) runInBackground(task func() error) {
 
 func (n *Node) openDataDirectory() error {
 	fileSystem := n.environment.FS
-	n.agentFS = fileSystem
+	n.agentFS = &deferredLockFS{FS: fileSystem, lockPath: fileSystem.PathJoin(n.config.DataDirectory, lockFileName)}
+	n.closers = append(n.closers, n.agentFS.Close)
 	err := filesystem.CreateDirectory(fileSystem, n.config.DataDirectory)
 	if err == nil {
-		err = n.lockDirectory(n.config.DataDirectory)
+		err = n.lockDataDirectory()
 	}
 	// A disk on another file system would accept fragments while the node saves no sync count of their commits.
 	hasMountedDisk := len(n.config.ListMountedPaths()) > 0
@@ -215,20 +218,38 @@ func (n *Node) openDataDirectory() error {
 	}
 	// Each disk has its own lock, and a read-only one still serves reads.
 	n.environment.Logger.Error("data_directory is read-only, so the node cannot save its control state", "error", err)
-	deferred := &deferredLockFS{FS: fileSystem, lockPath: fileSystem.PathJoin(n.config.DataDirectory, lockFileName)}
-	n.agentFS = deferred
-	n.closers = append(n.closers, deferred.Close)
+	n.isDataReadOnly = true
 	return nil
 }
 
-func (n *Node) lockDirectory(directory string) error {
-	fileSystem := n.environment.FS
-	lock, err := fileSystem.Lock(fileSystem.PathJoin(directory, lockFileName))
+func (n *Node) lockDataDirectory() error {
+	err := n.agentFS.renewLock()
 	if err != nil {
-		return fmt.Errorf("data directory %s is missing, or locked by another process: %w", directory, err)
+		return fmt.Errorf("data directory %s is missing, or locked by another process: %w", n.config.DataDirectory, err)
 	}
-	n.closers = append(n.closers, lock.Close)
 	return nil
+}
+
+// newDirectoryPreparer returns agent.Options.PrepareNewDirectory. It refuses while the mount is missing, because the
+// returning disk would hide the saves that were acknowledged meanwhile.
+func (n *Node) newDirectoryPreparer() func() error {
+	if n.config.Role != config.RoleStorage {
+		return nil
+	}
+	directory := n.config.DataDirectory
+	initialMountPoint, initialErr := n.environment.FS.FindMountPoint(directory)
+	return func() error {
+		mountPoint, err := n.environment.FS.FindMountPoint(directory)
+		err = cmp.Or(initialErr, err)
+		if err != nil {
+			return fmt.Errorf("find the mount point of data_directory %s: %w", directory, err)
+		}
+		if clustermap.IsMountMissing(initialMountPoint, mountPoint) {
+			return fmt.Errorf("data_directory %s lacks its mount at %s; mount a disk there, or restart the node",
+				directory, initialMountPoint)
+		}
+		return n.lockDataDirectory()
+	}
 }
 
 func (n *Node) getClientConfig() config.Client {
@@ -259,12 +280,11 @@ func (n *Node) connect() (err error) {
 	registerRPCMetrics(n.registry, n.server)
 	n.onClose(n.server.Close)
 	sysctlAdvisor, _ := n.environment.Network.(rpc.SysctlAdvisor)
-	_, isReadOnly := n.agentFS.(*deferredLockFS)
 	n.agent, err = agent.Open(agent.Options{
 		FS: n.agentFS, Directory: n.environment.FS.PathJoin(n.config.DataDirectory, "agent"),
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
 		Clock: n.clock, SysctlAdvisor: sysctlAdvisor, RestartNode: func() { n.cancel(ErrRestartRequired) },
-		Started: n.started, IsReadOnly: isReadOnly,
+		Started: n.started, IsReadOnly: n.isDataReadOnly, PrepareNewDirectory: n.newDirectoryPreparer(),
 	})
 	return err
 }

@@ -57,6 +57,8 @@ type Options struct {
 	RestartNode func()
 	// Started, unless nil, delays Register until it is closed, so that a node which fails to start replaces no store.
 	Started <-chan struct{}
+	// PrepareNewDirectory must succeed before a lost Directory is created again. If it is nil, none is.
+	PrepareNewDirectory func() error
 }
 
 // Agent runs in every node.
@@ -261,11 +263,15 @@ func (a *Agent) saveMap() error {
 }
 
 func (a *Agent) saveWitness() error {
+	err := a.restoreLostDirectory()
+	if err != nil {
+		return err
+	}
 	a.saveMutex.Lock()
 	defer a.saveMutex.Unlock()
 	counts, revision := a.witness.listCounts()
 	if (revision > a.savedWitnessRevision) || a.isReadOnly.Load() {
-		err := a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts})
+		err = a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts})
 		if err != nil {
 			return err
 		}

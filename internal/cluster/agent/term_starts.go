@@ -71,15 +71,16 @@ func (a *Agent) isFileAbsent(name string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// loadTermStartIndex returns an index of no genesis if the file is corrupt. It is absent in the directory of an earlier
-// release, which has acknowledged no save.
+// loadTermStartIndex returns an index of no genesis if the file is corrupt or the directory is lost. An earlier
+// release, which has acknowledged no save, leaves a witness file and no index.
 func (a *Agent) loadTermStartIndex(genesisID uint64) (*protocol.TermStartIndex, error) {
 	index := new(protocol.TermStartIndex)
 	isIntact, err := a.loadFile(termStartIndexFileName, index)
 	if isIntact || (err != nil) {
 		return index, err
 	}
-	if a.isFileAbsent(termStartIndexFileName) {
+	_, witnessErr := a.options.FS.Stat(a.options.FS.PathJoin(a.options.Directory, witnessFileName))
+	if (witnessErr == nil) && a.isFileAbsent(termStartIndexFileName) {
 		return &protocol.TermStartIndex{GenesisId: genesisID}, nil
 	}
 	return new(protocol.TermStartIndex), nil
