@@ -1,6 +1,8 @@
 package metadata_test
 
 import (
+	"cmp"
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -101,4 +103,36 @@ func TestRebuiltDeadDiskDoesNotBlockHealthCheck(t *testing.T) {
 		require.Equal(t, 1, status.Capacity.OfflineDiskCount)
 		require.Zero(t, f.runClusterCheck().DegradedStripeCount)
 	})
+}
+
+func TestMaintenanceKeepsGenerationLease(t *testing.T) {
+	for _, rackStorageCount := range []int{4, 5} {
+		configure := func(options *simcluster.Options) {
+			options.StorageCount = 4 + rackStorageCount
+			options.Settings.MaxFragmentsPerRack = 2
+			racks := map[string]string{
+				"metadata-2": "rack-2", "storage-1": "rack-2", "storage-2": "rack-2",
+				"metadata-3": "rack-3", "storage-3": "rack-3", "storage-4": "rack-3",
+			}
+			options.ConfigureServer = func(server *config.Server) { server.Rack = cmp.Or(racks[server.Name], "rack-1") }
+		}
+		t.Run(fmt.Sprint(rackStorageCount, " storage servers"), func(t *testing.T) {
+			runSimulation(t, configure, func(t *testing.T, f *fixture) {
+				f.putObjects()
+				f.requireHealthWithin(time.Minute)
+				selector := admin.NodeSelector{Kind: "rack", Label: "rack-1"}
+				names, err := admin.SetMaintenance(t.Context(), f.router, selector, time.Hour, false)
+				if rackStorageCount == 5 {
+					require.ErrorContains(t, err, "half of the 9 storage servers and would lack 5")
+					return
+				}
+				require.NoError(t, err)
+				for _, name := range names {
+					f.GetNode(name).PowerOff()
+				}
+				time.Sleep(30 * time.Second)
+				f.requireContents()
+			})
+		})
+	}
 }

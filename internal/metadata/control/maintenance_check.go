@@ -37,7 +37,35 @@ func (d *draft) checkAvailabilityDuring(request *protocol.SetMaintenanceRequest,
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"%d of %d metadata groups would lose their majority, %s", lostGroupCount, len(d.Groups), maintenanceAdvice)
 	}
-	return d.checkStripesDuring(isStopping, isRemaining, observed)
+	err := d.checkStripesDuring(isStopping, isRemaining, observed)
+	if err != nil {
+		return err
+	}
+	return d.checkGenerationLeaseDuring(isStopping, isRemaining)
+}
+
+// checkGenerationLeaseDuring requires what a metadata server needs to renew its generation lease: all metadata servers
+// or half of the storage servers, counting lost ones.
+func (d *draft) checkGenerationLeaseDuring(isStopping, isRemaining map[protocol.NodeID]bool) error {
+	var isAffected, isMetadataServerAbsent bool
+	var storageCount, remainingStorageCount int
+	for _, node := range clustermap.New(d.CloneVT()).ListWitnesses() {
+		isAffected = isAffected || isStopping[node.Id]
+		if node.Role == protocol.Role_ROLE_METADATA {
+			isMetadataServerAbsent = isMetadataServerAbsent || !isRemaining[node.Id]
+			continue
+		}
+		storageCount++
+		if isRemaining[node.Id] {
+			remainingStorageCount++
+		}
+	}
+	if isAffected && isMetadataServerAbsent && (2*remainingStorageCount < storageCount) {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "every shard would stop: without one metadata "+
+			"server, the others need half of the %d storage servers and would lack %d, %s",
+			storageCount, storageCount-remainingStorageCount, maintenanceAdvice)
+	}
+	return nil
 }
 
 // checkStripesDuring counts a disk as available only on evidence: it is online and audited, and no shard suspects it.
