@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 func TestMetadataServersChangeAddressesAtOnce(t *testing.T) {
@@ -18,6 +20,39 @@ func TestMetadataServersChangeAddressesAtOnce(t *testing.T) {
 			runSimulation(t, nil, func(t *testing.T, f *fixture) { changeMetadataAddresses(t, f, movedCount) })
 		})
 	}
+}
+
+func configureSingleMetadataServer(options *simcluster.Options) {
+	options.MetadataCount = 1
+	options.Settings.ReplicaCount = 1
+}
+
+func (f *fixture) changeStorageAddresses() {
+	for _, node := range f.ListNodes(config.RoleStorage) {
+		node.Config.Address = node.Config.Name + ":7999"
+		node.Config.ListenAddress = node.Config.Address
+	}
+}
+
+func TestAllServersChangeAddressesWithSingleReplica(t *testing.T) {
+	runSimulation(t, configureSingleMetadataServer, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second) // The storage servers save a sync count.
+		f.changeStorageAddresses()
+		changeMetadataAddresses(t, f, 1)
+	})
+}
+
+func TestEmptyServersAtNewAddressesAreNoWitnesses(t *testing.T) {
+	runSimulation(t, configureSingleMetadataServer, func(t *testing.T, f *fixture) {
+		powerOffNodes(f.ListNodes(""))
+		f.changeStorageAddresses()
+		for _, node := range f.ListNodes(config.RoleStorage) {
+			node.ReplaceDisk(filesystem.NewMemory())
+		}
+		f.startNodes(f.ListNodes("")...)
+		time.Sleep(time.Minute)
+		require.False(t, f.GetNode("metadata-1").GetRunning().IsReady())
+	})
 }
 
 func changeMetadataAddresses(t *testing.T, f *fixture, movedCount int) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const addressDiscoveryInterval = time.Second
@@ -50,4 +51,22 @@ func (m *Member) startAddressDiscovery(ctx context.Context) (stop func()) {
 		cancel()
 		discovery.Wait()
 	}
+}
+
+// refuseRegistration serves REGISTER_NODE until the control service starts. It records the address of a storage
+// server, which may have moved and be needed as a witness.
+func (m *Member) refuseRegistration(
+	_ context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest,
+) (rpc.Message, error) {
+	if request.Node.GetRole() == protocol.Role_ROLE_STORAGE {
+		m.requestedAddresses.Store(request.Node.Name, request.Node.Address)
+	}
+	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "this metadata server has not joined the cluster yet")
+}
+
+// getRequestedAddress returns the address in the latest refused registration of a storage server, or "".
+func (m *Member) getRequestedAddress(nodeName string) string {
+	value, _ := m.requestedAddresses.Load(nodeName)
+	address, _ := value.(string)
+	return address
 }

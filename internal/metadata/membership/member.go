@@ -77,6 +77,9 @@ type Member struct {
 	unformedReportCount uint64
 	// isAdopting is set once a genesis is about to be saved.
 	isAdopting bool
+
+	// requestedAddresses maps node names to the addresses from refuseRegistration. It needs no mutex.
+	requestedAddresses sync.Map
 }
 
 // Open recovers the store, replacing it if it is corrupt, and starts to answer
@@ -98,6 +101,7 @@ func Open(options Options) (*Member, error) {
 	options.Agent.AddWitnessSource(m.getWitnessedCount)
 	rpc.Handle(options.Server, protocol.Method_GET_GENESIS, rpc.AccessNode, m.handleGetGenesis)
 	rpc.HandleAsync(options.Server, protocol.Method_WATCH_MAP, rpc.AccessKey, m.refuseWatchMap)
+	rpc.Handle(options.Server, protocol.Method_REGISTER_NODE, rpc.AccessNode, m.refuseRegistration)
 	m.registerRecoveryHandlers()
 	return m, nil
 }

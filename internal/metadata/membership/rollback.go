@@ -99,8 +99,22 @@ func (m *Member) collectAnswers(ctx context.Context, answers map[protocol.NodeID
 }
 
 func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *protocol.Node) (witnessAnswer, bool) {
-	var peer protocol.GetGenesisResponse
 	address := m.options.Router.GetAddress(node)
+	answer, hasAnswered := m.queryWitnessAt(ctx, view, node, address)
+	requestedAddress := m.getRequestedAddress(node.Name)
+	if hasAnswered || (requestedAddress == "") || (requestedAddress == address) {
+		return answer, hasAnswered
+	}
+	// A storage server that has moved cannot register while the control group waits for this check.
+	// Its count distinguishes it from an empty server with the same name.
+	answer, hasAnswered = m.queryWitnessAt(ctx, view, node, requestedAddress)
+	return answer, hasAnswered && (answer.witnessedCount > 0)
+}
+
+func (m *Member) queryWitnessAt(
+	ctx context.Context, view *clustermap.View, node *protocol.Node, address string,
+) (witnessAnswer, bool) {
+	var peer protocol.GetGenesisResponse
 	if node.Role == protocol.Role_ROLE_METADATA {
 		err := m.callPeer(ctx, address, protocol.Method_GET_GENESIS, &protocol.GetGenesisRequest{}, &peer)
 		hasAnswered := err == nil
