@@ -34,13 +34,40 @@ Those groups have no ID yet; one adds about 9 bytes per message. A start reads t
 - A conflicting entry of a reused term suspends the group even if it was never acknowledged, since Raft could not overwrite it.
 - A lost restart of the cluster also suspends the control group. Only the holder's log then names it, and only the later writes can be kept.
 
-From reading the code. Only the damaged replica has a test, `TestKnownIssueDamagedReplicaJoinsHistories`, and no fix was attempted:
-
-- Histories that both precede revision 3 have no IDs, and neither has a damaged replica until its snapshot. An evicted ID is compared with nothing.
-- A paused leader of the lost history can have a read confirmed by a replica that knows no leader at that moment.
+Histories that both precede revision 3 have no IDs. Three more limits have their own sections.
 
 **Tests.** `TestLostCommitsOfReusedTermSuspendGroup`, `TestConflictingHistoriesFormNoQuorum`, `TestLostCommitsOfReusedTermAreReportedAndRecovered` and `TestLostCommitsOfReusedTermCanBeGivenUp`
 fail without the fix. `TestHistoryIDsCoverUncommittedEntriesAfterRestart` and `TestSecondLeaderOfTermGetsNoReadConfirmation` call the checks directly.
+
+## A damaged replica
+
+A salvage dropped the history record with the other rows. The replica then took a snapshot of the later history, and applied its own log on top.
+
+**Fix.** The salvage keeps that record and the applied index, if both are readable and the replica is a member. The replica extends them over its log, and checks a snapshot like any other replica.
+
+**Safety argument.** Both rows come from one database state, so the IDs are those of a restart without damage. They are not used if the log is empty or begins after that index.
+The only new effect is a refused snapshot. The replica sends no claim, and discards nothing, because the sender may be the holder.
+
+**Cost.** After a conflict the replica stays damaged until its server is emptied. It has no rows to recover from, so it does not suspend the group.
+
+**Test.** `TestDamagedReplicaRefusesSnapshotOfOtherHistory` fails without the fix.
+
+**Still open.** If the damage includes those rows, the histories still join: `TestKnownIssueDamagedReplicaJoinsHistories`. A refusal there would also block restores without any rollback.
+
+## An evicted ID
+
+An evicted ID is compared with nothing. The term starts in a snapshot still suspend the group if the lost term was the longer one, which a first draft of the test took for a divergence.
+Otherwise the snapshot replaces the lost commits: `TestKnownIssueEvictedHistoryIDHidesLostCommits`. No fix was built. It needs an unbounded record of IDs, such as one in each term start,
+or a refusal of every replica that has missed 256 elections.
+
+## A paused leader
+
+A replica in an earlier term confirms the reads of a paused leader of the lost history, until the conflict deposes it: `TestKnownIssuePausedLeaderReadsLostHistory`.
+A first draft showed only the suspension, because a message in flight told the others the lost term.
+The leader's heartbeat can also stop the rolled-back server with `tocommit is out of range`, since its claim begins after that log.
+
+**Failed attempt.** A replica confirmed reads only for the leader that it follows. The read still succeeded in 20 of 20 runs: a shorter log does not contradict the heartbeat's claim,
+so the replica follows that leader. A fix needs a claim in each confirmation.
 
 ## Withdrawn attempts
 

@@ -22,10 +22,15 @@ const messageTypeSnapshotRequest raftpb.MessageType = 65
 // snapshotRequestTicks is the least interval between two requests of one replica.
 const snapshotRequestTicks = 10
 
+// conflictRequestTicks replaces snapshotRequestTicks after a snapshot of another history.
+const conflictRequestTicks = 1200
+
 // replicaDamage is owned by the event loop.
 type replicaDamage struct {
 	// hasLogPosition is false if the log was empty at the start. Only the lost rows then held the last index.
-	hasLogPosition  bool
+	hasLogPosition bool
+	// hasHistoryIDs means that the group's history spans cover its log.
+	hasHistoryIDs   bool
 	nextRequestTick int64
 }
 
@@ -51,6 +56,24 @@ func (l *eventLoop) startDamagedReplica(g *group) {
 	// The snapshot will hold the committed entries, so they need not keep the shared log from being truncated.
 	g.flushedIndex = max(g.log.HardState().Commit, g.getTruncatedIndex())
 	l.publishView(g)
+}
+
+// loadSalvagedHistory starts the history of a damaged replica, if the salvage has kept a record that the log continues.
+func (g *group) loadSalvagedHistory(reader pebble.Reader) error {
+	decoder, err := readComparisonRecord(reader, makeDamageKey(g.GroupID))
+	if err != nil {
+		return err
+	}
+	decoder.ReadUint() // The replica ID.
+	if !decoder.HasMore() {
+		return nil
+	}
+	appliedIndex := decoder.ReadUint()
+	if (decoder.Err != nil) || (appliedIndex < g.getMinSnapshotIndex()) {
+		return decoder.Err
+	}
+	g.damage.hasHistoryIDs = true
+	return g.startHistory(appliedIndex)
 }
 
 // getMinSnapshotIndex returns the least index from which the log of a damaged replica is known to continue.
@@ -82,6 +105,12 @@ func newConfirmedTransferID(incarnation uint64) uint64 { return incarnation ^ ui
 func (h *Host) acceptRequestedSnapshot(g *group, snapshot *incomingSnapshot) bool {
 	isConfirmed := (snapshot.next.transferID >> 32) == (h.incarnation >> 32)
 	if g.isFenced.Load() || (!isConfirmed && (snapshot.state.index < g.getMinSnapshotIndex())) {
+		return false
+	}
+	if g.damage.hasHistoryIDs && g.contradictsSnapshot(snapshot) {
+		g.damage.nextRequestTick = h.loop.tickCount + conflictRequestTicks
+		h.options.Logger.Error("a damaged replica refuses a snapshot of another history after a rollback; "+
+			"if the group has a leader, start this server with an empty data directory", "group_id", g.GroupID)
 		return false
 	}
 	g.damage = nil

@@ -194,9 +194,6 @@ func (s *incomingSnapshot) collectHistory(historyKey, key, value []byte) error {
 
 // contradictsSnapshot reports whether the snapshot has other IDs than the entries that it would replace or continue.
 func (g *group) contradictsSnapshot(snapshot *incomingSnapshot) bool {
-	if !g.hasComparableHistory() {
-		return false
-	}
 	spans := snapshot.history.listSpans()
 	index := min(snapshot.state.index, g.log.HardState().Commit)
 	return spans.contradictsID(index, g.history.spans.findSpan(index).id) ||

@@ -88,6 +88,38 @@ func TestConflictingHistoriesFormNoQuorum(t *testing.T) {
 	}
 }
 
+// restartDamagedHolder starts node 1 with a damaged table and lost commits, after the others have reused their term.
+// It returns the lost history. beforeSalvage runs while node 1 is down.
+func (c *testCluster) restartDamagedHolder(beforeSalvage func()) []string {
+	lostHistory := c.loseTerm(20)
+	c.restart(1)
+	time.Sleep(time.Second)
+	require.NoError(c.t, c.getHost(1).flushDatabase())
+	c.damageFirstGroup(1)
+	beforeSalvage()
+	c.restart(2)
+	c.restart(3)
+	c.commitEntries(1, 10)
+	time.Sleep(time.Second)
+	c.restart(1)
+	time.Sleep(10 * time.Second)
+	return lostHistory
+}
+
+func TestDamagedReplicaRefusesSnapshotOfOtherHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 1)
+		c.restartDamagedHolder(func() {})
+		require.False(t, c.isInitialized(1, 0))
+
+		c.crash(1)
+		c.restart(1)
+		time.Sleep(10 * time.Second)
+		require.False(t, c.isInitialized(1, 0))
+		c.requireConvergence(2, 3)
+	})
+}
+
 func TestSecondLeaderOfTermGetsNoReadConfirmation(t *testing.T) {
 	view := &groupView{term: 5, leaderID: protocol.NewReplicaID(2, 1)}
 	require.True(t, view.permitsLeader(2, 5))

@@ -50,9 +50,10 @@ func (h *Host) recoverGroups() error {
 		}
 		if isDamaged {
 			h.loop.startDamagedReplica(g)
-			continue
+			err = g.loadSalvagedHistory(h.db)
+		} else {
+			err = h.loop.startNode(g, state)
 		}
-		err = h.loop.startNode(g, state)
 		if err != nil {
 			return err
 		}

@@ -144,7 +144,8 @@ func (l *eventLoop) checkSnapshotHistory(g *group, snapshot *incomingSnapshot) e
 	if (conflictIndex >= 0) && (snapshot.state.term >= g.log.HardState().Term) {
 		l.recordLostCommits(g, positions[conflictIndex])
 	}
-	if (conflictIndex >= 0) || g.hasLostCommits.Load() || g.contradictsSnapshot(snapshot) {
+	hasOtherHistory := g.hasComparableHistory() && g.contradictsSnapshot(snapshot)
+	if (conflictIndex >= 0) || g.hasLostCommits.Load() || hasOtherHistory {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the snapshot of group %d lacks entries that this replica has committed", g.GroupID)
 	}

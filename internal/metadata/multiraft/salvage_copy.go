@@ -168,8 +168,7 @@ func (c *databaseCopy) readRows(
 func (c *databaseCopy) recordDamage(replica raftlog.Replica, source *pebble.DB) error {
 	tables := &incomingSnapshot{host: c.host}
 	defer tables.discard()
-	key := makeDamageKey(replica.GroupID)
-	err := tables.writeRow(key, codec.AppendUints(nil, comparisonVersion, replica.ReplicaID))
+	key, err := writeDamageRows(tables, replica, source)
 	if err == nil {
 		err = tables.closeTable()
 	}
@@ -182,6 +181,33 @@ func (c *databaseCopy) recordDamage(replica raftlog.Replica, source *pebble.DB) 
 	_, err = c.host.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, getGroupSpan(replica.GroupID))
 	c.damagedSpans = append(c.damagedSpans, getGroupSpan(replica.GroupID))
 	return c.finishStep(source, key, err)
+}
+
+// writeDamageRows writes the damage record of replica, and its history record if that is readable and comparable.
+func writeDamageRows(tables *incomingSnapshot, replica raftlog.Replica, source *pebble.DB) (lastKey []byte, err error) {
+	damageKey := makeDamageKey(replica.GroupID)
+	damageRecord := codec.AppendUints(nil, comparisonVersion, replica.ReplicaID)
+	historyKey := makeHistoryKey(replica.GroupID)
+	encodedHistory := readIntactValue(source, historyKey)
+	state, err := decodeAppliedState(readIntactValue(source, makeGroupKey(replica.GroupID, keyTagAppliedState)))
+	if (err != nil) || (encodedHistory == nil) || !slices.Contains(state.configuration.replicaIDs, replica.ReplicaID) {
+		return damageKey, tables.writeRow(damageKey, damageRecord)
+	}
+	err = tables.writeRow(damageKey, codec.AppendUints(damageRecord, state.index))
+	if err != nil {
+		return nil, err
+	}
+	return historyKey, tables.writeRow(historyKey, encodedHistory)
+}
+
+// readIntactValue returns nil if key is absent or unreadable.
+func readIntactValue(source *pebble.DB, key []byte) []byte {
+	value, closer, err := source.Get(key)
+	if err != nil {
+		return nil
+	}
+	defer closer.Close()
+	return bytes.Clone(value)
 }
 
 // retainCopiedTables durably links the copy's tables that overlap span into the source's directory. If a read fails
