@@ -22,12 +22,15 @@ A missing file still counted, because it is also the normal state. So did a corr
 The server reports such starts as incomplete. Without a majority of complete answers, `recover` refuses a survivor with undecided entries, unless it has `--accept-unverified-writes`.
 
 **Safety argument.** A save is acknowledged only after the index lists it, and a loss is recorded before the file is replaced. A new directory is incomplete unless the map lacked
-its node. So a complete answer has every acknowledged save, and a majority intersects each. A start after the survivor's last term needs no majority: the fence then decides each
+its node. So a complete answer has every acknowledged save, unless the directory was rolled back, and a majority intersects each. A start after the survivor's last term needs no majority: the fence then decides each
 entry or finds the gap. Incomplete answers are still merged, and the change only adds refusals.
 
 **Cost.** Two writes at the first start, and one per shard. An emptied server stays incomplete, so a recovery can need the flag once half have been emptied.
 
 **Still open.** A directory with `witness` but neither file looks like one of v0.3.0, which saved nothing: `TestKnownIssueRecoveryCommitsAbortOfEarlierRelease`.
 Distrusting it would need the flag in most recoveries of an upgraded cluster, and was not built.
+
+An old copy of a directory also counts as complete: `TestKnownIssueOldStorageDirectoryCountsTowardQuorum`. The model that reviewed the fix showed it on real processes.
+With the other holders down, every answer equals that of a cluster in which the write was acknowledged and nothing was saved. So only a refusal whenever a storage server is silent could prevent it.
 
 **Tests.** `TestRecoveryCountsNoLostTermStartsTowardQuorum` and `TestRecoveryRefusesWithoutAnyHolderOfTermStarts`. The latter also shows that holders which are merely down cause a refusal.
