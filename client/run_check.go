@@ -26,6 +26,14 @@ const (
 	maxVersionDigitCount   = len("18446744073709551615")
 )
 
+// multipartCheck selects how a multipart file is compared with its manifest. Only a read shows its content.
+type multipartCheck int
+
+const (
+	compareMultipartContent multipartCheck = iota
+	compareMultipartSize
+)
+
 // RecoveredRun is for cpstore's own commands, and not part of the supported API. It describes a manifest that
 // CheckRecoveredRuns has renamed, could not check, or has kept without its files.
 type RecoveredRun struct {
@@ -42,11 +50,12 @@ type RecoveredRun struct {
 // manifest that lacks a file, and needs the node credential. It may call report concurrently.
 // If a manifest or a file that it must compare is unreadable, it checks the other runs and fails with ErrUnreadable.
 func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRun)) error {
-	return c.checkRuns(protocol.WithRunCheck(ctx), c.renameManifest, report)
+	return c.checkRuns(protocol.WithRunCheck(ctx), compareMultipartContent, c.renameManifest, report)
 }
 
 // ListIncompleteRuns is for cpstore's own commands, and not part of the supported API. It returns BUCKET/KEY of each
 // manifest that precedes the latest recovery and that CheckRecoveredRuns would rename, in order. It changes nothing.
+// It compares multipart files only by size, since CheckRecoveredRuns has read them.
 func (c *Client) ListIncompleteRuns(ctx context.Context) ([]string, error) {
 	var mutex sync.Mutex
 	var names []string
@@ -67,7 +76,7 @@ func (c *Client) ListIncompleteRuns(ctx context.Context) ([]string, error) {
 		}
 		return "", nil
 	}
-	err := c.checkRuns(ctx, recordManifest, func(RecoveredRun) {})
+	err := c.checkRuns(ctx, compareMultipartSize, recordManifest, func(RecoveredRun) {})
 	slices.Sort(names)
 	return names, err
 }
@@ -76,7 +85,9 @@ func (c *Client) ListIncompleteRuns(ctx context.Context) ([]string, error) {
 // ErrPreconditionFailed and ErrNotFound mean that the manifest has changed.
 type incompleteRunHandler func(ctx context.Context, bucket string, manifest runfence.Object) (string, error)
 
-func (c *Client) checkRuns(ctx context.Context, handle incompleteRunHandler, report func(RecoveredRun)) error {
+func (c *Client) checkRuns(
+	ctx context.Context, mode multipartCheck, handle incompleteRunHandler, report func(RecoveredRun),
+) error {
 	var unreadableCount atomic.Int64
 	countAndReport := func(run RecoveredRun) {
 		if run.IsUnreadable {
@@ -94,7 +105,7 @@ func (c *Client) checkRuns(ctx context.Context, handle incompleteRunHandler, rep
 		if bucket.IsDeleted {
 			continue
 		}
-		err := c.checkBucketRuns(ctx, bucket.Name, handle, countAndReport)
+		err := c.checkBucketRuns(ctx, bucket.Name, mode, handle, countAndReport)
 		if (err != nil) && !errors.Is(err, ErrBucketNotFound) {
 			return err
 		}
@@ -109,7 +120,7 @@ func (c *Client) checkRuns(ctx context.Context, handle incompleteRunHandler, rep
 
 // checkBucketRuns checks the longest keys first, since a nested manifest may be a file of an enclosing run.
 func (c *Client) checkBucketRuns(
-	ctx context.Context, bucket string, handle incompleteRunHandler, report func(RecoveredRun),
+	ctx context.Context, bucket string, mode multipartCheck, handle incompleteRunHandler, report func(RecoveredRun),
 ) error {
 	var manifests []runfence.Object
 	for entry, err := range c.List(ctx, bucket, ListOptions{}) {
@@ -124,7 +135,7 @@ func (c *Client) checkBucketRuns(
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentRunChecks)
 	for index, manifest := range manifests {
-		checks.Go(func() error { return c.checkRecoveredRun(ctx, bucket, manifest, handle, report) })
+		checks.Go(func() error { return c.checkRecoveredRun(ctx, bucket, manifest, mode, handle, report) })
 		if (index+1 < len(manifests)) && (len(manifests[index+1].Key) == len(manifest.Key)) {
 			continue
 		}
@@ -138,7 +149,7 @@ func (c *Client) checkBucketRuns(
 
 // checkRecoveredRun repeats the check if the manifest is written or renewed meanwhile.
 func (c *Client) checkRecoveredRun(
-	ctx context.Context, bucket string, manifest runfence.Object, handle incompleteRunHandler,
+	ctx context.Context, bucket string, manifest runfence.Object, mode multipartCheck, handle incompleteRunHandler,
 	report func(RecoveredRun),
 ) error {
 	for manifest.Version != 0 {
@@ -147,13 +158,13 @@ func (c *Client) checkRecoveredRun(
 		var lostIndex int
 		// A run that was copied through S3 may lack the content type.
 		if (err == nil) && (len(run.Manifest.Files) > 0) {
-			missingFiles, lostIndex, err = c.checkRunFiles(ctx, run)
+			missingFiles, lostIndex, err = c.checkRunFiles(ctx, run, mode)
 		}
 		var isEnclosedFile bool
 		// Publish makes its files immutable too, but gives them no content type.
 		isPublishedManifest := run.ManifestInfo.IsImmutable && hasManifestContentType(run.ManifestInfo)
 		if (err == nil) && (len(missingFiles) > 0) && !isPublishedManifest {
-			isEnclosedFile, err = c.isFileOfEnclosingRun(ctx, run)
+			isEnclosedFile, err = c.isFileOfEnclosingRun(ctx, run, mode)
 		}
 		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, IsUnreadable: isContentUnreadable(err)}
 		if result.IsUnreadable || errors.Is(err, errLaterFormat) {
@@ -206,7 +217,7 @@ func (c *Client) checkRecoveredRun(
 
 // isFileOfEnclosingRun reports whether a current run above run lists its manifest, and either does not list all of its
 // files or has lost none of its own.
-func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo) (bool, error) {
+func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo, mode multipartCheck) (bool, error) {
 	for directory := range runfence.ListDirectories(run.ManifestInfo.Key) {
 		key := directory + ManifestName
 		if key == run.ManifestInfo.Key {
@@ -227,7 +238,7 @@ func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo) (bool, e
 			continue
 		}
 		// The versions in a copied manifest belong to other keys, so only outer identifies a retained file.
-		_, lostIndex, err := c.checkRunFiles(ctx, outer)
+		_, lostIndex, err := c.checkRunFiles(ctx, outer, mode)
 		if err != nil {
 			return false, fmt.Errorf("it is a file of the run of %q: %w", key, err)
 		}
@@ -243,14 +254,16 @@ func isContentUnreadable(err error) bool {
 }
 
 // checkRunFiles returns the files that run is known to lack, and findLostFile's index for them.
-// It reads the unverified files until one is lost or unreadable.
-func (c *Client) checkRunFiles(ctx context.Context, run RunInfo) (missingFiles []ManifestFile, lostIndex int, _ error) {
+// With compareMultipartContent, it reads the unverified files until one is lost or unreadable.
+func (c *Client) checkRunFiles(
+	ctx context.Context, run RunInfo, mode multipartCheck,
+) (missingFiles []ManifestFile, lostIndex int, _ error) {
 	missingFiles, unverifiedFiles, err := c.listMissingFiles(ctx, run)
 	if err != nil {
 		return nil, -1, err
 	}
 	lostIndex, err = c.findLostFile(ctx, run, missingFiles)
-	if (err != nil) || (lostIndex >= 0) {
+	if (err != nil) || (lostIndex >= 0) || (mode == compareMultipartSize) {
 		return missingFiles, lostIndex, err
 	}
 	for _, file := range unverifiedFiles {

@@ -546,6 +546,26 @@ func TestRunCheckDoesNotEndWhileMultipartFileIsUnreadable(t *testing.T) {
 	})
 }
 
+func TestListIncompleteRunsDoesNotReadMultipartFiles(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 11
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.publishMultipartRuns("same")
+		// The replaced version is reclaimed meanwhile, so the multipart object has the only stripe.
+		time.Sleep(30 * time.Second)
+		f.restoreMetadata(f.copyMetadata())
+		powerOffNodes(slices.DeleteFunc(f.ListNodes(config.RoleStorage), func(node *simcluster.Node) bool {
+			return f.readMetric(node, "cpstore_storage_fragments") == 0
+		})[:3])
+
+		names, err := f.store.ListIncompleteRuns(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, names)
+	})
+}
+
 func TestRunCheckEndsOnceReclaimedMultipartFileIsRemoved(t *testing.T) {
 	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
 		deleteKeys := func(keys ...string) {
