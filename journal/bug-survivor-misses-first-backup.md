@@ -13,6 +13,8 @@
 - **A failed attempt.** A wait of 5 s for silent storage servers outlasted the generation lease, so the backup in `TestBackupArchivesLostCommits` failed. It is now 1 s.
 - **Limit.** A backup does not fail if most storage servers are silent, since no backup is worse than an unrecorded one. They get the map when they return.
   If the metadata majority is lost before that, the record may reach no server of the survey.
+- **Limit at revision 2.** A tester of recovery, a model, found that a survivor that stopped seconds before the loss is not yet listed as down, and is accepted.
+  Nothing distinguishes that cluster from one without a backup, so only the rejected flag for every recovery would cover it.
 - **Cost.** One epoch per cluster, and a delay of the first backup by one save of the map. An undetected rollback of that epoch suspends the control group,
   like that of any other, so the tests of a rollback during a backup now take an earlier one into another directory.
 - **Tests.** `TestRecoveryRefusesToOmitBackupThatItsSurvivorHasMissed` and `TestRecoveryRefusesToEmptyShardThatHasBackup` fail without the fix.
