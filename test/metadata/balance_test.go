@@ -206,7 +206,9 @@ func (c countingConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestPacketsOfBusyRaftLinkDoNotGrowWithRequests(t *testing.T) {
+// measurePacketRate returns the packets per Raft link and round trip in a new cluster with 120 * loadFactor clients.
+func measurePacketRate(t *testing.T, loadFactor int) (packetRate float64) {
+	t.Helper()
 	var writeCount atomic.Int64
 	configure := func(options *simcluster.Options) {
 		options.ConfigureEnvironment = func(_ string, environment *node.Environment) {
@@ -215,12 +217,10 @@ func TestPacketsOfBusyRaftLinkDoNotGrowWithRequests(t *testing.T) {
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		const linkCount, roundTripCount = 6, 30
-		// A round trip of 2 ms has four confirmation rounds and two proposal windows, each with its response.
-		const maxPacketCount = 2 * (4 + 2)
 		f.Network.SetDefaultDelay(linkDelay)
 		time.Sleep(3 * time.Second)
-		for index := range 120 {
-			defer f.startRepeating(time.Duration(1+37*index)*time.Microsecond, func() {
+		for index := range 120 * loadFactor {
+			defer f.startRepeating(time.Duration(1+37*index/loadFactor)*time.Microsecond, func() {
 				_, err := f.store.Put(t.Context(), bucketName, fmt.Sprint(index), &bytes.Reader{}, client.PutOptions{})
 				assert.NoError(t, err)
 				_, err = f.store.Stat(t.Context(), bucketName, fmt.Sprint(index))
@@ -230,6 +230,28 @@ func TestPacketsOfBusyRaftLinkDoNotGrowWithRequests(t *testing.T) {
 		time.Sleep(50 * time.Millisecond)
 		writeCount.Store(0)
 		time.Sleep(roundTripCount * 2 * linkDelay)
-		require.Less(t, float64(writeCount.Load()), (maxPacketCount+0.5)*linkCount*roundTripCount)
+		packetRate = float64(writeCount.Load()) / (linkCount * roundTripCount)
+	})
+	return packetRate
+}
+
+func TestPacketsOfBusyRaftLinkDoNotGrowWithRequests(t *testing.T) {
+	t.Parallel()
+	// A round trip of 2 ms has four confirmation rounds and two proposal windows, each with its response.
+	const maxPacketRate = 2*(4+2) + 0.5
+	t.Run("busy", func(t *testing.T) { require.Less(t, measurePacketRate(t, 2), maxPacketRate) })
+
+	// With 120 clients, a host has about the 8 pending proposals that open a window. The share of proposals
+	// without a window varies between clusters, so the limit applies to the mean.
+	var packetRates [4]float64
+	for index := range packetRates {
+		t.Run("threshold", func(t *testing.T) { packetRates[index] = measurePacketRate(t, 1) })
+	}
+	t.Cleanup(func() { // Runs after the parallel subtests.
+		meanRate := 0.0
+		for _, packetRate := range packetRates {
+			meanRate += packetRate / float64(len(packetRates))
+		}
+		assert.Less(t, meanRate, maxPacketRate)
 	})
 }
