@@ -22,14 +22,12 @@ type manifestIndex struct {
 	unread map[string]VersionEntry
 	// currentKeys is sorted.
 	currentKeys []string
-	// otherVersions is the cache of readOtherVersions, by the prefix of the run.
-	otherVersions map[string][]plannedRun
 }
 
 func (r *prefixRestoration) findManifests(
 	ctx context.Context, entries iter.Seq2[VersionEntry, error],
 ) (manifestIndex, error) {
-	manifests := manifestIndex{unread: map[string]VersionEntry{}, otherVersions: map[string][]plannedRun{}}
+	manifests := manifestIndex{unread: map[string]VersionEntry{}}
 	if r.options.ManifestVersionID != 0 {
 		run, err := r.client.readManifestVersion(ctx, r.bucket, r.prefix+ManifestName, r.options.ManifestVersionID)
 		if err != nil {
@@ -124,7 +122,7 @@ func (r *prefixRestoration) openRuns(
 			manifest, err = r.selectListedManifest(ctx, manifest, runs)
 		}
 		if err == nil {
-			runs, err = r.openRun(ctx, runs, manifest, manifests)
+			runs, err = r.openRun(ctx, runs, manifest, manifests.currentKeys)
 		}
 		if err != nil {
 			return nil, err
@@ -161,7 +159,7 @@ func (r *prefixRestoration) selectListedManifest(
 // openRun appends the run of manifest to runs, which enclose it, unless that version is an ordinary file or belongs
 // to an earlier run.
 func (r *prefixRestoration) openRun(
-	ctx context.Context, runs []plannedRun, manifest VersionEntry, manifests manifestIndex,
+	ctx context.Context, runs []plannedRun, manifest VersionEntry, currentKeys []string,
 ) ([]plannedRun, error) {
 	isSelected := r.isSelectedManifest(manifest.Key)
 	plan := newKeyRestoration(manifest.Key, runs)
@@ -192,11 +190,7 @@ func (r *prefixRestoration) openRun(
 	planned := newPlannedRun(manifest, run.Manifest.Files)
 	planned.isExcluded = r.contradictsSelectedRun(planned, manifest.RetiredAt, runs)
 	if !planned.isExcluded {
-		isCopy, copyErr := r.isCopyInOtherVersion(ctx, run, runs, manifests)
-		if isCopy || (copyErr != nil) {
-			return runs, copyErr
-		}
-		err = r.checkCurrentRuns(ctx, planned, manifest, runs, manifests.currentKeys)
+		err = r.checkCurrentRuns(ctx, planned, manifest, runs, currentKeys)
 	}
 	if errors.Is(err, ErrPreconditionFailed) {
 		planned.isExcluded = true
@@ -255,56 +249,6 @@ func hasManifestContentType(info ObjectInfo) bool {
 // isCopiedManifest reports whether an enclosing run has uploaded a manifest as a file, without all that it lists.
 func isCopiedManifest(run RunInfo, enclosingRuns []plannedRun) bool {
 	return !hasManifestContentType(run.ManifestInfo) && isListedWithoutAllFiles(run, enclosingRuns)
-}
-
-// isCopyInOtherVersion is isCopiedManifest for a manifest that none of enclosingRuns lists,
-// and for the earlier and later runs at their prefixes. It ignores those above the prefix.
-func (r *prefixRestoration) isCopyInOtherVersion(
-	ctx context.Context, run RunInfo, enclosingRuns []plannedRun, manifests manifestIndex,
-) (bool, error) {
-	isListed := slices.ContainsFunc(enclosingRuns, func(outer plannedRun) bool { return outer.listsManifest(run) })
-	if isListed || hasManifestContentType(run.ManifestInfo) {
-		return false, nil
-	}
-	for _, outer := range enclosingRuns {
-		others, isCached := manifests.otherVersions[outer.prefix]
-		if !isCached && (len(outer.prefix) >= len(r.prefix)) {
-			var err error
-			others, err = r.readOtherVersions(ctx, outer)
-			if err != nil {
-				return false, err
-			}
-			manifests.otherVersions[outer.prefix] = others
-		}
-		if isCopiedManifest(run, others) {
-			return true, nil
-		}
-	}
-	return false, nil
-}
-
-// readOtherVersions returns the runs of the other versions of the manifest of run that list a nested manifest.
-// It omits an unreadable version, which must not prevent the restoration of another one.
-func (r *prefixRestoration) readOtherVersions(ctx context.Context, run plannedRun) (others []plannedRun, _ error) {
-	isManifest := func(file ManifestFile) bool { return runfence.IsManifestKey(run.prefix + file.Path) }
-	for entry, err := range r.client.ListKeyVersions(ctx, r.bucket, run.prefix+ManifestName, MaxPageSize) {
-		if err != nil {
-			return nil, err
-		}
-		if entry.IsDeleteMarker || (entry.VersionID == run.manifestVersionID) {
-			continue
-		}
-		other, err := r.client.readManifestVersion(ctx, r.bucket, entry.Key, entry.VersionID)
-		switch {
-		case errors.Is(err, ErrNotFound), errors.Is(err, ErrInvalidManifest), errors.Is(err, ErrUnreadable):
-		case err != nil:
-			return nil, err
-		case slices.ContainsFunc(other.Manifest.Files, isManifest):
-			other.Manifest.sortEntries()
-			others = append(others, newPlannedRun(entry, other.Manifest.Files))
-		}
-	}
-	return others, nil
 }
 
 // isListedWithoutAllFiles reports whether one of enclosingRuns lists the manifest of run, but not all of its files.

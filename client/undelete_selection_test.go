@@ -264,28 +264,6 @@ func TestConcurrentUndeletePrefixCallsBothSucceed(t *testing.T) {
 	}
 }
 
-func TestUndeletePrefixRestoresSelectedRunBesideCopiedManifestOfLaterRun(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		f.setRetention(time.Hour)
-		copied := f.copyManifest("input", newRunFiles("reads", "input"))
-		earlier := f.publishAndDelete("run", newRunFiles("reads", "earlier"))
-		f.publishFiles(bucket, "run", newRunFiles("input/manifest.json", copied, "reads", "later"))
-		for _, prepare := range []func(){
-			func() {},
-			func() { require.NoError(t, f.deleteKey("run/input/manifest.json")) },
-			func() { f.deletePrefix(bucket, "run") },
-		} {
-			prepare()
-			for _, options := range []client.UndeletePrefixOptions{selectRun(earlier), {}} {
-				_, err := f.store.UndeletePrefix(f.ctx, bucket, "run", options)
-				require.NoError(t, err)
-				require.NoError(t, f.verifyStoredRun(bucket, "run"))
-				f.requireDownload("run", newRunFiles("reads", "earlier"))
-			}
-		}
-	})
-}
-
 func TestUndeleteDryRunRefusesToDeleteManifestThatEnclosingRunLists(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.setRetention(time.Hour)

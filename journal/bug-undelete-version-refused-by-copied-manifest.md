@@ -1,19 +1,16 @@
-# `undelete --version-id` refused a run if the later one held a copy of a manifest
+# `undelete --version-id` refuses a run if the later one holds a copy of a manifest (open)
 
 Found by the tester of the command line, a model. The command exited with 3, and named a key that never existed.
 
 **Cause.** Only the enclosing runs that were being restored could identify [a copy](bug-undelete-refuses-run-with-copied-manifest.md).
 The selected run did not list it, so it was taken for a nested run without its files.
 
-**Fix.** If no enclosing run lists a manifest without the content type, the other versions of their manifests decide by the same rule.
+**Tried and undone (186a38d2).** If no enclosing run listed a manifest without the content type, the other versions of their manifests decided by the same rule.
+The tester of that fix, a model, let an S3 client copy a complete run to where an earlier run had held only its manifest. `undelete` took that run for ordinary files,
+and exited with 0 after restoring it with a missing or a wrong file. That is worse than the refusal.
 
-**Safety.** A manifest that `publish` has committed has the content type, and is never affected. Nor is one that a restored run lists, or that contradicts the
-selected run. Any other is an ordinary file only if a run was published with those bytes at that key, and without all that they list. The fences are unchanged.
-
-**Cost.** If there is such a manifest, each version of the enclosing manifests is read once.
-
-**Limits.** The copy still counts as an incomplete run if no readable manifest within the prefix lists it, as after a failed `publish`.
+**Not tried.** Considering only the enclosing versions that were retired after the nested manifest was written.
 
 **Rejected, without a trial.** Taking a manifest for a copy if none of its keys has a history would restore a copied run whose files have all expired.
 
-**Test.** `TestUndeletePrefixRestoresSelectedRunBesideCopiedManifestOfLaterRun` fails without the fix.
+**Test.** `TestKnownIssueCopiedManifestOfLaterRunBlocksUndelete`.
