@@ -15,7 +15,7 @@ A first fix refused objects of any size. A tester of the range guard, a model, f
 **Second fix.** The row records that change in `shrunk_unix_ms`. The GET is refused if the change follows the latest loss, since no lost session can then hold the small
 version. That only adds refusals, and the field depends only on the log, from revision 3.
 
-**Open** if sessions are lost after the change, or if a recovery has lost the large version. The retry then looks like the first GET of a reader that has opened the small one.
+**Open** if sessions are lost after the change, if [a delete precedes the small version](bug-lost-session-misses-recreated-key.md), or if a recovery has lost the large version. The retry then looks like the first GET of a reader that has opened the small one.
 Refusing regardless of that order was built and run: `aws s3 sync` failed 20 of 20 files that had shrunk before it started, both after a restart and after evictions at its
 first GET. It fails none with the second fix. See also [sessions on disk](bug-listing-hides-lost-session.md#sessions-on-disk).
 

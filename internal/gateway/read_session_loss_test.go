@@ -16,11 +16,6 @@ func (f *fixture) overwriteSmallKey(fill byte) {
 	f.withUserAgent("writer").put("/runs/key", append(make([]byte, 999), fill))
 }
 
-func (f *fixture) recreateSmallKey(fill byte) {
-	f.withUserAgent("writer").deletePath("/runs/key")
-	f.overwriteSmallKey(fill)
-}
-
 func (f *fixture) restartMetadataServers() {
 	for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
 		node.Kill()
@@ -123,11 +118,6 @@ func TestLostSessionIsRefusedAfterSeveralChanges(t *testing.T) {
 			f.overwriteSmallKey(1)
 			f.overwriteSmallKey(2)
 		},
-		"delete and put": func(f *fixture) { f.recreateSmallKey(2) },
-		"overwrite, delete and put of equal content": func(f *fixture) {
-			f.overwriteSmallKey(2)
-			f.recreateSmallKey(2)
-		},
 		"promotion": func(f *fixture) {
 			f.overwriteSmallKey(2)
 			writer := f.withUserAgent("writer")
@@ -149,38 +139,6 @@ func TestLostSessionIsRefusedAfterSeveralChanges(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestLostSessionContinuesInRecreatedKeyOnlyWithEqualContent(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
-		f.overwriteSmallKey(1)
-		otherReader := f.withUserAgent("other")
-		otherReader.send("HEAD /runs/key", nil).requireOK()
-		f.send("HEAD /runs/key", nil).requireOK()
-		f.restartMetadataServers()
-		time.Sleep(2 * time.Second)
-		f.recreateSmallKey(1)
-		otherReader.requireContinuation(make([]byte, 200))
-		f.recreateSmallKey(2)
-		f.requireRefusal(laterRange)
-
-		f.withUserAgent("writer").put("/runs/new", make([]byte, 1000))
-		f.send("GET /runs/new", nil, laterRange).requireStatus(http.StatusPartialContent)
-	})
-}
-
-func TestReadThatStartsInRecreatedKeyIsServedDespiteLostSessions(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
-		f.overwriteSmallKey(1)
-		f.restartMetadataServers()
-		time.Sleep(2 * time.Second)
-		f.recreateSmallKey(2)
-		f.sendListing()
-		f.requireContinuation(make([]byte, 200))
-		time.Sleep(2 * time.Second)
-		f.restartMetadataServers()
-		f.requireContinuation(make([]byte, 200))
-	})
 }
 
 func TestStaleListingSessionDoesNotHideEviction(t *testing.T) {
@@ -306,28 +264,52 @@ func TestRepeatedGetIsRefusedAfterLostSession(t *testing.T) {
 }
 
 func TestRepeatedGetOfShrunkObjectIsRefusedAfterLostSession(t *testing.T) {
-	changes := map[string]func(*fixture, byte){
-		"overwrite": (*fixture).overwriteSmallKey, "delete and put": (*fixture).recreateSmallKey,
-	}
-	for name, changeKey := range changes {
-		t.Run(name, func(t *testing.T) {
-			runWithGateways(t, func(f *fixture) {
-				reader := f.withUserAgent(awsCopyAgent)
-				content := f.overwriteKey()
-				reader.send("HEAD /runs/key", nil).requireOK()
-				reader.requireContent("/runs/key", content)
-				f.restartMetadataServers()
-				time.Sleep(2 * time.Second)
-				changeKey(f, 1)
-				reader.requireRefusal()
-				changeKey(f, 2)
-				reader.requireRefusal()
+	runWithGateways(t, func(f *fixture) {
+		reader := f.withUserAgent(awsCopyAgent)
+		content := f.overwriteKey()
+		reader.send("HEAD /runs/key", nil).requireOK()
+		reader.requireContent("/runs/key", content)
+		f.restartMetadataServers()
+		time.Sleep(2 * time.Second)
+		f.overwriteSmallKey(1)
+		reader.requireRefusal()
+		f.overwriteSmallKey(2)
+		reader.requireRefusal()
 
-				reader.sendListing()
-				reader.requireContent("/runs/key", append(make([]byte, 999), 2))
-			})
-		})
-	}
+		reader.sendListing()
+		reader.requireContent("/runs/key", append(make([]byte, 999), 2))
+	})
+}
+
+func (f *fixture) recreateSmallKey(fill byte) {
+	f.withUserAgent("writer").deletePath("/runs/key")
+	f.overwriteSmallKey(fill)
+}
+
+func TestListingsOfSmallRecreatedKeyEvictNoSession(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.overwriteSmallKey(1)
+		f.send("HEAD /runs/key", nil).requireOK()
+		time.Sleep(2 * time.Second)
+		f.recreateSmallKey(2)
+		for index := range 20_000 {
+			f.withUserAgent(fmt.Sprint(index)).sendListing()
+		}
+		f.requireRefusal(laterRange)
+	})
+}
+
+func TestListingOfSmallRecreatedKeyDoesNotHideLaterOverwrite(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.overwriteSmallKey(1)
+		f.recreateSmallKey(2)
+		f.send("HEAD /runs/key", nil).requireOK()
+		f.restartMetadataServers()
+		time.Sleep(2 * time.Second)
+		f.sendListing()
+		f.overwriteSmallKey(3)
+		f.requireRefusal(laterRange)
+	})
 }
 
 func TestWholeGetOfSmallObjectIsServedAfterLostSession(t *testing.T) {

@@ -281,10 +281,6 @@ func (l sessionLookup) mayHaveLostOtherContent(stored readsession.Session, peerL
 		return mayBeLost
 	}
 	object := l.response.Object
-	if l.getLatestLossUnixMs(peerLostUnixMs) >= object.RecreatedUnixMs {
-		// The lost session may have begun in the recreated key; see journal/bug-lost-session-misses-recreated-key.md.
-		oldestUnixMs = max(oldestUnixMs, object.RecreatedUnixMs)
-	}
 	// No row records a change of only the part boundaries.
 	mayHaveOtherParts := l.rule.ComparesParts && (object.FirstVersionUnixMs != 0) &&
 		(object.ModifiedUnixMs > oldestUnixMs)

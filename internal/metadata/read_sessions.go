@@ -111,7 +111,6 @@ func (s *Server) recordListing(
 	sessionsByShard := map[protocol.ShardID][]readsession.Session{}
 	for _, entry := range entries {
 		opensAnySize := (request.OpensOverwrittenObjects && s.isRecentlyOverwritten(entry.Object)) ||
-			s.isWithinIdleTimeout(entry.Object.GetRecreatedUnixMs()) ||
 			(request.UsesListedSizes && s.isRecentlyRecovered(objectName{request.BucketId, entry.Key}))
 		stored := s.readSessions.recordListEntry(request, entry, opensAnySize)
 		if (stored.ID != 0) && !stored.IsReplicated {
@@ -155,11 +154,9 @@ func (s *Server) mayBeSuperseded(signedUnixSeconds uint32, object *protocol.Obje
 
 // isRecentlyOverwritten reports whether the key's content has changed within readsession.IdleTimeout.
 func (s *Server) isRecentlyOverwritten(object *protocol.Object) bool {
-	return s.isWithinIdleTimeout(object.GetContentChangedUnixMs())
-}
-
-func (s *Server) isWithinIdleTimeout(unixMs int64) bool {
-	return (unixMs != 0) && (unixMs > s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli())
+	changedUnixMs := object.GetContentChangedUnixMs()
+	return (changedUnixMs != 0) &&
+		(changedUnixMs > s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli())
 }
 
 // waitForExchanges returns the first error among resultCount results.

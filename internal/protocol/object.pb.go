@@ -255,15 +255,12 @@ type Object struct {
 	RenewalIndex uint64 `protobuf:"varint,150,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
 	// Only in Outcome.required_content and, from Revision3, in the tombstone of a write-once key.
 	PartSizes []uint64 `protobuf:"varint,100,rep,packed,name=part_sizes,json=partSizes,proto3" json:"part_sizes,omitempty"`
-	// From Revision3, if the key has had another version: the time of the earliest one. This field and
-	// content_changed_unix_ms survive an absence of the key for at least an hour.
+	// From Revision3, if the key has had another version since it was last absent: the time of the earliest one.
 	FirstVersionUnixMs int64 `protobuf:"varint,210,opt,name=first_version_unix_ms,json=firstVersionUnixMs,proto3" json:"first_version_unix_ms,omitempty"`
 	// From Revision3, an upper bound of the modification times that readers may hold for other contents of the key.
 	OtherContentUnixMs int64 `protobuf:"varint,211,opt,name=other_content_unix_ms,json=otherContentUnixMs,proto3" json:"other_content_unix_ms,omitempty"`
 	// From Revision3, when the key last changed from one content to another, or 0.
 	ContentChangedUnixMs int64 `protobuf:"varint,212,opt,name=content_changed_unix_ms,json=contentChangedUnixMs,proto3" json:"content_changed_unix_ms,omitempty"`
-	// From Revision3, when a commit or an undelete last ended such an absence. 0 after a later change of content.
-	RecreatedUnixMs int64 `protobuf:"varint,213,opt,name=recreated_unix_ms,json=recreatedUnixMs,proto3" json:"recreated_unix_ms,omitempty"`
 	// From Revision3, when a version of at most 256 KiB last followed a larger one, or 0.
 	ShrunkUnixMs int64 `protobuf:"varint,214,opt,name=shrunk_unix_ms,json=shrunkUnixMs,proto3" json:"shrunk_unix_ms,omitempty"`
 	// From Revision3, if the version has been undeleted: its modified_unix_ms before the first undelete.
@@ -426,13 +423,6 @@ func (x *Object) GetOtherContentUnixMs() int64 {
 func (x *Object) GetContentChangedUnixMs() int64 {
 	if x != nil {
 		return x.ContentChangedUnixMs
-	}
-	return 0
-}
-
-func (x *Object) GetRecreatedUnixMs() int64 {
-	if x != nil {
-		return x.RecreatedUnixMs
 	}
 	return 0
 }
@@ -1149,7 +1139,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x8d\x06\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xe0\x05\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1174,8 +1164,7 @@ const file_object_proto_rawDesc = "" +
 	"part_sizes\x18d \x03(\x04R\tpartSizes\x122\n" +
 	"\x15first_version_unix_ms\x18\xd2\x01 \x01(\x03R\x12firstVersionUnixMs\x122\n" +
 	"\x15other_content_unix_ms\x18\xd3\x01 \x01(\x03R\x12otherContentUnixMs\x126\n" +
-	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\x12+\n" +
-	"\x11recreated_unix_ms\x18\xd5\x01 \x01(\x03R\x0frecreatedUnixMs\x12%\n" +
+	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\x12%\n" +
 	"\x0eshrunk_unix_ms\x18\xd6\x01 \x01(\x03R\fshrunkUnixMs\x12+\n" +
 	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\x12%\n" +
 	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\"\xae\x02\n" +

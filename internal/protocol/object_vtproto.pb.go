@@ -101,7 +101,6 @@ func (m *Object) CloneVT() *Object {
 	r.FirstVersionUnixMs = m.FirstVersionUnixMs
 	r.OtherContentUnixMs = m.OtherContentUnixMs
 	r.ContentChangedUnixMs = m.ContentChangedUnixMs
-	r.RecreatedUnixMs = m.RecreatedUnixMs
 	r.ShrunkUnixMs = m.ShrunkUnixMs
 	r.CommittedUnixMs = m.CommittedUnixMs
 	r.IsRunRemoval = m.IsRunRemoval
@@ -519,9 +518,6 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.ContentChangedUnixMs != that.ContentChangedUnixMs {
-		return false
-	}
-	if this.RecreatedUnixMs != that.RecreatedUnixMs {
 		return false
 	}
 	if this.ShrunkUnixMs != that.ShrunkUnixMs {
@@ -1032,13 +1028,6 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0xb0
-	}
-	if m.RecreatedUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecreatedUnixMs))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xa8
 	}
 	if m.ContentChangedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContentChangedUnixMs))
@@ -1926,9 +1915,6 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.ContentChangedUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ContentChangedUnixMs))
-	}
-	if m.RecreatedUnixMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecreatedUnixMs))
 	}
 	if m.ShrunkUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShrunkUnixMs))
@@ -3082,25 +3068,6 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ContentChangedUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 213:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RecreatedUnixMs", wireType)
-			}
-			m.RecreatedUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RecreatedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -13,7 +13,6 @@ import (
 type table byte
 
 const (
-	tableRemovals        table = 'R'
 	tableAttempts        table = 'a'
 	tableBuckets         table = 'b'
 	tableContents        table = 'c'

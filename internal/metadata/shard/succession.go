@@ -11,6 +11,9 @@ import (
 // MaxSmallObjectBytes is the size limit that defines Object.shrunk_unix_ms. A change needs a new revision.
 const MaxSmallObjectBytes = 256 << 10
 
+// maxSessionAgeMs is readsession.IdleTimeout plus a margin for clock skew.
+const maxSessionAgeMs = 61 * 60_000
+
 // recordSuccession stores in next what readers may remember of the key's earlier versions.
 // previous or next is nil if the key is absent before or after the change.
 func (t *transaction) recordSuccession(previous, next *protocol.Object) {
@@ -19,7 +22,6 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 	}
 	otherUnixMs := max(previous.GetModifiedUnixMs(), previous.GetOtherContentUnixMs())
 	if next == nil {
-		t.recordRemoval(previous)
 		if otherUnixMs > t.state.MaxRemovedUnixMs {
 			t.state.MaxRemovedUnixMs = otherUnixMs
 			t.saveState()
@@ -27,29 +29,18 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 		return
 	}
 	nowUnixMs := t.getEventUnixMs()
-	replacedUnixMs := nowUnixMs
-	var recreatedUnixMs int64
-	if previous == nil {
-		otherUnixMs = t.state.MaxRemovedUnixMs
-		previous = t.findRemoval()
-		if previous != nil {
-			replacedUnixMs = previous.ModifiedUnixMs
-			recreatedUnixMs = nowUnixMs
-		}
-	}
 	firstUnixMs := getFirstVersionUnixMs(previous)
 	next.ContentChangedUnixMs = previous.GetContentChangedUnixMs()
-	next.RecreatedUnixMs = cmp.Or(recreatedUnixMs, previous.GetRecreatedUnixMs())
 	switch {
 	case next.ModifiedUnixMs < nowUnixMs:
 		// A retained version has become current with its original time.
 		firstUnixMs = min(cmp.Or(firstUnixMs, nowUnixMs), getFirstVersionUnixMs(next))
 		next.ContentChangedUnixMs = nowUnixMs
-		next.RecreatedUnixMs = 0
 		otherUnixMs = max(nowUnixMs, t.state.MaxRemovedUnixMs)
-	case (previous != nil) && !hasEqualBytes(previous, next):
-		next.ContentChangedUnixMs = replacedUnixMs
-		next.RecreatedUnixMs = recreatedUnixMs
+	case previous == nil:
+		otherUnixMs = t.state.MaxRemovedUnixMs
+	case !hasEqualBytes(previous, next):
+		next.ContentChangedUnixMs = nowUnixMs
 	}
 	next.FirstVersionUnixMs = firstUnixMs
 	next.ShrunkUnixMs = previous.GetShrunkUnixMs()
@@ -67,7 +58,7 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 // nowUnixMs. version may be nil.
 func mayLackSuccession(version *row.Version, nowUnixMs int64) bool {
 	return (version != nil) && (version.ModifiedMs == nil) && (version.Object.FirstVersionUnixMs == 0) &&
-		(version.Object.ModifiedUnixMs > nowUnixMs-removalPeriodMs)
+		(version.Object.ModifiedUnixMs > nowUnixMs-maxSessionAgeMs)
 }
 
 // inferSuccession takes an object with mayLackSuccession. Unless the outcome of its write shows that it has replaced no
