@@ -148,6 +148,9 @@ func (a *application) printGroupPlan(group recovery.GroupPlan) error {
 		source = fmt.Sprint("its replica, at log index ", group.LastIndex)
 	case recovery.SourceBackup:
 		source = "the backup of " + group.BackupTime.UTC().Format(time.RFC3339)
+		if group.BackupTime.IsZero() {
+			source = fmt.Sprint("its saved commits, at log index ", group.LastIndex)
+		}
 	case recovery.SourceCachedMap:
 		source = "the nodes' cached maps"
 	case recovery.SourceEmpty:

@@ -122,3 +122,32 @@ func TestServerSavesLaterCommitsOfAShorterLog(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+func TestRestoreOfSavedCommitsKeepsOtherShards(t *testing.T) {
+	for _, metadataCount := range []int{3, 5} {
+		t.Run(fmt.Sprint("metadataCount=", metadataCount), func(t *testing.T) {
+			configure := func(options *simcluster.Options) { options.MetadataCount = metadataCount }
+			runSimulation(t, configure, func(t *testing.T, f *fixture) {
+				f.putObjects()
+				earlierBackup := f.copyMetadata()
+				f.putObject("later", 100)
+				time.Sleep(time.Second)
+				nodes := f.listMetadataNodes()
+				powerOffNodes(nodes[2:])
+				f.emptyNodes(nodes[:2]...)
+				require.NoError(t, f.recoverGroups(earlierBackup))
+				f.startNodes(nodes[2:]...)
+				time.Sleep(time.Minute)
+				backupDisk := filesystem.NewMemory()
+				present := f.updateBackup(backupDisk)
+				f.restoreOmittedCommits(backupDisk)
+				f.requireContents()
+				merged, err := backup.Open(backupDisk, "/backup")
+				require.NoError(t, err)
+				for groupID, group := range merged.Groups {
+					require.Equal(t, group.Index != present.Groups[groupID].Index, group.Time.IsZero())
+				}
+			})
+		})
+	}
+}

@@ -15,7 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// OmittedCommitsPrefix starts the name of a directory that SaveReplica writes.
+// OmittedCommitsPrefix starts the name of a directory that SaveReplica writes. The recovery's epoch follows.
 const OmittedCommitsPrefix = "omitted-commits-"
 
 // SaveReplica durably adds the rows of the replica in report to the backup at path, unless that has them.
@@ -62,6 +62,7 @@ func (d *directory) writeRows(file File, readRows func() ([]byte, error)) (File,
 }
 
 // addOmittedCommits replaces each copy in r by a later one from a subdirectory that SaveReplica has written.
+// A saved copy also replaces the generation that has omitted it. Like a survivor, it has no Time.
 func (r *Reader) addOmittedCommits() error {
 	names, err := r.fileSystem.List(r.directory)
 	if err != nil {
@@ -83,9 +84,9 @@ func (r *Reader) addOmittedCommits() error {
 		}
 		for groupID, group := range saved.Groups {
 			base := r.Groups[groupID]
-			if cmp.Or(cmp.Compare(group.Term, base.Term), cmp.Compare(group.Index, base.Index)) > 0 {
-				// A replica has no time of its own.
-				group.Time = base.Time
+			isLater := cmp.Or(cmp.Compare(group.Term, base.Term), cmp.Compare(group.Index, base.Index)) > 0
+			isOmittedByBase := strings.HasPrefix(name, fmt.Sprintf("%s%d-", OmittedCommitsPrefix, base.RecoveryEpoch))
+			if isLater || isOmittedByBase {
 				r.Groups[groupID] = group
 				r.groupDirectories[groupID] = path
 			}
