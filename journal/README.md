@@ -480,3 +480,38 @@ Start with [the commit protocol](commit-protocol.md).
 - [watch --runs reported an older manifest of a key after the newer one](bug-watch-reports-older-manifest-last.md)
 - [watch --runs reported a saved copy of another run's manifest](bug-watch-reports-saved-manifest.md)
 - [The metadata watchdog refused reads that no other replica could answer](bug-watchdog-refuses-servable-reads.md)
+- [A single metadata server did not start after all addresses had changed](bug-address-change-stops-single-server.md)
+- [A background put committed after Ctrl-C](bug-background-put-ignores-interrupt.md)
+- [The retry of a committed completion got 404 from a gateway of v0.3.0](bug-completion-retry-across-releases.md)
+- [`confirm-recovery` downloaded every multipart file of every run](bug-confirmation-reads-multipart-files.md)
+- [Expiry undid deletes under suspended versioning](bug-expiry-removes-new-null-marker.md)
+- [A full disk blocked the start of a server with replaced replicas](bug-full-disk-blocks-fence.md)
+- [The history IDs masked the mutant for appends](bug-history-ids-mask-append-mutant.md)
+- [An ignored backup of a later term was neither reported nor archived](bug-ignored-backup-of-later-term.md)
+- [A key whose secret was not printed stayed active](bug-key-create-leaves-unprinted-key.md)
+- [A listing ignored the first signal while its pipe was full](bug-ls-ignores-signal-at-full-pipe.md)
+- [`maintenance start` approved an outage of every shard](bug-maintenance-stops-all-shards.md)
+- [Gateways of v0.3.0 and v0.4.0 take mc for two readers](bug-mc-reader-differs-across-releases.md)
+- [Ranges with `versionId=null` mixed two versions after a plain HEAD](bug-null-version-mixes-ranges.md)
+- [A ranged read mixed two versions if the overwrite preceded revision 3](bug-overwrite-before-upgrade-mixes-ranges.md)
+- [The test of a busy Raft link's packets was flaky](bug-packet-count-test.md)
+- [A probe failed a put whose condition had become true](bug-probe-fails-valid-put.md)
+- [`publish` did not warn of a link whose target was excluded](bug-publish-omits-warning-for-excluded-target.md)
+- [A put stored a descriptor that its caller had not passed](bug-put-stores-runtime-descriptor.md)
+- [`recover` forgot the unusable replicas of a server that stopped](bug-recover-forgets-unusable-replicas.md)
+- [A repeated, refused `publish` makes the running one exit with 6 (open)](bug-refused-publisher-fails-running-publisher.md)
+- [A replaced disk took the node's state directory with it](bug-replaced-disk-loses-state-directory.md)
+- [A server that had missed a restore deleted the last copy of later writes](bug-returning-server-deletes-later-commits.md)
+- [The documented rollback destroyed single replicas](bug-rollback-destroys-single-replicas.md)
+- [The rolling restart's load was refused on shared cores](bug-rolling-restart-refused-without-cpu.md)
+- [A running metadata server deleted a shard's last copy](bug-running-server-deletes-last-copy.md)
+- [Publishers of different directories at one path left a write-once prefix unusable](bug-same-path-publishers-block-prefix.md)
+- [`recover` did not ask for a backup that its survivor had missed](bug-survivor-misses-first-backup.md)
+- [`undelete --dry-run --version-id` succeeded where the command exits with 4](bug-undelete-dry-run-misses-refusal.md)
+- [An undelete restored another `null` version than it had checked](bug-undelete-restores-replaced-null-version.md)
+- [`undelete --version-id` refuses a run if the later one holds a copy of a manifest (open)](bug-undelete-version-refused-by-copied-manifest.md)
+- [`verify --include` succeeded beside an unreadable directory](bug-verify-include-skips-unreadable-directory.md)
+- [`verify` reported "too many open files" as a difference](bug-verify-reports-descriptor-limit-as-difference.md)
+- [A watch of a suffix accepted the cursor of a watch of runs](bug-watch-cursor-ignores-runs-flag.md)
+- [A watch died of SIGPIPE](bug-watch-dies-of-sigpipe.md)
+- [A request timeout of 0 failed administrative commands](bug-zero-request-timeout.md)
