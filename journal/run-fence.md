@@ -48,6 +48,9 @@ The host was busy during the first two pairs. The commands start a new client ea
 | `publish` of 16 files of 128 MiB, ms | 844; 761; 737 | 1,045; 938; 980 |
 | `peak` with 8 processes for 15 s, not in a steady state, ops/s | 21,519; 25,535; 39,003 | 23,281; 34,070; 40,072 |
 
+With the later fixes too (038f59ee), `peak` made 28,835, 34,692 and 39,581 ops/s, against 23,355, 30,972 and 38,606 for v0.3.0.
+The host's load fell during these runs, so they resolve no difference.
+
 The large files probably pay for the start of the [transfer window](bug-publish-times-out-on-slow-link.md); no run isolated it. In log entries:
 
 | Command | Additional entries |
