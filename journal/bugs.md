@@ -129,4 +129,4 @@ installed. Without the race detector the same state can index past a slice.
 
 Blocking in `Fatalf` would have made `Close` hang. `filesystem.GuardManifest` instead hides the failure from Pebble, reports it to
 the owner, and discards later manifest changes and removals. Both the fragment index and the metadata store use it. Test:
-`TestFailedManifestChangeIsReportedAndKeepsEarlierFlushes`. The panic was [reproduced later](bug-manifest-write-panic.md).
+`TestFailedManifestChangeIsReportedAndKeepsEarlierFlushes`. The panic was [reproduced later](bugs/manifest-write-panic.md).

@@ -44,7 +44,7 @@ After a detection, the final checks waited 150 s for a stuck shard, and a simula
 ## The detection of lost commits masked the mutant for appends
 
 The mutant elects a leader with an outdated configuration, whose appends contradict the commits of other replicas. Those replicas now
-[suspend the group](bug-short-rollback-loses-commits.md), mostly before a client observes the loss. The harness then reports a
+[suspend the group](bugs/short-rollback-loses-commits.md), mostly before a client observes the loss. The harness then reports a
 violation of progress, which does not count, since the removal of the commit index from votes can cause one too. One run had missed
 the mutant for 20 seeds. It now lacks that detection as well, and must still violate durability or linearizability.
 
@@ -56,7 +56,7 @@ the mutant for 20 seeds. It now lacks that detection as well, and must still vio
 That one run exceeded 10 min in its final checks, with tracing on a loaded machine, and wrote no report. The simulation of this mutant
 therefore skips them after a violation of watch or progress too. Such a seed counts as missed.
 
-The history IDs later [masked it again](bug-history-ids-mask-append-mutant.md).
+The history IDs later [masked it again](bugs/history-ids-mask-append-mutant.md).
 
 ## Wrong guesses
 

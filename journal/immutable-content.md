@@ -7,7 +7,7 @@ It must accept the same bytes, because tools repeat uploads and change metadata 
 ## Recognizing the same bytes
 
 The XXH3 of a multipart object is a hash of its parts' hashes, and the parts arrive in any order at several gateways.
-Only the last option was built. Since v0.4.0, [an equal CRC only starts a comparison](bug-crc-collision-replaces-immutable.md).
+Only the last option was built. Since v0.4.0, [an equal CRC only starts a comparison](bugs/crc-collision-replaces-immutable.md).
 
 | Option | Verdict |
 |---|---|

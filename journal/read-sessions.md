@@ -6,7 +6,7 @@ states the rule that brought this to 0.
 
 ## Where the state is
 
-Since v0.4.0, a reply [waits for a majority](bug-range-guard-lost-pairs.md) of the copies. This section describes the earlier design.
+Since v0.4.0, a reply [waits for a majority](bugs/range-guard-lost-pairs.md) of the copies. This section describes the earlier design.
 
 | Option | Verdict |
 |---|---|

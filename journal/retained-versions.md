@@ -33,7 +33,7 @@ Two such rows can have the same key within one slot; the second then releases th
 
 The newest version of each key is not always the run's: a file may have been overwritten, and the prefix may have held an earlier run.
 So the manifest decides, by size and checksum. Its version numbers cannot, since a copied or restored file has others. The checksum of a
-multipart object shows nothing, so [such a version is always read](bug-undelete-restores-wrong-content.md).
+multipart object shows nothing, so [such a version is always read](bugs/undelete-restores-wrong-content.md).
 
 ## After a recovery
 

@@ -10,7 +10,7 @@ deleted the files. Every key may be on another shard, so a pause or a late reque
   So a late or repeated request can only do what it could have done on time. A late fence or a timeout aborts an intent, which costs a retry.
   A late `OpenIntent` or renewal keeps objects for longer. No step depends on a clock, or on a sender that resolves its writes.
 - **Committers share one intent.** The row existed without a gap from its creation to the commit, and so during each joiner's renewals.
-  It has [the directories of them all](bug-unrelated-rm-fails-publish.md).
+  It has [the directories of them all](bugs/unrelated-rm-fails-publish.md).
 - **A repeated `publish` needs no intent.** It renews the files and then the manifest's version. That version was current throughout, so no
   deleter has passed it, and a deleter that has observed it earlier fails. If it is gone, the call starts again as a committer.
 - **A manifest that another deleter has just deleted counts as deleted.** The fence has already excluded every intent from before the observation.
@@ -51,7 +51,7 @@ The host was busy during the first two pairs. The commands start a new client ea
 With the later fixes too (038f59ee), `peak` made 28,835, 34,692 and 39,581 ops/s, against 23,355, 30,972 and 38,606 for v0.3.0.
 The host's load fell during these runs, so they resolve no difference.
 
-The large files probably pay for the start of the [transfer window](bug-publish-times-out-on-slow-link.md); no run isolated it. In log entries:
+The large files probably pay for the start of the [transfer window](bugs/publish-times-out-on-slow-link.md); no run isolated it. In log entries:
 
 | Command | Additional entries |
 |---|---|

@@ -1,26 +1,0 @@
-# The range guard misses a recreated key after a lost session (open)
-
-Found by a model that read [the guard's safety argument](bug-range-guard-lost-pairs.md). A reader opens a key, the only metadata server restarts, and the key is deleted and
-written again. The reader's next range gets 206 from the new object.
-
-**Cause.** Without a session, the guard refuses only a key whose row shows an overwrite. A delete removes the row.
-
-| Option | Verdict |
-|---|---|
-| Refuse every key created since the loss, or since the shard's latest delete | Refuses keys that never had other content, and [bcftools](bug-tools-mishandle-refused-range.md) would lose records of those |
-| Record deletes in the session table | The fault that loses the session loses those too |
-| Find the delete among the stored outcomes | Their rows are ordered by write ID, so each lookup would scan a day of writes |
-| A tombstone for each deleted key, kept for an hour, that the next put turns into `content_changed_unix_ms` | Built and reverted; see below |
-
-**Failed attempt.** The tombstones helped only if the loss preceded the put. Refusing after a later loss too failed `aws s3 sync` and pyarrow on keys
-that had been recreated before they started. To avoid needless refusals, a listing opened recreated keys of any size.
-A tester of the range guard, a model, found three regressions:
-
-- Those listings evicted other sessions: 199 of 200 second ranges came from the new object, without any fault.
-- After a lost session, such a listing hid a later overwrite of a small key.
-- Tombstones held whole keys, so deleting empty objects with long keys did not make puts resume on a full metadata disk.
-
-Not tried: opening recreated keys only for readers that use listed sizes, and only into free slots; hashing the tombstone's key.
-
-**Tests.** The known issue `s3/lost_session_misses_recreated_key`. For the first two regressions, `TestListingsOfSmallRecreatedKeyEvictNoSession`
-and `TestListingOfSmallRecreatedKeyDoesNotHideLaterOverwrite`.

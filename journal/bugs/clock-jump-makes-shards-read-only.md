@@ -1,0 +1,19 @@
+# Clocks that are ahead together leave shards read-only (open)
+
+The tester of procedures, a model, set all clocks a year ahead for longer than `write_id_retention`. After their correction, every
+new ID was below the [horizon](../id-horizon.md).
+
+## Why it is open
+
+Five designs were examined, and none was built.
+
+| Design | Failure |
+|---|---|
+| Lower the horizon | An ID from the wrong period becomes valid again without its outcome, and can commit twice |
+| Readmit only the interval that the jump skipped, in which no record was dropped | Safe for write IDs. But an attempt from a client with a right clock lies in that interval, and was declared dead without a record. Its delayed commit would name deleted fragments |
+| Never close that interval, and keep records in it | No ID becomes valid again. But a UUIDv8 outcome expires by the estimate, not by its issue time, so one from inside the interval could be dropped and commit twice. The stall also returns when true time reaches the wrong period |
+| Limit the horizon's speed | Safe, but after clocks that were in 1970 no record is dropped for decades. With a cap on that delay, it only lengthens the wait that `write_id_retention` already sets |
+| Clients issue IDs at the horizon, as repair does | The fences after a recovery compare issue times, and would not order these. IDs that callers supply stay refused |
+
+A fix needs a generation in each attempt ID, so that the shard can tell new attempts from those that it has declared dead. That changes
+the IDs that clients issue and storage servers keep. `procedures/clock_jump_makes_shards_read_only` remains an expected failure.
