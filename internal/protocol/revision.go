@@ -13,9 +13,11 @@ const (
 	Revision2
 	// Revision3 is the behaviour of v0.4.0.
 	Revision3
+	// Revision4 is the behaviour of v0.5.0.
+	Revision4
 
 	// LatestRevision is the highest revision that this binary supports.
-	LatestRevision = Revision3
+	LatestRevision = Revision4
 )
 
 // NewRevision0Error refuses to run beside a node of v0.1.0, which cannot apply this release's log entries,
