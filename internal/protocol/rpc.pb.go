@@ -399,9 +399,11 @@ type Error struct {
 	// With UNAVAILABLE: the client and the server belong to clusters that formed separately.
 	IsGenesisMismatch bool `protobuf:"varint,13,opt,name=is_genesis_mismatch,json=isGenesisMismatch,proto3" json:"is_genesis_mismatch,omitempty"`
 	// With UNAVAILABLE: ProposeRequest.deadline has passed or is on another clock. This is the server's present time.
-	ClockReading  *ClockReading `protobuf:"bytes,190,opt,name=clock_reading,json=clockReading,proto3" json:"clock_reading,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockReading *ClockReading `protobuf:"bytes,190,opt,name=clock_reading,json=clockReading,proto3" json:"clock_reading,omitempty"`
+	// From REBUILD_FRAGMENTS or COPY_FRAGMENTS: the target disk that did not store its fragment, or 0.
+	RefusingDiskId DiskID `protobuf:"varint,14,opt,name=refusing_disk_id,json=refusingDiskId,proto3" json:"refusing_disk_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -481,6 +483,13 @@ func (x *Error) GetClockReading() *ClockReading {
 		return x.ClockReading
 	}
 	return nil
+}
+
+func (x *Error) GetRefusingDiskId() DiskID {
+	if x != nil {
+		return x.RefusingDiskId
+	}
+	return 0
 }
 
 // ClockReading is a time on the monotonic clock of one server process.
@@ -845,7 +854,7 @@ var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\trpc.proto\x12\acpstore\"\xb3\x02\n" +
+	"\trpc.proto\x12\acpstore\"\xdd\x02\n" +
 	"\x05Error\x12!\n" +
 	"\x04code\x18\x01 \x01(\x0e2\r.cpstore.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -853,7 +862,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12.\n" +
 	"\x13is_cluster_unformed\x18\f \x01(\bR\x11isClusterUnformed\x12.\n" +
 	"\x13is_genesis_mismatch\x18\r \x01(\bR\x11isGenesisMismatch\x12;\n" +
-	"\rclock_reading\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\fclockReading\"H\n" +
+	"\rclock_reading\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\fclockReading\x12(\n" +
+	"\x10refusing_disk_id\x18\x0e \x01(\rR\x0erefusingDiskId\"H\n" +
 	"\fClockReading\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +

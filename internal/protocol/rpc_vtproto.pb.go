@@ -32,6 +32,7 @@ func (m *Error) CloneVT() *Error {
 	r.IsClusterUnformed = m.IsClusterUnformed
 	r.IsGenesisMismatch = m.IsGenesisMismatch
 	r.ClockReading = m.ClockReading.CloneVT()
+	r.RefusingDiskId = m.RefusingDiskId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -196,6 +197,9 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if this.IsGenesisMismatch != that.IsGenesisMismatch {
+		return false
+	}
+	if this.RefusingDiskId != that.RefusingDiskId {
 		return false
 	}
 	if !this.ClockReading.EqualVT(that.ClockReading) {
@@ -408,6 +412,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xb
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.RefusingDiskId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusingDiskId))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.IsGenesisMismatch {
 		i--
@@ -817,6 +826,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.IsGenesisMismatch {
 		n += 2
 	}
+	if m.RefusingDiskId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusingDiskId))
+	}
 	if m.ClockReading != nil {
 		l = m.ClockReading.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1123,6 +1135,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsGenesisMismatch = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusingDiskId", wireType)
+			}
+			m.RefusingDiskId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusingDiskId |= DiskID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 190:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClockReading", wireType)

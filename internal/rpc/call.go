@@ -185,6 +185,7 @@ func ConvertError(err error) *protocol.Error {
 		result.IsClusterUnformed = cause.IsClusterUnformed
 		result.IsGenesisMismatch = cause.IsGenesisMismatch
 		result.ClockReading = cause.ClockReading
+		result.RefusingDiskId = cause.RefusingDiskId
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		result.Code = protocol.Code_OUTCOME_UNKNOWN
 	}

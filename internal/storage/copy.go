@@ -63,7 +63,7 @@ func (s *Server) copyFragments(
 		response, err = runAtGate(&target.writeGate, func() (rpc.Message, error) {
 			return s.stageCopies(ctx, target, request.Copies)
 		})
-		return err
+		return markRefusal(ctx, err, request.DiskId)
 	})
 	return response, err
 }

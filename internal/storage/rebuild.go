@@ -166,8 +166,19 @@ func (r *rebuilder) rebuild(ctx context.Context, request *protocol.RebuildFragme
 				Payload: [][]byte{fragment.Bytes},
 				IsBulk:  true,
 			})
-			return err
+			return markRefusal(ctx, err, request.DiskIds[i])
 		})
 	}
 	return writes.Wait()
+}
+
+// markRefusal names diskID in the error of a write to it, so that the shard chooses another target.
+// It returns err unchanged if that is nil, or if the cause is load or the end of ctx.
+func markRefusal(ctx context.Context, err error, diskID protocol.DiskID) error {
+	if (err == nil) || (ctx.Err() != nil) || (protocol.GetCode(err) == protocol.Code_OVERLOADED) {
+		return err
+	}
+	refusal := protocol.Errorf(protocol.GetCode(err), "write to disk %d: %v", diskID, err)
+	refusal.RefusingDiskId = diskID
+	return refusal
 }

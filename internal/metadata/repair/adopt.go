@@ -110,7 +110,7 @@ func (a *adoption) adoptNextCandidate() error {
 
 // copyCandidate stages candidate under a new attempt, on a disk that obeys the placement rule.
 func (a *adoption) copyCandidate(candidate movedFragment) error {
-	diskID, isFound := a.pickTarget(a.stripe.DiskIds, candidate.id.Index(), nil)
+	diskID, isFound := a.pickRepairTarget(a.stripe.DiskIds, candidate.id.Index())
 	if !isFound {
 		return fmt.Errorf("no disk obeys the placement rule for fragment %s", candidate.id)
 	}

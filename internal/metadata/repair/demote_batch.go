@@ -90,7 +90,7 @@ func (b *demotionBatch) findRequest(l *leader, diskIDs []protocol.DiskID, copied
 	fragmentIndex := int(copied.FragmentIndex)
 	source := topology.view.Disk(diskIDs[fragmentIndex])
 	isExcluded := func(targetID protocol.DiskID) bool {
-		return !topology.isDemotionTarget(diskIDs, fragmentIndex, targetID)
+		return !topology.isDemotionTarget(diskIDs, fragmentIndex, targetID) || l.refusals.hasRefused(targetID)
 	}
 	for _, request := range b.requests[source.Id] {
 		hasRoom := request.totalBytes+copied.ComputeCostBytes() <= protocol.MaxCopyBytes
@@ -152,6 +152,7 @@ func (b *demotionBatch) sendRequest(request *copyRequest) {
 	})
 	if err != nil {
 		request.response.IsStaged = nil
+		s.refusals.recordError(err)
 	}
 	b.logFailure(err)
 }

@@ -15,7 +15,7 @@
 // # Ownership
 //
 // A Service belongs to one metadata server. It holds what the shards share: the limits on scans, searches and
-// rebuilds, and the topology, an immutable summary of the cluster map that is replaced atomically.
+// rebuilds, the disks that have refused a fragment, and the topology, an immutable summary of the cluster map.
 //
 // A leader belongs to one term of one shard, and its context ends with that term. Its state is in memory and bounded by
 // the number of disks. The next leader derives it again from the map, the index by disk and the recorded audits.

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
@@ -19,6 +20,8 @@ const (
 	maxDeclineBackoff = 250 * time.Millisecond
 	// After maxDeclinedTime a repair is queued at its target, so that smaller fragments cannot starve it.
 	maxDeclinedTime = time.Minute
+	// A repair that maxRefusalCount targets have refused is left to the next round.
+	maxRefusalCount = 8
 )
 
 // move executes one plan.
@@ -64,8 +67,23 @@ func (m *move) moveFragments() error {
 	return nil
 }
 
-// stageFragments may change the first target of a repair.
+// stageFragments replaces the targets of a repair that refuse. The next plans of any purpose avoid them.
 func (m *move) stageFragments() error {
+	for refusalCount := 1; ; refusalCount++ {
+		err := m.stageOnIdleServer()
+		targetIndex := slices.Index(m.plan.DiskIds, m.refusals.recordError(err))
+		if (targetIndex < 0) || (m.purpose != purposeRepair) || (refusalCount == maxRefusalCount) {
+			return err
+		}
+		m.changeTarget(targetIndex)
+		if m.refusals.hasRefused(m.plan.DiskIds[targetIndex]) {
+			return err
+		}
+	}
+}
+
+// stageOnIdleServer may change the first target of a repair.
+func (m *move) stageOnIdleServer() error {
 	startTime := time.Now()
 	for tryCount := 1; ; tryCount++ {
 		mayDecline := (m.purpose == purposeRepair) && (time.Since(startTime) < maxDeclinedTime)
@@ -77,7 +95,7 @@ func (m *move) stageFragments() error {
 		if backoff > 0 {
 			_ = async.Sleep(m.ctx, async.AddJitter(backoff, 50, 150)) // The next request fails once m.ctx has ended.
 		}
-		m.changeTarget()
+		m.changeTarget(0)
 	}
 }
 
@@ -97,15 +115,15 @@ func (m *move) requestRebuild(mayDecline bool) (isDeclined bool, _ error) {
 	return response.IsDeclined, err
 }
 
-// changeTarget picks the first target again. It keeps the present one if none is valid.
-func (m *move) changeTarget() {
-	fragmentIndex := int(m.plan.FragmentIndexes[0])
+// changeTarget picks plan.DiskIds[targetIndex] again. It keeps the present one if none is valid.
+func (m *move) changeTarget(targetIndex int) {
+	fragmentIndex := int(m.plan.FragmentIndexes[targetIndex])
 	diskIDs := shard.RelocateFragments(m.plan.Expected, m.plan).DiskIds
 	diskIDs[fragmentIndex] = m.plan.Expected.DiskIds[fragmentIndex]
 	diskID, isFound := m.pickRepairTarget(diskIDs, fragmentIndex)
 	if isFound {
 		m.releaseTarget()
-		m.plan.DiskIds[0] = diskID
+		m.plan.DiskIds[targetIndex] = diskID
 		m.acquireTarget()
 	}
 }

@@ -20,14 +20,25 @@ func (t *topology) exceedsProvisionalLimit(
 	return otherCount >= t.view.Settings().ParityFragmentCount
 }
 
-// pickRepairTarget exceeds the limit on provisional disks only if the fragment could otherwise not be rebuilt.
+// pickRepairTarget returns a disk that has not refused a fragment. It exceeds the limit on provisional disks only if the
+// fragment could otherwise not be rebuilt. The last choice is a disk that has refused one: it may have space again.
 func (l *leader) pickRepairTarget(diskIDs []protocol.DiskID, fragmentIndex int) (diskID protocol.DiskID, isFound bool) {
 	topology := l.topology.Load()
-	diskID, isFound = l.pickTarget(diskIDs, fragmentIndex, func(targetID protocol.DiskID) bool {
+	exceedsLimit := func(targetID protocol.DiskID) bool {
 		return topology.exceedsProvisionalLimit(diskIDs, fragmentIndex, targetID)
-	})
-	if isFound || !topology.view.HasProvisionalDisks() {
-		return diskID, isFound
 	}
-	return l.pickTarget(diskIDs, fragmentIndex, nil)
+	exceedsLimitOrHasRefused := func(targetID protocol.DiskID) bool {
+		return exceedsLimit(targetID) || l.refusals.hasRefused(targetID)
+	}
+	exclusions := []func(protocol.DiskID) bool{l.refusals.hasRefused, nil}
+	if topology.view.HasProvisionalDisks() {
+		exclusions = []func(protocol.DiskID) bool{exceedsLimitOrHasRefused, l.refusals.hasRefused, exceedsLimit, nil}
+	}
+	for _, isExcluded := range exclusions {
+		diskID, isFound = l.pickTarget(diskIDs, fragmentIndex, isExcluded)
+		if isFound {
+			break
+		}
+	}
+	return diskID, isFound
 }

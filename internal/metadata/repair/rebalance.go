@@ -304,7 +304,8 @@ func (p *rebalancePass) planMove(
 	topology := p.topology.Load()
 	targetID, isFound := p.pickTarget(stripe.DiskIds, sourceIndex, func(diskID protocol.DiskID) bool {
 		isUseful := (p.unbalancedDisks[sourceID] || p.unbalancedDisks[diskID]) && (-excessBytes[diskID] > size/2)
-		return !isUseful || topology.exceedsProvisionalLimit(stripe.DiskIds, sourceIndex, diskID)
+		return !isUseful || p.refusals.hasRefused(diskID) ||
+			topology.exceedsProvisionalLimit(stripe.DiskIds, sourceIndex, diskID)
 	})
 	if !isFound {
 		return nil

@@ -52,6 +52,7 @@ type Service struct {
 	searchSlots        *semaphore.Weighted
 	rebuildSlots       *semaphore.Weighted
 	rebuildLoad        serverLoad
+	refusals           refusalTable
 	promptAuditLimiter *rate.Limiter
 	indexLimiter       *rate.Limiter
 	// activeRepairCount counts the rebuilds below priorityMove that hold or await a slot.
