@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,9 +44,11 @@ type listBucketsResult struct {
 type bucketEntry struct {
 	Name         string
 	CreationDate string
+	BucketRegion string `xml:",omitempty"`
 }
 
-// listBuckets returns the buckets on which the caller has a grant.
+// listBuckets returns the buckets on which the caller has a grant. Each matches every bucket-region, since requests may
+// be signed for any region.
 func (c *call) listBuckets() error {
 	limit, err := parseCount("max-buckets", c.query.Get("max-buckets"), maxBucketsPerReply, maxBucketsPerReply)
 	if err != nil {
@@ -57,6 +60,10 @@ func (c *call) listBuckets() error {
 	}
 	prefix := c.query.Get("prefix")
 	result := listBucketsResult{Owner: clusterOwner, Prefix: exactText(prefix)}
+	var region string
+	if slices.ContainsFunc(c.operation.parameters, c.query.Has) {
+		region = DefaultRegion
+	}
 	for _, bucket := range buckets {
 		if bucket.Name <= c.query.Get("continuation-token") || !strings.HasPrefix(bucket.Name, prefix) ||
 			c.authorizeAny(bucket.Name) != nil {
@@ -68,7 +75,7 @@ func (c *call) listBuckets() error {
 			break
 		}
 		result.Buckets.Entries = append(result.Buckets.Entries, bucketEntry{
-			bucket.Name, formatTimestamp(bucket.CreatedAt),
+			bucket.Name, formatTimestamp(bucket.CreatedAt), region,
 		})
 	}
 	return c.writeXML(result)

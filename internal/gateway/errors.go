@@ -73,6 +73,10 @@ func (c *call) reportError(err error) {
 	if (c.status != 0) && !c.isDocumentPending {
 		return
 	}
+	if errors.Is(err, errQueryProtocol) {
+		_ = c.writeQueryError(apiError) // A failure means that the client has disconnected.
+		return
+	}
 	header := c.response.Header()
 	for name := range header {
 		isRangeOfError := name == "Content-Range" && apiError.Code == apierror.InvalidRange

@@ -183,6 +183,9 @@ func (c *call) admitRequest() error {
 	if err != nil {
 		return err
 	}
+	if c.usesQueryProtocol() {
+		return errQueryProtocol
+	}
 	err = c.authenticate()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/xml"
 	"io"
 	"net/http"
@@ -76,5 +77,11 @@ func (c *call) finishDocument(status int, document any) error {
 	if (status != http.StatusOK) && (c.request.Header[invocationIDHeader] == nil) {
 		return getConnection(c.request).Close()
 	}
-	return xml.NewEncoder(c.response).Encode(document)
+	var encoded bytes.Buffer
+	err := encodeXML(&encoded, document)
+	if err != nil {
+		return err
+	}
+	_, err = encoded.WriteTo(c.response)
+	return err
 }

@@ -118,6 +118,10 @@ func (c *call) listObjects() error {
 	if err != nil {
 		return err
 	}
+	if page.Delimiter == "" {
+		// As in Amazon S3, the client continues from the last key. Some clients do not decode NextMarker.
+		page.nextKey = ""
+	}
 	return c.writeXML(struct {
 		XMLName xml.Name `xml:"ListBucketResult"`
 		listing

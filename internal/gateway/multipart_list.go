@@ -23,7 +23,6 @@ type uploadElements struct {
 	Initiator         *owner
 	Owner             *owner
 	StorageClass      string
-	Initiated         string
 	ChecksumAlgorithm string `xml:",omitempty"`
 	ChecksumType      string `xml:",omitempty"`
 }
@@ -31,7 +30,7 @@ type uploadElements struct {
 func newUploadElements(upload client.UploadInfo, encoding keyEncoding) uploadElements {
 	return uploadElements{
 		Key: encoding.encode(upload.Key), UploadID: upload.UploadID, Initiator: clusterOwner, Owner: clusterOwner,
-		StorageClass: storageClass, Initiated: formatTimestamp(upload.CreatedAt),
+		StorageClass:      storageClass,
 		ChecksumAlgorithm: upload.SystemMetadata[checksumAlgorithmKey],
 		ChecksumType:      upload.SystemMetadata[checksumTypeKey],
 	}
@@ -73,6 +72,11 @@ func (c *call) listParts() error {
 	return c.writeXML(result)
 }
 
+type uploadEntry struct {
+	uploadElements
+	Initiated string
+}
+
 type listUploadsResult struct {
 	XMLName xml.Name `xml:"ListMultipartUploadsResult"`
 	namespace
@@ -86,7 +90,7 @@ type listUploadsResult struct {
 	MaxUploads         int
 	EncodingType       keyEncoding `xml:",omitempty"`
 	IsTruncated        bool
-	Uploads            []uploadElements `xml:"Upload"`
+	Uploads            []uploadEntry `xml:"Upload"`
 	CommonPrefixes     []commonPrefix
 }
 
@@ -130,7 +134,8 @@ func (c *call) listUploads() error {
 			} else {
 				lastKey = upload.Key
 				result.NextUploadIDMarker = upload.UploadID
-				result.Uploads = append(result.Uploads, newUploadElements(upload, encoding))
+				result.Uploads = append(result.Uploads,
+					uploadEntry{newUploadElements(upload, encoding), formatTimestamp(upload.CreatedAt)})
 			}
 			result.NextKeyMarker = encoding.encode(lastKey)
 		}

@@ -158,7 +158,7 @@ var bucketOperations = []operation{
 	},
 
 	{"ListBuckets", http.MethodGet, serviceResource, "", false, 0, (*call).listBuckets,
-		[]string{"prefix", "max-buckets", "continuation-token"}, nil},
+		[]string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 }
 
 func (c *call) selectOperation() error {

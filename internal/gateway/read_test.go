@@ -195,7 +195,7 @@ func TestListingsPageThroughAllShards(t *testing.T) {
 func TestListingDoesNotAlterControlCharacters(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		f.put("/runs/%01%3Cb%3E", nil)
-		require.Contains(f, string(f.send("GET /runs", nil).body), "<Key>&#x1;&#x3C;b&#x3E;</Key>")
+		require.Contains(f, string(f.send("GET /runs", nil).body), "<Key>&#x1;&lt;b&gt;</Key>")
 		require.Equal(f, []string{"%01%3Cb%3E"}, f.send("GET /runs?encoding-type=url", nil).findElements("Key"))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/xml"
 	"fmt"
+	"html"
 	"io"
 	"net/http"
 	"reflect"
@@ -50,10 +51,10 @@ func (t exactText) MarshalXML(encoder *xml.Encoder, start xml.StartElement) erro
 	}
 	var escaped strings.Builder
 	for _, character := range t {
-		if isExcluded(character) || strings.ContainsRune("<>&", character) {
+		if isExcluded(character) {
 			fmt.Fprintf(&escaped, "&#x%X;", character)
 		} else {
-			escaped.WriteRune(character)
+			escaped.WriteString(html.EscapeString(string(character)))
 		}
 	}
 	return encoder.EncodeElement(struct {
@@ -70,6 +71,21 @@ func formatModifiedTime(modifiedAt time.Time) string {
 	return formatTimestamp(modifiedAt.Truncate(time.Second))
 }
 
+// quoteEntities replaces the numeric character references that encoding/xml writes for quotation marks with the named
+// entities of Amazon S3, since some clients decode no others. In encoded XML, every ampersand starts a reference.
+var quoteEntities = strings.NewReplacer("&#34;", "&quot;", "&#39;", "&apos;")
+
+// encodeXML appends document to output.
+func encodeXML(output *bytes.Buffer, document any) error {
+	var encoded strings.Builder
+	err := xml.NewEncoder(&encoded).Encode(document)
+	if err != nil {
+		return err
+	}
+	_, err = quoteEntities.WriteString(output, encoded.String())
+	return err
+}
+
 func (c *call) writeXML(document any) error { return c.writeXMLStatus(http.StatusOK, document) }
 
 func (c *call) writeXMLStatus(status int, document any) error {
@@ -77,7 +93,7 @@ func (c *call) writeXMLStatus(status int, document any) error {
 		return c.finishDocument(status, document)
 	}
 	encoded := bytes.NewBufferString(xml.Header)
-	err := xml.NewEncoder(encoded).Encode(document)
+	err := encodeXML(encoded, document)
 	if err != nil {
 		return err
 	}
