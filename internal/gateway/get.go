@@ -77,7 +77,7 @@ func (c *call) getObject() error {
 
 // selectRestartStep classifies the restart of a whole GET. With hasGuardedWholeGets, it returns no other content.
 func (c *call) selectRestartStep() protocol.ReadStep {
-	if c.hasGuardedWholeGets() || (c.Router.View().Settings().Revision < protocol.Revision3) {
+	if c.hasGuardedWholeGets() {
 		return protocol.ReadStep_READ_STEP_NONE
 	}
 	return protocol.ReadStep_READ_STEP_RESTART

@@ -5,13 +5,11 @@ import (
 	"encoding/xml"
 	"errors"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // cursorSeparator follows the sequence in a client.VersionPage.Cursor. No version ID contains it.
@@ -83,27 +81,11 @@ func (c *call) listObjectVersions() error {
 		last := page.Entries[len(page.Entries)-1]
 		result.NextKeyMarker = encoding.encode(last.Key)
 		if !last.IsPrefix {
-			result.NextVersionIDMarker = c.selectVersionMarker(page)
+			// Unlike a version ID, a cursor still marks a position after its entry has been deleted.
+			result.NextVersionIDMarker = cmp.Or(page.Cursor, client.NullVersionID.String())
 		}
 	}
 	return c.writeXML(result)
-}
-
-// selectVersionMarker returns the page's cursor or, for gateways of v0.3.0, the sequence at which that begins.
-// Unlike a version ID, both still mark a position after their entry has been deleted.
-func (c *call) selectVersionMarker(page client.VersionPage) string {
-	if c.hasGatewayWithoutCursors() {
-		sequence, _, _ := strings.Cut(page.Cursor, cursorSeparator)
-		return cmp.Or(sequence, client.NullVersionID.String())
-	}
-	return cmp.Or(page.Cursor, client.NullVersionID.String())
-}
-
-func (c *call) hasGatewayWithoutCursors() bool {
-	return slices.ContainsFunc(c.Router.View().Nodes(), func(node *protocol.Node) bool {
-		isServing := !node.IsDown && (node.State != protocol.State_STATE_REMOVED)
-		return isServing && (node.Role == protocol.Role_ROLE_GATEWAY) && (node.Revision < protocol.Revision3)
-	})
 }
 
 func (c *call) fetchVersionPage(options client.ListOptions, markerText string) (client.VersionPage, error) {
@@ -131,7 +113,7 @@ func (c *call) fetchVersionPage(options client.ListOptions, markerText string) (
 	return c.Client.ListVersionsPage(c.ctx, c.bucket, versionOptions)
 }
 
-// findMarkerSequence accepts a sequence from NextVersionIdMarker, and the version ID of an entry of key.
+// findMarkerSequence accepts the version ID of an entry of key, and a sequence.
 // The two differ only for the null version and for an undeleted one.
 func (c *call) findMarkerSequence(key string, marker client.VersionID) (uint64, error) {
 	mayReadKey := c.authorize(c.bucket, clustermap.Read, clustermap.RequireKey(key)) == nil
@@ -161,10 +143,6 @@ func (c *call) findMarkerSequence(key string, marker client.VersionID) (uint64, 
 // findRemovedSequence is findMarkerSequence for a number that is no ID of key. It is a sequence, unless
 // it was the ID of an undeleted version.
 func (c *call) findRemovedSequence(key string, marker client.VersionID) (uint64, error) {
-	if c.hasGatewayWithoutCursors() {
-		// The marker may be a sequence from selectVersionMarker, and a false match would repeat its page.
-		return uint64(marker), nil
-	}
 	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, client.MaxPageSize) {
 		if (err != nil) || (entry.Sequence < uint64(marker)) {
 			return uint64(marker), err

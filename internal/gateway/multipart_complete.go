@@ -18,7 +18,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // maxCompletionTries bounds the commits of one call while a part keeps being sent again.
@@ -98,19 +97,10 @@ func (c *call) deriveCompletionIdentities(fingerprint string) (own, other client
 	writer := c.deriveIdentity(c.getUploadID(), fingerprint)
 	creator := c.deriveIdentity(c.getUploadID(), fingerprint, "create")
 	mayOverwrite := c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(c.key)) == nil
-	if mayOverwrite || c.hasGatewayWithoutCreatorIdentity() {
+	if mayOverwrite {
 		return writer, creator
 	}
 	return creator, writer
-}
-
-// hasGatewayWithoutCreatorIdentity reports a gateway before v0.4.0, which finds a commit only under the identity of
-// writers. One that is down counts too, since it may return before a retry.
-func (c *call) hasGatewayWithoutCreatorIdentity() bool {
-	return slices.ContainsFunc(c.Router.View().Nodes(), func(node *protocol.Node) bool {
-		isGateway := (node.Role == protocol.Role_ROLE_GATEWAY) && (node.State != protocol.State_STATE_REMOVED)
-		return isGateway && (node.Revision < protocol.Revision3)
-	})
 }
 
 // findFirstCompletion is findFirstResult, but also finds a commit under otherIdentity, which may be zero.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -171,22 +170,6 @@ func TestRefusedReadOfAWSCLIHasAnotherCode(t *testing.T) {
 		reader := f.withUserAgent("aws-cli/2.36.0 md/command#s3.cp")
 		response := reader.send("GET /runs/key", nil, firstRange, `If-Match: "other"`)
 		response.requireError(http.StatusPreconditionFailed, "ImplicitPreconditionFailed")
-	})
-}
-
-func TestPresignedReadContinuesSessionOfPreviousRelease(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
-		input := &sdk.GetObjectInput{Bucket: new(bucket), Key: new("key")}
-		presigned, err := sdk.NewPresignClient(f.newSDKClient()).PresignGetObject(f.Context(), input)
-		require.NoError(f, err)
-		requestLine := "GET " + presigned.URL[len("http://"+f.address):]
-		f.overwriteKey()
-		// v0.2.0 gives a presigned URL the reader of a request that is signed in its header.
-		f.send("HEAD /runs/key", nil).requireOK()
-		f.overwriteKey()
-		f.roundTrip(f.newRequest(requestLine, nil, laterRange)).requireStatus(http.StatusPreconditionFailed)
-		f.roundTrip(f.newRequest(requestLine, nil, firstRange)).requireStatus(http.StatusPartialContent)
-		f.roundTrip(f.newRequest(requestLine, nil, laterRange)).requireStatus(http.StatusPartialContent)
 	})
 }
 

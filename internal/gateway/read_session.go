@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -44,9 +43,6 @@ func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep
 		}
 		// The null version need not be current, so opening it must not reopen the current one.
 		access.ReaderID = xxh3.HashStringSeed(versionID.String(), access.ReaderID) | 1
-	} else if c.authorization.IsPresigned {
-		// A gateway of v0.2.0 may have served the start of the read.
-		access.FallbackReaderID = c.hashCaller(reader.name) | 1
 	}
 	return readsession.WithAccess(c.ctx, access)
 }
@@ -86,7 +82,7 @@ func (c *call) newGetContext(step protocol.ReadStep, requested *client.Range) co
 // version. "mc mv" deletes right after its GET, while "mc rm" first sends a HEAD or a listing.
 func (c *call) checkMoveSource(key string) error {
 	reader := identifyTool(c.request.UserAgent())
-	if !reader.cutsWholeGets || (c.Router.View().Settings().Revision < protocol.Revision3) {
+	if !reader.cutsWholeGets {
 		return nil
 	}
 	_, err := c.Client.Stat(c.newReadContext(0, protocol.ReadStep_READ_STEP_CHECK_SIZE), c.bucket, key)
@@ -124,19 +120,11 @@ func (c *call) newCommitContext() context.Context {
 // computeReaderID must give the same nonzero result on every gateway.
 func (c *call) computeReaderID(toolName string) uint64 {
 	readerID := c.hashCaller(toolName)
-	if c.authorization.IsPresigned && !c.hasRevision1Gateway() {
+	if c.authorization.IsPresigned {
 		// The access key is the signer's, who may give a new URL to anybody after each overwrite.
 		readerID = xxh3.HashStringSeed(c.request.URL.RawQuery, readerID)
 	}
 	return readerID | 1
-}
-
-// hasRevision1Gateway reports a gateway of v0.2.0, which takes all presigned URLs of a signer for one reader.
-func (c *call) hasRevision1Gateway() bool {
-	return slices.ContainsFunc(c.Router.View().Nodes(), func(node *protocol.Node) bool {
-		isActiveGateway := (node.Role == protocol.Role_ROLE_GATEWAY) && (node.State == protocol.State_STATE_ACTIVE)
-		return isActiveGateway && (node.Revision == protocol.Revision1)
-	})
 }
 
 // hashCaller takes only two products of the User-Agent, since SDKs vary others between the requests of one download.

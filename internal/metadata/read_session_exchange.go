@@ -37,9 +37,6 @@ func (s *Server) exchangeSessions(
 	done func(lostUnixMs int64, err error),
 ) {
 	view := s.readSessions.getView()
-	if view.Settings().Revision < protocol.Revision3 {
-		queriedIDs = nil
-	}
 	if (len(sessions) == 0) && (len(queriedIDs) == 0) {
 		done(0, nil)
 		return

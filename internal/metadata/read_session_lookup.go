@@ -174,7 +174,7 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (readsession.Session,
 	if continuesLargeObject(l.request) && l.mayHaveLostLargeContent(stored, peerLostUnixMs) {
 		return readsession.Session{}, l.explainLoss(stored)
 	}
-	if continuesLargeObject(l.request) && stored.MayExceedSize(maxSmallObjectBytes) {
+	if continuesLargeObject(l.request) && (stored.SizeBytes > maxSmallObjectBytes) {
 		l.rule.MayChangeContent = false
 	}
 	isReopen := l.rule.MayChangeContent && (!stored.HasSameParts(l.session) || clearsOldSize)
@@ -295,5 +295,5 @@ func (l sessionLookup) mayHaveLostLargeContent(stored readsession.Session, peerL
 	}
 	oldestUnixMs, _ := l.findSessionLoss(stored, peerLostUnixMs)
 	hasShrunk := l.response.GetObject().GetShrunkUnixMs() > max(oldestUnixMs, l.getLatestLossUnixMs(peerLostUnixMs))
-	return hasShrunk || l.session.MayExceedSize(maxSmallObjectBytes)
+	return hasShrunk || (l.session.SizeBytes > maxSmallObjectBytes)
 }

@@ -134,9 +134,6 @@ func (s *Server) completeHistories() {
 func (s *Server) fetchSessions(nodeID protocol.NodeID, fetches map[protocol.ShardID]sessionFetch) {
 	r := s.readSessions
 	node := r.getView().Node(nodeID)
-	if node.GetRevision() < protocol.Revision3 {
-		return
-	}
 	request := &protocol.FetchReadSessionsRequest{ReplicaIds: map[uint32]uint64{}}
 	startsUnixMs := map[protocol.ShardID]int64{}
 	for shardID, fetch := range fetches {
@@ -146,7 +143,7 @@ func (s *Server) fetchSessions(nodeID protocol.NodeID, fetches map[protocol.Shar
 	for hasMorePages := true; hasMorePages; hasMorePages = request.Cursor != nil {
 		ctx, cancel := context.WithTimeout(s.ctx, sessionMessageTimeout)
 		response := &protocol.FetchReadSessionsResponse{}
-		_, err := s.options.Router.Pool().Call(ctx, node.Address, rpc.Request{
+		_, err := s.options.Router.Pool().Call(ctx, node.GetAddress(), rpc.Request{
 			Method: protocol.Method_FETCH_READ_SESSIONS, Message: request, Response: response, IsBulk: true,
 		})
 		cancel()

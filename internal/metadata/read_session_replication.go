@@ -140,10 +140,7 @@ func (s *Server) sendSessions(
 	view := r.getView()
 	nowSeconds := r.getTable().GetSeconds()
 	for _, session := range sessions {
-		// v0.2.0 would refuse every range in a session without a version.
-		if (session.Version != 0) || (view.Settings().Revision >= protocol.Revision2) {
-			message.Sessions = append(message.Sessions, encodeSession(session, nowSeconds))
-		}
+		message.Sessions = append(message.Sessions, encodeSession(session, nowSeconds))
 	}
 	ctx, cancel := context.WithTimeout(ctx, sessionMessageTimeout)
 	defer cancel()

@@ -192,7 +192,7 @@ func (r *readSessions) recordListEntry(
 		updated, _ = r.getTable().Update(session, readsession.Rule{MayCreate: mayCreate, MayChangeContent: true})
 	case !stored.HasSameContent(session) || stored.MayUseOldSize:
 		entry.NeedsReopen = stored.FollowsListings || (request.ReadStep == protocol.ReadStep_READ_STEP_OPEN)
-		if !entry.NeedsReopen && request.UsesListedSizes && (r.getView().Settings().Revision >= protocol.Revision3) {
+		if !entry.NeedsReopen && request.UsesListedSizes {
 			// The reader now holds the sizes of two contents, so it may continue in neither.
 			session.FollowsListings = false
 			updated, _ = r.getTable().Update(session, readsession.Rule{MayChangeContent: true, IgnoresSize: true})

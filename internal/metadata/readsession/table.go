@@ -31,7 +31,6 @@ type Session struct {
 	// ExpirySeconds is the value of Table.GetSeconds at which the session ends.
 	ExpirySeconds uint32
 	// SizeBytes is the object's size, clamped to the range from 1 to math.MaxUint32.
-	// It is 0 in a session that a server from before v0.4.0 has sent.
 	SizeBytes uint32
 	// SignedUnixSeconds is the latest date of the reader's opens, on the reader's clock. 0 means unknown.
 	SignedUnixSeconds uint32
@@ -59,15 +58,6 @@ func (s Session) HasSameContent(other Session) bool {
 // HasSameParts is HasSameContent for a reader that selects parts by number.
 func (s Session) HasSameParts(other Session) bool {
 	return (s.Version == 0) || (other.Version == 0) || (s.ContentHash == other.ContentHash)
-}
-
-// MayExceedSize reports whether the object is larger than limitBytes. If its size is unknown, the priority decides,
-// which every release raises at the lookup of a large object.
-func (s Session) MayExceedSize(limitBytes uint32) bool {
-	if s.SizeBytes == 0 {
-		return s.IsHighPriority
-	}
-	return s.SizeBytes > limitBytes
 }
 
 // IsSupersededBy reports whether the open for s was signed before one that stored has recorded.
@@ -198,9 +188,6 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 	}
 	if (session.Version == stored.Version) && !rule.IgnoresSize {
 		stored.MayUseOldSize = stored.MayUseOldSize && session.MayUseOldSize
-	}
-	if (session.Version == stored.Version) && (stored.SizeBytes == 0) {
-		stored.SizeBytes = session.SizeBytes
 	}
 	if rule.MayChangeContent {
 		stored.FollowsListings = session.FollowsListings

@@ -31,26 +31,6 @@ func TestDelayedUpdateKeepsHigherVersion(t *testing.T) {
 	require.EqualValues(t, 7, stored.ContentHash)
 }
 
-func TestSessionWithoutSizeTakesThatOfItsVersion(t *testing.T) {
-	table := NewTable(sessionsPerSet)
-	copied := newSession(table, 1, 7)
-	copied.IsHighPriority = true
-	stored, _ := table.Update(copied, openRule)
-	require.True(t, stored.MayExceedSize(100))
-
-	earlier := newSession(table, 1, 6)
-	earlier.SizeBytes = 10
-	stored, _ = table.Update(earlier, openRule)
-	require.Zero(t, stored.SizeBytes)
-
-	opened := newSession(table, 1, 7)
-	opened.SizeBytes = 50
-	table.Update(opened, openRule)
-	stored, _ = table.Update(copied, openRule)
-	require.EqualValues(t, 50, stored.SizeBytes)
-	require.False(t, stored.MayExceedSize(100))
-}
-
 func TestOnlyAcceptedUpdatesPostponeExpiry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		table := NewTable(sessionsPerSet)
