@@ -77,7 +77,7 @@ linters:
             - pkg: github.com/curlew-genomics/cpstore/
         client:
           list-mode: lax
-          files: ["!$test", "**/client/*.go", "**/internal/stripe/**", "**/internal/config/**"]
+          files: ["!$test", "**/internal/client/**", "**/internal/stripe/**", "**/internal/config/**"]
           allow:
             - github.com/curlew-genomics/cpstore/internal/base
             - github.com/curlew-genomics/cpstore/internal/protocol
@@ -86,8 +86,15 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/cluster
             - github.com/curlew-genomics/cpstore/internal/stripe
             - github.com/curlew-genomics/cpstore/internal/config
+            - github.com/curlew-genomics/cpstore/internal/client
             - github.com/curlew-genomics/cpstore/internal/gateway/sigv4
-            - github.com/curlew-genomics/cpstore/internal/metadata/readsession
+          deny:
+            - pkg: github.com/curlew-genomics/cpstore/
+        public:
+          list-mode: lax
+          files: ["!$test", "**/client/*.go"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/client
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
         metadata:
@@ -125,8 +132,7 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/rpc
             - github.com/curlew-genomics/cpstore/internal/cluster
             - github.com/curlew-genomics/cpstore/internal/gateway
-            - github.com/curlew-genomics/cpstore/internal/metadata/readsession
-            - github.com/curlew-genomics/cpstore/client
+            - github.com/curlew-genomics/cpstore/internal/client/objectio
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
         expiry:
@@ -137,7 +143,7 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/protocol
             - github.com/curlew-genomics/cpstore/internal/rpc
             - github.com/curlew-genomics/cpstore/internal/cluster
-            - github.com/curlew-genomics/cpstore/client
+            - github.com/curlew-genomics/cpstore/internal/client
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
         node:
@@ -155,7 +161,7 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/storage
             - github.com/curlew-genomics/cpstore/internal/expiry
             - github.com/curlew-genomics/cpstore/internal/node
-            - github.com/curlew-genomics/cpstore/client
+            - github.com/curlew-genomics/cpstore/internal/client
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
         product:

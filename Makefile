@@ -104,6 +104,7 @@ lint:
 
 # Requires protoc.
 generate:
+	go generate ./client
 	for directory in $$(find internal -name '*.proto' -printf '%h\n' | sort -u); do \
 		protoc -I $$directory -I internal/protocol \
 			--plugin=protoc-gen-go=$$(go tool -n protoc-gen-go) \

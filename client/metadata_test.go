@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -265,7 +266,7 @@ func TestWholeReadChecksTheObjectChecksum(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		for _, size := range []int{100, 3 << 20} {
 			staged := f.stageData("key", testutil.GenerateBytes(size))
-			staged.CorruptChecksum()
+			objectio.CorruptChecksum(staged)
 			_, err := staged.Commit(f.ctx, client.CommitOptions{})
 			require.NoError(t, err)
 			var deliveredCount int64

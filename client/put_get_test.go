@@ -45,7 +45,7 @@ func TestObjectsOfEverySizeRoundTrip(t *testing.T) {
 				f.requireContent(key, data)
 			}
 		}
-		require.EqualValues(t, client.DefaultMemoryLimit, f.store.GetAvailableMemory())
+		require.EqualValues(t, client.DefaultMemoryLimit, f.store.GetObjectClient().GetAvailableMemory())
 	})
 }
 
@@ -148,7 +148,7 @@ func TestFailedSourceMakesNothingVisible(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrUnavailable)
 		}
 		f.requireAbsent("key")
-		require.EqualValues(t, client.DefaultMemoryLimit, f.store.GetAvailableMemory())
+		require.EqualValues(t, client.DefaultMemoryLimit, f.store.GetObjectClient().GetAvailableMemory())
 	})
 }
 
@@ -248,8 +248,8 @@ func TestStalledTransfersStarveNoOther(t *testing.T) {
 			require.NoError(t, err)
 		}
 		time.Sleep(time.Second)
-		require.Less(t, f.store.GetAvailableMemory(), int64(memoryLimit/2))
-		require.GreaterOrEqual(t, f.store.GetAvailableMemory(), int64(0))
+		require.Less(t, f.store.GetObjectClient().GetAvailableMemory(), int64(memoryLimit/2))
+		require.GreaterOrEqual(t, f.store.GetObjectClient().GetAvailableMemory(), int64(0))
 		f.putData("other", data)
 		f.requireContent("other", data)
 
@@ -260,7 +260,7 @@ func TestStalledTransfersStarveNoOther(t *testing.T) {
 		for _, reader := range readers {
 			require.NoError(t, reader.Close())
 		}
-		require.EqualValues(t, memoryLimit, f.store.GetAvailableMemory())
+		require.EqualValues(t, memoryLimit, f.store.GetObjectClient().GetAvailableMemory())
 	})
 }
 
@@ -277,6 +277,6 @@ func TestCloseInterruptsARead(t *testing.T) {
 			requireBytes(t, data[:len(actual)], actual)
 		}
 		time.Sleep(time.Second)
-		require.EqualValues(t, client.DefaultMemoryLimit, f.store.GetAvailableMemory())
+		require.EqualValues(t, client.DefaultMemoryLimit, f.store.GetObjectClient().GetAvailableMemory())
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -132,7 +133,7 @@ func TestClientWithMapOfRevision2DeletesNoRunAndBypassesNoFence(t *testing.T) {
 		rule := &protocol.LifecycleRule{ObjectAgeMs: 1}
 		outdated.Buckets[0].Lifecycle = &protocol.LifecycleConfiguration{Rules: []*protocol.LifecycleRule{rule}}
 		router.Install(outdated)
-		store := f.newClient("outdated", client.WithRouter(router))
+		store := f.newClient("outdated", objectio.WithRouter(router))
 		time.Sleep(time.Second)
 
 		_, err = store.DeletePrefix(f.ctx, bucket, "run", client.DeletePrefixOptions{})

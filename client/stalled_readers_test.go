@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -14,7 +15,7 @@ func TestReadersBeyondTheLimitHoldSmallBuffers(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		data := testutil.GenerateBytes(6 << 20)
 		f.putData("key", data)
-		f.store.SetMaxLargeReaders(2)
+		f.store.GetObjectClient().SetMaxLargeReaders(2)
 		startReader := func() *client.Reader {
 			reader := f.openObject("key", client.GetOptions{})
 			_, err := io.CopyN(io.Discard, reader, 1)
@@ -22,8 +23,8 @@ func TestReadersBeyondTheLimitHoldSmallBuffers(t *testing.T) {
 			return reader
 		}
 		closed, finished, limited := startReader(), startReader(), startReader()
-		require.GreaterOrEqual(t, finished.GetPlannedOffset(), int64(512<<10))
-		require.LessOrEqual(t, limited.GetPlannedOffset(), int64(128<<10))
+		require.GreaterOrEqual(t, objectio.GetPlannedOffset(finished), int64(512<<10))
+		require.LessOrEqual(t, objectio.GetPlannedOffset(limited), int64(128<<10))
 		requireRemainder(t, limited, data[1:])
 
 		// Both the end of the range and Close release a slot.
@@ -31,7 +32,7 @@ func TestReadersBeyondTheLimitHoldSmallBuffers(t *testing.T) {
 		_, err := io.Copy(io.Discard, finished)
 		require.NoError(t, err)
 		for range 2 {
-			require.GreaterOrEqual(t, startReader().GetPlannedOffset(), int64(512<<10))
+			require.GreaterOrEqual(t, objectio.GetPlannedOffset(startReader()), int64(512<<10))
 		}
 	})
 }

@@ -56,18 +56,3 @@ func TestVersionTagsSurviveConcurrentUndelete(t *testing.T) {
 		require.Equal(t, approvedTags, f.getTags(versionID))
 	})
 }
-
-func TestTagsBelowRevision3FailIfKeyChanges(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		f.putData("key", nil)
-		clearTags := func() error { return f.store.ClearTagsAsAtRevision2(f.ctx, bucket, "key") }
-		err := f.runAfterFirstRequest(clearTags, func(other *client.Client) {
-			_, err := other.Put(f.ctx, bucket, "key", newStream(nil), client.PutOptions{Tags: approvedTags})
-			require.NoError(t, err)
-		})
-		require.ErrorIs(t, err, client.ErrUnavailable)
-		require.Equal(t, approvedTags, f.getTags(0))
-		require.NoError(t, clearTags())
-		require.Empty(t, f.getTags(0))
-	})
-}

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -60,7 +61,7 @@ func TestUndeletePrefixDestroysNoNullVersion(t *testing.T) {
 		outdated.Epoch += 1000
 		outdated.Buckets[0].RetentionPolicy.Versioning = protocol.Versioning_VERSIONING_ENABLED
 		router.Install(outdated)
-		_, err = f.newClient("outdated", client.WithRouter(router)).UndeletePrefix(f.ctx, bucket, "run", options)
+		_, err = f.newClient("outdated", objectio.WithRouter(router)).UndeletePrefix(f.ctx, bucket, "run", options)
 		require.ErrorIs(t, err, client.ErrPreconditionFailed)
 
 		f.setVersioning(client.VersioningEnabled)

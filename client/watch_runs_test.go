@@ -269,18 +269,6 @@ func TestSkipExistingNeverReportsACommitThatANewLeaderAppliesLate(t *testing.T) 
 	})
 }
 
-func TestSkipExistingBelowRevision3RefusesASlowStart(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		watcher := f.startWatcher(client.WatchOptions{})
-		require.NoError(t, watcher.SkipExistingAsAtRevision2(f.ctx))
-		f.blockReplies()
-		time.AfterFunc(2*time.Second, f.Network.Heal)
-		err := watcher.SkipExistingAsAtRevision2(f.ctx)
-		require.ErrorIs(t, err, client.ErrUnavailable)
-		require.ErrorContains(t, err, "requires v0.4.0")
-	})
-}
-
 func TestWatchOfRunsReportsNoPendingManifestAfterALaterOne(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		content := f.putData("source", nil)

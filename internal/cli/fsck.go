@@ -11,7 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -96,14 +97,14 @@ func (a *application) printIncompleteRuns(
 	if len(unreadableKeys) == 0 {
 		return nil
 	}
-	store, err := client.New(client.Config{}, client.WithRouter(router))
+	store, err := objectio.New(objectio.Config{}, objectio.WithRouter(router))
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 	var failures []error
 	for _, bucket := range slices.Sorted(maps.Keys(unreadableKeys)) {
-		manifestKeys, err := store.FindEnclosingManifests(ctx, bucket, unreadableKeys[bucket])
+		manifestKeys, err := runs.New(store).FindEnclosingManifests(ctx, bucket, unreadableKeys[bucket])
 		failures = append(failures, err)
 		for _, key := range manifestKeys {
 			result := map[string]any{"bucket": bucket, "key": key, "lists_unreadable_file": true}

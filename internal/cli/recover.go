@@ -14,7 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -187,14 +188,14 @@ func (a *application) recoverGroups(ctx context.Context, options recovery.Option
 }
 
 func (a *application) checkRecoveredRuns(ctx context.Context, router *routing.Router) error {
-	store, err := client.New(client.Config{}, client.WithRouter(router))
+	store, err := objectio.New(objectio.Config{}, objectio.WithRouter(router))
 	if err != nil {
 		return err
 	}
 	defer store.Close()
 	var outputMutex sync.Mutex
 	var outputError error
-	err = store.CheckRecoveredRuns(ctx, func(run client.RecoveredRun) {
+	err = runs.New(store).CheckRecoveredRuns(ctx, func(run runs.RecoveredRun) {
 		action := "kept"
 		if run.IsUnreadable {
 			action = "not checked"
@@ -253,12 +254,12 @@ func (a *application) checkRunsAreComplete(ctx context.Context, router *routing.
 	if (err != nil) || view.HasUncheckedRuns() {
 		return err
 	}
-	store, err := client.New(client.Config{Timeout: a.requestTimeout}, client.WithRouter(router))
+	store, err := objectio.New(objectio.Config{Timeout: a.requestTimeout}, objectio.WithRouter(router))
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	names, err := store.ListIncompleteRuns(ctx)
+	names, err := runs.New(store).ListIncompleteRuns(ctx)
 	if (err != nil) || (len(names) == 0) {
 		return err
 	}

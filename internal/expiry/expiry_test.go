@@ -79,7 +79,7 @@ func (f *fixture) listVersions() (entries []client.VersionEntry) {
 // Each of its requests takes requestDelay. The channel receives its result.
 func (f *fixture) startEarlyPass(requestDelay time.Duration, isClockConfirmed bool) <-chan error {
 	options := expiry.Options{
-		Client: f.cluster.NewClient("expiry"), Router: f.cluster.NewRouter("expiry"),
+		Client: f.cluster.NewObjectClient("expiry"), Router: f.cluster.NewRouter("expiry"),
 		ReadConfirmedTime: func() (time.Time, bool) { return time.Now().Add(2 * time.Hour), isClockConfirmed },
 	}
 	view, err := options.Router.Refresh(f.Context())

@@ -3,7 +3,8 @@ package expiry
 import (
 	"context"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -15,7 +16,7 @@ type manifestVersion struct {
 
 // expireObjects deletes the due current versions under prefix.
 func (p *pass) expireObjects(ctx context.Context, prefix string) error {
-	options := client.ListOptions{Prefix: prefix}
+	options := objectio.ListOptions{Prefix: prefix}
 	for {
 		err := p.admitRequests(ctx, pageRequestCount)
 		if err != nil {
@@ -29,8 +30,7 @@ func (p *pass) expireObjects(ctx context.Context, prefix string) error {
 		for _, entry := range page.Entries {
 			options.StartAfter = entry.Key
 			if p.isDue(entry.Key, entry.ModifiedAt, getObjectAgeMs) {
-				object := runfence.Object{Key: entry.Key, Version: entry.Version, RenewalIndex: entry.RenewalIndex}
-				due = append(due, object)
+				due = append(due, objectio.NewObservedObject(entry))
 			}
 		}
 		err = p.deleteObjects(ctx, due)
@@ -88,7 +88,7 @@ func (p *pass) isUnrelated(ctx context.Context, manifest runfence.Object) bool {
 	version := manifestVersion{manifest.Key, manifest.Version}
 	isUnrelated, isCached := p.unrelatedManifests.Load(version)
 	if !isCached {
-		isListed, err := p.Client.HasListedKey(ctx, p.bucket.Name, manifest.Key, p.isCovered)
+		isListed, err := runs.New(p.Client).HasListedKey(ctx, p.bucket.Name, manifest.Key, p.isCovered)
 		if err != nil {
 			p.Logger.Warn("a manifest cannot be read, so nothing below it expires in this pass", "error", err)
 		}

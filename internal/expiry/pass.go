@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -105,7 +105,7 @@ func (p *pass) isDue(key string, startTime time.Time, getAgeMs ageGetter) bool {
 
 // confirmRules fails unless the control group still has the rules. A recovery may have restored deleted ones.
 func (p *pass) confirmRules(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+	ctx, cancel := context.WithTimeout(ctx, objectio.DefaultTimeout)
 	defer cancel()
 	view, err := p.Router.Refresh(ctx)
 	switch {
@@ -168,7 +168,7 @@ func (p *pass) proposeCommand(ctx context.Context, command *protocol.Command) (*
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+	ctx, cancel := context.WithTimeout(ctx, objectio.DefaultTimeout)
 	defer cancel()
 	command.BucketId = p.bucket.Id
 	command.ExpiryEpoch = p.confirmedEpoch

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/expiry"
 	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
@@ -233,7 +234,7 @@ func (r *raceRound) newPass() commandKind {
 		defer router.Close()
 		options := expiry.Options{Router: router}
 		options.ReadConfirmedTime = func() (time.Time, bool) { return time.Now().Add(raceAge), true }
-		options.Client, err = client.New(clientConfig, client.WithRouter(router))
+		options.Client, err = objectio.New(clientConfig, objectio.WithRouter(router))
 		if err != nil {
 			return err
 		}

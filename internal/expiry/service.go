@@ -14,8 +14,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -34,7 +34,7 @@ const (
 // Options holds the dependencies of Run.
 type Options struct {
 	// Client has the node credential.
-	Client *client.Client
+	Client *objectio.Client
 	Router *routing.Router
 	// IsShardLeader divides the buckets among the servers. A wrong result only repeats or delays a pass.
 	IsShardLeader func(protocol.ShardID) bool

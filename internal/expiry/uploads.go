@@ -5,12 +5,12 @@ import (
 
 	"github.com/google/uuid"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func (p *pass) abortUploads(ctx context.Context, prefix string) error {
-	options := client.ListUploadsOptions{Prefix: prefix}
+	options := objectio.ListUploadsOptions{Prefix: prefix}
 	for {
 		err := p.admitRequests(ctx, pageRequestCount)
 		if err != nil {
@@ -20,7 +20,7 @@ func (p *pass) abortUploads(ctx context.Context, prefix string) error {
 		if err != nil {
 			return err
 		}
-		var due []client.UploadInfo
+		var due []objectio.UploadInfo
 		for _, upload := range page.Uploads {
 			options.AfterKey = upload.Key
 			options.AfterUploadID = upload.UploadID
@@ -35,7 +35,7 @@ func (p *pass) abortUploads(ctx context.Context, prefix string) error {
 	}
 }
 
-func (p *pass) abortUpload(ctx context.Context, upload client.UploadInfo) error {
+func (p *pass) abortUpload(ctx context.Context, upload objectio.UploadInfo) error {
 	id, err := uuid.Parse(upload.UploadID)
 	if err != nil {
 		return err

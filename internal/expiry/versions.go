@@ -3,7 +3,7 @@ package expiry
 import (
 	"context"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -21,7 +21,7 @@ func (p *pass) expireVersions(ctx context.Context, prefix string) error {
 	if !p.bucket.RetentionPolicy.RetainsVersions() {
 		return nil
 	}
-	options := client.ListVersionsOptions{ListOptions: client.ListOptions{Prefix: prefix}}
+	options := objectio.ListVersionsOptions{ListOptions: objectio.ListOptions{Prefix: prefix}}
 	selector := versionSelector{pass: p}
 	for {
 		err := p.admitRequests(ctx, pageRequestCount)
@@ -48,17 +48,17 @@ func (p *pass) expireVersions(ctx context.Context, prefix string) error {
 type versionSelector struct {
 	*pass
 	// trailingMarkers holds up to one page of the due markers that follow the last listed version of one key.
-	trailingMarkers []client.VersionEntry
+	trailingMarkers []objectio.VersionEntry
 }
 
-func (s *versionSelector) selectDueEntries(page client.VersionPage) (due []client.VersionEntry) {
+func (s *versionSelector) selectDueEntries(page objectio.VersionPage) (due []objectio.VersionEntry) {
 	for _, entry := range page.Entries {
 		if (len(s.trailingMarkers) > 0) && (s.trailingMarkers[0].Key != entry.Key) {
 			due = append(due, s.trailingMarkers...)
 			s.trailingMarkers = nil
 		}
 		if entry.IsDeleteMarker {
-			if s.isDue(entry.Key, entry.RetiredAt, getMarkerAgeMs) && (len(s.trailingMarkers) < client.MaxPageSize) {
+			if s.isDue(entry.Key, entry.RetiredAt, getMarkerAgeMs) && (len(s.trailingMarkers) < objectio.MaxPageSize) {
 				s.trailingMarkers = append(s.trailingMarkers, entry)
 			}
 			continue
@@ -75,7 +75,7 @@ func (s *versionSelector) selectDueEntries(page client.VersionPage) (due []clien
 }
 
 // deleteVersion spares a version that has become current since the listing, because that changes its Version.
-func (p *pass) deleteVersion(ctx context.Context, entry client.VersionEntry) error {
+func (p *pass) deleteVersion(ctx context.Context, entry objectio.VersionEntry) error {
 	request := &protocol.DeleteVersion{
 		Write: p.newWrite(), Condition: &protocol.Condition{IfVersion: entry.Version},
 		VersionId: uint64(entry.VersionID),

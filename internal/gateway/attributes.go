@@ -8,7 +8,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -20,8 +20,8 @@ var representationHeaders = []string{
 }
 
 // parseAttributes returns the metadata and the tags in the request's headers. SystemMetadata is not nil.
-func (c *call) parseAttributes() (client.UploadOptions, error) {
-	attributes := client.UploadOptions{SystemMetadata: map[string]string{}}
+func (c *call) parseAttributes() (objectio.UploadOptions, error) {
+	attributes := objectio.UploadOptions{SystemMetadata: map[string]string{}}
 	userMetadataBytes := 0
 	for name, values := range c.request.Header {
 		userName, isUserMetadata := strings.CutPrefix(name, userMetadataPrefix)
@@ -67,7 +67,7 @@ func removeChunkedEncoding(contentEncoding string) string {
 }
 
 // setAttributeHeaders sends an object's metadata, with the request's response-* overrides.
-func (c *call) setAttributeHeaders(info *client.ObjectInfo) {
+func (c *call) setAttributeHeaders(info *objectio.ObjectInfo) {
 	c.setHeader("Content-Type", "binary/octet-stream")
 	for _, name := range representationHeaders {
 		value := info.SystemMetadata[name]

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -88,7 +88,7 @@ func (c *call) createBucket() error {
 		return err
 	}
 	err = c.confirmBucketIsKept()
-	if errors.Is(err, client.ErrBucketNotFound) {
+	if errors.Is(err, objectio.ErrBucketNotFound) {
 		authorizeErr := c.authorizeBucketChange()
 		if authorizeErr != nil {
 			return authorizeErr
@@ -98,11 +98,11 @@ func (c *call) createBucket() error {
 				"the bucket name %q is an IP address, or has a dot next to a dot or a hyphen", c.bucket,
 			)
 		}
-		err = c.Client.CreateBucket(c.newBucketChangeContext(), c.bucket, client.BucketOptions{})
-		if errors.Is(err, client.ErrBucketExists) {
+		err = c.Client.CreateBucket(c.newBucketChangeContext(), c.bucket, objectio.BucketOptions{})
+		if errors.Is(err, objectio.ErrBucketExists) {
 			// Either a concurrent call created it, or the name belongs to a deleted write-once bucket.
 			getErr := c.confirmBucketIsKept()
-			if !errors.Is(getErr, client.ErrBucketNotFound) {
+			if !errors.Is(getErr, objectio.ErrBucketNotFound) {
 				err = getErr
 			}
 		}
@@ -122,7 +122,7 @@ func (c *call) confirmBucketIsKept() error {
 	defer cancel()
 	waitErr := c.Router.WaitForBucketChanges(ctx)
 	_, err := c.Client.GetBucket(ctx, c.bucket)
-	if (waitErr != nil) || errors.Is(err, client.ErrUnavailable) {
+	if (waitErr != nil) || errors.Is(err, objectio.ErrUnavailable) {
 		err = c.probeBucket()
 		if err == nil {
 			// Tools that create a bucket before an upload continue after this code, as they must with Amazon S3.
@@ -135,7 +135,7 @@ func (c *call) confirmBucketIsKept() error {
 	}
 	bucket := c.Router.View().BucketByName(c.bucket)
 	if (bucket == nil) || bucket.IsSealing {
-		return fmt.Errorf("%w: a deletion of bucket %q is in progress", client.ErrUnavailable, c.bucket)
+		return fmt.Errorf("%w: a deletion of bucket %q is in progress", objectio.ErrUnavailable, c.bucket)
 	}
 	return nil
 }
@@ -145,7 +145,7 @@ func (c *call) confirmBucketExists() error {
 	ctx, cancel := context.WithTimeout(protocol.WithCurrentMap(c.ctx), bucketQueryTimeout)
 	defer cancel()
 	_, err := c.Client.GetBucket(ctx, c.bucket)
-	if !errors.Is(err, client.ErrUnavailable) {
+	if !errors.Is(err, objectio.ErrUnavailable) {
 		return err
 	}
 	return c.probeBucket()
@@ -154,7 +154,7 @@ func (c *call) confirmBucketExists() error {
 // probeBucket queries a shard, which reports no absent key of a bucket that a deletion has sealed.
 func (c *call) probeBucket() error {
 	_, err := c.Client.Stat(c.ctx, c.bucket, bucketProbeKey)
-	if errors.Is(err, client.ErrNotFound) && !errors.Is(err, client.ErrBucketNotFound) {
+	if errors.Is(err, objectio.ErrNotFound) && !errors.Is(err, objectio.ErrBucketNotFound) {
 		return nil
 	}
 	return err
@@ -183,7 +183,7 @@ func (c *call) newBucketChangeContext() context.Context {
 }
 
 // updateBucket changes a setting, and responds with status.
-func (c *call) updateBucket(update client.BucketUpdate, status int) error {
+func (c *call) updateBucket(update objectio.BucketUpdate, status int) error {
 	err := c.authorizeBucketChange()
 	if err != nil {
 		return err
@@ -219,10 +219,10 @@ func (c *call) requireBucket() error {
 }
 
 // getAuthorizedBucket returns the bucket's current configuration to a caller with any grant on it.
-func (c *call) getAuthorizedBucket() (client.BucketInfo, error) {
+func (c *call) getAuthorizedBucket() (objectio.BucketInfo, error) {
 	err := c.authorizeAny(c.bucket)
 	if err != nil {
-		return client.BucketInfo{}, err
+		return objectio.BucketInfo{}, err
 	}
 	return c.Client.GetBucket(protocol.WithCurrentMap(c.ctx), c.bucket)
 }

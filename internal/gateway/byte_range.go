@@ -5,12 +5,12 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
 // parseRange parses a Range header with one range. It returns nil for any other
 // value, which HTTP lets a server ignore.
-func parseRange(text string) *client.Range {
+func parseRange(text string) *objectio.Range {
 	specification, isBytes := strings.CutPrefix(text, "bytes=")
 	firstText, lastText, hasHyphen := strings.Cut(specification, "-")
 	if !isBytes || !hasHyphen {
@@ -20,13 +20,13 @@ func parseRange(text string) *client.Range {
 	last, hasLast := parseOffset(lastText)
 	switch {
 	case hasFirst && lastText == "":
-		return &client.Range{Offset: first}
+		return &objectio.Range{Offset: first}
 	case hasFirst && hasLast && first <= last:
-		return &client.Range{Offset: first, Length: last - first + 1}
+		return &objectio.Range{Offset: first, Length: last - first + 1}
 	case firstText == "" && hasLast && last > 0:
-		return &client.Range{Suffix: last}
+		return &objectio.Range{Suffix: last}
 	case firstText == "" && hasLast:
-		return &client.Range{Offset: client.MaxObjectBytes} // An empty suffix is unsatisfiable.
+		return &objectio.Range{Offset: objectio.MaxObjectBytes} // An empty suffix is unsatisfiable.
 	}
 	return nil
 }
@@ -41,7 +41,7 @@ func parseOffset(text string) (int64, bool) {
 }
 
 // resolveRange clamps a range to an object. isSatisfiable is false if no byte remains.
-func resolveRange(requested *client.Range, size int64) (offset, length int64, isSatisfiable bool) {
+func resolveRange(requested *objectio.Range, size int64) (offset, length int64, isSatisfiable bool) {
 	offset = requested.Offset
 	if requested.Suffix > 0 {
 		offset = max(size-requested.Suffix, 0)

@@ -8,9 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -23,8 +22,8 @@ func quoteETag(etag string) string { return `"` + etag + `"` }
 func unquoteETag(etag string) string { return strings.Trim(etag, "\" \t") }
 
 // parseWriteCondition returns the condition that the commit must evaluate.
-func (c *call) parseWriteCondition() (client.Condition, error) {
-	var condition client.Condition
+func (c *call) parseWriteCondition() (objectio.Condition, error) {
+	var condition objectio.Condition
 	var err error
 	values, isSet := c.request.Header["If-Match"]
 	if isSet {
@@ -53,7 +52,7 @@ func (c *call) parseWriteCondition() (client.Condition, error) {
 }
 
 // formatCondition is an input of write IDs and receipts, so its result must be the same in every release.
-func formatCondition(condition client.Condition) string {
+func formatCondition(condition objectio.Condition) string {
 	return fmt.Sprintf("client.Condition{IfAbsent:%t, IfVersion:%#x, IfExists:%t, IfETag:%q, IfNotETag:%q}",
 		condition.IfAbsent, condition.IfVersion, condition.IfExists, condition.IfETag, condition.IfNotETag)
 }
@@ -74,7 +73,7 @@ func parseWriteETag(text string) (etag string, isWildcard bool, err error) {
 
 // evaluateReadConditions applies the conditional headers whose names start with
 // prefix to an object, in the order of RFC 9110, section 13.2.2.
-func evaluateReadConditions(header http.Header, prefix string, info *client.ObjectInfo) (isModified bool, err error) {
+func evaluateReadConditions(header http.Header, prefix string, info *objectio.ObjectInfo) (isModified bool, err error) {
 	modifiedAt := info.ModifiedAt.Truncate(time.Second)
 	etags, isSet := header[prefix+"If-Match"]
 	if isSet {
@@ -102,9 +101,9 @@ func evaluateReadConditions(header http.Header, prefix string, info *client.Obje
 
 // recordOtherContentTime returns a context whose first lookup stores Object.other_content_unix_ms in unixMs.
 func recordOtherContentTime(ctx context.Context, unixMs *int64) context.Context {
-	access := readsession.GetAccess(ctx)
+	access := objectio.GetSessionAccess(ctx)
 	access.OnLookup = func(object *protocol.Object) { *unixMs = object.GetOtherContentUnixMs() }
-	return readsession.WithAccess(ctx, access)
+	return objectio.WithSessionAccess(ctx, access)
 }
 
 // hasAmbiguousDate reports whether If-Modified-Since applies, and may be the Last-Modified of another content.

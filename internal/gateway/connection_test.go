@@ -74,7 +74,7 @@ func (f *fixture) startPipeGatewayWithOptions(options gateway.Options) (http.Han
 	logger := slog.New(slog.DiscardHandler)
 	router, err := nodeConfig.NewRouter(logger)
 	require.NoError(f, err)
-	options.Client = f.store
+	options.Client = f.cluster.NewObjectClient("client")
 	options.Router = router
 	handler := gateway.NewHandler(options)
 	server := gateway.NewServer(handler, nil, nil, logger)

@@ -7,7 +7,7 @@ import (
 	"hash"
 	"io"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/chunked"
 	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
@@ -107,35 +107,35 @@ func (b *content) admitRead(destination []byte) []byte {
 	return destination[:min(len(destination), int(b.admittedBytes-b.readBytes))]
 }
 
-// getStageSize returns the size in the convention of client.PutOptions.
+// getStageSize returns the size in the convention of objectio.PutOptions.
 func (b *content) getStageSize() int64 { return max(b.size, 0) }
 
 // verify checks the fully read content against every declared digest, and returns its ETag and checksum.
-func (b *content) verify() (client.CommitOptions, error) {
+func (b *content) verify() (objectio.CommitOptions, error) {
 	if !b.isAtEnd {
-		return client.CommitOptions{}, apierror.IncompleteBody.Errorf("the content was not read to its end")
+		return objectio.CommitOptions{}, apierror.IncompleteBody.Errorf("the content was not read to its end")
 	}
 	b.pipeline.Close()
 	md5Sum := b.md5Hash.Sum(nil)
 	if b.declaredSHA256 != nil && !bytes.Equal(b.declaredSHA256, b.sha256Hash.Sum(nil)) {
-		return client.CommitOptions{}, apierror.ContentSHA256Mismatch.Errorf(
+		return objectio.CommitOptions{}, apierror.ContentSHA256Mismatch.Errorf(
 			"the body does not match x-amz-content-sha256",
 		)
 	}
 	if b.declaredMD5 != nil && !bytes.Equal(b.declaredMD5, md5Sum) {
-		return client.CommitOptions{}, apierror.BadDigest.Errorf("the body does not match Content-MD5")
+		return objectio.CommitOptions{}, apierror.BadDigest.Errorf("the body does not match Content-MD5")
 	}
 	computed := checksum{algorithm: b.declared.algorithm}
 	if computed.algorithm != nil {
 		computed.value = digest.Encode(b.checksumHash.Sum(nil))
 		if (b.declared.value != "" && b.declared.value != computed.value) ||
 			(b.trailer != nil && b.trailer.TrailerValue() != computed.value) {
-			return client.CommitOptions{}, apierror.BadDigest.Errorf(
+			return objectio.CommitOptions{}, apierror.BadDigest.Errorf(
 				"the body does not match %s", computed.algorithm.Header,
 			)
 		}
 	}
-	return client.CommitOptions{
+	return objectio.CommitOptions{
 		ETag: hex.EncodeToString(md5Sum), SystemMetadata: computed.toMetadata(),
 	}, b.call.checkRevocation()
 }

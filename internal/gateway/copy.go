@@ -7,7 +7,7 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
@@ -27,7 +27,7 @@ type copyResult struct {
 // copySource is a parsed x-amz-copy-source header, and what the request implies about it.
 type copySource struct {
 	bucket, key string
-	versionID   client.VersionID
+	versionID   objectio.VersionID
 	// isCopiedWhole is set for a part whose upload has wholeCopyKey.
 	isCopiedWhole bool
 	// currentVersion is the result of findCurrentOwnVersion.
@@ -59,14 +59,14 @@ func (c *call) parseCopySource() (copySource, error) {
 }
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.
-func (c *call) openCopySource(source copySource, requested *client.Range) (*client.Reader, error) {
+func (c *call) openCopySource(source copySource, requested *objectio.Range) (*objectio.Reader, error) {
 	ctx := c.newReadContext(source.versionID, c.selectCopyStep(requested))
-	options := client.GetOptions{VersionID: source.versionID, Range: requested}
+	options := objectio.GetOptions{VersionID: source.versionID, Range: requested}
 	reader, err := c.Client.Get(ctx, source.bucket, source.key, options)
 	switch {
-	case errors.Is(err, client.ErrDeleteMarker):
+	case errors.Is(err, objectio.ErrDeleteMarker):
 		return nil, apierror.InvalidRequest.Errorf("%v", err)
-	case errors.Is(err, client.ErrNotFound) && (source.versionID != 0):
+	case errors.Is(err, objectio.ErrNotFound) && (source.versionID != 0):
 		return nil, apierror.NoSuchVersion.Errorf("%v", err)
 	case err != nil:
 		return nil, err
@@ -125,30 +125,30 @@ func (c *call) copyObject() error {
 }
 
 func (c *call) storeCopy(
-	selected copySource, options client.PutOptions, requestDigest string,
-) (client.ObjectInfo, error) {
+	selected copySource, options objectio.PutOptions, requestDigest string,
+) (objectio.ObjectInfo, error) {
 	replacesMetadata, metadataErr := c.parseDirective("X-Amz-Metadata-Directive")
 	replacesTags, tagsErr := c.parseDirective("X-Amz-Tagging-Directive")
 	declared, checksumErr := c.parseChecksum()
 	err := cmp.Or(metadataErr, tagsErr, checksumErr)
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	selected.currentVersion, err = c.findCurrentOwnVersion(selected)
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	options.IfVersion = cmp.Or(options.IfVersion, selected.currentVersion)
 	reader, err := c.openCopySource(selected, nil)
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	defer reader.Close()
 	source := reader.Info()
 	isSelfCopy := (source.Bucket == c.bucket) && (source.Key == c.key)
 	if isSelfCopy && !c.namesVersion(selected) {
 		if !replacesMetadata && declared.algorithm == nil {
-			return client.ObjectInfo{}, apierror.InvalidRequest.Errorf(
+			return objectio.ObjectInfo{}, apierror.InvalidRequest.Errorf(
 				"a copy of an object to itself must replace its metadata or its checksum",
 			)
 		}
@@ -158,7 +158,7 @@ func (c *call) storeCopy(
 	if isSelfCopy && c.namesVersion(selected) && !hasFixedContent(selected.versionID) {
 		options.Condition, err = c.pinNullSource(options.Condition, source.Version)
 		if err != nil {
-			return client.ObjectInfo{}, err
+			return objectio.ObjectInfo{}, err
 		}
 	}
 	if !replacesMetadata {
@@ -181,7 +181,7 @@ func (c *call) storeCopy(
 	declared.algorithm = cmp.Or(declared.algorithm, findChecksum(source.SystemMetadata).algorithm)
 	body, err := c.newContent(reader, source.Size, copyLimit, declared)
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	defer body.close()
 	info, recordedReceipt, err := c.storeCopiedObject(body, selected, options, requestDigest)
@@ -196,10 +196,10 @@ func (c *call) storeCopy(
 
 // storeCopiedObject is storeObject with the source's version ID in the receipt.
 func (c *call) storeCopiedObject(
-	body *content, selected copySource, options client.PutOptions, requestDigest string,
-) (info client.ObjectInfo, recordedReceipt string, err error) {
+	body *content, selected copySource, options objectio.PutOptions, requestDigest string,
+) (info objectio.ObjectInfo, recordedReceipt string, err error) {
 	proposed := receipt{RequestDigest: requestDigest, SourceVersionID: c.response.Header().Get(sourceVersionIDHeader)}
-	if options.Identity != (client.Identity{}) {
+	if options.Identity != (objectio.Identity{}) {
 		// The keep-alive may send the headers before the commit.
 		c.removeUnconfirmedSourceVersionID(selected)
 	}
@@ -226,7 +226,7 @@ func (c *call) parseDirective(headerName string) (isReplace bool, err error) {
 }
 
 func (c *call) copyPart() error {
-	var requested *client.Range
+	var requested *objectio.Range
 	values, isSet := c.request.Header["X-Amz-Copy-Source-Range"]
 	if isSet {
 		requested = parseRange(values[0])
@@ -275,7 +275,7 @@ func (c *call) copyPart() error {
 		checksumElements: checksumElements{Checksum: findChecksum(part.SystemMetadata).toElement()}})
 }
 
-func (c *call) storeCopiedPart(partNumber int, body *content, source string) (client.PartInfo, error) {
+func (c *call) storeCopiedPart(partNumber int, body *content, source string) (objectio.PartInfo, error) {
 	stopKeepAlive := c.startKeepAlive(body.size)
 	defer stopKeepAlive()
 	return c.storePart(partNumber, body, map[string]string{partSourceKey: source})

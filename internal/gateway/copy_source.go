@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -62,7 +62,7 @@ func (c *call) findCurrentOwnVersion(selected copySource) (uint64, error) {
 	}
 	current, err := c.Client.Stat(c.ctx, c.bucket, c.key)
 	switch {
-	case (err != nil) && !errors.Is(err, client.ErrNotFound):
+	case (err != nil) && !errors.Is(err, objectio.ErrNotFound):
 		return 0, err
 	case current.VersionID != selected.versionID:
 		return 0, nil
@@ -72,14 +72,16 @@ func (c *call) findCurrentOwnVersion(selected copySource) (uint64, error) {
 
 // pinNullSource extends the condition of a copy from the null version of the request's own key, which was read at
 // sourceVersion. A put or a delete can destroy that version, so the copy must not commit after one.
-func (c *call) pinNullSource(condition client.Condition, sourceVersion uint64) (client.Condition, error) {
+func (c *call) pinNullSource(condition objectio.Condition, sourceVersion uint64) (objectio.Condition, error) {
 	// The source is checked second, so it still existed while the key had the state that the condition requires.
 	current, err := c.Client.Stat(c.ctx, c.bucket, c.key)
-	if (err != nil) && !errors.Is(err, client.ErrNotFound) {
+	if (err != nil) && !errors.Is(err, objectio.ErrNotFound) {
 		return condition, err
 	}
-	null, err := c.Client.StatWithOptions(c.ctx, c.bucket, c.key, client.StatOptions{VersionID: client.NullVersionID})
-	if (err != nil) && !errors.Is(err, client.ErrNotFound) {
+	null, err := c.Client.StatWithOptions(
+		c.ctx, c.bucket, c.key, objectio.StatOptions{VersionID: objectio.NullVersionID},
+	)
+	if (err != nil) && !errors.Is(err, objectio.ErrNotFound) {
 		return condition, err
 	}
 	if null.Version != sourceVersion {
@@ -115,7 +117,7 @@ func (c *call) copiesWholeObject(selected copySource) bool {
 }
 
 // encodePartSource describes a copy of the requested range of source. requested may be nil.
-func (c *call) encodePartSource(source client.ObjectInfo, selected copySource, requested *client.Range) string {
+func (c *call) encodePartSource(source objectio.ObjectInfo, selected copySource, requested *objectio.Range) string {
 	nameHash := hashObjectName(source.Bucket, source.Key)
 	if hasFixedContent(selected.versionID) {
 		nameHash = xxh3.HashStringSeed(selected.versionID.String(), nameHash)
@@ -146,7 +148,7 @@ type copiedPart struct {
 }
 
 // decodeCopiedParts returns those of parts that were copied.
-func decodeCopiedParts(parts []client.PartInfo) ([]copiedPart, error) {
+func decodeCopiedParts(parts []objectio.PartInfo) ([]copiedPart, error) {
 	var copiedParts []copiedPart
 	for _, part := range parts {
 		text, isCopied := part.SystemMetadata[partSourceKey]
@@ -167,7 +169,7 @@ func decodeCopiedParts(parts []client.PartInfo) ([]copiedPart, error) {
 
 // checkCopiedParts refuses parts that mix or truncate their source. It returns condition, extended
 // so that a copy of a key onto itself restores no old content over a concurrent write or delete.
-func (c *call) checkCopiedParts(parts []client.PartInfo, condition client.Condition) (client.Condition, error) {
+func (c *call) checkCopiedParts(parts []objectio.PartInfo, condition objectio.Condition) (objectio.Condition, error) {
 	copiedParts, err := decodeCopiedParts(parts)
 	if err != nil {
 		return condition, err

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -25,7 +25,7 @@ type corsDocument struct {
 	Rules   []corsRule `xml:"CORSRule"`
 }
 
-// corsRule is client.CORSRule with the element names of S3.
+// corsRule is objectio.CORSRule with the element names of S3.
 type corsRule struct {
 	ID             string   `xml:",omitempty"`
 	AllowedOrigins []string `xml:"AllowedOrigin"`
@@ -62,17 +62,17 @@ func (c *call) putCORS() error {
 	if len(request.Rules) == 0 {
 		return apierror.MalformedXML.Errorf("the request has no CORSRule")
 	}
-	var rules []client.CORSRule
+	var rules []objectio.CORSRule
 	for _, rule := range request.Rules {
-		rules = append(rules, client.CORSRule(rule))
+		rules = append(rules, objectio.CORSRule(rule))
 	}
 	return c.setCORSRules(rules, http.StatusOK)
 }
 
 func (c *call) deleteCORS() error { return c.setCORSRules(nil, http.StatusNoContent) }
 
-func (c *call) setCORSRules(rules []client.CORSRule, status int) error {
-	return c.updateBucket(client.BucketUpdate{CORSRules: &rules}, status)
+func (c *call) setCORSRules(rules []objectio.CORSRule, status int) error {
+	return c.updateBucket(objectio.BucketUpdate{CORSRules: &rules}, status)
 }
 
 // answerPreflight serves the only request without a signature, from the cached cluster map.

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
@@ -39,7 +39,7 @@ func (c *call) deleteObject() error {
 		return err
 	}
 	outcome, err := c.deleteKey(deletion{
-		DeleteOptions: client.DeleteOptions{Identity: identity, Condition: condition},
+		DeleteOptions: objectio.DeleteOptions{Identity: identity, Condition: condition},
 		key:           c.key,
 		versionID:     c.versionID,
 		attributes:    attributes,
@@ -47,7 +47,7 @@ func (c *call) deleteObject() error {
 	if err != nil {
 		return err
 	}
-	if outcome.Kind == client.OutcomeCommitted {
+	if outcome.Kind == objectio.OutcomeCommitted {
 		c.setVersionHeaders(outcome.Version, outcome.WriteID)
 	}
 	if outcome.IsDeleteMarker {
@@ -62,13 +62,13 @@ func (c *call) deleteObject() error {
 
 // deletion is a DeleteObject request, or one entry of DeleteObjects. It is permanent unless versionID is 0.
 type deletion struct {
-	client.DeleteOptions
+	objectio.DeleteOptions
 	key        string
-	versionID  client.VersionID
+	versionID  objectio.VersionID
 	attributes attributeCondition
 }
 
-func (c *call) deleteKey(request deletion) (outcome client.Outcome, err error) {
+func (c *call) deleteKey(request deletion) (outcome objectio.Outcome, err error) {
 	if request.versionID == 0 {
 		err = c.checkMoveSource(request.key)
 		if err != nil {
@@ -113,11 +113,11 @@ type deleteResult struct {
 
 type deleteEntry struct {
 	Key                   exactText
-	VersionID             string           `xml:"VersionId,omitempty"`
-	DeleteMarker          bool             `xml:",omitempty"`
-	DeleteMarkerVersionID client.VersionID `xml:"DeleteMarkerVersionId,omitempty"`
-	Code                  string           `xml:",omitempty"`
-	Message               string           `xml:",omitempty"`
+	VersionID             string             `xml:"VersionId,omitempty"`
+	DeleteMarker          bool               `xml:",omitempty"`
+	DeleteMarkerVersionID objectio.VersionID `xml:"DeleteMarkerVersionId,omitempty"`
+	Code                  string             `xml:",omitempty"`
+	Message               string             `xml:",omitempty"`
 }
 
 func (c *call) deleteObjects() error {
@@ -152,7 +152,7 @@ func (c *call) deleteObjects() error {
 
 // deleteTargets returns the result of each target, with a Code if it was refused. A failure that does not concern
 // one target fails the whole call: SDKs retry only that, and many programs ignore per-key errors.
-func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) ([]deleteEntry, error) {
+func (c *call) deleteTargets(targets []deleteTarget, identity objectio.Identity) ([]deleteEntry, error) {
 	entries := make([]deleteEntry, len(targets))
 	isDeferred := make([]bool, len(targets))
 	findNewestIDs := c.prepareNewestIDs(targets)
@@ -182,16 +182,16 @@ func (c *call) deleteTargets(targets []deleteTarget, identity client.Identity) (
 }
 
 // prepareNewestIDs returns a memoized findNewestID for each key of which targets name several versions.
-func (c *call) prepareNewestIDs(targets []deleteTarget) map[string]func() (client.VersionID, error) {
+func (c *call) prepareNewestIDs(targets []deleteTarget) map[string]func() (objectio.VersionID, error) {
 	versionCounts := map[string]int{}
-	lookups := map[string]func() (client.VersionID, error){}
+	lookups := map[string]func() (objectio.VersionID, error){}
 	for _, target := range targets {
 		if target.VersionID == "" {
 			continue
 		}
 		versionCounts[target.Key]++
 		if versionCounts[target.Key] == 2 {
-			lookUp := func() (client.VersionID, error) { return c.findNewestID(target.Key) }
+			lookUp := func() (objectio.VersionID, error) { return c.findNewestID(target.Key) }
 			lookups[target.Key] = async.OnceValues(lookUp)
 		}
 	}
@@ -199,12 +199,12 @@ func (c *call) prepareNewestIDs(targets []deleteTarget) map[string]func() (clien
 }
 
 // findNewestID returns 0 for a key without entries, and for one whose deletes will be refused.
-func (c *call) findNewestID(key string) (client.VersionID, error) {
+func (c *call) findNewestID(key string) (objectio.VersionID, error) {
 	if c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(key)) != nil {
 		return 0, nil
 	}
 	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, 1) {
-		if errors.Is(err, client.ErrInvalidArgument) {
+		if errors.Is(err, objectio.ErrInvalidArgument) {
 			break
 		}
 		return entry.VersionID, err
@@ -229,7 +229,7 @@ func runDeletes(ctx context.Context, count int, deleteAt func(index int) error) 
 }
 
 // recordDelete deletes target, and stores the result in entry. It returns a failure that does not concern only target.
-func (c *call) recordDelete(entry *deleteEntry, target deleteTarget, identity client.Identity) error {
+func (c *call) recordDelete(entry *deleteEntry, target deleteTarget, identity objectio.Identity) error {
 	*entry = deleteEntry{Key: exactText(target.Key), VersionID: string(target.VersionID)}
 	outcome, err := c.deleteTarget(target, identity)
 	if outcome.IsDeleteMarker {
@@ -248,16 +248,16 @@ func (c *call) recordDelete(entry *deleteEntry, target deleteTarget, identity cl
 	return err
 }
 
-func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (client.Outcome, error) {
+func (c *call) deleteTarget(target deleteTarget, identity objectio.Identity) (objectio.Outcome, error) {
 	if len(target.Unsupported) > 0 {
-		return client.Outcome{}, newUnsupportedElementError(target.Unsupported[0].XMLName.Local)
+		return objectio.Outcome{}, newUnsupportedElementError(target.Unsupported[0].XMLName.Local)
 	}
 	versionID, versionErr := parseVersionID(string(target.VersionID))
 	if c.needsDeleteVersion(versionID) && (identity.IdempotencyKey != "") {
 		// One request may name several versions of a key, and each is a separate write.
 		identity.IdempotencyKey += "\n" + versionID.String()
 	}
-	options := client.DeleteOptions{Identity: identity}
+	options := objectio.DeleteOptions{Identity: identity}
 	var etagErr error
 	if target.ETag != nil {
 		options.IfETag, options.IfExists, etagErr = parseWriteETag(*target.ETag)
@@ -265,7 +265,7 @@ func (c *call) deleteTarget(target deleteTarget, identity client.Identity) (clie
 	err := cmp.Or(versionErr, etagErr, c.checkRevocation(),
 		c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(target.Key)))
 	if err != nil {
-		return client.Outcome{}, err
+		return objectio.Outcome{}, err
 	}
 	return c.deleteKey(deletion{options, target.Key, versionID, target.attributeCondition})
 }

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -32,7 +32,7 @@ func parseAttributeCondition(header http.Header) (attributeCondition, error) {
 	}, nil
 }
 
-func (a attributeCondition) checkVersion(info client.ObjectInfo) error {
+func (a attributeCondition) checkVersion(info objectio.ObjectInfo) error {
 	size, sizeErr := strconv.ParseInt(string(a.Size), 10, 64)
 	modifiedAt, timeErr := http.ParseTime(string(a.LastModifiedTime))
 	hasSize := a.Size != ""
@@ -49,8 +49,8 @@ func (a attributeCondition) checkVersion(info client.ObjectInfo) error {
 }
 
 // needsDeleteVersion allows for shards before Revision2, which refuse DeleteVersion and hold only null versions.
-func (c *call) needsDeleteVersion(versionID client.VersionID) bool {
-	if versionID == client.NullVersionID {
+func (c *call) needsDeleteVersion(versionID objectio.VersionID) bool {
+	if versionID == objectio.NullVersionID {
 		return c.Router.View().Settings().Revision >= protocol.Revision2
 	}
 	return versionID != 0
@@ -58,31 +58,31 @@ func (c *call) needsDeleteVersion(versionID client.VersionID) bool {
 
 // deleteVersion deletes permanently. No other content can get a numbered version's ID,
 // so deleting an absent one succeeds under any S3 condition.
-func (c *call) deleteVersion(request deletion) (client.Outcome, error) {
+func (c *call) deleteVersion(request deletion) (objectio.Outcome, error) {
 	outcome, err := c.deleteMatchingVersion(request)
 	switch {
-	case !errors.Is(err, client.ErrNotFound):
+	case !errors.Is(err, objectio.ErrNotFound):
 		return outcome, err
-	case hasFixedContent(request.versionID) && (request.IfVersion == 0) && !errors.Is(err, client.ErrDeleteMarker):
-		return client.Outcome{}, nil
+	case hasFixedContent(request.versionID) && (request.IfVersion == 0) && !errors.Is(err, objectio.ErrDeleteMarker):
+		return objectio.Outcome{}, nil
 	}
 	return outcome, apierror.PreconditionFailed.Errorf("the delete has a condition, and its version ID names no object")
 }
 
-func (c *call) deleteMatchingVersion(request deletion) (client.Outcome, error) {
-	options := client.DeleteVersionOptions{
+func (c *call) deleteMatchingVersion(request deletion) (objectio.Outcome, error) {
+	options := objectio.DeleteVersionOptions{
 		Identity: request.Identity, Condition: request.Condition,
 		// The shard's leader ignores this unless the caller is an administrator.
 		BypassesRetention: strings.EqualFold(c.request.Header.Get(bypassRetentionHeader), "true"),
 	}
 	if request.attributes != (attributeCondition{}) {
-		statOptions := client.StatOptions{VersionID: request.versionID}
+		statOptions := objectio.StatOptions{VersionID: request.versionID}
 		info, err := c.Client.StatWithOptions(c.ctx, c.bucket, request.key, statOptions)
 		if err == nil {
 			err = request.attributes.checkVersion(info)
 		}
 		if err != nil {
-			return client.Outcome{}, err
+			return objectio.Outcome{}, err
 		}
 		if options.IfVersion == 0 {
 			// An undelete changes both the modification time and Version.

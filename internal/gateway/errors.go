@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -19,28 +19,28 @@ var clientErrorCodes = []struct {
 	cause error
 	code  apierror.Code
 }{
-	{client.ErrOutcomeUnknown, apierror.ServiceUnavailable},
-	{client.ErrOverloaded, apierror.SlowDown},
-	{client.ErrUnavailable, apierror.ServiceUnavailable},
-	{client.ErrAttemptExpired, apierror.ServiceUnavailable},
-	{client.ErrReadLeaseExpired, apierror.ServiceUnavailable},
-	{client.ErrUnreadable, apierror.ServiceUnavailable},
-	{client.ErrClosed, apierror.ServiceUnavailable},
-	{client.ErrNotFound, apierror.NoSuchKey},
-	{client.ErrBucketNotFound, apierror.NoSuchBucket},
-	{client.ErrBucketExists, apierror.BucketAlreadyExists},
-	{client.ErrBucketNotEmpty, apierror.BucketNotEmpty},
-	{client.ErrPermissionDenied, apierror.AccessDenied},
-	{client.ErrPreconditionFailed, apierror.PreconditionFailed},
-	{client.ErrInvalidArgument, apierror.InvalidArgument},
-	{client.ErrInvalidRange, apierror.InvalidRange},
-	{client.ErrUploadNotFound, apierror.NoSuchUpload},
-	{client.ErrInvalidPart, apierror.InvalidPart},
-	{client.ErrSourceSize, apierror.IncompleteBody},
-	{client.ErrWriteIDConflict, apierror.IdempotencyParameterMismatch},
-	{client.ErrWriteAborted, apierror.InvalidRequest},
+	{objectio.ErrOutcomeUnknown, apierror.ServiceUnavailable},
+	{objectio.ErrOverloaded, apierror.SlowDown},
+	{objectio.ErrUnavailable, apierror.ServiceUnavailable},
+	{objectio.ErrAttemptExpired, apierror.ServiceUnavailable},
+	{objectio.ErrReadLeaseExpired, apierror.ServiceUnavailable},
+	{objectio.ErrUnreadable, apierror.ServiceUnavailable},
+	{objectio.ErrClosed, apierror.ServiceUnavailable},
+	{objectio.ErrNotFound, apierror.NoSuchKey},
+	{objectio.ErrBucketNotFound, apierror.NoSuchBucket},
+	{objectio.ErrBucketExists, apierror.BucketAlreadyExists},
+	{objectio.ErrBucketNotEmpty, apierror.BucketNotEmpty},
+	{objectio.ErrPermissionDenied, apierror.AccessDenied},
+	{objectio.ErrPreconditionFailed, apierror.PreconditionFailed},
+	{objectio.ErrInvalidArgument, apierror.InvalidArgument},
+	{objectio.ErrInvalidRange, apierror.InvalidRange},
+	{objectio.ErrUploadNotFound, apierror.NoSuchUpload},
+	{objectio.ErrInvalidPart, apierror.InvalidPart},
+	{objectio.ErrSourceSize, apierror.IncompleteBody},
+	{objectio.ErrWriteIDConflict, apierror.IdempotencyParameterMismatch},
+	{objectio.ErrWriteAborted, apierror.InvalidRequest},
 	// An expired write ID may have committed, and a 4xx status would deny that.
-	{client.ErrWriteIDExpired, apierror.InternalError},
+	{objectio.ErrWriteIDExpired, apierror.InternalError},
 }
 
 func convertError(err error) *apierror.Error {
@@ -114,7 +114,7 @@ func (c *call) getCodeName(code apierror.Code, err error) string {
 	if code != apierror.PreconditionFailed {
 		return code.Name
 	}
-	clientError, isClientError := errors.AsType[*client.Error](err)
+	clientError, isClientError := errors.AsType[*objectio.Error](err)
 	hasFoundKey := isClientError && (clientError.CurrentVersion != 0)
 	isRequested := !c.operation.isRead() && hasFoundKey && (c.request.Header["If-None-Match"] != nil)
 	if !isRequested && (findProduct(c.request.UserAgent(), "md/command#s3.") != "") {
@@ -145,10 +145,10 @@ func (c *call) logError(err error, apiError *apierror.Error) {
 	c.Logger.Log(c.ctx, level, "S3 request failed", attributes...)
 }
 
-func findWriteID(err error) client.WriteID {
-	clientError, ok := errors.AsType[*client.Error](err)
+func findWriteID(err error) objectio.WriteID {
+	clientError, ok := errors.AsType[*objectio.Error](err)
 	if ok {
 		return clientError.WriteID
 	}
-	return client.WriteID{}
+	return objectio.WriteID{}
 }

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
@@ -170,7 +170,7 @@ func (c *call) postObject() error {
 	if tags != nil {
 		options.Tags = tags
 	}
-	limit := sizeLimit{min(c.form.policy.MaxBytes, client.MaxObjectBytes), apierror.EntityTooLarge}
+	limit := sizeLimit{min(c.form.policy.MaxBytes, objectio.MaxObjectBytes), apierror.EntityTooLarge}
 	body, err := c.newContent(c.form, unknownSize, limit, declared)
 	if err != nil {
 		return err

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -47,17 +47,17 @@ func (c *call) getObject() error {
 	isWholeGet := (requested == nil) && !c.query.Has("partNumber")
 	initialHeader := maps.Clone(c.response.Header())
 	initialReservationCount := len(c.reservations)
-	var firstChecksum client.Checksum
+	var firstChecksum objectio.Checksum
 	for restartCount := 0; ; restartCount++ {
-		err := c.sendVersion(requested, step, func(checksum client.Checksum) error {
+		err := c.sendVersion(requested, step, func(checksum objectio.Checksum) error {
 			if restartCount == 0 {
 				firstChecksum = checksum
 			} else if isWholeGet && (checksum != firstChecksum) && c.hasGuardedWholeGets() {
-				return client.ErrReadLeaseExpired
+				return objectio.ErrReadLeaseExpired
 			}
 			return nil
 		})
-		canRestart := errors.Is(err, client.ErrReadLeaseExpired) && (c.status == 0) && !c.isVersionPinned()
+		canRestart := errors.Is(err, objectio.ErrReadLeaseExpired) && (c.status == 0) && !c.isVersionPinned()
 		if !canRestart || (restartCount == maxGetRestarts) {
 			return err
 		}
@@ -95,13 +95,13 @@ func (c *call) hasGuardedWholeGets() bool {
 }
 
 func (c *call) sendVersion(
-	requested *client.Range, step protocol.ReadStep, checkContent func(client.Checksum) error,
+	requested *objectio.Range, step protocol.ReadStep, checkContent func(objectio.Checksum) error,
 ) error {
-	options := client.GetOptions{VersionID: c.versionID, Range: requested, IncludeParts: c.query.Has("partNumber")}
+	options := objectio.GetOptions{VersionID: c.versionID, Range: requested, IncludeParts: c.query.Has("partNumber")}
 	var otherContentUnixMs int64
 	ctx := recordOtherContentTime(c.newGetContext(step, requested), &otherContentUnixMs)
 	reader, err := c.Client.Get(ctx, c.bucket, c.key, options)
-	if errors.Is(err, client.ErrInvalidRange) {
+	if errors.Is(err, objectio.ErrInvalidRange) {
 		// Conditions take precedence over the range, and they need the object's attributes.
 		options.Range = nil
 		reader, err = c.Client.Get(ctx, c.bucket, c.key, options)
@@ -136,17 +136,17 @@ func (c *call) sendVersion(
 }
 
 // selectRange makes reader deliver a non-empty range of its version.
-func selectRange(reader *client.Reader, offset, length int64) error {
+func selectRange(reader *objectio.Reader, offset, length int64) error {
 	currentOffset, currentLength := reader.Range()
 	if currentOffset == offset && currentLength == length {
 		return nil
 	}
-	return reader.SetRange(client.Range{Offset: offset, Length: length})
+	return reader.SetRange(objectio.Range{Offset: offset, Length: length})
 }
 
 // prepareRead evaluates a GET or a HEAD against one version, and sets the response's headers.
 func (c *call) prepareRead(
-	info *client.ObjectInfo, requested *client.Range, otherContentUnixMs int64,
+	info *objectio.ObjectInfo, requested *objectio.Range, otherContentUnixMs int64,
 ) (selection, error) {
 	isModified, err := evaluateReadConditions(c.request.Header, "", info)
 	if err != nil {
@@ -207,7 +207,7 @@ func (c *call) prepareRead(
 
 // getVisibleParts returns nil for an object of several parts whose ETag claims one, as after CompleteUpload of a client
 // before v0.4.0. A tool that takes the part count from the ETag must find the whole content in part 1.
-func getVisibleParts(info *client.ObjectInfo) []client.PartInfo {
+func getVisibleParts(info *objectio.ObjectInfo) []objectio.PartInfo {
 	if (len(info.Parts) > 1) && strings.HasSuffix(info.ETag, "-1") {
 		return nil
 	}
@@ -216,14 +216,14 @@ func getVisibleParts(info *client.ObjectInfo) []client.PartInfo {
 
 // selectPart locates the part that partNumber names. Parts count from 1 without
 // gaps, whatever their numbers were in the upload. Any other object is its own part 1.
-func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
+func (c *call) selectPart(info *objectio.ObjectInfo) (selection, error) {
 	partNumber, err := c.parsePartNumber()
 	if err != nil {
 		return selection{}, err
 	}
 	parts := getVisibleParts(info)
 	if len(parts) == 0 {
-		parts = []client.PartInfo{{Size: info.Size, SystemMetadata: info.SystemMetadata}}
+		parts = []objectio.PartInfo{{Size: info.Size, SystemMetadata: info.SystemMetadata}}
 	} else {
 		c.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(len(parts)))
 	}
@@ -245,7 +245,7 @@ func (c *call) selectPart(info *client.ObjectInfo) (selection, error) {
 
 // addChecksumHeaders sends the checksum in systemMetadata, which is the object's or a part's, if the client asked for
 // it.
-func (c *call) addChecksumHeaders(info *client.ObjectInfo, systemMetadata map[string]string) {
+func (c *call) addChecksumHeaders(info *objectio.ObjectInfo, systemMetadata map[string]string) {
 	if !strings.EqualFold(c.request.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
 		return
 	}

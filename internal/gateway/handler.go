@@ -18,9 +18,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/scheduler"
@@ -37,7 +37,7 @@ const statusClientClosed = 499
 // Options configures a gateway. Client and Router are required.
 type Options struct {
 	// Client has the node credential, so the gateway enforces the callers' grants itself.
-	Client *client.Client
+	Client *objectio.Client
 	// Router supplies the access keys and their grants.
 	Router *routing.Router
 	// Domain enables virtual-host addressing: the host BUCKET.Domain selects BUCKET.
@@ -109,7 +109,7 @@ type call struct {
 	query       url.Values
 	operation   *operation
 	// versionID is 0 unless the query selects a version.
-	versionID client.VersionID
+	versionID objectio.VersionID
 
 	authorization *sigv4.Authorization
 	chunkSigner   sigv4.ChunkSigner
@@ -229,7 +229,7 @@ func (c *call) serve() error {
 		}
 	}
 	// These are the shard's final refusals of an ID that is too far ahead, and of an upload ID that is too old.
-	if mayIssueWrongIDs && (errors.Is(err, client.ErrInvalidArgument) || errors.Is(err, client.ErrUploadNotFound)) {
+	if mayIssueWrongIDs && (errors.Is(err, objectio.ErrInvalidArgument) || errors.Is(err, objectio.ErrUploadNotFound)) {
 		return c.newClockError()
 	}
 	return err

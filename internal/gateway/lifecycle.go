@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -71,15 +71,16 @@ func countDays(age time.Duration) *int64 {
 	return new(int64((age + dayDuration - 1) / dayDuration))
 }
 
-func (r lifecycleRule) parseRule() (client.LifecycleRule, error) {
+func (r lifecycleRule) parseRule() (objectio.LifecycleRule, error) {
 	if (r.Status != "Enabled") && (r.Status != "Disabled") {
-		return client.LifecycleRule{}, apierror.MalformedXML.Errorf(
+		return objectio.LifecycleRule{}, apierror.MalformedXML.Errorf(
 			"Status is %.32q, expected Enabled or Disabled", r.Status)
 	}
 	prefix := r.Prefix
 	for _, filterPrefix := range r.Filter.Prefix {
 		if prefix != "" {
-			return client.LifecycleRule{}, apierror.MalformedXML.Errorf("the rule %.64q has more than one Prefix", r.ID)
+			return objectio.LifecycleRule{}, apierror.MalformedXML.Errorf("the rule %.64q has more than one Prefix",
+				r.ID)
 		}
 		prefix = string(filterPrefix)
 	}
@@ -89,7 +90,7 @@ func (r lifecycleRule) parseRule() (client.LifecycleRule, error) {
 	objectAge, objectErr := parseDays("Days", expiration.Days)
 	noncurrentAge, noncurrentErr := parseDays("NoncurrentDays", noncurrent.NoncurrentDays)
 	uploadAge, uploadErr := parseDays("DaysAfterInitiation", upload.DaysAfterInitiation)
-	rule := client.LifecycleRule{
+	rule := objectio.LifecycleRule{
 		ID: r.ID, Prefix: prefix, IsDisabled: r.Status == "Disabled",
 		ObjectAge: objectAge, NoncurrentAge: noncurrentAge, UploadAge: uploadAge,
 		RemovesDeleteMarkers: expiration.ExpiredObjectDeleteMarker,
@@ -97,7 +98,7 @@ func (r lifecycleRule) parseRule() (client.LifecycleRule, error) {
 	return rule, cmp.Or(objectErr, noncurrentErr, uploadErr)
 }
 
-func formatLifecycleRule(rule client.LifecycleRule) lifecycleRule {
+func formatLifecycleRule(rule objectio.LifecycleRule) lifecycleRule {
 	element := lifecycleRule{ID: rule.ID, Status: "Enabled"}
 	element.Filter.Prefix = []exactText{exactText(rule.Prefix)}
 	if rule.IsDisabled {
@@ -144,7 +145,7 @@ func (c *call) putLifecycle() error {
 	if len(request.Rules) == 0 {
 		return apierror.MalformedXML.Errorf("the request has no Rule")
 	}
-	var rules []client.LifecycleRule
+	var rules []objectio.LifecycleRule
 	for _, element := range request.Rules {
 		rule, err := element.parseRule()
 		if err != nil {
@@ -152,11 +153,11 @@ func (c *call) putLifecycle() error {
 		}
 		rules = append(rules, rule)
 	}
-	return c.updateBucket(client.BucketUpdate{LifecycleRules: &rules}, http.StatusOK)
+	return c.updateBucket(objectio.BucketUpdate{LifecycleRules: &rules}, http.StatusOK)
 }
 
 func (c *call) deleteLifecycle() error {
-	return c.updateBucket(client.BucketUpdate{LifecycleRules: &[]client.LifecycleRule{}}, http.StatusNoContent)
+	return c.updateBucket(objectio.BucketUpdate{LifecycleRules: &[]objectio.LifecycleRule{}}, http.StatusNoContent)
 }
 
 // setExpirationHeader gives the time at which a current version becomes due, rounded up to seconds.

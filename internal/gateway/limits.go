@@ -4,7 +4,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -70,8 +70,8 @@ func validateResource(bucket, key string) error {
 	if err != nil {
 		return apierror.InvalidBucketName.Errorf("%v", err)
 	}
-	if len(key) > client.MaxKeyBytes {
-		return apierror.KeyTooLong.Errorf("the key has %d bytes, the limit is %d", len(key), client.MaxKeyBytes)
+	if len(key) > objectio.MaxKeyBytes {
+		return apierror.KeyTooLong.Errorf("the key has %d bytes, the limit is %d", len(key), objectio.MaxKeyBytes)
 	}
 	if !utf8.ValidString(key) {
 		return apierror.InvalidURI.Errorf("the key is not valid UTF-8")

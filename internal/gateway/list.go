@@ -6,7 +6,7 @@ import (
 	"encoding/xml"
 	"strconv"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 )
@@ -69,10 +69,10 @@ type objectEntry struct {
 }
 
 // parseListing returns the options of the page after startAfter, and a response without entries.
-func (c *call) parseListing(startAfter string) (client.ListOptions, listing, error) {
+func (c *call) parseListing(startAfter string) (objectio.ListOptions, listing, error) {
 	encoding, encodingErr := c.parseKeyEncoding()
-	limit, limitErr := parseCount("max-keys", c.query.Get("max-keys"), client.MaxPageSize, client.MaxPageSize)
-	options := client.ListOptions{
+	limit, limitErr := parseCount("max-keys", c.query.Get("max-keys"), objectio.MaxPageSize, objectio.MaxPageSize)
+	options := objectio.ListOptions{
 		Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), StartAfter: startAfter, Limit: limit,
 	}
 	result := listing{

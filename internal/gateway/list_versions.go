@@ -7,12 +7,12 @@ import (
 	"math"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
-// cursorSeparator follows the sequence in a client.VersionPage.Cursor. No version ID contains it.
+// cursorSeparator follows the sequence in a objectio.VersionPage.Cursor. No version ID contains it.
 const cursorSeparator = "-"
 
 type versionListing struct {
@@ -30,7 +30,7 @@ type versionListing struct {
 type versionEntry struct {
 	XMLName   xml.Name
 	Key       exactText
-	VersionID client.VersionID `xml:"VersionId"`
+	VersionID objectio.VersionID `xml:"VersionId"`
 	IsLatest  bool
 	// LastModified has milliseconds, because rclone names versions by it and mc sorts by it.
 	LastModified string
@@ -40,7 +40,7 @@ type versionEntry struct {
 	Owner        *owner
 }
 
-func newVersionEntry(entry *client.VersionEntry, encoding keyEncoding) versionEntry {
+func newVersionEntry(entry *objectio.VersionEntry, encoding keyEncoding) versionEntry {
 	element := versionEntry{
 		XMLName: xml.Name{Local: "DeleteMarker"}, Key: encoding.encode(entry.Key), VersionID: entry.VersionID,
 		IsLatest: entry.IsLatest, LastModified: formatTimestamp(entry.ModifiedAt), Owner: clusterOwner,
@@ -82,15 +82,15 @@ func (c *call) listObjectVersions() error {
 		result.NextKeyMarker = encoding.encode(last.Key)
 		if !last.IsPrefix {
 			// Unlike a version ID, a cursor still marks a position after its entry has been deleted.
-			result.NextVersionIDMarker = cmp.Or(page.Cursor, client.NullVersionID.String())
+			result.NextVersionIDMarker = cmp.Or(page.Cursor, objectio.NullVersionID.String())
 		}
 	}
 	return c.writeXML(result)
 }
 
-func (c *call) fetchVersionPage(options client.ListOptions, markerText string) (client.VersionPage, error) {
-	versionOptions := client.ListVersionsOptions{ListOptions: options}
-	var marker client.VersionID
+func (c *call) fetchVersionPage(options objectio.ListOptions, markerText string) (objectio.VersionPage, error) {
+	versionOptions := objectio.ListVersionsOptions{ListOptions: options}
+	var marker objectio.VersionID
 	var err error
 	if strings.Contains(markerText, cursorSeparator) {
 		versionOptions.Cursor = markerText
@@ -98,40 +98,40 @@ func (c *call) fetchVersionPage(options client.ListOptions, markerText string) (
 		marker, err = parseVersionID(markerText)
 	}
 	if err != nil {
-		return client.VersionPage{}, err
+		return objectio.VersionPage{}, err
 	}
 	if (markerText != "") && (options.StartAfter == "") {
-		return client.VersionPage{}, apierror.InvalidArgument.Errorf("version-id-marker requires key-marker")
+		return objectio.VersionPage{}, apierror.InvalidArgument.Errorf("version-id-marker requires key-marker")
 	}
 	if options.Limit == 0 {
-		return client.VersionPage{}, c.requireBucket()
+		return objectio.VersionPage{}, c.requireBucket()
 	}
 	versionOptions.StartAfterSequence, err = c.findMarkerSequence(options.StartAfter, marker)
 	if err != nil {
-		return client.VersionPage{}, err
+		return objectio.VersionPage{}, err
 	}
 	return c.Client.ListVersionsPage(c.ctx, c.bucket, versionOptions)
 }
 
 // findMarkerSequence accepts the version ID of an entry of key, and a sequence.
 // The two differ only for the null version and for an undeleted one.
-func (c *call) findMarkerSequence(key string, marker client.VersionID) (uint64, error) {
+func (c *call) findMarkerSequence(key string, marker objectio.VersionID) (uint64, error) {
 	mayReadKey := c.authorize(c.bucket, clustermap.Read, clustermap.RequireKey(key)) == nil
 	if (marker == 0) || !mayReadKey {
 		return 0, nil
 	}
-	if marker != client.NullVersionID {
-		info, err := c.Client.StatWithOptions(c.ctx, c.bucket, key, client.StatOptions{VersionID: marker})
+	if marker != objectio.NullVersionID {
+		info, err := c.Client.StatWithOptions(c.ctx, c.bucket, key, objectio.StatOptions{VersionID: marker})
 		switch {
-		case errors.Is(err, client.ErrDeleteMarker), info.Version == uint64(marker):
+		case errors.Is(err, objectio.ErrDeleteMarker), info.Version == uint64(marker):
 			return uint64(marker), nil
-		case errors.Is(err, client.ErrNotFound):
+		case errors.Is(err, objectio.ErrNotFound):
 			return c.findRemovedSequence(key, marker)
 		case err != nil:
 			return 0, err
 		}
 	}
-	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, client.MaxPageSize) {
+	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, objectio.MaxPageSize) {
 		if (err != nil) || (entry.VersionID == marker) {
 			return entry.Sequence, err
 		}
@@ -142,8 +142,8 @@ func (c *call) findMarkerSequence(key string, marker client.VersionID) (uint64, 
 
 // findRemovedSequence is findMarkerSequence for a number that is no ID of key. It is a sequence, unless
 // it was the ID of an undeleted version.
-func (c *call) findRemovedSequence(key string, marker client.VersionID) (uint64, error) {
-	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, client.MaxPageSize) {
+func (c *call) findRemovedSequence(key string, marker objectio.VersionID) (uint64, error) {
+	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, objectio.MaxPageSize) {
 		if (err != nil) || (entry.Sequence < uint64(marker)) {
 			return uint64(marker), err
 		}

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 )
@@ -73,8 +73,8 @@ func selectChecksumType(declared checksum, requestedType string) (string, error)
 func (c *call) parsePartNumber() (int, error) {
 	text := c.query.Get("partNumber")
 	partNumber, err := strconv.Atoi(text)
-	if err != nil || partNumber < 1 || partNumber > client.MaxPartCount {
-		return 0, apierror.InvalidArgument.Errorf("partNumber is %.32q, expected 1 to %d", text, client.MaxPartCount)
+	if err != nil || partNumber < 1 || partNumber > objectio.MaxPartCount {
+		return 0, apierror.InvalidArgument.Errorf("partNumber is %.32q, expected 1 to %d", text, objectio.MaxPartCount)
 	}
 	return partNumber, nil
 }
@@ -138,19 +138,19 @@ func (c *call) uploadPart() error {
 
 // storePart stages body, verifies it, and only then makes it the upload's part.
 // It adds the part's checksum to systemMetadata.
-func (c *call) storePart(partNumber int, body *content, systemMetadata map[string]string) (client.PartInfo, error) {
+func (c *call) storePart(partNumber int, body *content, systemMetadata map[string]string) (objectio.PartInfo, error) {
 	staged, err := c.Client.StagePart(
-		c.ctx, c.bucket, c.key, c.getUploadID(), partNumber, body, client.PartOptions{Size: body.getStageSize()},
+		c.ctx, c.bucket, c.key, c.getUploadID(), partNumber, body, objectio.PartOptions{Size: body.getStageSize()},
 	)
 	if err != nil {
-		return client.PartInfo{}, err
+		return objectio.PartInfo{}, err
 	}
 	verified, err := body.verify()
 	if err != nil {
-		return client.PartInfo{}, err
+		return objectio.PartInfo{}, err
 	}
 	maps.Copy(systemMetadata, verified.SystemMetadata)
-	return staged.Finish(c.ctx, client.CommitOptions{ETag: verified.ETag, SystemMetadata: systemMetadata})
+	return staged.Finish(c.ctx, objectio.CommitOptions{ETag: verified.ETag, SystemMetadata: systemMetadata})
 }
 
 func (c *call) abortUpload() error {

@@ -13,7 +13,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
@@ -28,7 +28,7 @@ type completion struct {
 	XMLName xml.Name        `xml:"CompleteMultipartUpload"`
 	Parts   []requestedPart `xml:"Part"`
 
-	condition client.Condition
+	condition objectio.Condition
 	// The client's claims about the whole object, each of which may be empty.
 	declared               checksum
 	checksumType, sizeText string
@@ -50,7 +50,7 @@ func (c *call) completeUpload() error {
 		return err
 	}
 	fingerprint := request.computeFingerprint()
-	var otherIdentity client.Identity
+	var otherIdentity objectio.Identity
 	if identity.WriteID.IsZero() {
 		identity, otherIdentity = c.deriveCompletionIdentities(fingerprint)
 	}
@@ -65,13 +65,13 @@ func (c *call) completeUpload() error {
 	}
 	info, err := c.commitUpload(request, write)
 	// The commit refuses a part that was replaced after it was listed. The replacement may have the same ETag.
-	for tryCount := 1; errors.Is(err, client.ErrInvalidPart) && tryCount < maxCompletionTries; tryCount++ {
+	for tryCount := 1; errors.Is(err, objectio.ErrInvalidPart) && tryCount < maxCompletionTries; tryCount++ {
 		info, err = c.commitUpload(request, write)
 	}
 	if err != nil {
 		info, err = c.findFirstCompletion(write, otherIdentity, err)
 	}
-	if errors.Is(err, client.ErrInvalidPart) {
+	if errors.Is(err, objectio.ErrInvalidPart) {
 		return apierror.SlowDown.Errorf("a part was replaced during each of %d tries to commit", maxCompletionTries)
 	}
 	if err != nil {
@@ -93,7 +93,7 @@ func (c *call) completeUpload() error {
 // deriveCompletionIdentities makes every repetition of the request the same write, whichever SDK call it belongs to.
 // Callers that may not overwrite the key have an identity of their own, since their refusal is recorded.
 // other is that of the other kind of caller. At most one of the two commits, because that closes the upload.
-func (c *call) deriveCompletionIdentities(fingerprint string) (own, other client.Identity) {
+func (c *call) deriveCompletionIdentities(fingerprint string) (own, other objectio.Identity) {
 	writer := c.deriveIdentity(c.getUploadID(), fingerprint)
 	creator := c.deriveIdentity(c.getUploadID(), fingerprint, "create")
 	mayOverwrite := c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(c.key)) == nil
@@ -105,14 +105,14 @@ func (c *call) deriveCompletionIdentities(fingerprint string) (own, other client
 
 // findFirstCompletion is findFirstResult, but also finds a commit under otherIdentity, which may be zero.
 func (c *call) findFirstCompletion(
-	write repeatableWrite, otherIdentity client.Identity, tryErr error,
-) (client.ObjectInfo, error) {
-	if errors.Is(tryErr, client.ErrUploadNotFound) && (otherIdentity != client.Identity{}) {
+	write repeatableWrite, otherIdentity objectio.Identity, tryErr error,
+) (objectio.ObjectInfo, error) {
+	if errors.Is(tryErr, objectio.ErrUploadNotFound) && (otherIdentity != objectio.Identity{}) {
 		outcome, err := c.Client.GetOutcome(c.ctx, c.bucket, c.key, otherIdentity)
 		if err != nil {
-			return client.ObjectInfo{}, err
+			return objectio.ObjectInfo{}, err
 		}
-		if outcome.Kind == client.OutcomeCommitted {
+		if outcome.Kind == objectio.OutcomeCommitted {
 			write.identity = otherIdentity
 		}
 	}
@@ -150,9 +150,9 @@ func (c *call) parseCompletion() (*completion, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(request.Parts) == 0 || len(request.Parts) > client.MaxPartCount {
+	if len(request.Parts) == 0 || len(request.Parts) > objectio.MaxPartCount {
 		return nil, apierror.MalformedXML.Errorf(
-			"the request names %d parts, expected 1 to %d", len(request.Parts), client.MaxPartCount,
+			"the request names %d parts, expected 1 to %d", len(request.Parts), objectio.MaxPartCount,
 		)
 	}
 	for index := range request.Parts {
@@ -197,29 +197,29 @@ func (r *completion) computeETag() string {
 }
 
 // commitUpload checks the request against the stored parts, and commits exactly those.
-func (c *call) commitUpload(request *completion, write repeatableWrite) (client.ObjectInfo, error) {
+func (c *call) commitUpload(request *completion, write repeatableWrite) (objectio.ObjectInfo, error) {
 	upload, storedParts, err := c.Client.ListAllParts(c.ctx, c.bucket, c.key, c.getUploadID())
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	parts, err := request.selectParts(storedParts)
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	condition, err := c.checkCopiedParts(parts, request.condition)
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	systemMetadata := map[string]string{}
 	maps.Copy(systemMetadata, upload.SystemMetadata)
 	delete(systemMetadata, wholeCopyKey)
 	err = request.addChecksum(systemMetadata, parts)
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	etag := request.computeETag()
 	ctx := c.newCommitContext()
-	info, err := c.Client.CompleteUpload(ctx, c.bucket, c.key, c.getUploadID(), parts, client.CompleteOptions{
+	info, err := c.Client.CompleteUpload(ctx, c.bucket, c.key, c.getUploadID(), parts, objectio.CompleteOptions{
 		Identity: write.identity, Condition: condition, ETag: etag,
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
 		Receipt: encodeReceipt(receipt{RequestDigest: write.requestDigest}, etag, systemMetadata),
@@ -230,12 +230,12 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (client.
 }
 
 // selectParts returns the requested parts from storedParts, which ascend by number.
-func (r *completion) selectParts(storedParts []client.PartInfo) ([]client.PartInfo, error) {
-	parts := make([]client.PartInfo, 0, len(r.Parts))
+func (r *completion) selectParts(storedParts []objectio.PartInfo) ([]objectio.PartInfo, error) {
+	parts := make([]objectio.PartInfo, 0, len(r.Parts))
 	var size int64
 	for _, requested := range r.Parts {
 		index, isFound := slices.BinarySearchFunc(storedParts, requested.PartNumber,
-			func(part client.PartInfo, number int) int {
+			func(part objectio.PartInfo, number int) int {
 				return cmp.Compare(part.Number, number)
 			})
 		if !isFound || storedParts[index].ETag != requested.ETag {
@@ -268,12 +268,12 @@ func (r *completion) selectParts(storedParts []client.PartInfo) ([]client.PartIn
 			"x-amz-mp-object-size is %.32q, but the parts have %d bytes", r.sizeText, size,
 		)
 	}
-	return parts, sizeLimit{client.MaxObjectBytes, apierror.EntityTooLarge}.check(size)
+	return parts, sizeLimit{objectio.MaxObjectBytes, apierror.EntityTooLarge}.check(size)
 }
 
 // addChecksum combines the parts' checksums, compares the result with the
 // declared one, and stores it in systemMetadata, which is a copy of the upload's.
-func (r *completion) addChecksum(systemMetadata map[string]string, parts []client.PartInfo) error {
+func (r *completion) addChecksum(systemMetadata map[string]string, parts []objectio.PartInfo) error {
 	algorithm := digest.FindAlgorithm(systemMetadata[checksumAlgorithmKey])
 	checksumType := systemMetadata[checksumTypeKey]
 	requestedType := strings.ToUpper(r.checksumType)

@@ -5,7 +5,7 @@ import (
 	"encoding/xml"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
 type partElement struct {
@@ -27,7 +27,7 @@ type uploadElements struct {
 	ChecksumType      string `xml:",omitempty"`
 }
 
-func newUploadElements(upload client.UploadInfo, encoding keyEncoding) uploadElements {
+func newUploadElements(upload objectio.UploadInfo, encoding keyEncoding) uploadElements {
 	return uploadElements{
 		Key: encoding.encode(upload.Key), UploadID: upload.UploadID, Initiator: clusterOwner, Owner: clusterOwner,
 		StorageClass:      storageClass,
@@ -49,14 +49,14 @@ type listPartsResult struct {
 }
 
 func (c *call) listParts() error {
-	limit, limitErr := parseCount("max-parts", c.query.Get("max-parts"), client.MaxPageSize, client.MaxPageSize)
-	marker, markerErr := parseCount("part-number-marker", c.query.Get("part-number-marker"), 0, client.MaxPartCount)
+	limit, limitErr := parseCount("max-parts", c.query.Get("max-parts"), objectio.MaxPageSize, objectio.MaxPageSize)
+	marker, markerErr := parseCount("part-number-marker", c.query.Get("part-number-marker"), 0, objectio.MaxPartCount)
 	err := cmp.Or(limitErr, markerErr)
 	if err != nil {
 		return err
 	}
 	page, err := c.Client.ListParts(
-		c.ctx, c.bucket, c.key, c.getUploadID(), client.ListPartsOptions{AfterNumber: marker, Limit: max(limit, 1)},
+		c.ctx, c.bucket, c.key, c.getUploadID(), objectio.ListPartsOptions{AfterNumber: marker, Limit: max(limit, 1)},
 	)
 	if err != nil {
 		return err
@@ -96,12 +96,12 @@ type listUploadsResult struct {
 
 func (c *call) listUploads() error {
 	encoding, encodingErr := c.parseKeyEncoding()
-	limit, limitErr := parseCount("max-uploads", c.query.Get("max-uploads"), client.MaxPageSize, client.MaxPageSize)
+	limit, limitErr := parseCount("max-uploads", c.query.Get("max-uploads"), objectio.MaxPageSize, objectio.MaxPageSize)
 	err := cmp.Or(encodingErr, limitErr)
 	if err != nil {
 		return err
 	}
-	options := client.ListUploadsOptions{Prefix: c.query.Get("prefix"), AfterKey: c.query.Get("key-marker")}
+	options := objectio.ListUploadsOptions{Prefix: c.query.Get("prefix"), AfterKey: c.query.Get("key-marker")}
 	if options.AfterKey != "" {
 		options.AfterUploadID = c.query.Get("upload-id-marker")
 	}

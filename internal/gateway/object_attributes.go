@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -62,18 +62,18 @@ func (c *call) getObjectAttributes() error {
 }
 
 // pageObjectParts returns the requested page of parts, numbered as selectPart numbers them, or nil if there are none.
-func (c *call) pageObjectParts(parts []client.PartInfo) (*objectParts, error) {
+func (c *call) pageObjectParts(parts []objectio.PartInfo) (*objectParts, error) {
 	if len(parts) == 0 {
 		return nil, nil
 	}
 	limit, err := parseCount(
-		"x-amz-max-parts", c.request.Header.Get("X-Amz-Max-Parts"), client.MaxPageSize, client.MaxPageSize,
+		"x-amz-max-parts", c.request.Header.Get("X-Amz-Max-Parts"), objectio.MaxPageSize, objectio.MaxPageSize,
 	)
 	if err != nil {
 		return nil, err
 	}
 	marker, err := parseCount(
-		"x-amz-part-number-marker", c.request.Header.Get("X-Amz-Part-Number-Marker"), 0, client.MaxPartCount,
+		"x-amz-part-number-marker", c.request.Header.Get("X-Amz-Part-Number-Marker"), 0, objectio.MaxPartCount,
 	)
 	if err != nil {
 		return nil, err

@@ -3,9 +3,8 @@ package gateway
 import (
 	"net/http"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 )
 
 func (c *call) putObject() error {
@@ -21,7 +20,7 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
-	body, err := c.openBody(declared, sizeLimit{client.MaxObjectBytes, apierror.EntityTooLarge})
+	body, err := c.openBody(declared, sizeLimit{objectio.MaxObjectBytes, apierror.EntityTooLarge})
 	if err != nil {
 		return err
 	}
@@ -42,7 +41,7 @@ func (c *call) putObject() error {
 	return nil
 }
 
-func (c *call) parsePutOptions() (options client.PutOptions, err error) {
+func (c *call) parsePutOptions() (options objectio.PutOptions, err error) {
 	options.Identity, err = c.parseIdentity()
 	if err != nil {
 		return options, err
@@ -61,21 +60,21 @@ func (c *call) parsePutOptions() (options client.PutOptions, err error) {
 // storeObject stages body, verifies it, and only then commits it, with a receipt unless proposed is the zero value.
 // recordedReceipt is that of the try that committed.
 func (c *call) storeObject(
-	body *content, options client.PutOptions, proposed receipt,
-) (info client.ObjectInfo, recordedReceipt string, err error) {
+	body *content, options objectio.PutOptions, proposed receipt,
+) (info objectio.ObjectInfo, recordedReceipt string, err error) {
 	options.Size = body.getStageSize()
 	staged, err := c.Client.Stage(c.ctx, c.bucket, c.key, body, options)
 	if err != nil {
-		return client.ObjectInfo{}, "", convertAbsentKey(err, options.Condition)
+		return objectio.ObjectInfo{}, "", convertAbsentKey(err, options.Condition)
 	}
 	verified, err := body.verify()
 	if err != nil {
-		return client.ObjectInfo{}, "", err
+		return objectio.ObjectInfo{}, "", err
 	}
 	verified.Receipt = encodeReceipt(proposed, verified.ETag, verified.SystemMetadata)
-	access := readsession.GetAccess(c.newCommitContext())
+	access := objectio.GetSessionAccess(c.newCommitContext())
 	access.OnCommit = func(text string) { recordedReceipt = text }
-	info, err = staged.Commit(readsession.WithAccess(c.ctx, access), verified)
+	info, err = staged.Commit(objectio.WithSessionAccess(c.ctx, access), verified)
 	if err == nil {
 		// A retry reports its own checksum, also if the stored one is unreadable.
 		info.SystemMetadata = verified.SystemMetadata

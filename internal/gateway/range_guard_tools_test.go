@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -17,8 +17,8 @@ import (
 func TestAbandonedRequestReopensNoSession(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		statKey := func(step protocol.ReadStep, isAbandoned bool) error {
-			access := readsession.Access{ReaderID: 7, Step: step, IsAbandoned: func() bool { return isAbandoned }}
-			_, err := f.store.Stat(readsession.WithAccess(f.Context(), access), bucket, "key")
+			access := objectio.SessionAccess{ReaderID: 7, Step: step, IsAbandoned: func() bool { return isAbandoned }}
+			_, err := f.store.Stat(objectio.WithSessionAccess(f.Context(), access), bucket, "key")
 			return err
 		}
 		f.overwriteSmallKey(1)
@@ -28,11 +28,12 @@ func TestAbandonedRequestReopensNoSession(t *testing.T) {
 		require.ErrorIs(f, statKey(protocol.ReadStep_READ_STEP_CONTINUE, false), client.ErrPreconditionFailed)
 
 		// The reopen is delayed past another overwrite, and must not select that version.
-		delayed := readsession.Access{ReaderID: 7, Step: protocol.ReadStep_READ_STEP_OPEN, IsAbandoned: func() bool {
+		delayed := objectio.SessionAccess{ReaderID: 7, Step: protocol.ReadStep_READ_STEP_OPEN}
+		delayed.IsAbandoned = func() bool {
 			f.overwriteSmallKey(3)
 			return false
-		}}
-		_, err := f.store.Stat(readsession.WithAccess(f.Context(), delayed), bucket, "key")
+		}
+		_, err := f.store.Stat(objectio.WithSessionAccess(f.Context(), delayed), bucket, "key")
 		require.NoError(f, err)
 		require.ErrorIs(f, statKey(protocol.ReadStep_READ_STEP_CONTINUE, false), client.ErrPreconditionFailed)
 	})
@@ -43,10 +44,10 @@ func TestDeleteDuringOpenDoesNotSkipReopen(t *testing.T) {
 		t.Run(fmt.Sprint("ignoresSize=", ignoresSize), func(t *testing.T) {
 			runWithGateways(t, func(f *fixture) {
 				statKey := func(step protocol.ReadStep, isAbandoned func() bool) error {
-					access := readsession.Access{
+					access := objectio.SessionAccess{
 						ReaderID: 7, Step: step, IsAbandoned: isAbandoned, IgnoresSize: ignoresSize,
 					}
-					_, err := f.store.Stat(readsession.WithAccess(f.Context(), access), bucket, "key")
+					_, err := f.store.Stat(objectio.WithSessionAccess(f.Context(), access), bucket, "key")
 					return err
 				}
 				f.overwriteSmallKey(1)

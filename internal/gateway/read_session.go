@@ -7,9 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -19,14 +18,14 @@ import (
 const minChunkBytes = 256 << 10
 
 // newReadContext returns the context for a lookup of versionID with the given step.
-func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep) context.Context {
+func (c *call) newReadContext(versionID objectio.VersionID, step protocol.ReadStep) context.Context {
 	if hasFixedContent(versionID) {
 		return c.ctx
 	}
 	reader := identifyTool(c.request.UserAgent())
 	// The partNumber of UploadPartCopy is that of the destination.
 	selectsPart := c.query.Has("partNumber") && (c.operation.name != "UploadPartCopy")
-	access := readsession.Access{
+	access := objectio.SessionAccess{
 		ReaderID: c.computeReaderID(reader.name), Step: step, ComparesParts: selectsPart,
 		IsAbandoned: c.isAbandoned, SignedUnixSeconds: c.getSignedUnixSeconds(),
 	}
@@ -36,7 +35,7 @@ func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep
 	}
 	// mc names the version that its HEAD of the key has returned, and keeps the size from that HEAD.
 	usesSizeOfCurrentVersion := isWholeGet && reader.cutsWholeGets
-	if (versionID == client.NullVersionID) && !usesSizeOfCurrentVersion {
+	if (versionID == objectio.NullVersionID) && !usesSizeOfCurrentVersion {
 		if (step == protocol.ReadStep_READ_STEP_CONTINUE) || (step == protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN) {
 			// The client may have taken the version ID from its HEAD of the key.
 			access.FallbackReaderID = access.ReaderID
@@ -44,7 +43,7 @@ func (c *call) newReadContext(versionID client.VersionID, step protocol.ReadStep
 		// The null version need not be current, so opening it must not reopen the current one.
 		access.ReaderID = xxh3.HashStringSeed(versionID.String(), access.ReaderID) | 1
 	}
-	return readsession.WithAccess(c.ctx, access)
+	return objectio.WithSessionAccess(c.ctx, access)
 }
 
 // isAbandoned asks the kernel too, since net/http notices a disconnect only some time after it has read the request.
@@ -63,19 +62,19 @@ func (c *call) getSignedUnixSeconds() uint32 {
 // newOpenContext returns the context for a request that shows the client a version's attributes.
 func (c *call) newOpenContext() context.Context {
 	ctx := c.newReadContext(c.versionID, protocol.ReadStep_READ_STEP_OPEN)
-	access := readsession.GetAccess(ctx)
+	access := objectio.GetSessionAccess(ctx)
 	access.ReopenDelay = identifyTool(c.request.UserAgent()).attributeTimeout
-	return readsession.WithAccess(ctx, access)
+	return objectio.WithSessionAccess(ctx, access)
 }
 
 // newGetContext returns the context for a GetObject request. requested may be nil.
-func (c *call) newGetContext(step protocol.ReadStep, requested *client.Range) context.Context {
+func (c *call) newGetContext(step protocol.ReadStep, requested *objectio.Range) context.Context {
 	ctx := c.newReadContext(c.versionID, step)
-	access := readsession.GetAccess(ctx)
+	access := objectio.GetSessionAccess(ctx)
 	reader := identifyTool(c.request.UserAgent())
 	access.IgnoresSize = reader.cutsWholeGets ||
 		(reader.cachesSizes && (requested != nil) && (requested.Length != reader.chunkBytes))
-	return readsession.WithAccess(ctx, access)
+	return objectio.WithSessionAccess(ctx, access)
 }
 
 // checkMoveSource refuses a delete by a tool whose latest GET of key may have been cut to the size of an earlier
@@ -86,7 +85,7 @@ func (c *call) checkMoveSource(key string) error {
 		return nil
 	}
 	_, err := c.Client.Stat(c.newReadContext(0, protocol.ReadStep_READ_STEP_CHECK_SIZE), c.bucket, key)
-	if errors.Is(err, client.ErrNotFound) {
+	if errors.Is(err, objectio.ErrNotFound) {
 		return nil
 	}
 	return err
@@ -95,7 +94,7 @@ func (c *call) checkMoveSource(key string) error {
 // newListContext returns the context for a listing.
 func (c *call) newListContext() context.Context {
 	reader := identifyTool(c.request.UserAgent())
-	access := readsession.Access{
+	access := objectio.SessionAccess{
 		ReaderID:          c.computeReaderID(reader.name),
 		Step:              protocol.ReadStep_READ_STEP_LIST,
 		UsesListedSizes:   reader.usesListedSizes,
@@ -108,13 +107,13 @@ func (c *call) newListContext() context.Context {
 	if reader.startsWithListing {
 		access.Step = protocol.ReadStep_READ_STEP_OPEN
 	}
-	return readsession.WithAccess(c.ctx, access)
+	return objectio.WithSessionAccess(c.ctx, access)
 }
 
 // newCommitContext lets a program read ranges of what it has written. It omits the tool's name: a tool opens
 // each key before it reads, and its upload must not reopen the key for a download in another process.
 func (c *call) newCommitContext() context.Context {
-	return readsession.WithAccess(c.ctx, readsession.Access{ReaderID: c.computeReaderID("")})
+	return objectio.WithSessionAccess(c.ctx, objectio.SessionAccess{ReaderID: c.computeReaderID("")})
 }
 
 // computeReaderID must give the same nonzero result on every gateway.
@@ -140,7 +139,7 @@ func (c *call) hashCaller(toolName string) uint64 {
 }
 
 // selectGetStep classifies a GetObject request. requested may be nil.
-func (c *call) selectGetStep(requested *client.Range) protocol.ReadStep {
+func (c *call) selectGetStep(requested *objectio.Range) protocol.ReadStep {
 	partNumber := c.query.Get("partNumber")
 	if requested == nil && partNumber == "" {
 		return protocol.ReadStep_READ_STEP_OPEN
@@ -149,7 +148,7 @@ func (c *call) selectGetStep(requested *client.Range) protocol.ReadStep {
 		return protocol.ReadStep_READ_STEP_NONE
 	}
 	reader := identifyTool(c.request.UserAgent())
-	if reader.probesFirstByte && (requested != nil) && (*requested == client.Range{Length: 1}) {
+	if reader.probesFirstByte && (requested != nil) && (*requested == objectio.Range{Length: 1}) {
 		return protocol.ReadStep_READ_STEP_OPEN
 	}
 	if reader.rangeStep != protocol.ReadStep_READ_STEP_NONE {
@@ -170,7 +169,7 @@ func (c *call) selectGetStep(requested *client.Range) protocol.ReadStep {
 
 // selectCopyStep classifies the read of a copy's source. A range never opens the source: the client has
 // planned its parts from a size that it learned before, so it would truncate a longer version.
-func (c *call) selectCopyStep(requested *client.Range) protocol.ReadStep {
+func (c *call) selectCopyStep(requested *objectio.Range) protocol.ReadStep {
 	if requested == nil || c.hasETagCondition(copySourceHeader+"-If-Match") {
 		return protocol.ReadStep_READ_STEP_NONE
 	}

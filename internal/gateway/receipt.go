@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -69,8 +69,8 @@ func (c *call) computeRequestDigest(parameters ...string) string {
 
 // repeatableWrite is a copy or a completion.
 type repeatableWrite struct {
-	identity      client.Identity
-	condition     client.Condition
+	identity      objectio.Identity
+	condition     objectio.Condition
 	requestDigest string
 	// mustFence makes a refusal abort the identity first. A 4xx status says that the write did not happen,
 	// but an earlier try, which saw other inputs, may still be in transit.
@@ -81,38 +81,38 @@ type repeatableWrite struct {
 
 // findFirstResult is called when a try of write has failed with tryErr. It returns the result of an earlier
 // try, or tryErr if there was none. Of the object's attributes, only the ETag and the checksum are set.
-func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.ObjectInfo, error) {
+func (c *call) findFirstResult(write repeatableWrite, tryErr error) (objectio.ObjectInfo, error) {
 	code := convertError(tryErr).Code
 	// The client retries after ServiceUnavailable, and a revoked key may read nothing.
-	if write.identity == (client.Identity{}) || code == apierror.ServiceUnavailable || c.checkRevocation() != nil {
-		return client.ObjectInfo{}, tryErr
+	if write.identity == (objectio.Identity{}) || code == apierror.ServiceUnavailable || c.checkRevocation() != nil {
+		return objectio.ObjectInfo{}, tryErr
 	}
 	outcome, err := c.fetchFirstOutcome(write, code)
 	if err != nil {
-		return client.ObjectInfo{}, err
+		return objectio.ObjectInfo{}, err
 	}
 	recorded, isValid := decodeReceipt(outcome.Receipt)
 	if outcome.Receipt != "" {
 		if !isValid {
-			return client.ObjectInfo{}, fmt.Errorf("the receipt of write ID %s is not in format version %d",
+			return objectio.ObjectInfo{}, fmt.Errorf("the receipt of write ID %s is not in format version %d",
 				outcome.WriteID, receiptFormatVersion)
 		}
 		if recorded.RequestDigest != write.requestDigest {
-			return client.ObjectInfo{}, tryErr
+			return objectio.ObjectInfo{}, tryErr
 		}
 	}
 	// A native writer chooses its own receipt, so the status is checked.
-	isRefusal := (outcome.Kind == client.OutcomeAborted) && (recorded.RefusalStatus/100 == 4)
+	isRefusal := (outcome.Kind == objectio.OutcomeAborted) && (recorded.RefusalStatus/100 == 4)
 	hasOtherRefusal := isRefusal && (recorded.RefusalCode != code.Name)
 	switch {
-	case (outcome.Kind == client.OutcomePreconditionFailed) && (code != apierror.AccessDenied):
-		err := c.newOutcomeError(c.key, outcome, client.ErrPreconditionFailed)
-		return client.ObjectInfo{}, convertAbsentKey(err, write.condition)
+	case (outcome.Kind == objectio.OutcomePreconditionFailed) && (code != apierror.AccessDenied):
+		err := c.newOutcomeError(c.key, outcome, objectio.ErrPreconditionFailed)
+		return objectio.ObjectInfo{}, convertAbsentKey(err, write.condition)
 	case hasOtherRefusal && (code != apierror.AccessDenied):
 		firstCode := apierror.Code{Name: recorded.RefusalCode, Status: recorded.RefusalStatus}
-		return client.ObjectInfo{}, firstCode.Errorf("an earlier try of this request was refused with this code")
-	case outcome.Kind != client.OutcomeCommitted:
-		return client.ObjectInfo{}, tryErr
+		return objectio.ObjectInfo{}, firstCode.Errorf("an earlier try of this request was refused with this code")
+	case outcome.Kind != objectio.OutcomeCommitted:
+		return objectio.ObjectInfo{}, tryErr
 	case outcome.Receipt == "":
 		return c.findResultWithoutReceipt(write, outcome, tryErr)
 	}
@@ -121,7 +121,7 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (client.Obje
 }
 
 // fetchFirstOutcome records code as the write's result if it is a refusal that must be fenced, and is the first one.
-func (c *call) fetchFirstOutcome(write repeatableWrite, code apierror.Code) (client.Outcome, error) {
+func (c *call) fetchFirstOutcome(write repeatableWrite, code apierror.Code) (objectio.Outcome, error) {
 	if !write.mustFence || (code.Status >= http.StatusInternalServerError) {
 		return c.Client.GetOutcome(c.ctx, c.bucket, c.key, write.identity)
 	}
@@ -132,26 +132,26 @@ func (c *call) fetchFirstOutcome(write repeatableWrite, code apierror.Code) (cli
 // findResultWithoutReceipt handles a commit from before the upgrade to v0.2.0,
 // and a write ID that the caller has used for a delete or a native put.
 func (c *call) findResultWithoutReceipt(
-	write repeatableWrite, outcome client.Outcome, tryErr error,
-) (client.ObjectInfo, error) {
+	write repeatableWrite, outcome objectio.Outcome, tryErr error,
+) (objectio.ObjectInfo, error) {
 	current, err := c.Client.Stat(c.ctx, c.bucket, c.key)
 	switch {
-	case err != nil && !errors.Is(err, client.ErrNotFound):
-		return client.ObjectInfo{}, err
+	case err != nil && !errors.Is(err, objectio.ErrNotFound):
+		return objectio.ObjectInfo{}, err
 	case current.Version == outcome.Version && write.isPossibleETag(current.ETag):
 		return current, nil
 	case current.Version == outcome.Version:
-		return client.ObjectInfo{}, tryErr
+		return objectio.ObjectInfo{}, tryErr
 	case write.identity.IdempotencyKey != "":
 		// A derived write ID belongs to one request.
 		return newCommittedInfo(outcome, "", nil), nil
 	}
-	return client.ObjectInfo{}, fmt.Errorf("write ID %s committed version %d, possibly for another request",
+	return objectio.ObjectInfo{}, fmt.Errorf("write ID %s committed version %d, possibly for another request",
 		outcome.WriteID, outcome.Version)
 }
 
-func newCommittedInfo(outcome client.Outcome, etag string, systemMetadata map[string]string) client.ObjectInfo {
-	return client.ObjectInfo{
+func newCommittedInfo(outcome objectio.Outcome, etag string, systemMetadata map[string]string) objectio.ObjectInfo {
+	return objectio.ObjectInfo{
 		Version:        outcome.Version,
 		VersionID:      outcome.VersionID,
 		WriteID:        outcome.WriteID,

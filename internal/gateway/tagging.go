@@ -11,7 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -65,23 +65,23 @@ func (c *call) setTags(tags map[string]string, status int) error {
 	}
 	if c.Router.View().Settings().Revision < protocol.Revision3 {
 		// Replicas of v0.3.0 record no outcome for tags, so a retry is a new write.
-		identity = client.Identity{}
+		identity = objectio.Identity{}
 	}
-	options := client.TagsOptions{Identity: identity, VersionID: c.versionID}
+	options := objectio.TagsOptions{Identity: identity, VersionID: c.versionID}
 	versionID, err := c.Client.SetTagsWithOptions(c.ctx, c.bucket, c.key, tags, options)
 	if err != nil {
-		var outcome client.Outcome
+		var outcome objectio.Outcome
 		outcome, err = c.resolveUnknownWrite(c.key, identity, err)
 		versionID = outcome.VersionID
 	}
-	if errors.Is(err, client.ErrPreconditionFailed) {
+	if errors.Is(err, objectio.ErrPreconditionFailed) {
 		// The only condition of a resolved change is that its version exists.
-		err = client.ErrNotFound
+		err = objectio.ErrNotFound
 	}
 	if err != nil {
 		return c.explainAbsence(err)
 	}
-	c.setReadVersionID(versionIDHeader, &client.ObjectInfo{Bucket: c.bucket, VersionID: versionID})
+	c.setReadVersionID(versionIDHeader, &objectio.ObjectInfo{Bucket: c.bucket, VersionID: versionID})
 	c.writeHeader(status)
 	return nil
 }

@@ -6,7 +6,7 @@ import (
 	"errors"
 	"net/http"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -16,9 +16,9 @@ const (
 	deleteMarkerHeader    = "X-Amz-Delete-Marker"
 )
 
-var versioningByStatus = map[string]client.Versioning{
-	"Enabled":   client.VersioningEnabled,
-	"Suspended": client.VersioningSuspended,
+var versioningByStatus = map[string]objectio.Versioning{
+	"Enabled":   objectio.VersioningEnabled,
+	"Suspended": objectio.VersioningSuspended,
 }
 
 type versioningDocument struct {
@@ -61,24 +61,24 @@ func (c *call) putVersioning() error {
 	if err != nil {
 		return err
 	}
-	if (info.Retention > 0) && (versioning == client.VersioningSuspended) {
+	if (info.Retention > 0) && (versioning == objectio.VersioningSuspended) {
 		return apierror.InvalidBucketState.Errorf(
 			"the bucket retains versions for %s, so its versioning cannot be suspended", info.Retention)
 	}
-	return c.updateBucket(client.BucketUpdate{Versioning: &versioning}, http.StatusOK)
+	return c.updateBucket(objectio.BucketUpdate{Versioning: &versioning}, http.StatusOK)
 }
 
 // parseVersionID returns 0, which selects the current version, for an empty text.
-func parseVersionID(text string) (client.VersionID, error) {
+func parseVersionID(text string) (objectio.VersionID, error) {
 	if text == "" {
 		return 0, nil
 	}
-	return client.ParseVersionID(text)
+	return objectio.ParseVersionID(text)
 }
 
 // hasFixedContent reports whether versionID always selects the same bytes. The null version can be overwritten.
-func hasFixedContent(versionID client.VersionID) bool {
-	return (versionID != 0) && (versionID != client.NullVersionID)
+func hasFixedContent(versionID objectio.VersionID) bool {
+	return (versionID != 0) && (versionID != objectio.NullVersionID)
 }
 
 // isVersioned reports whether the bucket's versioning is enabled or suspended in the cached map.
@@ -87,14 +87,14 @@ func (c *call) isVersioned(bucket string) bool {
 }
 
 // setReadVersionID names the version that a request has read. An unversioned bucket shows no version IDs.
-func (c *call) setReadVersionID(headerName string, info *client.ObjectInfo) {
+func (c *call) setReadVersionID(headerName string, info *objectio.ObjectInfo) {
 	if hasFixedContent(info.VersionID) || c.isVersioned(info.Bucket) {
 		c.setHeader(headerName, info.VersionID.String())
 	}
 }
 
 // setCommitHeaders describes the version that a request has written. Like Amazon S3, it omits the null version's ID.
-func (c *call) setCommitHeaders(info *client.ObjectInfo) {
+func (c *call) setCommitHeaders(info *objectio.ObjectInfo) {
 	c.setVersionHeaders(info.Version, info.WriteID)
 	c.setExpirationHeader(info.ModifiedAt)
 	if hasFixedContent(info.VersionID) {
@@ -103,8 +103,8 @@ func (c *call) setCommitHeaders(info *client.ObjectInfo) {
 }
 
 // statVersion describes the version that the request selects.
-func (c *call) statVersion(ctx context.Context, includesParts bool) (client.ObjectInfo, error) {
-	options := client.StatOptions{VersionID: c.versionID, IncludeParts: includesParts}
+func (c *call) statVersion(ctx context.Context, includesParts bool) (objectio.ObjectInfo, error) {
+	options := objectio.StatOptions{VersionID: c.versionID, IncludeParts: includesParts}
 	info, err := c.Client.StatWithOptions(ctx, c.bucket, c.key, options)
 	if err != nil {
 		return info, c.explainAbsence(err)
@@ -116,7 +116,7 @@ func (c *call) statVersion(ctx context.Context, includesParts bool) (client.Obje
 // deleteMarkerError is a failure whose response names a delete marker.
 type deleteMarkerError struct {
 	error
-	versionID client.VersionID
+	versionID objectio.VersionID
 }
 
 func (e deleteMarkerError) Unwrap() error { return e.error }
@@ -124,9 +124,9 @@ func (e deleteMarkerError) Unwrap() error { return e.error }
 // explainAbsence distinguishes an absent key, an absent version and a delete marker. It returns other errors unchanged.
 func (c *call) explainAbsence(err error) error {
 	switch {
-	case !errors.Is(err, client.ErrNotFound):
+	case !errors.Is(err, objectio.ErrNotFound):
 		return err
-	case errors.Is(err, client.ErrDeleteMarker):
+	case errors.Is(err, objectio.ErrDeleteMarker):
 		return deleteMarkerError{apierror.MethodNotAllowed.Errorf("%v", err), c.versionID}
 	case c.versionID != 0:
 		return apierror.NoSuchVersion.Errorf("%v", err)

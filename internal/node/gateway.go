@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -22,9 +22,9 @@ func (n *Node) startGateway() error {
 	if err != nil {
 		return err
 	}
-	clientConfig := client.Config(n.getClientConfig())
-	store, err := client.New(clientConfig,
-		client.WithRouter(n.router), client.WithMemoryLimit(gatewayMemoryLimit), client.WithLogger(logger))
+	clientConfig := objectio.Config(n.getClientConfig())
+	store, err := objectio.New(clientConfig,
+		objectio.WithRouter(n.router), objectio.WithMemoryLimit(gatewayMemoryLimit), objectio.WithLogger(logger))
 	if err != nil {
 		return err
 	}

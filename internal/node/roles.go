@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/expiry"
 	"github.com/curlew-genomics/cpstore/internal/metadata"
@@ -101,7 +101,7 @@ func (n *Node) startMetadata() error {
 }
 
 func (n *Node) startExpiry(server *metadata.Server) error {
-	store, err := client.New(client.Config(n.getClientConfig()), client.WithRouter(n.router))
+	store, err := objectio.New(objectio.Config(n.getClientConfig()), objectio.WithRouter(n.router))
 	if err != nil {
 		return err
 	}

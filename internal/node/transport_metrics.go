@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
@@ -35,7 +35,7 @@ func registerRPCMetrics(registerer prometheus.Registerer, server *rpc.Server) {
 		func() int64 { return server.GetStats().ConnectionCount })
 }
 
-func registerClientMetrics(registerer prometheus.Registerer, store *client.Client) {
+func registerClientMetrics(registerer prometheus.Registerer, store *objectio.Client) {
 	factory := metricFactory{promauto.With(registerer)}
 	factory.addCounter("cpstore_client_operations_total", "Native operations on a key.",
 		func() int64 { return store.GetStats().OperationCount })

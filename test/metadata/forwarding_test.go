@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -296,7 +296,7 @@ func TestAbandonedForwardedLookupReopensNoSession(t *testing.T) {
 		reader := f.NewClient("reader")
 		// Each lookup takes a random path, so the repetitions cover the forwarders.
 		requireStep := func(step protocol.ReadStep, expectedError error) {
-			ctx := readsession.WithAccess(t.Context(), readsession.Access{ReaderID: 7, Step: step})
+			ctx := objectio.WithSessionAccess(t.Context(), objectio.SessionAccess{ReaderID: 7, Step: step})
 			for range 30 {
 				_, err := reader.Stat(routing.WithRandomLookupPaths(ctx), bucketName, "key")
 				require.ErrorIs(t, err, expectedError)

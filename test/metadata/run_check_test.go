@@ -19,6 +19,8 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -30,12 +32,14 @@ import (
 )
 
 func (f *fixture) checkRecoveredRuns(ctx context.Context, router *routing.Router) error {
-	store, err := client.New(client.Config{}, client.WithRouter(router))
+	store, err := objectio.New(objectio.Config{}, objectio.WithRouter(router))
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	return store.CheckRecoveredRuns(ctx, func(run client.RecoveredRun) { f.t.Logf("the run check reports %+v", run) })
+	return runs.New(store).CheckRecoveredRuns(
+		ctx, func(run runs.RecoveredRun) { f.t.Logf("the run check reports %+v", run) },
+	)
 }
 
 // createRunDirectory returns a directory with enough files to cover every shard.
@@ -560,7 +564,7 @@ func TestListIncompleteRunsDoesNotReadMultipartFiles(t *testing.T) {
 			return f.readMetric(node, "cpstore_storage_fragments") == 0
 		})[:3])
 
-		names, err := f.store.ListIncompleteRuns(t.Context())
+		names, err := runs.New(f.NewObjectClient("client")).ListIncompleteRuns(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, names)
 	})

@@ -17,6 +17,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -193,6 +194,14 @@ func (c *Cluster) NewClientConfig(host string) client.Config {
 // NewClient returns an administrator's client on the named host. It closes when the test ends.
 func (c *Cluster) NewClient(host string) *client.Client {
 	store, err := client.New(c.NewClientConfig(host))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { store.Close() })
+	return store
+}
+
+// NewObjectClient is NewClient for the servers that use package objectio.
+func (c *Cluster) NewObjectClient(host string) *objectio.Client {
+	store, err := objectio.New(c.NewClientConfig(host))
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { store.Close() })
 	return store

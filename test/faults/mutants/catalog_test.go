@@ -167,7 +167,7 @@ var mutants = []mutant{
 				"table, data []byte) error {", "table, data []byte) error { if true { return nil }",
 			},
 			{
-				"client/verify.go",
+				"internal/client/objectio/verify.go",
 				"verifyNext(data []byte) error {", "verifyNext(data []byte) error { if true { return nil }",
 			},
 		},

@@ -13,29 +13,34 @@ import (
 const (
 	shardFencePath = "internal/metadata/shard/run_fence.go"
 	deleterPath    = "internal/cluster/runfence/runfence.go"
+	runsDirectory  = "internal/client/runs/"
 )
 
 // runFenceMutants each lack one rule of package runfence's protocol.
 var runFenceMutants = map[string]substitution{
 	"intent-abort":     {shardFencePath, "if hasIntent && !request.KeepsIntent {", "if false {"},
 	"intent-keeps-run": {deleterPath, "if fence.HasIntent {", "if false {"},
-	"publish-intent":   {"client/publish.go", "condition.IfAbsent = true", "condition = Condition{IfAbsent: true}"},
-	"undelete-intent":  {"client/undelete_commit.go", "condition.intentIndex = intent.intentIndex", ""},
-	"publish-renewal":  {"client/publish.go", "if writtenVersion == info.Version {", "if writtenVersion != 0 {"},
+	"publish-intent": {runsDirectory + "publish.go", "condition.IfAbsent = true",
+		"condition = objectio.Condition{IfAbsent: true}"},
+	"undelete-intent": {runsDirectory + "undelete_commit.go", "objectio.RequireIntent(&condition, intent)", ""},
+	"publish-renewal": {runsDirectory + "publish.go", "if writtenVersion == info.Version {",
+		"if writtenVersion != 0 {"},
 	"undelete-renewal": {
-		"client/undelete_commit.go", "isRenewed, err = r.client.renewVersion(ctx, info, false)", "isRenewed = true",
+		runsDirectory + "undelete_commit.go", "isRenewed, err = r.client.renewVersion(ctx, info, false)",
+		"isRenewed = true",
 	},
 	"manifest-renewal": {
-		"client/publish.go", "err := p.renewManifest(ctx, run)", "var err error",
+		runsDirectory + "publish.go", "err := p.renewManifest(ctx, run)", "var err error",
 	},
 	"unchanged-renewal": {
-		"client/undelete_prefix.go",
+		runsDirectory + "undelete_prefix.go",
 		"selected.IsLatest, err = r.client.renewVersion(ctx, selected.ObjectInfo, false)", "",
 	},
 	"renewal-condition": {shardFencePath, "if (condition.IfRenewalIndex != nil) &&", "if false &&"},
-	"version-condition": {"client/run_fence.go", "IfVersion: object.Version, renewalIndex", "renewalIndex"},
+	"version-condition": {"internal/client/objectio/private.go", "IfVersion: object.Version, renewalIndex",
+		"renewalIndex"},
 	"listing-before-fence": {
-		"client/delete_prefix.go", "return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)", `
+		runsDirectory + "delete_prefix.go", "return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)", `
 		if _, isFenced := d.ignoredVersions.LoadOrStore("fenced "+key, true); isFenced {
 			return &protocol.FenceResult{}, nil
 		}
@@ -45,12 +50,13 @@ var runFenceMutants = map[string]substitution{
 	"outer-manifest-first": {
 		deleterPath, "for _, level := range levels {", "for _, level := range slices.Backward(levels) {",
 	},
-	"enclosing-run": {"client/delete_prefix.go", "if ignoredVersion == manifest.Version {", "if ignoredVersion != 0 {"},
+	"enclosing-run": {runsDirectory + "delete_prefix.go", "if ignoredVersion == manifest.Version {",
+		"if ignoredVersion != 0 {"},
 	"replacement-fence": {
-		"client/undelete_commit.go",
-		"FenceObjects(ctx, []runfence.Object{newObservedObject(current)})", "FenceObjects(ctx, nil)",
+		runsDirectory + "undelete_commit.go",
+		"FenceObjects(ctx, []runfence.Object{objectio.NewObservedObject(current)})", "FenceObjects(ctx, nil)",
 	},
-	"intent-directories": {"client/run_fence.go", "NewDirectorySet(paths)", "NewDirectorySet(paths[:0])"},
+	"intent-directories": {runsDirectory + "run_fence.go", "NewDirectorySet(paths)", "NewDirectorySet(paths[:0])"},
 	"expiry-epoch":       {"internal/expiry/pass.go", "command.ExpiryEpoch = p.confirmedEpoch", ""},
 }
 

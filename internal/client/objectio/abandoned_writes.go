@@ -1,0 +1,108 @@
+package objectio
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// abandonedWritesTimeout is how long ResolveAbandonedWrites delays the end of an interrupted program.
+	abandonedWritesTimeout = 2 * time.Second
+	maxConcurrentResolves  = 512
+)
+
+// abandonedWrite is a write that has ended with ErrOutcomeUnknown.
+type abandonedWrite struct {
+	client  *Client
+	target  Target
+	write   *protocol.Write
+	failure *Error
+	// addsManifest is set if the write's commit completes a run.
+	addsManifest bool
+}
+
+// resolveOutcome reports whether the write is still undecided, or has added a manifest.
+func (w abandonedWrite) resolveOutcome(ctx context.Context) (mustReport bool) {
+	outcome, err := w.client.resolveWrite(ctx, w.target, &protocol.ResolveWrite{Write: w.write})
+	isCommitted := outcome.GetKind() == protocol.OutcomeKind_OUTCOME_KIND_COMMITTED
+	return (err != nil) || (isCommitted && w.addsManifest)
+}
+
+// abandonedWrites is the value that TrackAbandonedWrites adds to a context.
+type abandonedWrites struct {
+	mutex  sync.Mutex
+	writes []abandonedWrite
+}
+
+type abandonedWritesKey struct{}
+
+// TrackAbandonedWrites returns a context that records the writes that end with ErrOutcomeUnknown.
+// Publish, DeletePrefix and UndeletePrefix have many writes in flight, and return the error of only one.
+func TrackAbandonedWrites(ctx context.Context) context.Context {
+	return context.WithValue(ctx, abandonedWritesKey{}, &abandonedWrites{})
+}
+
+func (c *Client) recordAbandonedWrite(ctx context.Context, t Target, command *protocol.Command, failure *Error) {
+	tracker, isTracked := ctx.Value(abandonedWritesKey{}).(*abandonedWrites)
+	if !isTracked {
+		return
+	}
+	addsVersion := (command.GetCommit() != nil) || (command.GetUndelete() != nil)
+	tracker.mutex.Lock()
+	defer tracker.mutex.Unlock()
+	tracker.writes = append(tracker.writes, abandonedWrite{
+		client: c, target: t, write: command.GetWrite(), failure: failure,
+		addsManifest: addsVersion && runfence.IsManifestKey(t.Key),
+	})
+}
+
+// ResolveAbandonedWrites resolves the writes that a context of TrackAbandonedWrites has recorded, even if ctx has
+// ended. It returns nil if none of them can commit any more, and none has added a run's manifest. Otherwise it
+// returns the ErrOutcomeUnknown of such a write.
+func ResolveAbandonedWrites(ctx context.Context) error {
+	tracker, isTracked := ctx.Value(abandonedWritesKey{}).(*abandonedWrites)
+	if !isTracked {
+		return nil
+	}
+	tracker.mutex.Lock()
+	writes := tracker.writes
+	tracker.writes = nil
+	tracker.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonedWritesTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentResolves)
+	mustReport := make([]bool, len(writes))
+	for index, abandoned := range writes {
+		group.Go(func() error {
+			mustReport[index] = abandoned.resolveOutcome(ctx)
+			return nil
+		})
+	}
+	_ = group.Wait() // No function fails.
+	var reported *Error
+	reportCount := 0
+	for index, abandoned := range writes {
+		if !mustReport[index] {
+			continue
+		}
+		reportCount++
+		if (reported == nil) || abandoned.addsManifest {
+			reported = abandoned.failure
+		}
+	}
+	switch reportCount {
+	case 0:
+		return nil
+	case 1:
+		return reported
+	}
+	return fmt.Errorf("%d writes may have committed, or still may, such as: %w", reportCount, reported)
+}

@@ -1,0 +1,200 @@
+package objectio
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// ListVersionsOptions are the options of ListVersions and ListVersionsPage.
+type ListVersionsOptions struct {
+	ListOptions
+	// StartAfterSequence, if set, starts the listing within the key StartAfter, at the entries with a lower Sequence.
+	// A listing that continues so omits a version that is undeleted between two pages.
+	StartAfterSequence uint64
+	// Cursor replaces StartAfterSequence. The last entry's Key and VersionPage.Cursor continue a listing.
+	Cursor string
+}
+
+// VersionEntry is a version, a delete marker or, with IsPrefix, a common prefix.
+// Of a marker's ObjectInfo, only Bucket, Key, Version, VersionID and ModifiedAt have a meaning.
+type VersionEntry struct {
+	ListEntry
+	IsDeleteMarker bool
+	// IsLatest is set for a current version, and for the newest delete marker of an absent key.
+	IsLatest bool
+	// Sequence orders the entries of a key. It equals VersionID, unless that is null or the version was undeleted.
+	Sequence uint64
+	// RetiredAt is when the version ceased to be current, or the marker was added. It is zero for a current version.
+	RetiredAt time.Time
+
+	minRemovedID, maxRemovedID VersionID
+	// isRunRemoval is set for the delete marker of a deleter in the protocol of package runfence.
+	isRunRemoval bool
+}
+
+// MayFollow reports whether an undeleted version with that ID may have been deleted from directly above the entry.
+func (e VersionEntry) MayFollow(removedID VersionID) bool {
+	return (e.minRemovedID <= removedID) && (removedID <= e.maxRemovedID)
+}
+
+// VersionPage is one page of a listing of versions.
+type VersionPage struct {
+	Entries     []VersionEntry
+	IsTruncated bool
+	// Cursor is the position after the page, within the history of the last entry's key. It may be empty.
+	Cursor string
+}
+
+// ListVersions is List for current versions, retained versions and delete markers. A key's newest entry comes first.
+// A version that is undeleted during the listing comes out of order, and twice only if it has been undeleted before.
+func (c *Client) ListVersions(
+	ctx context.Context, bucket string, options ListVersionsOptions,
+) iter.Seq2[VersionEntry, error] {
+	return iterateVersions(options, func(options ListVersionsOptions) (VersionPage, error) {
+		return c.ListVersionsPage(ctx, bucket, options)
+	})
+}
+
+// ListVersionsPage returns one page of ListVersions.
+func (c *Client) ListVersionsPage(
+	ctx context.Context, bucket string, options ListVersionsOptions,
+) (page VersionPage, err error) {
+	err = c.runWithBucket(ctx, bucket, func(current Incarnation) error {
+		request, err := newListRequest(ctx, current, options.ListOptions)
+		if err != nil {
+			return err
+		}
+		cursor, err := options.parseCursor()
+		if err != nil {
+			return err
+		}
+		method := c.selectVersionsMethod()
+		startsInKey := (cursor.endSequence != 0) && strings.HasPrefix(options.StartAfter, options.Prefix) &&
+			(string(request.Start) == options.StartAfter+"\x00")
+		if startsInKey && (method == protocol.Method_LIST_VERSIONS) {
+			request.Start = []byte(options.StartAfter)
+			request.EndSequence = cursor.endSequence
+		} else {
+			cursor = historyCursor{}
+		}
+		entries, isTruncated, err := c.fetchListEntries(ctx, method, request)
+		if err == nil {
+			page, err = newVersionPage(bucket, entries, isTruncated)
+		}
+		if err == nil {
+			t := Target{bucket, options.StartAfter, current}
+			page, err = c.completeVersionPage(ctx, t, cursor, page, int(request.Limit))
+		}
+		return err
+	})
+	return page, WrapError("list versions in", bucket, options.Prefix, err)
+}
+
+// ListKeyVersions is ListVersions for one key. It asks only that key's shard, for pageSize entries at a time.
+func (c *Client) ListKeyVersions(ctx context.Context, bucket, key string, pageSize int) iter.Seq2[VersionEntry, error] {
+	return iterateVersions(ListVersionsOptions{}, func(options ListVersionsOptions) (page VersionPage, err error) {
+		err = c.RunWithKey(ctx, "list versions of", bucket, key, func(t Target) error {
+			cursor, err := options.parseCursor()
+			if err == nil {
+				page, err = c.fetchKeyVersions(ctx, t, pageSize, cursor.endSequence)
+			}
+			if err == nil {
+				page, err = c.completeVersionPage(ctx, t, cursor, page, getPageSize(pageSize))
+			}
+			return err
+		})
+		return page, err
+	})
+}
+
+func (c *Client) fetchKeyVersions(ctx context.Context, t Target, limit int, endSequence uint64) (VersionPage, error) {
+	request, err := newListRequest(ctx, t.Incarnation, ListOptions{Prefix: t.Key, Limit: limit})
+	if err != nil {
+		return VersionPage{}, err
+	}
+	request.ShardIds = append(request.ShardIds, c.GetShardID(t))
+	request.Start = []byte(t.Key)
+	request.EndSequence = endSequence
+	request.IsExactKey = true
+	method := c.selectVersionsMethod()
+	var response *protocol.ListObjectsResponse
+	callLeader := func(ctx context.Context, address string, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
+		if c.router.View().IsBucketDeleted(t.bucketID) {
+			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
+		}
+		response = &protocol.ListObjectsResponse{}
+		call := rpc.Request{Method: method, Message: request, Response: response}
+		_, err := c.router.Pool().Call(ctx, address, call)
+		return response.Redirects, err
+	}
+	err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
+		return c.router.CallShards(ctx, request.ShardIds, callLeader)
+	})
+	if err != nil {
+		return VersionPage{}, err
+	}
+	if method == protocol.Method_LIST_OBJECTS {
+		// It ignores is_exact_key, and a key has at most one entry.
+		isOtherKey := func(entry *protocol.ListEntry) bool { return entry.Key != t.Key }
+		return newVersionPage(t.bucket, slices.DeleteFunc(response.Entries, isOtherKey), false)
+	}
+	return newVersionPage(t.bucket, response.Entries, response.IsTruncated)
+}
+
+// selectVersionsMethod allows for servers of v0.2.0. While there is one, every version is current.
+func (c *Client) selectVersionsMethod() protocol.Method {
+	if c.GetSettings().Revision < protocol.Revision2 {
+		return protocol.Method_LIST_OBJECTS
+	}
+	return protocol.Method_LIST_VERSIONS
+}
+
+func newVersionPage(bucket string, entries []*protocol.ListEntry, isTruncated bool) (VersionPage, error) {
+	page := VersionPage{Entries: make([]VersionEntry, len(entries)), IsTruncated: isTruncated}
+	for index, entry := range entries {
+		listed, err := newListEntry(bucket, entry)
+		if err != nil {
+			return VersionPage{}, err
+		}
+		// An entry of LIST_OBJECTS has no sequence.
+		isLatest := entry.IsLatest || (!listed.IsPrefix && (entry.Sequence == 0))
+		page.Entries[index] = VersionEntry{
+			ListEntry: listed, IsDeleteMarker: entry.Object.GetIsDeleteMarker(), IsLatest: isLatest,
+			Sequence: entry.Sequence, RetiredAt: convertTime(entry.RetiredUnixMs),
+			minRemovedID: VersionID(entry.MinRemovedId), maxRemovedID: VersionID(entry.MaxRemovedId),
+			isRunRemoval: entry.Object.GetIsRunRemoval(),
+		}
+	}
+	return page, nil
+}
+
+func iterateVersions(
+	first ListVersionsOptions, fetchPage func(ListVersionsOptions) (VersionPage, error),
+) iter.Seq2[VersionEntry, error] {
+	return func(yield func(VersionEntry, error) bool) {
+		for options := first; ; {
+			page, err := fetchPage(options)
+			if err != nil {
+				yield(VersionEntry{}, err)
+				return
+			}
+			for _, entry := range page.Entries {
+				if !yield(entry, nil) {
+					return
+				}
+				options.StartAfter = entry.Key
+			}
+			options.StartAfterSequence = 0
+			options.Cursor = page.Cursor
+			if !page.IsTruncated {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package objectio
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// maxConcurrentSyncs bounds the shards that receive a new retention policy at a time.
+const maxConcurrentSyncs = 64
+
+// Versioning says what a bucket without a Retention does with replaced and deleted versions.
+type Versioning int
+
+const (
+	// VersioningDisabled retains nothing. Versions that were retained earlier are deleted.
+	VersioningDisabled = Versioning(protocol.Versioning_VERSIONING_DISABLED)
+	// VersioningEnabled retains every version until DeleteVersion removes it.
+	VersioningEnabled = Versioning(protocol.Versioning_VERSIONING_ENABLED)
+	// VersioningSuspended keeps the existing versions, and gives new ones NullVersionID.
+	VersioningSuspended = Versioning(protocol.Versioning_VERSIONING_SUSPENDED)
+)
+
+// encodeRetention rounds up to milliseconds.
+func encodeRetention(retention time.Duration) (uint64, error) {
+	if retention < 0 {
+		return 0, fmt.Errorf("%w: the retention is %s, expected at least 0", ErrInvalidArgument, retention)
+	}
+	return (uint64(retention) + uint64(time.Millisecond) - 1) / uint64(time.Millisecond), nil
+}
+
+func (u BucketUpdate) encodeRetentionPolicy(request *protocol.UpdateBucketRequest) error {
+	request.MayShortenRetention = u.MayShortenRetention
+	if u.Versioning != nil {
+		request.Versioning = new(protocol.Versioning(*u.Versioning))
+	}
+	if u.Retention == nil {
+		return nil
+	}
+	retentionMs, err := encodeRetention(*u.Retention)
+	request.RetentionMs = &retentionMs
+	return err
+}
+
+// syncBucket returns once every shard has logged the bucket's present retention policy and epoch, or later ones.
+// From Revision3, the shards have then also removed the versions that the policy no longer retains.
+func (c *Client) syncBucket(ctx context.Context, name string) error {
+	view, err := c.RefreshView(ctx)
+	if err != nil {
+		return err
+	}
+	bucket := view.BucketByName(name)
+	sync := &protocol.SyncBucket{MinPolicyEpoch: bucket.GetRetentionPolicy().GetEpoch()}
+	if view.Settings().Revision >= protocol.Revision3 {
+		sync.MinBucketEpoch = bucket.GetEpoch()
+		sync.ExpiresVersions = true
+	}
+	if (sync.MinPolicyEpoch == 0) && (sync.MinBucketEpoch == 0) {
+		return nil
+	}
+	command := &protocol.Command{BucketId: bucket.Id, Operation: &protocol.Command_SyncBucket{SyncBucket: sync}}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSyncs)
+	for _, shardID := range ListShardIDs(view.Settings().ShardCount) {
+		group.Go(func() error {
+			message := &protocol.ProposeRequest{ShardId: shardID, Command: command}
+			for {
+				result := &protocol.CommandResult{}
+				request := rpc.Request{Method: protocol.Method_PROPOSE, Message: message, Response: result}
+				err := c.callGroup(ctx, shardID, request, ErrUnavailable)
+				if (err != nil) || !result.HasDueVersions {
+					return err
+				}
+			}
+		})
+	}
+	return group.Wait()
+}

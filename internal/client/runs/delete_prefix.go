@@ -1,0 +1,231 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// deleteConcurrency lets each shard commit many deletes with one sync.
+const deleteConcurrency = 512
+
+// DeletePrefixOptions are the options of DeletePrefix.
+type DeletePrefixOptions struct {
+	// Progress is never called concurrently. The totals grow until every key has been listed.
+	Progress func(Progress)
+}
+
+// DeletedObjects counts what DeletePrefix has deleted.
+type DeletedObjects struct {
+	ObjectCount int
+	TotalBytes  int64
+}
+
+// prefixDeletion is the state of one DeletePrefix call.
+type prefixDeletion struct {
+	client *Client
+	// prefix ends with a slash.
+	bucket, prefix string
+	incarnation    objectio.Incarnation
+	report         func(Progress)
+	// manifests holds those of the first listing by key. No other manifest is deleted.
+	manifests map[string]runfence.Object
+	// maxVersions holds the highest version of the first listing by shard. A higher one was written later, and stays.
+	maxVersions map[protocol.ShardID]uint64
+	// ignoredVersions maps the key of a manifest above prefix to a version that lists nothing below prefix.
+	ignoredVersions sync.Map
+
+	mutex    sync.Mutex
+	progress Progress
+	// keptCount counts the objects that a concurrent committer or a recovery has kept. keptKey is one of them.
+	keptCount int
+	keptKey   string
+}
+
+// DeletePrefix deletes every object below PREFIX/. It deletes all manifests before any other object, so that no run
+// appears published while it lacks files. It is not atomic: after an error, it returns what it has deleted, and
+// may be repeated. An object that is written meanwhile may remain. The prefix must not be empty.
+//
+// It fails with ErrPreconditionFailed, before any delete, if a run above the prefix has files below it. It keeps a
+// run that is published or restored during the call, and fails likewise if that includes earlier objects.
+// It needs a read grant on the whole
+// prefix, and v0.4.0 on every metadata server.
+func (c *Client) DeletePrefix(
+	ctx context.Context, bucket, prefix string, options DeletePrefixOptions,
+) (DeletedObjects, error) {
+	d := &prefixDeletion{client: c, bucket: bucket, prefix: joinKey(prefix, ""), report: options.Progress}
+	err := d.deleteAll(admission.WithoutQueueBound(ctx))
+	deleted := DeletedObjects{ObjectCount: d.progress.DoneFileCount, TotalBytes: d.progress.DoneBytes}
+	return deleted, objectio.WrapError("delete", bucket, prefix, err)
+}
+
+// deleteAll lists the prefix twice, so that its memory grows only with the number of manifests.
+func (d *prefixDeletion) deleteAll(ctx context.Context) error {
+	if d.prefix == "" {
+		return fmt.Errorf("%w: the prefix is empty, which would select the whole bucket", objectio.ErrInvalidArgument)
+	}
+	d.client.refreshFenceEpoch(ctx)
+	err := d.client.checkRunFenceSupport(ctx)
+	if err == nil {
+		d.incarnation, err = d.client.objects.ResolveBucket(ctx, d.bucket, objectio.Incarnation{})
+	}
+	if err != nil {
+		return err
+	}
+	deleter := &runfence.Deleter{
+		Concurrency: deleteConcurrency, Fence: d.fenceManifest, SelectAction: d.selectAction, Delete: d.deleteObject,
+		GetMapEpoch: d.client.getMapEpoch,
+		OnKept:      func(object runfence.Object, _ string) { d.recordKept(object.Key) },
+	}
+	manifests, err := d.listManifests(ctx)
+	if err == nil {
+		err = deleter.DeleteObjects(ctx, manifests)
+	}
+	if err != nil {
+		return err
+	}
+	// The second listing has the kept manifests again.
+	d.keptCount = 0
+	err = d.deletePages(ctx, deleter)
+	if (err == nil) && (d.keptCount > 0) {
+		return fmt.Errorf("%w: %d objects, such as %q, were kept for a run that was being published or restored, "+
+			"or because of a recovery; repeat the removal to delete them too",
+			objectio.ErrPreconditionFailed, d.keptCount, d.keptKey)
+	}
+	return err
+}
+
+// listManifests sets d.manifests, d.maxVersions and the totals.
+func (d *prefixDeletion) listManifests(ctx context.Context) (manifests []runfence.Object, _ error) {
+	d.manifests = map[string]runfence.Object{}
+	d.maxVersions = map[protocol.ShardID]uint64{}
+	for entry, err := range d.client.objects.List(ctx, d.bucket, objectio.NewCompleteListOptions(d.prefix)) {
+		if err != nil {
+			return nil, err
+		}
+		d.updateProgress(func(progress *Progress) {
+			progress.TotalFileCount++
+			progress.TotalBytes += entry.Size
+		})
+		shardID := d.getShardID(entry.Key)
+		d.maxVersions[shardID] = max(d.maxVersions[shardID], entry.Version)
+		if runfence.IsManifestKey(entry.Key) {
+			d.manifests[entry.Key] = objectio.NewObservedObject(entry)
+			manifests = append(manifests, d.manifests[entry.Key])
+		}
+	}
+	return manifests, nil
+}
+
+// deletePages deletes one page of the listing while it fetches the next.
+func (d *prefixDeletion) deletePages(parent context.Context, deleter *runfence.Deleter) error {
+	group, ctx := errgroup.WithContext(parent)
+	group.SetLimit(1)
+	options := objectio.NewCompleteListOptions(d.prefix)
+	for isTruncated := true; isTruncated; {
+		page, err := d.client.objects.ListPage(ctx, d.bucket, options)
+		var objects []runfence.Object
+		for _, entry := range page.Entries {
+			options.StartAfter = entry.Key
+			if entry.Version <= d.maxVersions[d.getShardID(entry.Key)] {
+				objects = append(objects, objectio.NewObservedObject(entry))
+			}
+		}
+		isTruncated = page.IsTruncated
+		group.Go(func() error {
+			if err != nil {
+				return err
+			}
+			return deleter.DeleteObjects(ctx, objects)
+		})
+	}
+	return group.Wait()
+}
+
+func (d *prefixDeletion) getShardID(key string) protocol.ShardID {
+	return d.client.objects.GetShardID(objectio.Target{Key: key, Incarnation: d.incarnation})
+}
+
+func (d *prefixDeletion) fenceManifest(ctx context.Context, key string) (*protocol.FenceResult, error) {
+	return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)
+}
+
+func (d *prefixDeletion) selectAction(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
+	if !strings.HasPrefix(manifest.Key, d.prefix) {
+		return runfence.IgnoreManifest, d.checkEnclosingRun(ctx, manifest)
+	}
+	listed := d.manifests[manifest.Key]
+	if (listed.Version != manifest.Version) || (listed.RenewalIndex != manifest.RenewalIndex) {
+		return runfence.KeepRun, nil
+	}
+	return runfence.DeleteManifest, nil
+}
+
+// checkEnclosingRun fails unless a manifest above the prefix is known to list nothing below it.
+func (d *prefixDeletion) checkEnclosingRun(ctx context.Context, manifest runfence.Object) error {
+	ignoredVersion, _ := d.ignoredVersions.Load(manifest.Key)
+	if ignoredVersion == manifest.Version {
+		return nil
+	}
+	isListed, err := d.client.HasListedKey(ctx, d.bucket, manifest.Key, func(key string) bool {
+		return strings.HasPrefix(key, d.prefix)
+	})
+	if err != nil {
+		return fmt.Errorf("the prefix may hold files of the run of %q: %w", manifest.Key, err)
+	}
+	if isListed {
+		return fmt.Errorf("%w: the prefix holds files of the published run of %q; "+
+			"remove the whole run, or delete that manifest first", objectio.ErrPreconditionFailed, manifest.Key)
+	}
+	d.ignoredVersions.Store(manifest.Key, manifest.Version)
+	return nil
+}
+
+func (d *prefixDeletion) deleteObject(ctx context.Context, object runfence.Object) (isAbsent bool, err error) {
+	_, err = d.client.objects.Delete(
+		ctx, d.bucket, object.Key, objectio.DeleteOptions{Condition: objectio.NewUnchangedCondition(object)},
+	)
+	failure, isWrapped := errors.AsType[*objectio.Error](err)
+	switch {
+	case isWrapped && errors.Is(err, objectio.ErrPreconditionFailed):
+		if failure.CurrentVersion == object.Version {
+			d.recordKept(object.Key)
+		}
+		return failure.CurrentVersion == 0, nil
+	case (err != nil) && (ctx.Err() != nil):
+		// A delete that arrives late fails once its object has been written or renewed.
+		return false, ctx.Err()
+	case err != nil:
+		return false, err
+	}
+	d.updateProgress(func(progress *Progress) {
+		progress.DoneFileCount++
+		progress.DoneBytes += max(object.Size, d.manifests[object.Key].Size)
+	})
+	return true, nil
+}
+
+func (d *prefixDeletion) recordKept(key string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.keptCount++
+	d.keptKey = key
+}
+
+func (d *prefixDeletion) updateProgress(update func(*Progress)) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	update(&d.progress)
+	if d.report != nil {
+		d.report(d.progress)
+	}
+}

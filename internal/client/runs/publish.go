@@ -1,0 +1,541 @@
+package runs
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+)
+
+// PublishOptions are the options of Publish.
+type PublishOptions struct {
+	// Exclude omits the entries that match one of these globs, with everything below them. A glob without "/" matches
+	// a name at any depth; any other matches a path from the top. "**" matches any number of directories.
+	Exclude []string
+	// FollowsLinks stores a symbolic link to a regular file as that file. Otherwise only the link is stored.
+	FollowsLinks bool
+	// Digests adds hashes of each file to the manifest.
+	Digests objectio.DigestSelection
+	// Concurrency is the number of small files in flight. 0 selects the default.
+	Concurrency int
+	// Progress is never called concurrently.
+	Progress func(Progress)
+}
+
+// publication is the state of one Publish call.
+type publication struct {
+	client         *Client
+	bucket, prefix string
+	options        PublishOptions
+	// scan is the latest one. manifest has the same entries, with the stored content.
+	scan     *directoryScan
+	manifest Manifest
+	// isPublished is set while the call checks the files of an existing manifest.
+	isPublished bool
+	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
+	hasLostRace bool
+	// isStored is set once the files of manifest have been uploaded or found.
+	isStored bool
+	// writtenVersions maps a path to the version that was written since the latest intent, and so needs no renewal.
+	writtenVersions sync.Map
+	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
+	isResumed     atomic.Bool
+	uploadedCount atomic.Int64
+
+	// getRecoveryView returns a map with every recovery before its first call, unless the control group is unavailable.
+	getRecoveryView func() (_ *clustermap.View, isCurrent bool)
+
+	conflictMutex sync.Mutex
+	// conflicts are the objects of an unpublished prefix that differ from their files.
+	conflicts []ManifestFile
+}
+
+// Publish stores each file under directory as PREFIX/PATH, and then commits PREFIX/manifest.json.
+// Success means that the manifest lists exactly the directory's entries, and that each file is stored.
+// Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
+// It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
+// If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
+// In a write-once bucket, it first waits for a Publish of another directory to the same or an overlapping prefix.
+// The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
+//
+// Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
+// It fails with ErrFileChanged if the directory changes during the call.
+// It never changes stored bytes: if the prefix holds other content, or a manifest of other files,
+// it fails with ErrPreconditionFailed. If deleting objects would resolve that, it wraps a *PublishConflictError.
+func (c *Client) Publish(
+	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
+) (RunInfo, error) {
+	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
+	ctx = admission.WithoutQueueBound(ctx)
+	p.getRecoveryView = async.OnceValues(func() (*clustermap.View, bool) {
+		view, isCurrent, err := c.objects.GetRecentView(ctx)
+		return view, (err == nil) && isCurrent
+	})
+	run, err := p.publishRun(ctx, directory)
+	if err != nil {
+		return RunInfo{}, objectio.WrapError("publish", bucket, prefix, err)
+	}
+	run.TransferredCount = int(p.uploadedCount.Load())
+	return run, nil
+}
+
+func (p *publication) getFullPath(file ManifestFile) string {
+	return p.scan.getFullPath(file.GetLocalPath())
+}
+
+func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo, error) {
+	err := p.scanAndValidate(ctx, directory)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	p.scan.waitUntilConclusive()
+	var run RunInfo
+	err = p.client.retryCommit(ctx, func() (err error) {
+		run, err = p.commitRunWhenUnclaimed(ctx)
+		return err
+	})
+	return run, err
+}
+
+// commitRun is one try to create the run, or to confirm the published one.
+func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
+	p.writtenVersions.Clear()
+	run, err := p.readPublishedRun(ctx)
+	switch {
+	case err == nil:
+		// No deleter passes a current manifest, so this needs no intent.
+		err = p.restoreRun(ctx, run.Manifest)
+		if err != nil {
+			return RunInfo{}, err
+		}
+		return p.confirmManifest(ctx, run)
+	case !errors.Is(err, objectio.ErrNotFound):
+		return RunInfo{}, err
+	}
+	err = p.checkNoRemovedRun(ctx)
+	if errors.Is(err, errRunWasRemoved) {
+		return p.commitRenamedRun(ctx)
+	}
+	if err != nil {
+		return RunInfo{}, err
+	}
+	sourceID, err := p.computeSourceID()
+	if err != nil {
+		return RunInfo{}, err
+	}
+	if p.isWriteOnce() && !p.isStored {
+		// An enclosing publisher waits for the intent of the prefix, so a try must not open or prolong that.
+		err = p.checkEnclosingIntents(ctx)
+		if err != nil {
+			return RunInfo{}, err
+		}
+	}
+	create := func(condition objectio.Condition) (err error) {
+		run, err = p.createRun(ctx, condition)
+		return err
+	}
+	key := joinKey(p.prefix, ManifestName)
+	holderID := rand.Uint64() | 1
+	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, sourceID, holderID, create)
+	switch {
+	case errors.Is(err, errEnclosingPrefixClaimed):
+		p.releaseClaim(ctx, holderID)
+	case (sourceID != 0) && p.hasConflicts():
+		p.releaseClaim(ctx, 0)
+	case (sourceID != 0) && p.hasLostRace:
+		p.releaseClaim(ctx, holderID)
+	}
+	return run, err
+}
+
+// readPublishedRun fails with ErrPreconditionFailed if the manifest's key holds an invalid manifest.
+func (p *publication) readPublishedRun(ctx context.Context) (RunInfo, error) {
+	run, err := p.client.readManifest(ctx, p.bucket, p.prefix)
+	if errors.Is(err, objectio.ErrInvalidManifest) {
+		return RunInfo{}, fmt.Errorf("%w: the manifest's key holds other content: %w", objectio.ErrPreconditionFailed,
+			err)
+	}
+	return run, err
+}
+
+// createRun requires the open intent of condition.
+func (p *publication) createRun(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
+	p.isPublished = false
+	p.conflicts = nil
+	if !p.isStored {
+		err := p.storeFiles(ctx)
+		if err != nil {
+			return RunInfo{}, err
+		}
+		if p.hasConflicts() {
+			return RunInfo{}, p.explainConflicts(ctx)
+		}
+		p.isStored = true
+	}
+	err := p.verifyRun(ctx)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	return p.commitManifest(ctx, condition)
+}
+
+// storeFiles completes p.manifest, or finds conflicts.
+func (p *publication) storeFiles(ctx context.Context) error {
+	p.manifest = p.scan.manifest
+	p.manifest.Files = slices.Clone(p.manifest.Files)
+	if p.isWriteOnce() {
+		return p.storeWriteOnceFiles(ctx)
+	}
+	return processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
+}
+
+// confirmManifest renews an existing manifest, and rewrites it if it lacks the content type that a watch selects.
+func (p *publication) confirmManifest(ctx context.Context, run RunInfo) (RunInfo, error) {
+	info := run.ManifestInfo
+	err := p.renewManifest(ctx, run)
+	if (err != nil) || hasManifestContentType(info) {
+		return run, err
+	}
+	run.ManifestInfo, err = p.client.copyManifest(ctx, info, info.Key, objectio.Condition{IfVersion: info.Version})
+	switch {
+	case errors.Is(err, objectio.ErrPermissionDenied):
+		return RunInfo{}, fmt.Errorf("rewrite %q, because its content type is not %s: %w",
+			info.Key, ManifestContentType, err)
+	case errors.Is(err, objectio.ErrNotFound) || isVersionReplaced(err, info.Version):
+		return RunInfo{}, errCommitInterrupted
+	}
+	return run, err
+}
+
+// renewManifest confirms that the manifest of run is still current, and that no earlier removal will delete it.
+func (p *publication) renewManifest(ctx context.Context, run RunInfo) error {
+	isRenewed, err := p.client.renewVersion(ctx, run.ManifestInfo, true)
+	if (err == nil) && !isRenewed {
+		return errCommitInterrupted
+	}
+	return err
+}
+
+// restoreRun checks that the directory has the content of a published manifest, and uploads the missing objects.
+func (p *publication) restoreRun(ctx context.Context, published Manifest) error {
+	err := p.checkPublishedStructure(published)
+	if err != nil {
+		return err
+	}
+	p.isPublished = true
+	p.isStored = false
+	p.manifest = published
+	p.manifest.Files = slices.Clone(published.Files)
+	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+		err := p.compareFile(ctx, *file)
+		if err != nil {
+			return err
+		}
+		// The manifest may be a copy, whose versions belong to other keys.
+		file.Version = 0
+		_, err = p.findOrUpload(ctx, file, addBytes)
+		return err
+	}
+	err = processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, restoreFile)
+	if err != nil {
+		return err
+	}
+	return p.verifyRun(ctx)
+}
+
+// checkPublishedStructure fails unless a published manifest has the scanned entries and the requested digests.
+func (p *publication) checkPublishedStructure(published Manifest) error {
+	differences := compareStructure(p.scan.manifest, published)
+	if len(differences) > 0 {
+		return newRunError(
+			objectio.ErrPreconditionFailed, "the prefix is already published, with other entries", differences,
+		)
+	}
+	requested := p.options.Digests
+	for _, file := range published.Files {
+		if (requested.MD5 && file.MD5 == "") || (requested.SHA256 && file.SHA256 == "") {
+			return fmt.Errorf("%w: the prefix is already published, without that digest",
+				objectio.ErrPreconditionFailed)
+		}
+	}
+	return nil
+}
+
+// verifyRun checks the objects and then the directory again, since hours may have passed since the first file.
+func (p *publication) verifyRun(ctx context.Context) error {
+	err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, nil, p.ensureStored)
+	if err != nil {
+		return err
+	}
+	return p.verifyDirectory(ctx)
+}
+
+// storeFile uploads a file if its key is absent, accepts an object with the same
+// content, and completes the file's entry. A differing object may belong to a
+// manifest that another publisher is about to commit, so it is never replaced.
+func (p *publication) storeFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	if file.Version != 0 {
+		// findConflict has completed the entry.
+		return nil
+	}
+	if p.hasConflicts() {
+		return p.findConflict(ctx, file)
+	}
+	// Under a new prefix, the lookups of small files would cost more than the uploads that they can save.
+	skipsLookup := file.Size < objectio.MinProbedBytes && !p.isResumed.Load()
+	options := objectio.PutOptions{Progress: addBytes}
+	info, isUploaded, err := p.uploadIfAbsent(ctx, file, skipsLookup, options)
+	if err != nil {
+		return err
+	}
+	*file, err = p.describeObject(ctx, *file, info)
+	if err != nil || isUploaded {
+		return err
+	}
+	p.isResumed.Store(true)
+	return p.recordIfConflicting(ctx, file)
+}
+
+// newRewriteOptions returns the options of a put that must store the content of a complete entry.
+func (p *publication) newRewriteOptions(file *ManifestFile, addBytes func(int64)) objectio.PutOptions {
+	return objectio.PutOptions{Progress: addBytes, BeforeCommit: func(staged *objectio.StagedObject) error {
+		if staged.Checksum() != file.Checksum {
+			return objectio.NewFileChangedError(p.getFullPath(*file))
+		}
+		return nil
+	}}
+}
+
+// findOrUpload checks that the key of a complete entry holds its content, and uploads the file if the key is
+// absent. file.Version is 0 or a version that is known to have that content; it becomes the current one.
+func (p *publication) findOrUpload(
+	ctx context.Context, file *ManifestFile, addBytes func(int64),
+) (objectio.ObjectInfo, error) {
+	info, _, err := p.uploadIfAbsent(ctx, file, false, p.newRewriteOptions(file, addBytes))
+	if (err != nil) || (info.Version == file.Version) {
+		return info, err
+	}
+	stored, err := p.describeObject(ctx, *file, info)
+	if err != nil {
+		return info, err
+	}
+	if !stored.hasSameContent(*file) {
+		return info, p.explainReplacement(ctx, stored)
+	}
+	file.Version = stored.Version
+	return info, nil
+}
+
+// ensureStored is findOrUpload, after which the object is immutable and no earlier removal will delete it.
+func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	for {
+		info, err := p.findOrUpload(ctx, file, addBytes)
+		if err != nil {
+			return err
+		}
+		isProtected, err := p.protectObject(ctx, file, info)
+		if isProtected || (err != nil) {
+			return err
+		}
+	}
+}
+
+// protectObject renews an object with the content of file. isProtected is false if the key has changed meanwhile.
+func (p *publication) protectObject(
+	ctx context.Context, file *ManifestFile, info objectio.ObjectInfo,
+) (isProtected bool, err error) {
+	if !p.client.supportsRunFence() && !p.isPublished && p.client.objects.IsAboutToExpire(info) {
+		return p.rewriteObject(ctx, file, info, "a lifecycle rule is about to delete it")
+	}
+	writtenVersion, _ := p.writtenVersions.Load(file.Path)
+	if writtenVersion == info.Version {
+		return true, nil
+	}
+	isLost, err := p.isLostByRecovery(ctx, info)
+	if err != nil {
+		return false, err
+	}
+	if isLost {
+		return p.rewriteObject(ctx, file, info, "its fragments are unreadable")
+	}
+	return p.client.renewVersion(ctx, info, true)
+}
+
+// rewriteObject replaces the version of info by the same content. That also fails the conditional delete of a server
+// of v0.3.0 whose pass has selected the object. reason is for the error of a key without a write grant.
+func (p *publication) rewriteObject(
+	ctx context.Context, file *ManifestFile, info objectio.ObjectInfo, reason string,
+) (isRewritten bool, err error) {
+	options := p.newRewriteOptions(file, nil)
+	options.IfVersion = info.Version
+	rewritten, err := p.uploadFile(ctx, file, options)
+	switch {
+	case errors.Is(err, objectio.ErrPermissionDenied):
+		return false, fmt.Errorf("rewrite %q, because %s: %w", info.Key, reason, err)
+	case isVersionReplaced(err, info.Version):
+		return false, nil
+	}
+	file.Version = rewritten.Version
+	return err == nil, err
+}
+
+// isVersionReplaced reports whether a put with IfVersion failed because the key no longer has that version.
+func isVersionReplaced(err error, version uint64) bool {
+	failure, isWrapped := errors.AsType[*objectio.Error](err)
+	return isWrapped && errors.Is(err, objectio.ErrPreconditionFailed) && (failure.CurrentVersion != version)
+}
+
+// uploadIfAbsent returns the object at the key of file, which it creates from the local file if there is none.
+func (p *publication) uploadIfAbsent(
+	ctx context.Context, file *ManifestFile, skipsLookup bool, options objectio.PutOptions,
+) (info objectio.ObjectInfo, isUploaded bool, err error) {
+	key := joinKey(p.prefix, file.Path)
+	if !skipsLookup {
+		info, err = p.client.objects.Stat(ctx, p.bucket, key)
+		if !errors.Is(err, objectio.ErrNotFound) {
+			return info, false, err
+		}
+	}
+	options.IfAbsent = true
+	for {
+		info, err = p.uploadFile(ctx, file, options)
+		if !isKeyOccupied(err) {
+			return info, err == nil, err
+		}
+		info, err = p.client.objects.Stat(ctx, p.bucket, key)
+		if !errors.Is(err, objectio.ErrNotFound) {
+			return info, false, err
+		}
+		// The object was deleted after the put, which has already reported the file's bytes.
+		options.Progress = nil
+	}
+}
+
+// describeObject is Client.describeObject, for an object that may be deleted or replaced before it is read.
+func (p *publication) describeObject(
+	ctx context.Context, file ManifestFile, info objectio.ObjectInfo,
+) (ManifestFile, error) {
+	stored, err := p.client.describeObject(ctx, file, info)
+	if errors.Is(err, objectio.ErrNotFound) || errors.Is(err, objectio.ErrPreconditionFailed) {
+		return stored, errCommitInterrupted
+	}
+	return stored, err
+}
+
+func (p *publication) uploadFile(
+	ctx context.Context, file *ManifestFile, options objectio.PutOptions,
+) (info objectio.ObjectInfo, err error) {
+	options.IsImmutable = true
+	options.Size = file.Size
+	options.HasSize = true
+	objectio.SetResumable(&options, options.IfAbsent && (file.Size > objectio.MinResumableBytes))
+	err = p.scan.useFile(ctx, file.GetLocalPath(), p.options.Digests, func(source *objectio.FileSource) (err error) {
+		info, err = p.client.objects.Put(ctx, p.bucket, joinKey(p.prefix, file.Path), source, options)
+		if err == nil {
+			file.Digests = source.GetDigests()
+		}
+		return err
+	})
+	if err != nil {
+		return objectio.ObjectInfo{}, err
+	}
+	p.uploadedCount.Add(1)
+	p.writtenVersions.Store(file.Path, info.Version)
+	return info, nil
+}
+
+// isKeyOccupied reports whether a put with IfAbsent failed because the key has a version.
+func isKeyOccupied(err error) bool {
+	failure, isWrapped := errors.AsType[*objectio.Error](err)
+	return isWrapped && errors.Is(err, objectio.ErrPreconditionFailed) && failure.CurrentVersion != 0
+}
+
+// describeObject returns file with the version and the content of an object. It reads a multipart
+// object, whose stored checksum is not that of its content.
+func (c *Client) describeObject(
+	ctx context.Context, file ManifestFile, info objectio.ObjectInfo,
+) (ManifestFile, error) {
+	file.Version = info.Version
+	file.Size = info.Size
+	file.Checksum = info.Checksum
+	if info.PartCount == 0 {
+		return file, nil
+	}
+	reader, err := c.objects.Get(ctx, info.Bucket, info.Key, objectio.GetOptions{IfVersion: info.Version})
+	if err != nil {
+		return file, err
+	}
+	defer reader.Close()
+	hasher := xxh3.New()
+	_, err = reader.WriteTo(hasher)
+	file.Checksum = hasher.Sum128().Bytes()
+	return file, err
+}
+
+// compareFile checks that a local file has the content of a published entry.
+func (p *publication) compareFile(ctx context.Context, stored ManifestFile) error {
+	local, err := p.scan.describeFile(ctx, stored, objectio.DigestSelection{})
+	if err == nil && !local.hasSameContent(stored) {
+		return p.newConflictError(stored, publishedAdvice)
+	}
+	return err
+}
+
+func (p *publication) newConflictError(stored ManifestFile, advice string) error {
+	key := joinKey(p.prefix, stored.Path)
+	path := p.getFullPath(stored)
+	err := fmt.Errorf("%w: the key holds other content than %q; %s", objectio.ErrPreconditionFailed, path, advice)
+	return &objectio.Error{Operation: "publish", Bucket: p.bucket, Key: key, CurrentVersion: stored.Version, Err: err}
+}
+
+func (p *publication) commitManifest(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
+	var encoded bytes.Buffer
+	err := json.NewEncoder(&encoded).Encode(p.manifest)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	condition.IfAbsent = true
+	options := objectio.PutOptions{
+		Condition:      condition,
+		IsImmutable:    true,
+		SystemMetadata: map[string]string{"Content-Type": ManifestContentType},
+	}
+	key := joinKey(p.prefix, ManifestName)
+	info, putErr := p.client.objects.Put(ctx, p.bucket, key, bytes.NewReader(encoded.Bytes()), options)
+	if !isKeyOccupied(putErr) {
+		if errors.Is(putErr, objectio.ErrPreconditionFailed) {
+			// The intent was aborted, or else the next try finds a removed run in a write-once bucket.
+			return RunInfo{}, errCommitInterrupted
+		}
+		return newRunInfo(p.manifest, info), putErr
+	}
+	p.hasLostRace = true
+	// Another publisher was first. That is a success if it published the same content.
+	published, err := p.readPublishedRun(ctx)
+	if errors.Is(err, objectio.ErrNotFound) {
+		return RunInfo{}, errCommitInterrupted
+	}
+	if err != nil {
+		return RunInfo{}, err
+	}
+	if !slices.EqualFunc(published.Manifest.Files, p.manifest.Files, ManifestFile.hasSameContent) {
+		return RunInfo{}, putErr
+	}
+	err = p.checkPublishedStructure(published.Manifest)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	return p.confirmManifest(ctx, published)
+}

@@ -1,0 +1,94 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// storeWriteOnceFiles is storeFiles for a bucket in which each upload to an unused key is final. Those come last, so
+// that a publisher with a conflict makes none. A deleted key accepts only its former content, and only a put compares
+// that, so the uploads to such keys precede them.
+func (p *publication) storeWriteOnceFiles(ctx context.Context) error {
+	err := p.waitForOverlappingRuns(ctx)
+	if err != nil {
+		return err
+	}
+	deletedFiles, otherFiles, err := p.partitionFiles(ctx)
+	if (err != nil) || p.hasConflicts() {
+		return err
+	}
+	err = processFiles(ctx, deletedFiles, p.options.Concurrency, p.newPartialReporter(nil), p.storeDeletedFile)
+	if (err != nil) || p.hasConflicts() {
+		return err
+	}
+	err = processFiles(ctx, otherFiles, p.options.Concurrency, p.newPartialReporter(deletedFiles), p.storeFile)
+	p.manifest.Files = slices.Concat(deletedFiles, otherFiles)
+	slices.SortFunc(p.manifest.Files, func(a, b ManifestFile) int { return compareFilePath(a, b.Path) })
+	return err
+}
+
+// partitionFiles separates the files whose keys have a tombstone, and calls findConflict for those with an object.
+func (p *publication) partitionFiles(ctx context.Context) (deletedFiles, otherFiles []ManifestFile, err error) {
+	var deletedPaths sync.Map
+	lookUpFile := func(ctx context.Context, file *ManifestFile) error {
+		err := p.lookUpWriteOnceKey(ctx, file.Path)
+		switch {
+		case err == nil:
+			return p.findConflict(ctx, file)
+		case errors.Is(err, objectio.ErrPreconditionFailed):
+			deletedPaths.Store(file.Path, true)
+		case !errors.Is(err, objectio.ErrNotFound):
+			return err
+		}
+		return nil
+	}
+	err = forEachFile(ctx, p.manifest.Files, p.options.Concurrency, lookUpFile)
+	for _, file := range p.manifest.Files {
+		_, isDeleted := deletedPaths.Load(file.Path)
+		if isDeleted {
+			deletedFiles = append(deletedFiles, file)
+		} else {
+			otherFiles = append(otherFiles, file)
+		}
+	}
+	return deletedFiles, otherFiles, err
+}
+
+// lookUpWriteOnceKey fails with ErrPreconditionFailed for a deleted key, and with ErrNotFound for an unused one.
+func (p *publication) lookUpWriteOnceKey(ctx context.Context, path string) error {
+	key := joinKey(p.prefix, path)
+	return p.client.objects.RunWithKey(ctx, "publish", p.bucket, key, func(t objectio.Target) error {
+		_, err := p.client.objects.AdmitAndLookUp(ctx, t, &protocol.LookupRequest{DetectsTombstone: true}, nil)
+		return err
+	})
+}
+
+// storeDeletedFile is storeFile for a key with a tombstone. A refusal of the content is a conflict.
+func (p *publication) storeDeletedFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	err := p.storeFile(ctx, file, addBytes)
+	if errors.Is(err, objectio.ErrPreconditionFailed) {
+		p.recordConflict(*file)
+		return nil
+	}
+	return err
+}
+
+// newPartialReporter converts the progress of the files that follow doneFiles to that of the run. It may return nil.
+func (p *publication) newPartialReporter(doneFiles []ManifestFile) func(Progress) {
+	if p.options.Progress == nil {
+		return nil
+	}
+	doneBytes := sumSizes(doneFiles)
+	totalBytes := sumSizes(p.manifest.Files)
+	return func(partial Progress) {
+		p.options.Progress(Progress{
+			DoneBytes: doneBytes + partial.DoneBytes, TotalBytes: totalBytes,
+			DoneFileCount: len(doneFiles) + partial.DoneFileCount, TotalFileCount: len(p.manifest.Files),
+		})
+	}
+}

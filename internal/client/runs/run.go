@@ -1,0 +1,138 @@
+package runs
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	// Small files are bound by round trips and syncs, which many of them share. See journal/runs-and-local-files.md.
+	maxDefaultConcurrency = 512
+	// The default concurrency starts at initialConcurrency, and grows by one with each file that takes less than
+	// maxPromptFileDuration. On a slow link, more files would wait for each other until their timeout.
+	initialConcurrency    = 16
+	maxPromptFileDuration = 2 * time.Second
+	// descriptorsPerFile leaves most of a low descriptor limit to the connections.
+	descriptorsPerFile = 8
+	// The files in flight have at most defaultInFlightBytes. Each counts for at most
+	// maxFileWeightBytes, since a large file is transferred in parallel by itself.
+	defaultInFlightBytes = 64 << 20
+	maxFileWeightBytes   = 16 << 20
+)
+
+// RunInfo describes a published run.
+type RunInfo struct {
+	Manifest     Manifest
+	ManifestInfo objectio.ObjectInfo
+	TotalBytes   int64
+	// TransferredCount is the number of files that the call uploaded or downloaded.
+	TransferredCount int
+}
+
+func newRunInfo(manifest Manifest, manifestInfo objectio.ObjectInfo) RunInfo {
+	return RunInfo{Manifest: manifest, ManifestInfo: manifestInfo, TotalBytes: sumSizes(manifest.Files)}
+}
+
+func sumSizes(files []ManifestFile) (totalBytes int64) {
+	for _, file := range files {
+		totalBytes += file.Size
+	}
+	return totalBytes
+}
+
+// Progress is the state of a Publish, a Download, a Verify or a DeletePrefix.
+type Progress struct {
+	DoneBytes, TotalBytes         int64
+	DoneFileCount, TotalFileCount int
+}
+
+// processFiles calls process for each file in parallel, the largest first, and stops at the first error.
+// process reports transferred bytes through addBytes. The calls of report are serialized.
+func processFiles(parent context.Context, files []ManifestFile, concurrency int, report func(Progress),
+	process func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error,
+) error {
+	var mutex sync.Mutex
+	progress := Progress{TotalBytes: sumSizes(files), TotalFileCount: len(files)}
+	addProgress := func(byteCount int64, fileCount int) {
+		if report != nil {
+			mutex.Lock()
+			defer mutex.Unlock()
+			progress.DoneBytes += byteCount
+			progress.DoneFileCount += fileCount
+			report(progress)
+		}
+	}
+	addProgress(0, 0)
+
+	return forEachFile(parent, files, concurrency, func(ctx context.Context, file *ManifestFile) error {
+		var unreportedBytes atomic.Int64
+		unreportedBytes.Store(file.Size)
+		err := process(ctx, file, func(byteCount int64) {
+			unreportedBytes.Add(-byteCount)
+			addProgress(byteCount, 0)
+		})
+		if err == nil {
+			addProgress(unreportedBytes.Load(), 1)
+		}
+		return err
+	})
+}
+
+// forEachFile is processFiles without progress. An explicit concurrency allows BaseTransferBytes for each file.
+func forEachFile(
+	parent context.Context, files []ManifestFile, concurrency int, process func(context.Context, *ManifestFile) error,
+) error {
+	queue := make([]*ManifestFile, len(files))
+	for index := range files {
+		queue[index] = &files[index]
+	}
+	slices.SortStableFunc(queue, func(a, b *ManifestFile) int { return cmp.Compare(b.Size, a.Size) })
+	inFlightBytes := int64(min(concurrency, maxManifestEntryCount)) * objectio.BaseTransferBytes
+	workerCount := concurrency
+	if concurrency <= 0 {
+		concurrency = min(1+rpc.GetDescriptorLimit()/descriptorsPerFile, maxDefaultConcurrency)
+		workerCount = initialConcurrency
+		inFlightBytes = defaultInFlightBytes
+	}
+	budget := semaphore.NewWeighted(inFlightBytes)
+	var takenCount atomic.Int64
+	group, ctx := errgroup.WithContext(objectio.WithTransferWindow(parent))
+	group.SetLimit(concurrency)
+	var runWorker func() error
+	runWorker = func() error {
+		for {
+			index := int(takenCount.Add(1)) - 1
+			if index >= len(queue) {
+				return nil
+			}
+			weight := min(queue[index].Size, maxFileWeightBytes, inFlightBytes)
+			err := budget.Acquire(ctx, weight)
+			if err != nil {
+				return objectio.ConvertError(parent, err, objectio.ErrUnavailable)
+			}
+			startTime := time.Now()
+			err = process(ctx, queue[index])
+			if err != nil {
+				return err
+			}
+			budget.Release(weight)
+			if time.Since(startTime) < maxPromptFileDuration {
+				group.TryGo(runWorker)
+			}
+		}
+	}
+	for range min(workerCount, len(queue)) {
+		group.TryGo(runWorker)
+	}
+	return group.Wait()
+}

@@ -1,0 +1,415 @@
+package runs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// maxConcurrentRunChecks bounds the manifests in memory.
+	maxConcurrentRunChecks = 4
+	renamedManifestInfix   = ".incomplete-"
+	maxVersionDigitCount   = len("18446744073709551615")
+)
+
+// multipartCheck selects how a multipart file is compared with its manifest. Only a read shows its content.
+type multipartCheck int
+
+const (
+	compareMultipartContent multipartCheck = iota
+	compareMultipartSize
+)
+
+// RecoveredRun describes a manifest that
+// CheckRecoveredRuns has renamed, could not check, or has kept without its files.
+type RecoveredRun struct {
+	Bucket      string `json:"bucket"`
+	ManifestKey string `json:"manifest_key"`
+	Problem     string `json:"problem"`
+	// NewKey is empty if the manifest remains at ManifestKey.
+	NewKey string `json:"new_key,omitempty"`
+	// IsUnreadable means that the check has failed for this manifest.
+	IsUnreadable bool `json:"is_unreadable,omitempty"`
+}
+
+// CheckRecoveredRuns renames each current
+// manifest that lacks a file, and needs the node credential. It may call report concurrently.
+// If a manifest or a file that it must compare is unreadable, it checks the other runs and fails with ErrUnreadable.
+func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRun)) error {
+	return c.checkRuns(protocol.WithRunCheck(ctx), compareMultipartContent, c.renameManifest, report)
+}
+
+// ListIncompleteRuns returns BUCKET/KEY of each
+// manifest that precedes the latest recovery and that CheckRecoveredRuns would rename, in order. It changes nothing.
+// It compares multipart files only by size, since CheckRecoveredRuns has read them.
+func (c *Client) ListIncompleteRuns(ctx context.Context) ([]string, error) {
+	var mutex sync.Mutex
+	var names []string
+	recordManifest := func(ctx context.Context, bucket string, manifest runfence.Object) (string, error) {
+		// A removal of the whole run may have begun since the manifest was read.
+		info, err := c.objects.Stat(ctx, bucket, manifest.Key)
+		if err != nil {
+			return "", err
+		}
+		mayBeRecoveredLater := func(group *protocol.Group) bool {
+			unixMs := group.Recovery.GetUnixMs()
+			return group.HasUnconfirmedRecovery() && ((unixMs == 0) || (unixMs >= info.ModifiedAt.UnixMilli()))
+		}
+		if (info.Version == manifest.Version) &&
+			slices.ContainsFunc(c.objects.GetRouter().View().Groups(), mayBeRecoveredLater) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			names = append(names, bucket+"/"+manifest.Key)
+		}
+		return "", nil
+	}
+	err := c.checkRuns(ctx, compareMultipartSize, recordManifest, func(RecoveredRun) {})
+	slices.Sort(names)
+	return names, err
+}
+
+// incompleteRunHandler is called concurrently for the manifests that lack a file. It returns RecoveredRun.NewKey.
+// ErrPreconditionFailed and ErrNotFound mean that the manifest has changed.
+type incompleteRunHandler func(ctx context.Context, bucket string, manifest runfence.Object) (string, error)
+
+func (c *Client) checkRuns(
+	ctx context.Context, mode multipartCheck, handle incompleteRunHandler, report func(RecoveredRun),
+) error {
+	var unreadableCount atomic.Int64
+	countAndReport := func(run RecoveredRun) {
+		if run.IsUnreadable {
+			unreadableCount.Add(1)
+		}
+		report(run)
+	}
+	// One unreadable run fails the check, so further timeouts would only withhold the manifests for longer.
+	ctx = objectio.WithSharedReadTimeout(ctx)
+	view, err := c.objects.RefreshView(ctx)
+	if err != nil {
+		return err
+	}
+	for _, bucket := range view.Buckets() {
+		if bucket.IsDeleted {
+			continue
+		}
+		err := c.checkBucketRuns(ctx, bucket.Name, mode, handle, countAndReport)
+		if (err != nil) && !errors.Is(err, objectio.ErrBucketNotFound) {
+			return err
+		}
+	}
+	if unreadableCount.Load() > 0 {
+		return fmt.Errorf("%w: %d runs cannot be read, and all others are checked; start every storage server, "+
+			"wait until 'cpstore status' shows that no shard is searching, and remove the objects that stay unreadable",
+			objectio.ErrUnreadable, unreadableCount.Load())
+	}
+	return nil
+}
+
+// checkBucketRuns checks the longest keys first, since a nested manifest may be a file of an enclosing run.
+func (c *Client) checkBucketRuns(
+	ctx context.Context, bucket string, mode multipartCheck, handle incompleteRunHandler, report func(RecoveredRun),
+) error {
+	var manifests []runfence.Object
+	for entry, err := range c.objects.List(ctx, bucket, objectio.ListOptions{}) {
+		if err != nil {
+			return err
+		}
+		if runfence.IsManifestKey(entry.Key) {
+			manifests = append(manifests, objectio.NewObservedObject(entry))
+		}
+	}
+	slices.SortFunc(manifests, func(a, b runfence.Object) int { return cmp.Compare(len(b.Key), len(a.Key)) })
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentRunChecks)
+	for index, manifest := range manifests {
+		checks.Go(func() error { return c.checkRecoveredRun(ctx, bucket, manifest, mode, handle, report) })
+		if (index+1 < len(manifests)) && (len(manifests[index+1].Key) == len(manifest.Key)) {
+			continue
+		}
+		err := checks.Wait()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRecoveredRun repeats the check if the manifest is written or renewed meanwhile.
+func (c *Client) checkRecoveredRun(
+	ctx context.Context, bucket string, manifest runfence.Object, mode multipartCheck, handle incompleteRunHandler,
+	report func(RecoveredRun),
+) error {
+	for manifest.Version != 0 {
+		run, err := c.readCurrentRun(ctx, bucket, manifest.Key)
+		var missingFiles []ManifestFile
+		var lostIndex int
+		// A run that was copied through S3 may lack the content type.
+		if (err == nil) && (len(run.Manifest.Files) > 0) {
+			missingFiles, lostIndex, err = c.checkRunFiles(ctx, run, mode)
+		}
+		var isEnclosedFile bool
+		// Publish makes its files immutable too, but gives them no content type.
+		isPublishedManifest := run.ManifestInfo.IsImmutable && hasManifestContentType(run.ManifestInfo)
+		if (err == nil) && (len(missingFiles) > 0) && !isPublishedManifest {
+			isEnclosedFile, err = c.isFileOfEnclosingRun(ctx, run, mode)
+		}
+		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, IsUnreadable: isContentUnreadable(err)}
+		if result.IsUnreadable || errors.Is(err, errLaterFormat) {
+			result.Problem = err.Error()
+			report(result)
+			return nil
+		}
+		if (err != nil) || (len(missingFiles) == 0) {
+			return err
+		}
+		if isEnclosedFile {
+			result.Problem = "it is a file of an enclosing run"
+			report(result)
+			return nil
+		}
+		if lostIndex < 0 {
+			result.Problem = fmt.Sprintf("%d of %d files are deleted but retained, such as %q",
+				len(missingFiles), len(run.Manifest.Files), missingFiles[0].Path)
+			report(result)
+			return nil
+		}
+		// Publish makes its manifests immutable.
+		if !run.ManifestInfo.IsImmutable && (len(missingFiles) == len(run.Manifest.Files)) {
+			result.Problem = "it is a copy, and none of its files is present"
+			report(result)
+			return nil
+		}
+		result.Problem = fmt.Sprintf("%d of %d files are absent or have other content, such as %q",
+			len(missingFiles), len(run.Manifest.Files), missingFiles[lostIndex].Path)
+		result.NewKey, err = handle(ctx, bucket, manifest)
+		if err == nil {
+			report(result)
+		}
+		if !errors.Is(err, objectio.ErrPreconditionFailed) && !errors.Is(err, objectio.ErrNotFound) {
+			return err
+		}
+		page, err := c.objects.ListPage(ctx, bucket, objectio.ListOptions{Prefix: manifest.Key, Limit: 1})
+		if (err != nil) || (len(page.Entries) == 0) || (page.Entries[0].Key != manifest.Key) {
+			return err
+		}
+		observed := objectio.NewObservedObject(page.Entries[0])
+		if observed == manifest {
+			return fmt.Errorf("%w: cannot rename %q to %q in bucket %q",
+				objectio.ErrPreconditionFailed, manifest.Key, result.NewKey, bucket)
+		}
+		manifest = observed
+	}
+	return nil
+}
+
+// isFileOfEnclosingRun reports whether a current run above run lists its manifest, and either does not list all of its
+// files or has lost none of its own.
+func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo, mode multipartCheck) (bool, error) {
+	for directory := range runfence.ListDirectories(run.ManifestInfo.Key) {
+		key := directory + ManifestName
+		if key == run.ManifestInfo.Key {
+			break
+		}
+		outer, err := c.readCurrentRun(ctx, run.ManifestInfo.Bucket, key)
+		if err != nil {
+			return false, fmt.Errorf("it may be a file of the run of %q: %w", key, err)
+		}
+		if len(outer.Manifest.Files) == 0 {
+			continue
+		}
+		enclosingRun := newPlannedRun(newCurrentEntry(outer.ManifestInfo), outer.Manifest.Files)
+		if isListedWithoutAllFiles(run, []plannedRun{enclosingRun}) {
+			return true, nil
+		}
+		if !enclosingRun.listsManifest(run) {
+			continue
+		}
+		// The versions in a copied manifest belong to other keys, so only outer identifies a retained file.
+		_, lostIndex, err := c.checkRunFiles(ctx, outer, mode)
+		if err != nil {
+			return false, fmt.Errorf("it is a file of the run of %q: %w", key, err)
+		}
+		if lostIndex < 0 {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+func isContentUnreadable(err error) bool {
+	return errors.Is(err, objectio.ErrUnreadable) || errors.Is(err, objectio.ErrChecksumMismatch)
+}
+
+// checkRunFiles returns the files that run is known to lack, and findLostFile's index for them.
+// With compareMultipartContent, it reads the unverified files until one is lost or unreadable.
+func (c *Client) checkRunFiles(
+	ctx context.Context, run RunInfo, mode multipartCheck,
+) (missingFiles []ManifestFile, lostIndex int, _ error) {
+	missingFiles, unverifiedFiles, err := c.listMissingFiles(ctx, run)
+	if err != nil {
+		return nil, -1, err
+	}
+	lostIndex, err = c.findLostFile(ctx, run, missingFiles)
+	if (err != nil) || (lostIndex >= 0) || (mode == compareMultipartSize) {
+		return missingFiles, lostIndex, err
+	}
+	for _, file := range unverifiedFiles {
+		key := getManifestDirectory(run.ManifestInfo.Key) + file.Path
+		err := c.readRunFile(
+			ctx, run.ManifestInfo.Bucket, key, newContentVerifier(file, objectio.DigestSelection{}), io.Discard,
+		)
+		switch {
+		case errors.Is(err, objectio.ErrVersionChanged):
+			return append(missingFiles, file), len(missingFiles), nil
+		case isContentUnreadable(err):
+			return nil, -1, fmt.Errorf("compare the multipart object %q with the manifest: %w", key, err)
+		case err != nil:
+			return nil, -1, err
+		}
+	}
+	return missingFiles, -1, nil
+}
+
+// listMissingFiles returns the files of the run whose keys are absent or contradict the manifest.
+// unverifiedFiles are multipart objects with the listed size, of which only a read shows the content.
+func (c *Client) listMissingFiles(
+	ctx context.Context, run RunInfo,
+) (missingFiles, unverifiedFiles []ManifestFile, _ error) {
+	prefix := getManifestDirectory(run.ManifestInfo.Key)
+	files := run.Manifest.Files
+	isPresent := make([]bool, len(files))
+	for entry, err := range c.objects.List(ctx, run.ManifestInfo.Bucket, objectio.ListOptions{Prefix: prefix}) {
+		if err != nil {
+			return nil, nil, err
+		}
+		index, isListed := slices.BinarySearchFunc(files, entry.Key[len(prefix):], compareFilePath)
+		if !isListed {
+			continue
+		}
+		isPresent[index] = checkRunObject(entry.ObjectInfo, nil, files[index]) == nil
+		// Even the listed version shows nothing, since the versions of a copied manifest belong to other keys.
+		if isPresent[index] && (entry.PartCount > 0) {
+			unverifiedFiles = append(unverifiedFiles, files[index])
+		}
+	}
+	for index, file := range files {
+		if !isPresent[index] {
+			missingFiles = append(missingFiles, file)
+		}
+	}
+	return missingFiles, unverifiedFiles, nil
+}
+
+// findLostFile returns the index of the first of missingFiles that a recovery may have separated from run, or -1.
+func (c *Client) findLostFile(ctx context.Context, run RunInfo, missingFiles []ManifestFile) (int, error) {
+	for index, file := range missingFiles {
+		isRetained, err := c.isRetainedForRun(ctx, run.ManifestInfo, file)
+		if (err != nil) || !isRetained {
+			return index, err
+		}
+	}
+	return -1, nil
+}
+
+// isRetainedForRun reports whether the published version of file is retained, and only unfenced deletes have followed
+// it, after the commit of manifest. Then the run still downloads, and the key holds no other content.
+// It is false if a restore may have lost an earlier delete of manifest, but cannot tell that for a lagging survivor.
+func (c *Client) isRetainedForRun(ctx context.Context, manifest objectio.ObjectInfo, file ManifestFile) (bool, error) {
+	key := getManifestDirectory(manifest.Key) + file.Path
+	for entry, err := range c.objects.ListKeyVersions(ctx, manifest.Bucket, key, objectio.MaxPageSize) {
+		if err != nil {
+			return false, err
+		}
+		isPublished := (entry.Version == file.Version) || (uint64(entry.VersionID) == file.Version)
+		if isPublished && mayHoldFile(entry, file) {
+			// One that was retired before the manifest was undeleted lacks its own undelete.
+			followsManifest := !entry.RetiredAt.Before(manifest.ModifiedAt)
+			return entry.IsLatest || (followsManifest && !c.isRestoredFromBefore(manifest, entry.RetiredAt)), nil
+		}
+		if !entry.IsDeleteMarker || objectio.IsRunRemoval(entry) {
+			return false, nil
+		}
+	}
+	return false, nil
+}
+
+// isRestoredFromBefore reports whether the shard of manifest awaits the check after a restore of a backup that is older
+// than eventTime.
+func (c *Client) isRestoredFromBefore(manifest objectio.ObjectInfo, eventTime time.Time) bool {
+	view := c.objects.GetRouter().View()
+	bucketID := view.BucketByName(manifest.Bucket).GetId()
+	group := view.Group(protocol.ComputeShardID(bucketID, manifest.Key, view.Settings().ShardCount))
+	backupUnixMs := group.GetRecovery().GetBackupUnixMs()
+	return group.HasUncheckedRuns() && (backupUnixMs != 0) && (backupUnixMs < eventTime.UnixMilli())
+}
+
+// getRenamedKeyFormat returns the prefix of the new keys of a manifest, and the base of the version that follows it.
+// The short form is no longer than manifestKey, since 12 digits of base 36 hold every version below 2^62.
+func getRenamedKeyFormat(manifestKey string) (prefix string, base int) {
+	if len(manifestKey)+len(renamedManifestInfix)+maxVersionDigitCount > protocol.MaxKeyBytes {
+		return getManifestDirectory(manifestKey) + "~", 36
+	}
+	return manifestKey + renamedManifestInfix, 10
+}
+
+// findRenamedRun returns the run of a copy that renameManifest has made of manifestKey, or ErrNotFound.
+func (c *Client) findRenamedRun(ctx context.Context, bucket, manifestKey string) (RunInfo, error) {
+	prefix, _ := getRenamedKeyFormat(manifestKey)
+	for entry, err := range c.objects.List(ctx, bucket, objectio.ListOptions{Prefix: prefix}) {
+		if err != nil {
+			return RunInfo{}, err
+		}
+		run, err := c.readCurrentRun(ctx, bucket, entry.Key)
+		if (err != nil) || hasManifestContentType(run.ManifestInfo) {
+			return run, err
+		}
+	}
+	return RunInfo{}, objectio.ErrNotFound
+}
+
+// renameManifest copies a manifest to newKey, and then deletes it unless it has changed since it was observed.
+func (c *Client) renameManifest(ctx context.Context, bucket string, manifest runfence.Object) (newKey string, _ error) {
+	prefix, base := getRenamedKeyFormat(manifest.Key)
+	newKey = prefix + strconv.FormatUint(manifest.Version, base)
+	source := objectio.ObjectInfo{Bucket: bucket, Key: manifest.Key, Version: manifest.Version}
+	_, err := c.copyManifest(ctx, source, newKey, objectio.Condition{})
+	if err == nil {
+		_, err = c.objects.Delete(
+			ctx, bucket, manifest.Key, objectio.DeleteOptions{Condition: objectio.NewUnchangedCondition(manifest)},
+		)
+	}
+	return newKey, err
+}
+
+// copyManifest puts the bytes and attributes of a current version at newKey, with ManifestContentType.
+func (c *Client) copyManifest(
+	ctx context.Context, source objectio.ObjectInfo, newKey string, condition objectio.Condition,
+) (objectio.ObjectInfo, error) {
+	reader, err := c.objects.Get(ctx, source.Bucket, source.Key, objectio.GetOptions{IfVersion: source.Version})
+	if err != nil {
+		return objectio.ObjectInfo{}, err
+	}
+	defer reader.Close()
+	attributes := reader.Info()
+	systemMetadata := maps.Collect(maps.All(attributes.SystemMetadata))
+	systemMetadata["Content-Type"] = ManifestContentType
+	return c.objects.Put(ctx, source.Bucket, newKey, reader, objectio.PutOptions{
+		Condition: condition, Size: attributes.Size, IsImmutable: true, TagsSourceVersion: condition.IfVersion,
+		SystemMetadata: systemMetadata, UserMetadata: attributes.UserMetadata, Tags: attributes.Tags,
+	})
+}

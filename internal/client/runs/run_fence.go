@@ -1,0 +1,236 @@
+package runs
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// These are the client's requests in the protocol of package runfence.
+
+const (
+	// unsupportedIntentIndex is the intent of a cluster below Revision3. A shard accepts it
+	// only while it is below that revision too, and so has applied no fence.
+	unsupportedIntentIndex = math.MaxUint64
+	// maxIntentCount bounds the tries to commit one manifest.
+	maxIntentCount        = 4
+	intentRefreshesPerAge = 4
+)
+
+// errCommitInterrupted means that a fence or a timeout has invalidated the renewals for a manifest's commit.
+var errCommitInterrupted = fmt.Errorf("%w: a removal or a conflicting publish interrupted each of %d tries "+
+	"to commit the run's manifest; repeat the command once that has ended", objectio.ErrUnavailable, maxIntentCount)
+
+// errRunUnknown accompanies an ErrPermissionDenied for a manifest key that may also be absent.
+var errRunUnknown = errors.New("the access key cannot check whether that manifest exists")
+
+// supportsRunFence requires that a bucket has been resolved.
+func (c *Client) supportsRunFence() bool {
+	return c.objects.GetSettings().Revision >= protocol.Revision3
+}
+
+// getMapEpoch requires that a bucket has been resolved.
+func (c *Client) getMapEpoch() uint64 { return c.objects.GetRouter().View().Epoch() }
+
+// refreshFenceEpoch precedes a removal, whose deletes would all fail with a map from before a recovery.
+// The requests that follow report an unavailable cluster.
+func (c *Client) refreshFenceEpoch(ctx context.Context) {
+	if c.objects.GetRouter().View() != nil {
+		_, _, _ = c.objects.GetRecentView(ctx)
+	}
+}
+
+// checkRunFenceSupport fails if a committer could miss a fence.
+func (c *Client) checkRunFenceSupport(ctx context.Context) error {
+	view, err := c.objects.WaitForView(ctx)
+	if (err == nil) && (view.Settings().Revision < protocol.Revision3) {
+		view, err = c.objects.RefreshView(ctx)
+	}
+	if (err == nil) && (view.Settings().Revision < protocol.Revision3) {
+		return fmt.Errorf("%w: deleting or replacing the files of runs needs v0.4.0 on every metadata server",
+			objectio.ErrUnavailable)
+	}
+	return err
+}
+
+// retryCommit calls commit again after errCommitInterrupted.
+func (c *Client) retryCommit(ctx context.Context, commit func() error) error {
+	err := commit()
+	for tryCount := 1; errors.Is(err, errCommitInterrupted) && (tryCount < maxIntentCount); tryCount++ {
+		// The map may predate Revision3 or a recovery. Without a newer one, the next try fails too.
+		_, _, _ = c.objects.GetRecentView(ctx)
+		err = commit()
+	}
+	return err
+}
+
+// proposeRunCommand proposes a command that changes nothing visible, and may therefore be repeated or arrive late.
+func (c *Client) proposeRunCommand(
+	ctx context.Context, operation, bucket, key string, command *protocol.Command,
+) (result *protocol.CommandResult, err error) {
+	err = c.objects.RunWithKey(ctx, operation, bucket, key, func(t objectio.Target) error {
+		result, err = c.objects.ProposeCommand(ctx, t, command.CloneVT(), objectio.ErrUnavailable)
+		return err
+	})
+	return result, err
+}
+
+// runWithIntent opens the intent of a manifest key, and keeps it from timing out while use runs.
+// use must write or renew each of files, and then commit the manifest on the given condition.
+func (c *Client) runWithIntent(
+	ctx context.Context, bucket, key string, files []ManifestFile, use func(objectio.Condition) error,
+) error {
+	return c.runWithClaimedIntent(ctx, bucket, key, files, 0, 0, use)
+}
+
+// runWithClaimedIntent is runWithIntent with OpenIntent.source_id and holder_id. It fails with errPrefixClaimed.
+func (c *Client) runWithClaimedIntent(
+	ctx context.Context, bucket, key string, files []ManifestFile, sourceID, holderID uint64,
+	use func(objectio.Condition) error,
+) error {
+	if !c.supportsRunFence() {
+		return use(objectio.NewIntentCondition(unsupportedIntentIndex, 0))
+	}
+	paths := make([]string, len(files))
+	for index, file := range files {
+		paths[index] = file.Path
+	}
+	request := &protocol.OpenIntent{
+		Directories: protocol.NewDirectorySet(paths), SourceId: sourceID, HolderId: holderID,
+	}
+	command := &protocol.Command{Operation: &protocol.Command_OpenIntent{OpenIntent: request}}
+	result, err := c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
+	if errors.Is(err, objectio.ErrPreconditionFailed) {
+		return errPrefixClaimed
+	}
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var refresher sync.WaitGroup
+	defer refresher.Wait()
+	defer cancel()
+	refresher.Go(func() {
+		interval := time.Duration(c.objects.GetSettings().StageTimeoutMs) * time.Millisecond / intentRefreshesPerAge
+		for async.Sleep(ctx, interval) == nil {
+			// If the intent is lost, the commit fails.
+			_, _ = c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
+		}
+	})
+	return use(objectio.NewIntentCondition(result.IntentIndex, c.getMapEpoch()))
+}
+
+// renewVersion makes the deletes fail whose senders have observed a current version before the call.
+// isRenewed is false if the key no longer has that version. Below Revision3, no deleter depends on a renewal.
+func (c *Client) renewVersion(
+	ctx context.Context, info objectio.ObjectInfo, makesImmutable bool,
+) (isRenewed bool, err error) {
+	switch {
+	case c.supportsRunFence():
+		request := &protocol.RenewVersion{Version: info.Version, MakesImmutable: makesImmutable}
+		command := &protocol.Command{Operation: &protocol.Command_RenewVersion{RenewVersion: request}}
+		_, err = c.proposeRunCommand(ctx, "renew", info.Bucket, info.Key, command)
+	case makesImmutable:
+		err = c.objects.MakeImmutable(ctx, info.Bucket, info.Key, info.Version)
+	}
+	if errors.Is(err, objectio.ErrNotFound) || errors.Is(err, objectio.ErrPreconditionFailed) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// fenceManifest precedes the removal of objects below removedPrefix, which ends with a slash or is empty.
+// It aborts no intent of an enclosing run that has no file there.
+func (c *Client) fenceManifest(ctx context.Context, bucket, key, removedPrefix string) (*protocol.FenceResult, error) {
+	request := &protocol.FenceManifest{}
+	subdirectory, isEnclosed := strings.CutPrefix(removedPrefix, getManifestDirectory(key))
+	if isEnclosed {
+		request.Subdirectory = subdirectory
+	}
+	return c.proposeFence(ctx, bucket, key, request)
+}
+
+func (c *Client) proposeFence(
+	ctx context.Context, bucket, key string, request *protocol.FenceManifest,
+) (*protocol.FenceResult, error) {
+	command := &protocol.Command{Operation: &protocol.Command_FenceManifest{FenceManifest: request}}
+	result, err := c.proposeRunCommand(ctx, "fence", bucket, key, command)
+	return result.GetFence(), err
+}
+
+// readListedFiles returns the files of the manifest at key, sorted by path.
+// There are none if the key is absent, or holds another program's file of that name.
+// It fails for the manifest of a later release, which may list any file.
+func (c *Client) readListedFiles(ctx context.Context, bucket, key string) ([]ManifestFile, error) {
+	run, err := c.readCurrentRun(ctx, bucket, key)
+	return run.Manifest.Files, err
+}
+
+// HasListedKey reports whether the manifest at manifestKey lists a file whose key satisfies match.
+// An absent key, or another program's file of that name, lists none. It fails for the manifest of a later release.
+func (c *Client) HasListedKey(
+	ctx context.Context, bucket, manifestKey string, match func(key string) bool,
+) (bool, error) {
+	if !runfence.IsManifestKey(manifestKey) {
+		return false, fmt.Errorf("%w: manifestKey %q does not name a %s", objectio.ErrInvalidArgument, manifestKey,
+			ManifestName)
+	}
+	files, err := c.readListedFiles(ctx, bucket, manifestKey)
+	directory := getManifestDirectory(manifestKey)
+	return slices.ContainsFunc(files, func(file ManifestFile) bool { return match(directory + file.Path) }), err
+}
+
+// readCurrentRun is readListedFiles for the whole run, which is zero if key holds no manifest.
+func (c *Client) readCurrentRun(ctx context.Context, bucket, key string) (RunInfo, error) {
+	run, err := c.readManifestVersion(ctx, bucket, key, 0)
+	isForeign := errors.Is(err, objectio.ErrInvalidManifest) && !errors.Is(err, errLaterFormat)
+	if errors.Is(err, objectio.ErrNotFound) || isForeign {
+		return RunInfo{}, nil
+	}
+	run.Manifest.sortEntries()
+	return run, err
+}
+
+// readRunIfPresent is readCurrentRun, but needs no read grant on an absent key, given a create grant below it.
+func (c *Client) readRunIfPresent(ctx context.Context, bucket, key string) (RunInfo, error) {
+	run, readErr := c.readCurrentRun(ctx, bucket, key)
+	if !errors.Is(readErr, objectio.ErrPermissionDenied) {
+		return run, readErr
+	}
+	if !c.supportsRunFence() {
+		return RunInfo{}, fmt.Errorf("%w before every metadata server runs v0.4.0: %w", errRunUnknown, readErr)
+	}
+	fence, err := c.proposeFence(ctx, bucket, key, &protocol.FenceManifest{KeepsIntent: true})
+	switch {
+	case errors.Is(err, objectio.ErrPermissionDenied):
+		return RunInfo{}, fmt.Errorf("%w: %w", errRunUnknown, err)
+	case fence.GetVersion() == 0:
+		return RunInfo{}, err
+	}
+	return RunInfo{}, readErr
+}
+
+// getManifestDirectory returns the prefix of the keys that the manifest at key lists.
+func getManifestDirectory(key string) string { return key[:len(key)-len(ManifestName)] }
+
+func compareFilePath(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
+
+// findFile searches files, which are sorted by path.
+func findFile(files []ManifestFile, path string) (_ ManifestFile, isFound bool) {
+	index, isFound := slices.BinarySearchFunc(files, path, compareFilePath)
+	if !isFound {
+		return ManifestFile{}, false
+	}
+	return files[index], true
+}

@@ -1,0 +1,40 @@
+package runs
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+)
+
+// FindEnclosingManifests returns the keys of the
+// current manifests that list one of keys and are not among them. After an error, the result is partial.
+func (c *Client) FindEnclosingManifests(ctx context.Context, bucket string, keys []string) ([]string, error) {
+	keys = slices.Sorted(slices.Values(keys))
+	var manifestKeys []string
+	for index, key := range keys {
+		for directory := range runfence.ListDirectories(key) {
+			manifestKey := directory + ManifestName
+			_, isAmongKeys := slices.BinarySearch(keys, manifestKey)
+			// The keys below a directory are adjacent, so only the first of them reads its manifest.
+			isVisited := (index > 0) && strings.HasPrefix(keys[index-1], directory)
+			if isAmongKeys || isVisited {
+				continue
+			}
+			run, err := c.readCurrentRun(ctx, bucket, manifestKey)
+			if err != nil {
+				return manifestKeys, fmt.Errorf("find the manifests that list %q: %w", key, err)
+			}
+			isSelected := func(file ManifestFile) bool {
+				_, isFound := slices.BinarySearch(keys, directory+file.Path)
+				return isFound
+			}
+			if slices.ContainsFunc(run.Manifest.Files, isSelected) {
+				manifestKeys = append(manifestKeys, manifestKey)
+			}
+		}
+	}
+	return manifestKeys, nil
+}

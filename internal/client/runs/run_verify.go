@@ -1,0 +1,177 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+// ErrVerificationFailed means that Verify has found differences. It comes with a *RunError that lists them.
+var ErrVerificationFailed = errors.New("verification failed")
+
+// VerifyOptions are the options of Verify.
+type VerifyOptions struct {
+	// Directory, if set, must hold exactly the run's entries and content. Modes and times are not compared.
+	Directory string
+	// IsQuick compares the stored checksums of the objects instead of reading them.
+	IsQuick bool
+	// Include is as in DownloadOptions, and the rest is as in PublishOptions. Globs apply to both sides.
+	Include, Exclude []string
+	FollowsLinks     bool
+	Concurrency      int
+	Progress         func(Progress)
+}
+
+// verification is the state of one Verify call.
+type verification struct {
+	client         *Client
+	bucket, prefix string
+	options        VerifyOptions
+	// scan is nil without options.Directory.
+	scan *directoryScan
+	problemList
+}
+
+// Verify reads every object of a published run, and compares it with the size, the checksum and the digests in
+// PREFIX/manifest.json. It changes nothing, and reports all differences in one ErrVerificationFailed.
+func (c *Client) Verify(ctx context.Context, bucket, prefix string, options VerifyOptions) (RunInfo, error) {
+	v := &verification{client: c, bucket: bucket, prefix: prefix, options: options}
+	run, err := v.verifyRun(admission.WithoutQueueBound(ctx))
+	if err == nil {
+		err = newRunError(ErrVerificationFailed, "these entries do not match the manifest", v.problems)
+	}
+	if err != nil {
+		return RunInfo{}, objectio.WrapError("verify", bucket, prefix, err)
+	}
+	return run, nil
+}
+
+// verifyRun adds differences to v.problems. An error means that the result is unknown.
+func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
+	include, includeErr := parseGlobs(v.options.Include)
+	exclude, excludeErr := parseGlobs(v.options.Exclude)
+	err := errors.Join(includeErr, excludeErr)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	run, err := v.client.readSelectedEntries(ctx, v.bucket, v.prefix, 0, include, exclude)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	local := localRun{directory: v.options.Directory, exclude: exclude, followsLinks: v.options.FollowsLinks}
+	if local.directory != "" {
+		err := v.scanAndCompare(ctx, local, include, run.Manifest)
+		if err != nil {
+			return RunInfo{}, err
+		}
+	}
+	err = processFiles(ctx, run.Manifest.Files, v.options.Concurrency, v.options.Progress, v.verifyFile)
+	if (err != nil) || (v.scan == nil) || (len(v.problems) > 0) {
+		return run, err
+	}
+	return run, v.verifyLateChanges(ctx, include, run.Manifest)
+}
+
+// scanAndCompare sets v.scan, and adds the entries whose type differs from that in expected.
+func (v *verification) scanAndCompare(ctx context.Context, local localRun, include globSet, expected Manifest) error {
+	var err error
+	v.scan, err = local.scanDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	isDirectory := map[string]bool{}
+	for _, directory := range v.scan.manifest.Directories {
+		isDirectory[directory.GetLocalPath()] = true
+	}
+	v.problems = slices.DeleteFunc(v.scan.problems, func(problem RunProblem) bool {
+		mayHoldIncluded := isDirectory[problem.Path] && include.mayMatchBelow(problem.Path)
+		return (len(include) > 0) && !include.coversPath(problem.Path, true) && !mayHoldIncluded
+	})
+	v.problems = append(v.problems, compareStructure(v.scan.manifest.selectEntries(include, nil), expected)...)
+	return nil
+}
+
+// verifyLateChanges scans the directory again, since the caller may delete it next, and compares
+// the files that have changed, or may have been written through a mapping.
+func (v *verification) verifyLateChanges(ctx context.Context, include globSet, expected Manifest) error {
+	earlierScan := v.scan
+	err := v.scanAndCompare(ctx, earlierScan.localRun, include, expected)
+	if err != nil {
+		return err
+	}
+	changedFiles := slices.DeleteFunc(slices.Clone(expected.Files), func(file ManifestFile) bool {
+		earlier := earlierScan.getState(file.GetLocalPath())
+		current := v.scan.getState(file.GetLocalPath())
+		mayBeMapped := earlier.MayBeMapped || current.MayBeMapped
+		return !current.IsModifiedSince(earlier) && !current.IsInodeChangedSince(earlier) && !mayBeMapped
+	})
+	return forEachFile(ctx, changedFiles, v.options.Concurrency, func(ctx context.Context, file *ManifestFile) error {
+		err := v.recordLocalDifference(ctx, *file)
+		if err != nil {
+			return err
+		}
+		return objectio.ConvertError(ctx, ctx.Err(), objectio.ErrUnavailable)
+	})
+}
+
+func (v *verification) verifyFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+	if v.scan != nil {
+		err := v.recordLocalDifference(ctx, *file)
+		if err != nil {
+			return err
+		}
+	}
+	err := v.verifyObject(ctx, *file, addBytes)
+	if ctx.Err() != nil {
+		return objectio.ConvertError(ctx, ctx.Err(), objectio.ErrUnavailable)
+	}
+	if errors.Is(err, objectio.ErrVersionChanged) || errors.Is(err, objectio.ErrChecksumMismatch) {
+		v.addProblem(file.GetLocalPath(), err)
+		return nil
+	}
+	return err
+}
+
+// recordLocalDifference adds the result of verifyLocalFile to v.problems. It fails if no file descriptor is free.
+func (v *verification) recordLocalDifference(ctx context.Context, expected ManifestFile) error {
+	err := v.verifyLocalFile(ctx, expected)
+	if errors.Is(err, objectio.ErrUnavailable) {
+		return err
+	}
+	v.addProblem(expected.GetLocalPath(), err)
+	return nil
+}
+
+// verifyLocalFile accepts a file that the scan lacks or could not open, since that problem is already recorded.
+func (v *verification) verifyLocalFile(ctx context.Context, expected ManifestFile) error {
+	state := v.scan.getState(expected.GetLocalPath())
+	if state.IsZero() {
+		return nil
+	}
+	local, err := v.scan.describeFile(ctx, expected, selectPresentDigests(expected.Digests))
+	if err != nil {
+		return err
+	}
+	err = describeDifference(local, expected)
+	if err != nil {
+		return fmt.Errorf("the local file differs: %w", err)
+	}
+	return nil
+}
+
+func (v *verification) verifyObject(ctx context.Context, expected ManifestFile, addBytes func(int64)) error {
+	key := joinKey(v.prefix, expected.Path)
+	if v.options.IsQuick {
+		info, err := v.client.objects.Stat(ctx, v.bucket, key)
+		if info.PartCount == 0 {
+			return checkRunObject(info, err, expected)
+		}
+	}
+	verifier := newContentVerifier(expected, selectPresentDigests(expected.Digests))
+	return v.client.readRunFile(ctx, v.bucket, key, verifier, objectio.NewProgressWriter(io.Discard, addBytes))
+}

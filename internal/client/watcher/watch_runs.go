@@ -1,0 +1,47 @@
+package watcher
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// responseCheckTimeout bounds the time for which the checks of a response delay the server's later events.
+const responseCheckTimeout = 2 * time.Second
+
+// selectRunEvents returns the events of manifests, and the candidates that it cannot decide yet. The servers have
+// checked only the name and the content type, which S3 tools also give to a run's own file.
+func (c *Client) selectRunEvents(
+	ctx context.Context, bucket string, events []*protocol.WatchEvent,
+) (selected []*protocol.WatchEvent, pending []pendingManifest, err error) {
+	objects, err := decodeWatchEvents(bucket, events)
+	if err != nil {
+		return nil, nil, err
+	}
+	ctx, cancel := context.WithTimeout(admission.WithoutQueueBound(ctx), responseCheckTimeout)
+	defer cancel()
+	isSelected := make([]bool, len(objects))
+	checkErrors := make([]error, len(objects))
+	var group errgroup.Group
+	group.SetLimit(runs.ManifestCheckConcurrency)
+	for index, object := range objects {
+		group.Go(func() error {
+			isSelected[index], checkErrors[index] = c.runs.IsRunManifest(ctx, object)
+			return nil
+		})
+	}
+	err = group.Wait()
+	for index, object := range objects {
+		if checkErrors[index] != nil {
+			pending = append(pending, pendingManifest{Key: object.Key, Version: object.Version})
+		} else if isSelected[index] {
+			selected = append(selected, events[index])
+		}
+	}
+	return selected, pending, err
+}
