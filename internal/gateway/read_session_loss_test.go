@@ -352,3 +352,51 @@ func TestReopenByOwnWriteSurvivesCrashRightAfterReply(t *testing.T) {
 		f.requireContinuation(content)
 	})
 }
+
+func TestLostSessionIsRefusedInRecreatedKey(t *testing.T) {
+	for lossIndex, name := range []string{"before the delete", "before the put", "after the put"} {
+		t.Run(name, func(t *testing.T) {
+			runWithGateways(t, func(f *fixture) {
+				downloader := f.withUserAgent(awsCopyAgent)
+				downloader.requireContent("/runs/key", f.overwriteKey())
+				f.send("HEAD /runs/key", nil).requireOK()
+				steps := []func(){
+					func() { f.withUserAgent("writer").deletePath("/runs/key") },
+					func() { f.overwriteSmallKey(1) },
+				}
+				for _, runStep := range slices.Insert(steps, lossIndex, f.restartMetadataServers) {
+					time.Sleep(2 * time.Second)
+					runStep()
+				}
+				f.requireRefusal(laterRange)
+				downloader.requireRefusal()
+
+				f.send("HEAD /runs/key", nil).requireOK()
+				f.requireContinuation(make([]byte, 200))
+				downloader.sendListing()
+				downloader.requireContent("/runs/key", append(make([]byte, 999), 1))
+			})
+		})
+	}
+}
+
+func TestRepeatedGetIsRefusedIfSessionIsLostAfterObjectShrank(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		reader := f.withUserAgent(awsCopyAgent)
+		content := f.overwriteKey()
+		reader.send("HEAD /runs/key", nil).requireOK()
+		reader.requireContent("/runs/key", content)
+		f.overwriteSmallKey(1)
+		time.Sleep(2 * time.Second)
+		f.restartMetadataServers()
+		reader.requireRefusal()
+
+		// The session of a new download has a high priority, so opens of small objects do not evict it.
+		reader.sendListing()
+		f.withUserAgent("writer").put("/runs/other", nil)
+		for index := range 20_000 {
+			f.withUserAgent(fmt.Sprint(index)).send("HEAD /runs/other", nil)
+		}
+		reader.requireContent("/runs/key", append(make([]byte, 999), 1))
+	})
+}

@@ -112,7 +112,7 @@ func (l *lookup) prepareSession() (prepared sessionLookup, hasSession bool) {
 	prepared = sessionLookup{lookup: l, rule: rule, session: r.newSession(request.ReaderId, name, object)}
 	prepared.rule.ComparesParts = request.ComparesParts
 	prepared.rule.IgnoresSize = request.IgnoresSize
-	prepared.session.IsHighPriority = !rule.MayChangeContent || (object.Size > maxSmallObjectBytes)
+	prepared.session.IsHighPriority = !rule.MayChangeContent || l.server.isRecentlyLarge(object)
 	prepared.session.FollowsListings = request.ReadStep == protocol.ReadStep_READ_STEP_LIST
 	if rule.MayChangeContent {
 		prepared.session.SignedUnixSeconds = request.SignedUnixSeconds
@@ -287,13 +287,9 @@ func (l sessionLookup) mayHaveLostOtherContent(stored readsession.Session, peerL
 	return mayBeLost && ((object.ContentChangedUnixMs > oldestUnixMs) || mayHaveOtherParts)
 }
 
-// mayHaveLostLargeContent is mayHaveLostOtherContent for a whole GET. A small object is exempt, since any large listing
-// evicts its session, unless it has replaced a large one since the latest loss.
+// mayHaveLostLargeContent is mayHaveLostOtherContent for a whole GET. A key that has been small for as long as a
+// session lasts is exempt, since any large listing evicts its sessions. A recovery may have lost a large version.
 func (l sessionLookup) mayHaveLostLargeContent(stored readsession.Session, peerLostUnixMs int64) bool {
-	if !l.mayHaveLostOtherContent(stored, peerLostUnixMs) {
-		return false
-	}
-	oldestUnixMs, _ := l.findSessionLoss(stored, peerLostUnixMs)
-	hasShrunk := l.response.GetObject().GetShrunkUnixMs() > max(oldestUnixMs, l.getLatestLossUnixMs(peerLostUnixMs))
-	return hasShrunk || (l.session.SizeBytes > maxSmallObjectBytes)
+	mayHaveBeenLarge := l.server.isRecentlyLarge(l.response.GetObject()) || l.mayHaveOpenedBeforeRecovery(stored)
+	return mayHaveBeenLarge && l.mayHaveLostOtherContent(stored, peerLostUnixMs)
 }

@@ -112,7 +112,8 @@ func (s *Server) recordListing(
 	for _, entry := range entries {
 		opensAnySize := (request.OpensOverwrittenObjects && s.isRecentlyOverwritten(entry.Object)) ||
 			(request.UsesListedSizes && s.isRecentlyRecovered(objectName{request.BucketId, entry.Key}))
-		stored := s.readSessions.recordListEntry(request, entry, opensAnySize)
+		stored := s.readSessions.recordListEntry(request, entry, opensAnySize,
+			request.UsesListedSizes && s.isRecentlyOverwritten(entry.Object) && s.isRecentlyLarge(entry.Object))
 		if (stored.ID != 0) && !stored.IsReplicated {
 			shardID := protocol.ShardID(stored.ShardID)
 			sessionsByShard[shardID] = append(sessionsByShard[shardID], stored)
@@ -154,9 +155,17 @@ func (s *Server) mayBeSuperseded(signedUnixSeconds uint32, object *protocol.Obje
 
 // isRecentlyOverwritten reports whether the key's content has changed within readsession.IdleTimeout.
 func (s *Server) isRecentlyOverwritten(object *protocol.Object) bool {
-	changedUnixMs := object.GetContentChangedUnixMs()
-	return (changedUnixMs != 0) &&
-		(changedUnixMs > s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli())
+	return s.isRecent(object.GetContentChangedUnixMs())
+}
+
+// isRecentlyLarge reports whether the key has exceeded maxSmallObjectBytes within readsession.IdleTimeout.
+func (s *Server) isRecentlyLarge(object *protocol.Object) bool {
+	return (object.GetSize() > maxSmallObjectBytes) || s.isRecent(object.GetShrunkUnixMs())
+}
+
+// isRecent reports whether unixMs, which may be 0, is within readsession.IdleTimeout.
+func (s *Server) isRecent(unixMs int64) bool {
+	return (unixMs != 0) && (unixMs > s.options.Clock.ReadTime().Add(-readsession.IdleTimeout).UnixMilli())
 }
 
 // waitForExchanges returns the first error among resultCount results.
@@ -177,13 +186,14 @@ func waitForExchanges(ctx context.Context, results <-chan error, resultCount int
 // recordListEntry returns the session that it has started or extended, or the zero value. It only marks
 // an entry that needs a reopen, because the client discards the entries beyond its merged page.
 func (r *readSessions) recordListEntry(
-	request *protocol.ListObjectsRequest, entry *protocol.ListEntry, opensAnySize bool,
+	request *protocol.ListObjectsRequest, entry *protocol.ListEntry, opensAnySize, isHighPriority bool,
 ) (updated readsession.Session) {
 	if entry.Object == nil {
 		return updated
 	}
 	session := r.newSession(request.ReaderId, objectName{request.BucketId, entry.Key}, entry.Object)
 	session.FollowsListings = true
+	session.IsHighPriority = isHighPriority
 	session.SignedUnixSeconds = request.SignedUnixSeconds
 	mayCreate := request.OpensSmallObjects || (entry.Object.Size > maxSmallObjectBytes) || opensAnySize
 	stored := r.getTable().FindSession(session.ID)

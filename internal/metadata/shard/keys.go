@@ -13,6 +13,7 @@ import (
 type table byte
 
 const (
+	tableRemovals        table = 'R'
 	tableAttempts        table = 'a'
 	tableBuckets         table = 'b'
 	tableContents        table = 'c'

@@ -364,6 +364,6 @@ func (r *replica) requireNoLeak() []fragmentCopy {
 	// An audit row lasts as long as its disk.
 	auditedDiskIDs := slices.Sorted(maps.Keys(r.shard.GetStats().DiskAudits))
 	r.requireSuccess(newCommand("", &protocol.FenceDisks{RemovedDiskIds: auditedDiskIDs}))
-	require.Empty(r.t, r.dumpRows(tableState, tableBuckets, tableFencedDisks, tableTombstones))
+	require.Empty(r.t, r.dumpRows(tableState, tableBuckets, tableFencedDisks, tableTombstones, tableRemovals))
 	return copies
 }

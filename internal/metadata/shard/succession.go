@@ -22,11 +22,16 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 	}
 	otherUnixMs := max(previous.GetModifiedUnixMs(), previous.GetOtherContentUnixMs())
 	if next == nil {
+		t.recordRemoval(previous)
 		if otherUnixMs > t.state.MaxRemovedUnixMs {
 			t.state.MaxRemovedUnixMs = otherUnixMs
 			t.saveState()
 		}
 		return
+	}
+	if previous == nil {
+		otherUnixMs = t.state.MaxRemovedUnixMs
+		previous = t.findRemoval()
 	}
 	nowUnixMs := t.getEventUnixMs()
 	firstUnixMs := getFirstVersionUnixMs(previous)
@@ -37,9 +42,7 @@ func (t *transaction) recordSuccession(previous, next *protocol.Object) {
 		firstUnixMs = min(cmp.Or(firstUnixMs, nowUnixMs), getFirstVersionUnixMs(next))
 		next.ContentChangedUnixMs = nowUnixMs
 		otherUnixMs = max(nowUnixMs, t.state.MaxRemovedUnixMs)
-	case previous == nil:
-		otherUnixMs = t.state.MaxRemovedUnixMs
-	case !hasEqualBytes(previous, next):
+	case (previous != nil) && !hasEqualBytes(previous, next):
 		next.ContentChangedUnixMs = nowUnixMs
 	}
 	next.FirstVersionUnixMs = firstUnixMs

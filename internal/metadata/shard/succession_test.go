@@ -48,3 +48,40 @@ func TestOverwriteBelowRevision3IsReportedToReaders(t *testing.T) {
 	r.putObject("created")
 	requireSuccession()
 }
+
+func (r *replica) countRemovals() int { return len(r.dumpRows()) - len(r.dumpRows(tableRemovals)) }
+
+func TestRemovalOutlastsReadSessionsAndThenExpires(t *testing.T) {
+	r := newReplica(t)
+	r.putObject("key")
+	r.putObject("equal")
+	createdUnixMs := r.nowUnixMs
+	r.advanceTime(removalPeriodMs - r.shard.state.ShardTimeMs - 1)
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	r.requireOutcome(kindCommitted, r.newDelete("equal"))
+	r.advanceTime(maxSessionAgeMs)
+	r.reload()
+
+	put := r.newPut("key")
+	put.GetCommit().Object.Checksum[0]++
+	changedUnixMs := r.requireOutcome(kindCommitted, put).ModifiedUnixMs
+	require.Equal(t, createdUnixMs, r.lookUpAsReader("key").FirstVersionUnixMs)
+	require.Equal(t, changedUnixMs, r.lookUpAsReader("key").ContentChangedUnixMs)
+	for _, key := range []string{"equal", "created"} {
+		r.putObject(key)
+		require.Zero(t, r.lookUpAsReader(key).ContentChangedUnixMs, key)
+	}
+
+	require.Equal(t, 2, r.countRemovals())
+	r.advanceTime(1)
+	require.Zero(t, r.countRemovals())
+	require.Zero(t, r.shard.state.RemovalEndPeriod)
+}
+
+func TestRemovalIsNotRecordedBelowRevision4(t *testing.T) {
+	r := newReplicaAtRevision(t, protocol.Revision3)
+	r.putObject("key")
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	require.Zero(t, r.countRemovals())
+	require.Zero(t, r.shard.state.RemovalEndPeriod)
+}

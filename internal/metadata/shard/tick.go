@@ -57,6 +57,7 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	t.recentAttempts.evictBefore(state.ClockUnixMs - recentWindowMs)
 	t.recentWrites.evictBefore(state.ClockUnixMs - recentWindowMs)
 	t.expireOutcomes()
+	t.expireRemovals(elapsedMs)
 	t.expireTimers(queueStageTimers, tick.StageTimeoutMs)
 	t.expireTimers(queueMultipartTimers, tick.MultipartTimeoutMs)
 	t.expireVersions()

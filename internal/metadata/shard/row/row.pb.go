@@ -72,8 +72,10 @@ type State struct {
 	// The last Tick.commit_ms, and the highest sum of two consecutive ones. Every timer is extended by the latter.
 	LastCommitMs   uint64 `protobuf:"varint,250,opt,name=last_commit_ms,json=lastCommitMs,proto3" json:"last_commit_ms,omitempty"`
 	CommitMarginMs uint64 `protobuf:"varint,251,opt,name=commit_margin_ms,json=commitMarginMs,proto3" json:"commit_margin_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From Revision4, the period that follows the latest one with a removal row, or 0 if no such row is left.
+	RemovalEndPeriod uint64 `protobuf:"varint,310,opt,name=removal_end_period,json=removalEndPeriod,proto3" json:"removal_end_period,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -291,6 +293,13 @@ func (x *State) GetLastCommitMs() uint64 {
 func (x *State) GetCommitMarginMs() uint64 {
 	if x != nil {
 		return x.CommitMarginMs
+	}
+	return 0
+}
+
+func (x *State) GetRemovalEndPeriod() uint64 {
+	if x != nil {
+		return x.RemovalEndPeriod
 	}
 	return 0
 }
@@ -1649,7 +1658,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xa1\t\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xd0\t\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1680,7 +1689,8 @@ const file_row_proto_rawDesc = "" +
 	"\n" +
 	"age_origin\x18\xe6\x01 \x01(\v2\x16.cpstore.row.AgeOriginR\tageOrigin\x12%\n" +
 	"\x0elast_commit_ms\x18\xfa\x01 \x01(\x04R\flastCommitMs\x12)\n" +
-	"\x10commit_margin_ms\x18\xfb\x01 \x01(\x04R\x0ecommitMarginMs\"H\n" +
+	"\x10commit_margin_ms\x18\xfb\x01 \x01(\x04R\x0ecommitMarginMs\x12-\n" +
+	"\x12removal_end_period\x18\xb6\x02 \x01(\x04R\x10removalEndPeriod\"H\n" +
 	"\tAgeOrigin\x12\"\n" +
 	"\rshard_time_ms\x18\x01 \x01(\x04R\vshardTimeMs\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"Q\n" +

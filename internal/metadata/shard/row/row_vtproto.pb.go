@@ -48,6 +48,7 @@ func (m *State) CloneVT() *State {
 	r.AgeOrigin = m.AgeOrigin.CloneVT()
 	r.LastCommitMs = m.LastCommitMs
 	r.CommitMarginMs = m.CommitMarginMs
+	r.RemovalEndPeriod = m.RemovalEndPeriod
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -684,6 +685,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.CommitMarginMs != that.CommitMarginMs {
+		return false
+	}
+	if this.RemovalEndPeriod != that.RemovalEndPeriod {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1326,6 +1330,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RemovalEndPeriod != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalEndPeriod))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.CommitMarginMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitMarginMs))
@@ -2854,6 +2865,9 @@ func (m *State) SizeVT() (n int) {
 	if m.CommitMarginMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommitMarginMs))
 	}
+	if m.RemovalEndPeriod != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalEndPeriod))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3995,6 +4009,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitMarginMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalEndPeriod", wireType)
+			}
+			m.RemovalEndPeriod = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalEndPeriod |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,63 @@
+package shard
+
+import "github.com/curlew-genomics/cpstore/internal/protocol"
+
+// A read session can outlast the removal of its key. From Revision4, tableRemovals keeps what recordSuccession needs if
+// the key is written again in that time. Its rows are grouped by periods of shard time, so they expire without a queue.
+
+// removalPeriodMs is the least lifetime of a row, which is kept for the rest of its period and for the next one.
+const removalPeriodMs = maxSessionAgeMs
+
+// makeRemovalKey has a fixed size, so that deleting an object with a long key frees space.
+func (t *transaction) makeRemovalKey(period uint64) rowKey {
+	return t.makeKey(tableRemovals).addUint64(period).addBucketID(t.command.BucketId).addKeyDigest(t.command.Key)
+}
+
+// recordRemoval follows the removal of the current version of the command's key.
+func (t *transaction) recordRemoval(removed *protocol.Object) {
+	if t.getRevision() < protocol.Revision4 {
+		return
+	}
+	period := t.state.ShardTimeMs / removalPeriodMs
+	t.setRow(t.makeRemovalKey(period), &protocol.Object{
+		Size:                 removed.Size,
+		Checksum:             removed.Checksum,
+		Crc64:                removed.Crc64,
+		FirstVersionUnixMs:   getFirstVersionUnixMs(removed),
+		ContentChangedUnixMs: removed.ContentChangedUnixMs,
+		ShrunkUnixMs:         removed.ShrunkUnixMs,
+	})
+	if t.state.RemovalEndPeriod <= period {
+		t.state.RemovalEndPeriod = period + 1
+		t.saveState()
+	}
+}
+
+// getFirstRemovalPeriod returns the oldest period whose rows are kept.
+func (t *transaction) getFirstRemovalPeriod() uint64 {
+	return max(t.state.ShardTimeMs/removalPeriodMs, 1) - 1
+}
+
+// findRemoval returns the latest record of the command's key, or nil. It reads nothing in a shard without removals.
+func (t *transaction) findRemoval() *protocol.Object {
+	for endPeriod := t.state.RemovalEndPeriod; endPeriod > t.getFirstRemovalPeriod(); endPeriod-- {
+		removal := &protocol.Object{}
+		if t.getRow(t.makeRemovalKey(endPeriod-1), removal) {
+			return removal
+		}
+	}
+	return nil
+}
+
+// expireRemovals runs at each tick. Shard time already includes elapsedMs.
+func (t *transaction) expireRemovals(elapsedMs uint64) {
+	startsPeriod := (t.state.ShardTimeMs % removalPeriodMs) < elapsedMs
+	if !startsPeriod || (t.state.RemovalEndPeriod == 0) {
+		return
+	}
+	firstPeriod := t.getFirstRemovalPeriod()
+	t.deleteRange(t.makeKey(tableRemovals), t.makeKey(tableRemovals).addUint64(firstPeriod))
+	if t.state.RemovalEndPeriod <= firstPeriod {
+		t.state.RemovalEndPeriod = 0
+	}
+}
