@@ -25,7 +25,6 @@ const (
 var (
 	errBucketChanged       = errors.New("the bucket's settings have changed")
 	errUnconfirmedClock    = errors.New("the cluster has not confirmed this server's time")
-	errOldServer           = errors.New("a metadata server runs a release before v0.4.0")
 	errUnconfirmedRecovery = errors.New("a recovery awaits confirm-recovery")
 )
 
@@ -113,8 +112,6 @@ func (p *pass) confirmRules(ctx context.Context) error {
 		return err
 	case slices.ContainsFunc(view.Groups(), (*protocol.Group).HasUnconfirmedRecovery):
 		return errUnconfirmedRecovery
-	case view.Settings().Revision < protocol.Revision3:
-		return errOldServer
 	case view.Bucket(p.bucket.Id).GetEpoch() != p.bucket.Epoch:
 		return errBucketChanged
 	}

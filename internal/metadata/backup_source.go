@@ -68,9 +68,6 @@ func (s *Server) admitBackup(genesisID uint64, groupID protocol.GroupID) error {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"the cluster has formed anew: its genesis ID is %d, the backup's is %d", view.GenesisID(), genesisID)
 	}
-	if view.Settings().Revision < protocol.Revision2 {
-		return protocol.Errorf(protocol.Code_STALE_MAP, "a backup needs revision %d", protocol.Revision2)
-	}
 	if groupID == protocol.ControlGroupID {
 		return nil
 	}

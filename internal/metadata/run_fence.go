@@ -23,20 +23,8 @@ func (s *Server) authorizeFence(view *clustermap.View, keyID string, command *pr
 	return err
 }
 
-// checkRunCommand compares the fields of package runfence's protocol with the leader's map.
-func (s *Server) checkRunCommand(view *clustermap.View, command *protocol.Command) error {
-	needsRevision3 := command.MinAgeMs > 0
-	switch command.Operation.(type) {
-	case *protocol.Command_OpenIntent, *protocol.Command_RenewVersion, *protocol.Command_FenceManifest:
-		needsRevision3 = true
-	}
-	// The sender's map has Revision3.
-	if needsRevision3 && (view.Settings().Revision < protocol.Revision3) {
-		s.options.Router.PromptRefresh()
-		return protocol.Errorf(protocol.Code_STALE_MAP,
-			"the leader's map has revision %d, expected %d", view.Settings().Revision, protocol.Revision3)
-	}
-	// A client or gateway of v0.3.0 changes the rules without a SyncBucket.
+// checkExpiryEpoch compares the rules that an expiry has read with the leader's map, which the shard may not have seen.
+func checkExpiryEpoch(view *clustermap.View, command *protocol.Command) error {
 	err := command.CheckExpiryEpoch(view.Bucket(command.BucketId).GetEpoch())
 	if err != nil {
 		return err

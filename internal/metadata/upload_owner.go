@@ -7,8 +7,7 @@ import (
 
 // setUploadOwner overwrites the fields by which a shard restricts a create grant to the caller's own uploads.
 func (s *Server) setUploadOwner(view *clustermap.View, keyID string, command *protocol.Command) {
-	// A gateway of v0.2.0 names no caller, and uses the node credential.
-	if (view.Settings().Revision < protocol.Revision3) || (keyID == protocol.NodeKeyID) {
+	if keyID == protocol.NodeKeyID {
 		keyID = ""
 	}
 	command.RequiredOwnerKeyId = ""

@@ -22,7 +22,7 @@ type clientHandshake struct {
 	transcript []byte
 	// lacksGenesisID is set by stageProof if the process has yet to learn its genesis ID.
 	lacksGenesisID bool
-	// serverGenesisID is set by verifyServer, unless the server's release sends none.
+	// serverGenesisID is set by verifyServer.
 	serverGenesisID *uint64
 }
 
@@ -48,10 +48,8 @@ func (h *clientHandshake) stageProof(address string) (err error) {
 	}
 	hello := &protocol.Handshake{ClusterId: h.options.ClusterID, KeyId: credential.KeyID, Nonce: newNonce()}
 	hello.AcceptsTiming = h.acceptsTiming
-	if h.options.GetGenesisID != nil {
-		hello.GenesisId = new(h.options.GetGenesisID())
-		h.lacksGenesisID = hello.GetGenesisId() == 0
-	}
+	hello.GenesisId = new(readGenesisID(h.options.GetGenesisID))
+	h.lacksGenesisID = (h.options.GetGenesisID != nil) && (hello.GetGenesisId() == 0)
 	response := hello
 	var challenge *protocol.Handshake
 	if !usesShortHandshake(h.stream) {
@@ -88,6 +86,10 @@ func (h *clientHandshake) verifyServer() error {
 	}
 	if !isValid {
 		return newRefusal("the server did not prove that it knows the secret of access key %q", credential.KeyID)
+	}
+	err = h.checkServerRelease(acceptance)
+	if err != nil {
+		return err
 	}
 	h.serverGenesisID = acceptance.GenesisId
 	h.tickets.shareSession()

@@ -1,7 +1,7 @@
 package rpc
 
 // SendProvisional sends message to the caller's Request.OnProvisional. It may be called once, before the call is
-// answered, and only if the request asked for it: a client of v0.1.0 would close the connection.
+// answered, and only if the request asked for it.
 // The message is a hint, and is dropped if the connection has a backlog of replies.
 func (c *Call) SendProvisional(message Message) { c.sendProvisional(message, flushAsync) }
 

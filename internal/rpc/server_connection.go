@@ -48,9 +48,10 @@ type serverConnection struct {
 	usage *keyUsage
 	// reservation is set together with usage.
 	reservation connlimit.Reservation[string]
-	// acceptsTiming and clientGenesisID are constant once the first frame is read.
+	// acceptsTiming, clientGenesisID and omitsGenesisID are constant once the first frame is read.
 	acceptsTiming   bool
 	clientGenesisID uint64
+	omitsGenesisID  bool
 
 	requestBytes  atomic.Int64
 	longPollBytes atomic.Int64
@@ -133,6 +134,11 @@ func (c *serverConnection) authenticateClient(ctx context.Context, stream io.Rea
 	if err != nil {
 		return nil, err
 	}
+	err = checkClientRelease(hello)
+	if err != nil {
+		return nil, err
+	}
+	c.omitsGenesisID = hello.GenesisId == nil
 	c.clientGenesisID = hello.GetGenesisId()
 	// This precedes the check of the key, which another genesis would call unknown.
 	err = c.checkGenesis()
@@ -246,6 +252,9 @@ func (c *serverConnection) beginRequest(p prefix) {
 	}
 	c.callCount.Add(1)
 	handler, err := c.server.findHandler(p.method, c.keyID)
+	if err == nil {
+		err = c.checkNodeRelease(p.method)
+	}
 	if err == nil {
 		err = c.checkGenesis()
 	}

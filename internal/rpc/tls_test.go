@@ -106,7 +106,7 @@ func TestProofIsValidOnOneConnectionOnly(t *testing.T) {
 	runTLSCluster(t, func(t *testing.T, c *tlsCluster) {
 		f := c.startServer("server", "a")
 		require.NoError(t, f.callEcho(c.pool))
-		hello := &protocol.Handshake{ClusterId: testClusterID, KeyId: "user", Nonce: newNonce()}
+		hello := newHello("user")
 		var streams [2]*tls.Conn
 		for index := range streams {
 			conn, err := c.pool.options.Network.Dial(t.Context(), f.address)

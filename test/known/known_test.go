@@ -22,8 +22,6 @@ import (
 
 const (
 	repositoryDirectory = "../.."
-	// previousReleaseCommit is v0.3.0.
-	previousReleaseCommit = "c4ae0f4b86cb677764d7e66c504acd216e4ddbd4"
 	// maxAttemptCount bounds the runs of a scenario that breaks, or that does not show a bug without a race.
 	maxAttemptCount = 3
 	scenarioTimeout = "10m"
@@ -101,11 +99,9 @@ func runScenario(t *testing.T, command *exec.Cmd) string {
 func buildEnvironment(t *testing.T) []string {
 	root, err := filepath.Abs(repositoryDirectory)
 	require.NoError(t, err)
-	previousSource := testcluster.ExtractCommit(t, root, previousReleaseCommit)
 	environment := append(os.Environ(),
 		"AWS_EC2_METADATA_DISABLED=true",
 		"CPSTORE_SOURCE="+root,
-		"OLD_BINARY="+testcluster.BuildProgram(t, previousSource, "./cmd/cpstore"),
 		"PYTHONDONTWRITEBYTECODE=1",
 		"PYTHONPATH="+filepath.Join(root, "test/known/testdata/processes"),
 	)

@@ -4,12 +4,12 @@ package operations
 
 import (
 	"testing"
-
-	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
-// v0.3.0 writes the backup, the cached maps and the moved fragments.
+// The earlier release writes the backup, the cached maps and the moved fragments.
 func TestRecoverFromBackupBeforeUpgrade(t *testing.T) {
-	releasedExecutable := testcluster.BuildProgram(t, extractReleasedSource(t, revision2Commit), "./cmd/cpstore")
-	runRecoveryFromOldBackup(newDeploymentOf(t, releasedExecutable))
+	t.Parallel()
+	for release, commit := range map[string]string{"v0.3.0": unsupportedCommit, "v0.4.0": previousCommit} {
+		t.Run(release, func(t *testing.T) { runRecoveryFromOldBackup(newDeploymentOf(t, buildRelease(t, commit))) })
+	}
 }

@@ -22,8 +22,10 @@ import (
 
 const (
 	repositoryDirectory = "../.."
-	revision1Commit     = "684a4a2dcfa2e79c9ac347dbc42a25b4c4e6f251"
-	revision2Commit     = "c4ae0f4b86cb677764d7e66c504acd216e4ddbd4"
+	// previousCommit is v0.4.0.
+	previousCommit = "6262b19b9f068921535016f87b6cff62b0ad0307"
+	// unsupportedCommit is v0.3.0, whose data this release opens, and whose processes it refuses.
+	unsupportedCommit = "c4ae0f4b86cb677764d7e66c504acd216e4ddbd4"
 	// callsPerStep is the least load that each combination of releases receives.
 	callsPerStep = 600
 	// comparisonTime covers three of the comparisons by which replicas detect a divergence.
@@ -32,52 +34,9 @@ const (
 
 var alarmingLogLine = regexp.MustCompile(`(?im)^.*(level=ERROR|quarantin|diverge|panic).*$`)
 
-// TestUpgradeRefusesWhatOldNodesIgnore requires an error where a node of v0.2.0 would give a weaker answer.
-func TestUpgradeRefusesWhatOldNodesIgnore(t *testing.T) {
-	d := newDeploymentOf(t, buildRelease(t, revision1Commit))
-	gatewayName := d.addServer(config.RoleGateway, 1)
-	d.runInit()
-	d.startNodes(d.listNames("")...)
-	d.waitUntilHealthy()
-	d.executable = testcluster.Executable
-	d.runSuccessfully("bucket", "create", bucketName)
-	sourcePath := filepath.Join(t.TempDir(), "reads")
-	require.NoError(t, os.WriteFile(sourcePath, newRandomContent(1<<20), 0o600))
-	d.runSuccessfully("put", sourcePath, bucketName+"/reads")
-
-	assert.Contains(t, d.run("maintenance", "start", "node", "storage-1").Stderr, "v0.2.0")
-	storageNames := d.listNames(config.RoleStorage)
-	for _, name := range storageNames {
-		d.processes[name].Stop()
-	}
-	assert.Contains(t, d.run("fsck", "--list-unreadable").Stderr, "v0.2.0")
-	d.startNodes(storageNames...)
-
-	for _, name := range d.listNames(config.RoleMetadata) {
-		d.restartNode(name)
-		d.waitUntilHealthy()
-	}
-	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.LatestRevision, d.getRevision()) })
-	enableVersioning := []string{"bucket", "update", bucketName, "--versioning", "enabled"}
-	assert.Contains(t, d.run(enableVersioning...).Stderr, gatewayName)
-	assert.Contains(t, d.run("bucket", "update", bucketName, "--retain", "1h").Stderr, gatewayName)
-	assert.Contains(t, d.run("bucket", "create", "retained", "--retain", "1h").Stderr, gatewayName)
-	d.restartNode(gatewayName)
-	d.waitUntil(func(t *assert.CollectT) { assert.Zero(t, d.run(enableVersioning...).ExitCode) })
-}
-
+// TestRollingUpgrade follows "Upgrade" in docs/operations.md, from the previous release to the working tree.
 func TestRollingUpgrade(t *testing.T) {
-	t.Run("v0.2.0", func(t *testing.T) {
-		runRollingUpgrade(t, revision1Commit, protocol.Revision1)
-	})
-	t.Run("v0.3.0", func(t *testing.T) {
-		runRollingUpgrade(t, revision2Commit, protocol.Revision2)
-	})
-}
-
-// runRollingUpgrade follows "Upgrade" in docs/operations.md, from releasedCommit to the working tree.
-func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uint32) {
-	releasedSource := extractReleasedSource(t, releasedCommit)
+	releasedSource := extractReleasedSource(t, previousCommit)
 	releasedExecutable := testcluster.BuildProgram(t, releasedSource, "./cmd/cpstore")
 	d := newDeploymentOf(t, releasedExecutable)
 	d.addServer(config.RoleGateway, 1)
@@ -104,7 +63,7 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uin
 	checkStep()
 
 	for _, name := range d.listNames(config.RoleMetadata) {
-		require.Equal(t, releasedRevision, d.getRevision(), "%s still runs the released binary", name)
+		require.Equal(t, protocol.MinRevision, d.getRevision(), "%s still runs the released binary", name)
 		t.Log("upgrade", name)
 		// Meanwhile the upgraded servers must renew their generation leases at the released storage servers.
 		downtime := d.fetchView().GetGenerationLease() + time.Second
@@ -148,6 +107,10 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uin
 		assert.Empty(t, alarmingLogLine.FindAllString(d.readLog(name), 10), "log of %s", name)
 	}
 	t.Log(load.callCount.Load(), "checked calls")
+}
+
+func buildRelease(t *testing.T, releasedCommit string) string {
+	return testcluster.BuildProgram(t, extractReleasedSource(t, releasedCommit), "./cmd/cpstore")
 }
 
 // extractReleasedSource returns a directory with the tree of releasedCommit and the present test/upgrade.

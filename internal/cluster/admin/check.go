@@ -123,10 +123,6 @@ func (c *checker) checkShard(ctx context.Context, shardID protocol.ShardID) erro
 		if err != nil {
 			return fmt.Errorf("check shard %d: %w", shardID, err)
 		}
-		if (c.options.OnUnreadable != nil) && (page.UnreadableObjectCount > 0) && (len(page.UnreadableVersions) == 0) {
-			return fmt.Errorf("shard %d has unreadable objects, which its leader cannot list because it runs v0.2.0; "+
-				"upgrade it, or omit --list-unreadable", shardID)
-		}
 		cursor = page.Cursor
 		isLast = len(page.Cursor) == 0
 		c.record(isLast, func(result *CheckResult) {

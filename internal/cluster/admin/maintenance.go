@@ -29,10 +29,6 @@ func SetMaintenance(
 	if err != nil {
 		return nil, err
 	}
-	if (duration > 0) && !isForced && (view.Settings().Revision < protocol.Revision2) {
-		return nil, protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "a metadata server runs v0.2.0, "+
-			"which does not check that objects stay readable during a maintenance; upgrade it, or use --force")
-	}
 	request := &protocol.SetMaintenanceRequest{KnownEpoch: view.Epoch(), DurationMs: uint64(duration.Milliseconds())}
 	request.IsForced = isForced
 	for _, node := range view.Nodes() {

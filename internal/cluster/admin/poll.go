@@ -25,7 +25,7 @@ type PollResult struct {
 	Heartbeat *protocol.HeartbeatRequest
 	// HasAnswered also holds for a server that is starting.
 	HasAnswered bool
-	// IsDenied means that the key is not an administrator's, or that the server runs v0.2.0.
+	// IsDenied means that the key is not an administrator's.
 	IsDenied bool
 }
 

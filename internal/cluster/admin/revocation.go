@@ -100,11 +100,7 @@ func listUnconfirmedNodes(view *clustermap.View, hasConfirmed map[protocol.NodeI
 		if (node.State == protocol.State_STATE_REMOVED) || hasConfirmed[node.Id] {
 			continue
 		}
-		name := node.Name
-		if node.Revision < protocol.Revision3 {
-			name += " (needs v0.4.0)"
-		}
-		names = append(names, name)
+		names = append(names, node.Name)
 	}
 	slices.Sort(names)
 	return names

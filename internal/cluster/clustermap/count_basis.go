@@ -6,8 +6,6 @@ import "github.com/curlew-genomics/cpstore/internal/protocol"
 type CountBasis struct {
 	unreachableDisksHash uint64
 	openCountSum         uint64
-	// hasEarlierServers means that a shard's leader may report no open_count_sum.
-	hasEarlierServers bool
 }
 
 // ComputeCountBasis returns the basis of this map.
@@ -15,7 +13,6 @@ func (v *View) ComputeCountBasis() CountBasis {
 	return CountBasis{
 		unreachableDisksHash: v.HashUnreachableDisks(),
 		openCountSum:         v.SumDiskOpenCounts(),
-		hasEarlierServers:    v.Settings().GetRevision() < protocol.Revision3,
 	}
 }
 
@@ -34,7 +31,7 @@ func (b CountBasis) IsCountCurrent(report *protocol.RepairReport) bool {
 	if (report.GetUnreachableDisksHash() != b.unreachableDisksHash) || report.IsCountIncomplete {
 		return false
 	}
-	return b.HasCurrentSuspects(report) || (b.hasEarlierServers && (report.OpenCountSum == 0))
+	return b.HasCurrentSuspects(report)
 }
 
 // HasCurrentSuspects reports whether suspect_disk_ids accounts for every opening of a disk. report may be nil.

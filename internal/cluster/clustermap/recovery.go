@@ -54,7 +54,7 @@ func (v *View) HasUnconfirmedRecovery(shardID protocol.ShardID) bool {
 // CheckDeletionEpoch refuses deletes and verdicts from a metadata server whose map, at senderEpoch, predates a
 // recovery. That server may lead a generation that has been replaced.
 func (v *View) CheckDeletionEpoch(senderEpoch uint64) error {
-	if (v.Settings().GetRevision() >= protocol.Revision2) && v.HasRecoveryAfter(senderEpoch) {
+	if v.HasRecoveryAfter(senderEpoch) {
 		return protocol.Errorf(protocol.Code_STALE_MAP,
 			"the metadata server has the cluster map at epoch %d, which predates a recovery", senderEpoch)
 	}

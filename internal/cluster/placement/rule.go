@@ -58,7 +58,7 @@ func CheckReplaced(view *clustermap.View, diskIDs []protocol.DiskID) error {
 // that has returned is the operator's choice, and is exempt once no stripe needs the other one.
 func mayBeHidden(view *clustermap.View, diskID protocol.DiskID) bool {
 	disk := view.Disk(diskID)
-	isFirstMount := !disk.GetHasReturned() && (view.Settings().Revision >= protocol.Revision3)
+	isFirstMount := !disk.GetHasReturned()
 	return disk.GetIsReturned() || (isFirstMount && view.IsProvisional(diskID))
 }
 

@@ -117,10 +117,6 @@ func readIdentity(ctx context.Context, options Options) (Manifest, error) {
 	if len(view.Keys()) == 0 {
 		return Manifest{}, protocol.Errorf(protocol.Code_PERMISSION_DENIED, "a backup requires an administrator key")
 	}
-	if view.Settings().Revision < protocol.Revision2 {
-		return Manifest{}, protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"a backup requires that every metadata server runs v0.3.0 or later")
-	}
 	return Manifest{
 		ClusterID: options.Router.GetClusterID(), GenesisID: view.GenesisID(),
 		ShardCount: view.Settings().ShardCount, Groups: map[protocol.GroupID]Group{},

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -76,23 +75,12 @@ func validateGrant(grant *protocol.Grant) error {
 	return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the grant on bucket %.80q %s", grant.Bucket, problem)
 }
 
-// checkGrantRevision refuses a prefix grant while a metadata server may ignore a gateway's Caller or is_create_only.
-func (d *draft) checkGrantRevision(key *protocol.AccessKey) error {
-	for _, grant := range key.GetGrants() {
-		if (grant.GetPrefixGrant() != nil) && (d.Settings.Revision < protocol.Revision2) {
-			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-				"create grants and grants on a prefix need v0.3.0 on every metadata server")
-		}
-	}
-	return nil
-}
-
 func (d *draft) findKey(id string) *protocol.AccessKey {
 	return findRecord(d.Keys, func(key *protocol.AccessKey) bool { return key.Id == id })
 }
 
 func (d *draft) createKey(key *protocol.AccessKey, nowUnixMs int64) error {
-	err := cmp.Or(validateAccessKey(key), d.checkGrantRevision(key))
+	err := validateAccessKey(key)
 	if err != nil {
 		return err
 	}

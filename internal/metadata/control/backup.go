@@ -12,13 +12,13 @@ import (
 const recordBackupTimeout = time.Second
 
 // RecordBackup sets Group.has_backup and saves that map on the storage servers, where every recovery finds it.
-// It does nothing if the field is already set, or below Revision3.
+// It does nothing if the field is already set.
 func (s *Service) RecordBackup(ctx context.Context) error {
 	view, _, err := s.getLeaderView()
 	if err != nil {
 		return err
 	}
-	if view.Group(protocol.ControlGroupID).HasBackup || (view.Settings().Revision < protocol.Revision3) {
+	if view.Group(protocol.ControlGroupID).HasBackup {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, recordBackupTimeout)
@@ -35,9 +35,6 @@ func (s *Service) RecordBackup(ctx context.Context) error {
 
 // recordReportedBackup sets Group.has_backup for a backup that only the shards have recorded, as before Revision3.
 func (d *draft) recordReportedBackup(reports map[protocol.GroupID]*protocol.GroupReport) {
-	if d.Settings.Revision < protocol.Revision3 {
-		return
-	}
 	for _, report := range reports {
 		if report.BackupAgeMs != 0 {
 			d.findGroup(protocol.ControlGroupID).HasBackup = true

@@ -125,7 +125,7 @@ func (d *draft) limitKnownEpoch(knownEpoch uint64) uint64 {
 }
 
 func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs int64) error {
-	err := cmp.Or(protocol.ValidateBucketName(request.Name), checkMigrated(d.Settings))
+	err := protocol.ValidateBucketName(request.Name)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ const maxRecentBucketChanges = 1024
 
 // recordBucketChange remembers a request's change ID, unless that is 0. bucket belongs to the draft.
 func (d *draft) recordBucketChange(bucket *protocol.Bucket, changeID, knownEpoch uint64) {
-	if (changeID == 0) || (d.Settings.Revision < protocol.Revision3) {
+	if changeID == 0 {
 		return
 	}
 	bucket.RecentChanges = append(bucket.RecentChanges, &protocol.BucketChange{Id: changeID, KnownEpoch: knownEpoch})

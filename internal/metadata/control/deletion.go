@@ -36,10 +36,6 @@ func isDeletionInProgress(bucket *protocol.Bucket) bool {
 // beginDeletion starts sealing a bucket, unless a deletion is in progress, or succeeded or was refused after
 // knownEpoch. It returns the bucket's seal generation.
 func (d *draft) beginDeletion(bucketID protocol.BucketID, knownEpoch uint64) (uint64, error) {
-	err := checkMigrated(d.Settings)
-	if err != nil {
-		return 0, err
-	}
 	bucket := findBucket(d.Buckets, bucketID)
 	if bucket == nil {
 		return 0, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "bucket ID %d does not exist", bucketID)
@@ -136,7 +132,7 @@ func (s *Service) runDeletions() {
 			return
 		}
 		view, _, err := s.getLeaderView()
-		if (err != nil) || (checkMigrated(view.Settings()) != nil) {
+		if err != nil {
 			continue
 		}
 		for _, bucket := range view.Buckets() {

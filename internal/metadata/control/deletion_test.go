@@ -8,11 +8,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// newBucketFixture returns a map at revision with the bucket "runs", whose ID is 1.
-func newBucketFixture(t *testing.T, revision uint32) *mapFixture {
+// newBucketFixture returns a map with the bucket "runs", whose ID is 1.
+func newBucketFixture(t *testing.T) *mapFixture {
 	f := newMapFixture(t)
 	f.createRunsBucket()
-	f.changeDraft(func(d *draft) { d.Settings.Revision = revision })
 	return f
 }
 
@@ -30,14 +29,13 @@ func (f *mapFixture) createRunsBucket() *protocol.Bucket {
 }
 
 func TestNameDeletedBeforeUpgradeKeepsItsID(t *testing.T) {
-	f := newBucketFixture(t, protocol.Revision0)
+	f := newBucketFixture(t)
 	// This is the tombstone that v0.1.0 writes.
 	f.changeDraft(func(d *draft) {
 		d.Buckets[0].IsDeleted = true
 		d.Buckets[0].SealGeneration = 1
 	})
 	deletionEpoch := f.Epoch()
-	f.changeDraft(func(d *draft) { d.Settings.Revision = protocol.Revision1 })
 	bucket := f.createRunsBucket()
 	require.EqualValues(t, 1, bucket.Id)
 	require.EqualValues(t, 2, bucket.SealGeneration)
@@ -45,7 +43,7 @@ func TestNameDeletedBeforeUpgradeKeepsItsID(t *testing.T) {
 }
 
 func TestDuplicateDeletionDoesNotDeleteRecreatedBucket(t *testing.T) {
-	f := newBucketFixture(t, protocol.Revision1)
+	f := newBucketFixture(t)
 	knownEpoch := f.Epoch()
 	f.advanceDeletion(f.beginDeletion(knownEpoch), roundSucceeded)
 	require.EqualValues(t, 1, f.createRunsBucket().Id)
@@ -54,7 +52,7 @@ func TestDuplicateDeletionDoesNotDeleteRecreatedBucket(t *testing.T) {
 }
 
 func TestDeletionIsRetriedAfterFailureButNotAfterRefusal(t *testing.T) {
-	f := newBucketFixture(t, protocol.Revision1)
+	f := newBucketFixture(t)
 	knownEpoch := f.Epoch()
 	for _, result := range []roundResult{roundFailed, roundRefused} {
 		generation := f.beginDeletion(knownEpoch)
@@ -68,7 +66,7 @@ func TestDeletionIsRetriedAfterFailureButNotAfterRefusal(t *testing.T) {
 }
 
 func TestNameGetsNewIDIfAnEarlierReleaseRetiredItsID(t *testing.T) {
-	f := newBucketFixture(t, protocol.Revision1)
+	f := newBucketFixture(t)
 	f.advanceDeletion(f.beginDeletion(0), roundSucceeded)
 	f.changeDraft(func(d *draft) { d.Buckets[0].IsIdRetired = true })
 	require.EqualValues(t, 2, f.createRunsBucket().Id, "a recovered shard may still hold objects under ID 1")

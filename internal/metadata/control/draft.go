@@ -28,6 +28,10 @@ type draft struct {
 func newDraft(base *protocol.ClusterMap) *draft {
 	d := &draft{ClusterMap: base.CloneVT(), base: base}
 	d.Epoch++
+	if d.Settings != nil {
+		// No server that would need an earlier revision can connect, so this waits for none.
+		d.Settings.Revision = d.Settings.GetEffectiveRevision()
+	}
 	return d
 }
 

@@ -29,7 +29,7 @@ func (d *draft) drainNode(request *protocol.DrainNodeRequest, observed *observat
 		return err
 	}
 	node.State = stateDraining
-	node.DrainEpoch = d.getDrainEpoch()
+	node.DrainEpoch = d.Epoch
 	return nil
 }
 
@@ -78,10 +78,6 @@ func (d *draft) drainDisks(disks []*protocol.Disk, observed *observation, isForc
 
 // cancelDrain returns a draining disk or node to service. The planner marks it lost again if it is silent.
 func (d *draft) cancelDrain(request *protocol.CancelDrainRequest) error {
-	if d.Settings.Revision < protocol.Revision2 {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"cancelling a drain requires v0.3.0 on every metadata server")
-	}
 	if request.DiskId == 0 {
 		return d.cancelNodeDrain(request)
 	}
@@ -134,7 +130,7 @@ func (d *draft) cancelNodeDrain(request *protocol.CancelDrainRequest) error {
 		}
 	}
 	node.State = stateActive
-	node.DrainEpoch = d.getDrainEpoch()
+	node.DrainEpoch = d.Epoch
 	return nil
 }
 
@@ -156,10 +152,10 @@ func (d *draft) confirmNodeDrainState(node *protocol.Node, knownEpoch uint64) {
 	for _, disk := range d.listDisks(node.Id) {
 		// This preserves the result of hasOwnDrain.
 		if (node.State == stateDraining) && (disk.State == stateDraining) && !hasOwnDrain(disk, node) {
-			disk.DrainEpoch = d.getDrainEpoch()
+			disk.DrainEpoch = d.Epoch
 		}
 	}
-	node.DrainEpoch = d.getDrainEpoch()
+	node.DrainEpoch = d.Epoch
 }
 
 // confirmDiskDrainState is confirmNodeDrainState for a disk. It skips a disk of a draining node,
@@ -167,25 +163,17 @@ func (d *draft) confirmNodeDrainState(node *protocol.Node, knownEpoch uint64) {
 func (d *draft) confirmDiskDrainState(disk *protocol.Disk, knownEpoch uint64) {
 	isNodeDraining := getRecord(d.Nodes, disk.NodeId).State == stateDraining
 	if !isNodeDraining && needsDrainConfirmation(disk.State, disk.DrainEpoch, knownEpoch) {
-		disk.DrainEpoch = d.getDrainEpoch()
+		disk.DrainEpoch = d.Epoch
 	}
 }
 
 // setDrainState starts or cancels the drain of a disk.
 func (d *draft) setDrainState(disk *protocol.Disk, state protocol.State) {
 	disk.State = state
-	disk.DrainEpoch = d.getDrainEpoch()
+	disk.DrainEpoch = d.Epoch
 }
 
-// getDrainEpoch returns 0 before Revision2, when a shard's leader may report no count_epoch.
-func (d *draft) getDrainEpoch() uint64 {
-	if d.Settings.Revision < protocol.Revision2 {
-		return 0
-	}
-	return d.Epoch
-}
-
-// checkDrainEpoch keeps a delayed request from undoing a later one. knownEpoch is 0 in a request from v0.2.0.
+// checkDrainEpoch keeps a delayed request from undoing a later one. It accepts a knownEpoch of 0.
 func checkDrainEpoch(drainEpoch, knownEpoch uint64) error {
 	if (knownEpoch != 0) && (drainEpoch > knownEpoch) {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,

@@ -49,7 +49,6 @@ func TestDrainRequiresSpaceInEnoughFailureDomains(t *testing.T) {
 func newDrainFixture(t *testing.T) *mapFixture {
 	f := newMapFixture(t)
 	f.addStorageNodes(4)
-	f.modify(func(d *draft) { d.Settings.Revision = protocol.Revision2 })
 	return f
 }
 

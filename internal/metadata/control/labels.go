@@ -39,7 +39,7 @@ func (d *draft) isLabelInUse(getLabel func(*protocol.Node) string, label string)
 func (d *draft) isNewSpelling(getLabel func(*protocol.Node) string, registered, listed *protocol.Node) bool {
 	oldLabel := getLabel(registered)
 	isSimilar := (oldLabel != "") && (protocol.FoldLabel(oldLabel) == protocol.FoldLabel(getLabel(listed)))
-	return isSimilar && (d.Settings.Revision >= protocol.Revision3) && !d.isLabelInUse(getLabel, getLabel(listed))
+	return isSimilar && !d.isLabelInUse(getLabel, getLabel(listed))
 }
 
 // renameFailureDomains gives a new spelling to every node of the machine or rack, which thus stays one failure domain.
@@ -81,14 +81,6 @@ func (d *draft) findLiveNode(match func(*protocol.Node) bool) *protocol.Node {
 func (d *draft) needsStripeScan(node, listed *protocol.Node) bool {
 	hasChanged := node.GetMachine() != listed.GetMachineOrName() || node.GetRack() != listed.Rack
 	return hasChanged && node.GetRole() == protocol.Role_ROLE_STORAGE && d.holdsData(node.Id)
-}
-
-// checkRelabeling refuses a change of labels while the shards cannot fence earlier placements. The server retries.
-func (d *draft) checkRelabeling(node, listed *protocol.Node) error {
-	if d.needsStripeScan(node, listed) {
-		return checkMigrated(d.Settings)
-	}
-	return nil
 }
 
 func (d *draft) setLabels(node, listed *protocol.Node) {

@@ -10,7 +10,6 @@ import (
 
 func TestNewSpellingRenamesWholeFailureDomain(t *testing.T) {
 	f := newMapFixture(t)
-	f.setRevision(protocol.Revision2)
 	nodes := []*protocol.Node{newStorageNode(1), newStorageNode(2)}
 	var nodeIDs []protocol.NodeID
 	for index, node := range nodes {
@@ -20,10 +19,6 @@ func TestNewSpellingRenamesWholeFailureDomain(t *testing.T) {
 		node.Machine = "host-1"
 		node.Rack = "rack-1"
 	}
-	_, err := f.send(f.newRegistration(nodes[0], newDisk("/a", 11)))
-	require.ErrorContains(t, err, "which differ only", "replicas before Revision3 refuse this entry")
-
-	f.setRevision(protocol.Revision3)
 	for index, node := range nodes {
 		f.register(node, newDisk("/a", uint64(11+index)))
 		for _, nodeID := range nodeIDs {
@@ -36,6 +31,6 @@ func TestNewSpellingRenamesWholeFailureDomain(t *testing.T) {
 	outsider := newStorageNode(3)
 	f.register(outsider)
 	outsider.Rack = "Rack_1"
-	_, err = f.send(f.newRegistration(outsider))
+	_, err := f.send(f.newRegistration(outsider))
 	require.ErrorContains(t, err, "which differ only", "only a member of the rack may rename it")
 }

@@ -55,9 +55,6 @@ func computeCheckpointAge(graceAge time.Duration) time.Duration {
 
 // recordOutages clears the outages that have ended. It extends those of active nodes and disks if shouldExtend is set.
 func (d *draft) recordOutages(observed *observation, shouldExtend bool) {
-	if d.Settings.Revision < protocol.Revision3 {
-		return
-	}
 	extendOutage := func(recordedMs uint64, inherited, measured time.Duration) uint64 {
 		measured -= observed.checkpointAge
 		if !shouldExtend || (measured < downTimeout) {

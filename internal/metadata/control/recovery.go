@@ -107,18 +107,12 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 		Epoch: d.Epoch, ReplicaSequence: replicaSequence, ImportId: assignment.ImportId,
 		SurveyedIndex: assignment.LastIndex, HasUncheckedRuns: group.Id != protocol.ControlGroupID,
 		TermStarts: assignment.TermStarts, SourceTerm: assignment.SourceTerm, SourceIndex: assignment.SourceIndex,
-		BackupUnixMs: assignment.BackupUnixMs,
+		BackupUnixMs: assignment.BackupUnixMs, UnixMs: now.UnixMilli(),
 		// The clock matters only if every node has lost the map with the previous recovery.
 		FirstIndex: max(previousIndex+recoveryIndexGap, uint64(max(now.Unix(), 0))*maxEntriesPerSecond),
 	}
-	if d.Settings.Revision >= protocol.Revision3 {
-		// A server of an earlier revision would ignore the field, and so compute other IDs for read sessions.
-		group.Recovery.UnixMs = now.UnixMilli()
-	}
 	group.Replicas = []*protocol.Replica{{Id: protocol.NewReplicaID(node.Id, replicaSequence), StoreId: node.StoreId}}
 	group.PreferredLeaderNodeId = node.Id
-	// A replica of an earlier revision would resolve a lost write as aborted.
-	d.Settings.Revision = max(d.Settings.Revision, protocol.Revision2)
 }
 
 // hasGroupChangedAfter reports whether a survey that began at epoch may be outdated for the group: it has been

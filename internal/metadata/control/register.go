@@ -111,8 +111,7 @@ func findStore(disks []*protocol.Disk, storeID uint64) *protocol.Disk {
 // checkRegistration compares a request with the map. node is nil for a new name.
 func (d *draft) checkRegistration(node *protocol.Node, request *protocol.RegisterNodeRequest) error {
 	listed := request.Node
-	err := cmp.Or(d.checkRevision(listed), d.checkLabels(node, listed), d.checkRelabeling(node, listed),
-		d.checkStorageAddress(node, listed))
+	err := cmp.Or(d.checkRevision(listed), d.checkLabels(node, listed), d.checkStorageAddress(node, listed))
 	if err != nil {
 		return err
 	}
@@ -233,9 +232,9 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 			}
 			d.Disks = append(d.Disks, disk)
 		}
-		if isReturned && (d.Settings.Revision >= protocol.Revision2) {
+		if isReturned {
 			disk.IsReturned = true
-			disk.HasReturned = d.Settings.Revision >= protocol.Revision3
+			disk.HasReturned = true
 		}
 		disk.Path = listed.Path
 		disk.IsOffline = listed.IsOffline
@@ -245,8 +244,6 @@ func (d *draft) updateDisks(node *protocol.Node, listedDisks []*protocol.Disk) {
 		isStillOpen := (listed.OpenCount != 0) && (listed.OpenCount == disk.OpenCount)
 		if !isStillOpen {
 			disk.OpenCount++
-		}
-		if !isStillOpen && (d.Settings.Revision >= protocol.Revision3) {
 			disk.OpenedUnixMs = listed.OpenedUnixMs
 		}
 		disk.Class = listed.Class

@@ -98,19 +98,12 @@ func TestRegistrationUpdatesAddress(t *testing.T) {
 
 func TestNewFailureDomainNeedsACheckOnlyWithData(t *testing.T) {
 	f := newMapFixture(t)
-	f.setRevision(protocol.Revision0)
 	node := newStorageNode(1)
 	nodeID := f.register(node).NodeId
 	node.Rack = "rack-1"
 	f.register(node, newDisk("/a", 11))
 	require.False(t, f.Node(nodeID).IsRelabeling)
 	node.Machine = "other"
-	_, err := f.send(f.newRegistration(node, newDisk("/a", 11)))
-	require.ErrorContains(t, err, "not migrated yet")
-	require.NoError(t, f.commit(func(d *draft) error {
-		d.Settings.Revision = protocol.Revision1
-		return nil
-	}))
 	f.register(node, newDisk("/a", 11))
 	require.True(t, f.Node(nodeID).IsRelabeling)
 }

@@ -35,26 +35,15 @@ func (d *draft) changeRetentionPolicy(bucket *protocol.Bucket, request *protocol
 	recovery := d.findGroup(protocol.ControlGroupID).GetRecovery()
 	mayDifferInShards := (recovery != nil) && (previous.GetIsRecovered() || (previous.GetEpoch() <= recovery.Epoch))
 	replacesLostPolicy := mayDifferInShards && (request.RetentionMs != nil) && request.MayShortenRetention
-	oldGateway := d.findLiveNode(func(node *protocol.Node) bool {
-		return (node.Role == protocol.Role_ROLE_GATEWAY) && (node.Revision < protocol.Revision2)
-	})
 	switch {
 	case isUnchanged && !replacesLostPolicy:
 		return nil
-	case d.Settings.Revision < protocol.Revision2:
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "retention needs v0.3.0 on every metadata server")
-	case (oldGateway != nil) && (policy.GetEffectiveVersioning() != previous.GetEffectiveVersioning()):
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"gateway %q runs v0.2.0, which takes the version \"null\" for the current one; upgrade or drain it",
-			oldGateway.Name)
 	case (policy.RetentionMs < previous.GetRetentionMs()) && !request.MayShortenRetention:
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
 			"bucket %q retains versions for %s, and only an administrator key may shorten that",
 			bucket.Name, time.Duration(previous.RetentionMs)*time.Millisecond)
 	}
-	// Before Revision3, a shard ignores a recovered retention if it has versioning without one.
-	isMergeable := (d.Settings.Revision >= protocol.Revision3) || (policy.RetentionMs == previous.GetRetentionMs())
-	if mayDifferInShards && !replacesLostPolicy && isMergeable {
+	if mayDifferInShards && !replacesLostPolicy {
 		policy.MarkRecovered(previous, recovery.Epoch)
 	}
 	bucket.RetentionPolicy = policy

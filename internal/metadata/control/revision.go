@@ -14,25 +14,12 @@ func (d *draft) raiseRevision() {
 	d.Settings.Revision = max(d.Settings.Revision, revision)
 }
 
-// checkRevision refuses any node of v0.1.0, and a metadata server that could not apply the cluster's log entries.
+// checkRevision refuses a metadata server that could not apply the cluster's log entries.
 func (d *draft) checkRevision(node *protocol.Node) error {
-	if node.Revision == protocol.Revision0 {
-		return protocol.NewRevision0Error(node.Name)
-	}
 	if node.Role == protocol.Role_ROLE_METADATA && node.Revision < d.Settings.Revision {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"metadata server %q supports revision %d, but the cluster is at revision %d; install a newer release",
 			node.Name, node.Revision, d.Settings.Revision)
-	}
-	return nil
-}
-
-// checkMigrated refuses a change that the shards cannot apply at Revision0. A cluster is at that revision only from
-// its first start on the data of v0.1.0 until every metadata server has sent a heartbeat.
-func checkMigrated(settings *protocol.Settings) error {
-	if settings.Revision == protocol.Revision0 {
-		return protocol.Errorf(protocol.Code_UNAVAILABLE,
-			"the data of v0.1.0 is not migrated yet; start every metadata server on this release, or remove it")
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,63 +19,49 @@ func (f *mapFixture) setRevision(revision uint32) {
 	})
 }
 
-func TestBucketChangesWaitForMigration(t *testing.T) {
-	f := newMapFixture(t)
-	bucket := f.createRunsBucket()
-	f.setRevision(protocol.Revision0)
-	err := f.createBucket(&protocol.CreateBucketRequest{Name: "other", RequestId: []byte{1}})
-	require.ErrorContains(t, err, "not migrated yet")
-	err = f.commit(func(d *draft) error {
-		_, err := d.beginDeletion(bucket.Id, f.Epoch())
-		return err
-	})
-	require.ErrorContains(t, err, "not migrated yet")
+func TestFirstChangeRaisesRevisionOfOldMapToMinimum(t *testing.T) {
+	for revision := range protocol.MinRevision {
+		f := newMapFixture(t)
+		f.setRevision(revision)
+		require.Equal(t, revision, f.Settings().Revision)
+		// No metadata server has sent a heartbeat.
+		f.plan(newObservation())
+		require.Equal(t, protocol.MinRevision, f.Settings().Revision)
+	}
 }
 
 func TestRevisionRisesOnlyAfterEveryMetadataServerSupportsIt(t *testing.T) {
 	f := newMapFixture(t)
 	f.addStorageNodes(1)
-	f.setRevision(protocol.Revision1)
+	f.setRevision(protocol.MinRevision)
 	for nodeID := protocol.NodeID(1); nodeID <= 3; nodeID++ {
-		require.Equal(t, protocol.Revision1, f.Settings().Revision)
+		require.Equal(t, protocol.MinRevision, f.Settings().Revision)
 		observed := newObservation()
-		observed.nodes[nodeID] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{Revision: protocol.Revision2}}
+		heartbeat := &protocol.HeartbeatRequest{Revision: protocol.LatestRevision}
+		observed.nodes[nodeID] = nodeObservation{heartbeat: heartbeat}
 		f.plan(observed)
 	}
-	require.Equal(t, protocol.Revision2, f.Settings().Revision)
+	require.Equal(t, protocol.LatestRevision, f.Settings().Revision)
 
 	olderNode := newMetadataNode(4, "")
-	olderNode.Revision = protocol.Revision1
+	olderNode.Revision = protocol.MinRevision
 	_, err := f.send(f.newRegistration(olderNode))
-	require.ErrorContains(t, err, "supports revision 1, but the cluster is at revision 2")
+	require.ErrorContains(t, err, fmt.Sprintf("supports revision %d, but the cluster is at revision %d",
+		protocol.MinRevision, protocol.LatestRevision))
 
 	settings := f.Settings().CloneVT()
-	settings.Revision = protocol.Revision1
+	settings.Revision = protocol.MinRevision
 	settings.RepairDelayMs++
 	require.NoError(t, f.commit(func(d *draft) error { return d.updateSettings(settings) }))
-	require.Equal(t, protocol.Revision2, f.Settings().Revision)
+	require.Equal(t, protocol.LatestRevision, f.Settings().Revision)
 }
 
-func TestStorageServerOfRevision0IsRefused(t *testing.T) {
-	f := newMapFixture(t)
-	node := newStorageNode(1)
-	node.Revision = protocol.Revision0
-	_, err := f.send(f.newRegistration(node))
-	require.ErrorContains(t, err, `node "storage-1" runs v0.1.0`)
-	node.Revision = protocol.Revision1
-	_, err = f.send(f.newRegistration(node))
-	require.NoError(t, err)
-}
-
-func TestReportedBackupIsRecordedFromRevision3(t *testing.T) {
+func TestReportedBackupIsRecorded(t *testing.T) {
 	f := newMapFixture(t)
 	f.plan(newObservation())
 	require.False(t, f.Group(protocol.ControlGroupID).HasBackup)
 	observed := newObservation()
 	observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{0: {BackupAgeMs: 1}}
-	for _, revision := range []uint32{protocol.Revision2, protocol.Revision3} {
-		f.setRevision(revision)
-		f.changeDraft(func(d *draft) { d.plan(observed) })
-		require.Equal(t, revision == protocol.Revision3, f.Group(protocol.ControlGroupID).HasBackup)
-	}
+	f.plan(observed)
+	require.True(t, f.Group(protocol.ControlGroupID).HasBackup)
 }

@@ -54,7 +54,7 @@ func (r replica) confirmLeadership(ctx context.Context) error {
 
 func (r replica) proposeCommand(ctx context.Context, command *protocol.Command) error {
 	command.LeaderUnixMs = r.options.WallClock().UnixMilli()
-	command.Revision = r.topology.Load().view.Settings().Revision
+	command.Revision = r.topology.Load().view.Settings().GetEffectiveRevision()
 	data, err := command.MarshalVT()
 	if err != nil {
 		return err

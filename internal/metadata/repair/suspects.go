@@ -128,7 +128,7 @@ func (l *leader) recordAudits(ctx context.Context, record *protocol.RecordAudits
 		}
 	}
 	l.mutex.Unlock()
-	if (record.SizeVT() == 0) || (l.topology.Load().view.Settings().Revision < protocol.Revision1) {
+	if record.SizeVT() == 0 {
 		return nil
 	}
 	// A record that is based on an earlier term could clear a disk that a later leader has found suspect.

@@ -3,7 +3,6 @@ package statuspage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -45,13 +44,10 @@ func runSearch(ctx context.Context, router *routing.Router, status *admin.Status
 	slices.SortFunc(buckets, func(a, b *protocol.Bucket) int { return cmp.Compare(a.Name, b.Name) })
 	shownCount := min(len(buckets), maxShownBuckets)
 	result.OmittedBucketCount = len(buckets) - shownCount
-	switch {
-	case len(status.LeaderlessShardIDs) > 0:
+	if len(status.LeaderlessShardIDs) > 0 {
 		result.UsageError = fmt.Errorf("%d shards have no leader", len(status.LeaderlessShardIDs))
-	case view.Settings().GetRevision() < protocol.Revision2:
-		result.UsageError = errors.New("the upgrade of the metadata servers has not finished")
-	default:
-		result.Buckets, result.UsageError = admin.GetBucketUsage(ctx, router, buckets[:shownCount])
+		return result
 	}
+	result.Buckets, result.UsageError = admin.GetBucketUsage(ctx, router, buckets[:shownCount])
 	return result
 }
