@@ -15,7 +15,6 @@ import (
 
 func (f *mapFixture) modify(apply func(*draft)) {
 	require.NoError(f.t, f.commit(func(d *draft) error {
-		d.Settings.Revision = protocol.Revision1
 		apply(d)
 		return nil
 	}))

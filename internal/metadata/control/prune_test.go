@@ -38,7 +38,6 @@ func TestDeletedBucketsDoNotExhaustTheMap(t *testing.T) {
 	}
 	first := &protocol.CreateBucketRequest{Name: "first", RequestId: []byte{1}, KnownEpoch: 1}
 	commitDraft(func(d *draft) {
-		d.Settings.Revision = protocol.Revision1
 		require.NoError(t, d.createBucket(first, 1))
 		require.NoError(
 			t,

@@ -62,6 +62,6 @@ func TestReportedBackupIsRecorded(t *testing.T) {
 	require.False(t, f.Group(protocol.ControlGroupID).HasBackup)
 	observed := newObservation()
 	observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{0: {BackupAgeMs: 1}}
-	f.plan(observed)
+	f.changeDraft(func(d *draft) { d.plan(observed) })
 	require.True(t, f.Group(protocol.ControlGroupID).HasBackup)
 }
