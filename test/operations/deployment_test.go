@@ -79,8 +79,10 @@ func deploy(t *testing.T) (*deployment, *load) {
 	return d, d.startLoad()
 }
 
+func (d *deployment) stopAllNodes() { supervisor.StopAll(slices.Collect(maps.Values(d.processes))) }
+
 func (d *deployment) close() {
-	supervisor.StopAll(slices.Collect(maps.Values(d.processes)))
+	d.stopAllNodes()
 	if d.t.Failed() {
 		for name := range d.processes {
 			log := d.readLog(name)

@@ -152,7 +152,7 @@ func runRecoveryFromOldBackup(d *deployment) {
 	d.destroyNodes(d.listNames(config.RoleMetadata)...)
 	if d.executable != testcluster.Executable {
 		d.executable = testcluster.Executable
-		for _, name := range append(d.listNames(config.RoleStorage), d.listNames(config.RoleGateway)...) {
+		for _, name := range d.listNames(config.RoleStorage) {
 			d.processes[name].Stop()
 			d.launchNodes(name)
 		}

@@ -3,7 +3,6 @@
 package operations
 
 import (
-	"maps"
 	"os"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
@@ -75,10 +73,7 @@ func TestUpgradeFromUnsupportedReleaseNeedsFullStop(t *testing.T) {
 	d.runInit()
 	d.startNodes(d.listNames("")...)
 	d.waitUntilHealthy()
-	d.runSuccessfully("bucket", "create", bucketName)
-	content := newRandomContent(1 << 20)
-	require.NoError(t, os.WriteFile(d.joinPath("content"), content, 0o600))
-	d.runSuccessfully("put", d.joinPath("content"), bucketName+"/reads")
+	verifyObject := d.putRandomObject()
 
 	d.executable = testcluster.Executable
 	assert.Contains(t, d.run("ls", bucketName).Stderr, protocol.UpgradeAdvice)
@@ -87,7 +82,7 @@ func TestUpgradeFromUnsupportedReleaseNeedsFullStop(t *testing.T) {
 	d.waitForLog("metadata-1", protocol.UpgradeAdvice)
 	assert.NotZero(t, d.runWithExecutable(unsupportedExecutable, "status", "--wait", "5s").ExitCode)
 
-	supervisor.StopAll(slices.Collect(maps.Values(d.processes)))
+	d.stopAllNodes()
 	lateNames := []string{"metadata-3", "storage-4", gatewayName}
 	isLate := func(name string) bool { return slices.Contains(lateNames, name) }
 	d.startNodes(slices.DeleteFunc(d.listNames(""), isLate)...)
@@ -102,8 +97,19 @@ func TestUpgradeFromUnsupportedReleaseNeedsFullStop(t *testing.T) {
 	}
 	d.waitUntilHealthy()
 	d.waitUntil(func(t *assert.CollectT) { assert.Equal(t, protocol.LatestRevision, d.getRevision()) })
-	d.runSuccessfully("get", bucketName+"/reads", d.joinPath("downloaded"))
-	downloaded, err := os.ReadFile(d.joinPath("downloaded"))
-	require.NoError(t, err)
-	require.Equal(t, content, downloaded)
+	verifyObject()
+}
+
+// putRandomObject creates the bucket and a striped object with the command, and returns a check of its content.
+func (d *deployment) putRandomObject() (verifyObject func()) {
+	d.runSuccessfully("bucket", "create", bucketName)
+	content := newRandomContent(1 << 20)
+	require.NoError(d.t, os.WriteFile(d.joinPath("content"), content, 0o600))
+	d.runSuccessfully("put", d.joinPath("content"), bucketName+"/reads")
+	return func() {
+		d.runSuccessfully("get", bucketName+"/reads", d.joinPath("downloaded"))
+		downloaded, err := os.ReadFile(d.joinPath("downloaded"))
+		require.NoError(d.t, err)
+		require.Equal(d.t, content, downloaded)
+	}
 }
