@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
+	"github.com/curlew-genomics/cpstore/tools/internal/payloadfile"
 )
 
 const (
@@ -186,5 +187,5 @@ func (c *cluster) remove() error {
 	err := os.RemoveAll(c.directory)
 	c.processes = nil
 	c.directory = ""
-	return errors.Join(err, syncFileSystem(c.dataDirectory))
+	return errors.Join(err, payloadfile.SyncFileSystem(c.dataDirectory))
 }

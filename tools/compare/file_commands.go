@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+
+	"github.com/curlew-genomics/cpstore/tools/internal/payloadfile"
 )
 
 func (j *copyJob) getRunPath() string { return j.bucket + "/run" }
@@ -91,7 +93,7 @@ func (j *copyJob) downloadFiles(ctx context.Context, firstIndex int) error {
 		return err
 	}
 	// cpstore syncs the downloaded files and s5cmd does not, so the time of both includes a sync.
-	return syncFileSystem(j.parent)
+	return payloadfile.SyncFileSystem(j.parent)
 }
 
 func (j *copyJob) listObjects(ctx context.Context) error {

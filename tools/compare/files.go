@@ -5,23 +5,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/bench/payload"
+	"github.com/curlew-genomics/cpstore/tools/internal/payloadfile"
 )
 
-const (
-	checkConcurrency  = 16
-	checkSectionBytes = 64 << 20
-)
+const checkConcurrency = 16
 
 // fileSet is a directory that a command-line client uploads and downloads.
 type fileSet struct {
@@ -52,7 +48,7 @@ func (c *cluster) copyFiles(ctx context.Context, files fileSet) (*bench.Result, 
 	job := &copyJob{cluster: c, fileSet: files, parent: parent, bucket: bucket}
 	for _, step := range job.listSteps() {
 		// A step must not pay for the dirty pages of earlier ones.
-		err := syncFileSystem(parent)
+		err := payloadfile.SyncFileSystem(parent)
 		if err != nil {
 			return nil, err
 		}
@@ -123,7 +119,7 @@ func (j *copyJob) createSource(context.Context) error {
 			return err
 		}
 	}
-	return syncFileSystem(j.parent)
+	return payloadfile.SyncFileSystem(j.parent)
 }
 
 func (j *copyJob) createFile(index int) error {
@@ -136,13 +132,8 @@ func (j *copyJob) createFile(index int) error {
 		j.values = append(j.values, j.values[0])
 		return os.Link(filepath.Join(j.getSourcePath(), getFileName(0)), path)
 	}
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
 	j.values = append(j.values, payload.NewValue(getFileName(index), j.fileBytes))
-	_, err = io.Copy(file, j.values[index].NewReader())
-	return errors.Join(err, file.Close())
+	return payloadfile.Create(path, j.values[index])
 }
 
 // checkAndRemoveFiles counts each wrong section of a downloaded file as a violation, and removes the destination.
@@ -151,9 +142,9 @@ func (j *copyJob) checkAndRemoveFiles(firstIndex, fileCount int) error {
 	group.SetLimit(checkConcurrency)
 	for index := firstIndex; index < firstIndex+fileCount; index++ {
 		path := filepath.Join(j.getDestinationPath(), getFileName(index))
-		for offset := int64(0); offset < j.fileBytes; offset += checkSectionBytes {
+		for offset := int64(0); offset < j.fileBytes; offset += payloadfile.SectionBytes {
 			group.Go(func() error {
-				if verifySection(path, j.values[index], offset) != nil {
+				if payloadfile.VerifySection(path, j.values[index], offset) != nil {
 					j.violationCount.Add(1)
 				}
 				return nil
@@ -161,23 +152,4 @@ func (j *copyJob) checkAndRemoveFiles(firstIndex, fileCount int) error {
 		}
 	}
 	return errors.Join(group.Wait(), os.RemoveAll(j.getDestinationPath()))
-}
-
-// verifySection checks the size of a file, and its checkSectionBytes from offset.
-func verifySection(path string, expected payload.Value, offset int64) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return err
-	}
-	if info.Size() != expected.Size {
-		return fmt.Errorf("%s has %d bytes, expected %d", path, info.Size(), expected.Size)
-	}
-	_, err = io.Copy(payload.NewVerifier(expected, offset), io.NewSectionReader(file, offset, checkSectionBytes))
-	// The check must not fill the memory that the stores share.
-	return errors.Join(err, unix.Fadvise(int(file.Fd()), offset, checkSectionBytes, unix.FADV_DONTNEED))
 }

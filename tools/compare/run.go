@@ -219,13 +219,3 @@ func inspectFileSystem(directory string) (isTmpfs bool, freeBytes uint64, err er
 	}
 	return statistics.Type == unix.TMPFS_MAGIC, statistics.Bavail * uint64(statistics.Bsize), nil
 }
-
-// syncFileSystem keeps one run's deletions out of the next run's fsyncs.
-func syncFileSystem(directory string) error {
-	file, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return unix.Syncfs(int(file.Fd()))
-}

@@ -1,0 +1,75 @@
+// Command runbench measures the commands that publish and consume whole runs. See docs/benchmarking.md.
+package main
+
+import (
+	"os"
+	"testing"
+
+	"github.com/spf13/pflag"
+
+	"github.com/curlew-genomics/cpstore/tools/internal/runner"
+)
+
+const mebibyte = 1 << 20
+
+// options holds the flags.
+type options struct {
+	// seed selects the sizes of the files. Their content is new in every measurement.
+	seed uint64
+	// scale multiplies the logical size of each shape.
+	scale                                  float64
+	shardCount                             int
+	dataFragmentCount, parityFragmentCount int
+	// getCount bounds the single gets.
+	getCount int
+	// filesDirectory holds the sources and the downloads.
+	filesDirectory string
+	// serverCores and clientCores are arguments of taskset --cpu-list, or empty for all cores.
+	serverCores, clientCores string
+}
+
+func main() {
+	var o options
+	pflag.Uint64Var(&o.seed, "seed", 1, "selects the sizes of the files")
+	pflag.Float64Var(&o.scale, "scale", 1, "multiplies the size of each shape; Uniform30KB has a million files at 40")
+	pflag.IntVar(&o.shardCount, "shards", 256, "number of metadata shards")
+	pflag.IntVar(&o.dataFragmentCount, "data-fragments", 4, "k of the cluster's coding")
+	pflag.IntVar(&o.parityFragmentCount, "parity-fragments", 2, "m of the cluster's coding")
+	pflag.IntVar(&o.getCount, "gets", 100, "number of single gets")
+	pflag.StringVar(&o.filesDirectory, "files-dir", os.TempDir(), "directory for the sources and the downloads")
+	pflag.StringVar(&o.serverCores, "server-cores", "", "cores of the servers, such as 0-7 (default all)")
+	pflag.StringVar(&o.clientCores, "client-cores", "", "cores of the client commands (default all)")
+
+	var benchmarks []runner.Benchmark
+	for _, shape := range shapes {
+		benchmarks = append(benchmarks,
+			runner.Benchmark{Name: shape.name + "/Run", F: func(b *testing.B) {
+				reportResults(b, measureRuns(b, o, shape))
+			}},
+			runner.Benchmark{Name: shape.name + "/OneObject", F: func(b *testing.B) {
+				reportResults(b, measureOneObject(b, o, shape))
+			}},
+		)
+	}
+	runner.RunBenchmarks(benchmarks...)
+}
+
+// reportResults prints one line for each step.
+func reportResults(b *testing.B, results []stepResult) {
+	for _, result := range results {
+		b.Run("step="+result.name, func(b *testing.B) {
+			b.ReportMetric(0, "ns/op") // 0 omits the metric.
+			b.ReportMetric(result.wallTime.Seconds(), "wall-s")
+			b.ReportMetric(result.clientCPUTime.Seconds(), "client-cpu-s")
+			b.ReportMetric(result.serverCPUTime.Seconds(), "server-cpu-s")
+			b.ReportMetric(float64(result.clientPeakBytes)/mebibyte, "client-peak-MiB")
+			if result.space != nil {
+				logicalBytes := float64(result.space.logicalBytes)
+				b.ReportMetric(float64(result.space.fileCount), "files")
+				b.ReportMetric(logicalBytes/mebibyte, "logical-MiB")
+				b.ReportMetric(float64(result.space.storageBytes)/logicalBytes, "storage/logical")
+				b.ReportMetric(float64(result.space.metadataBytes)/logicalBytes, "metadata/logical")
+			}
+		})
+	}
+}
