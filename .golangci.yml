@@ -87,7 +87,6 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/stripe
             - github.com/curlew-genomics/cpstore/internal/config
             - github.com/curlew-genomics/cpstore/internal/client
-            - github.com/curlew-genomics/cpstore/internal/gateway/sigv4
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
         public:

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
-	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
@@ -55,7 +55,7 @@ type Client struct {
 	fullShards fullShards
 	// stagingSwaps maps a swapKey to its *stagingSwap.
 	stagingSwaps sync.Map
-	signer       *sigv4.Signer
+	signer       awssign.Credential
 	accessKey    string
 }
 
@@ -106,7 +106,9 @@ func New(config Config, options ...Option) (*Client, error) {
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.wallClock = c.router.ReadTime
 	c.accessKey = config.AccessKey
-	c.signer = sigv4.NewSigner(config.AccessKey, config.SecretKey, sigv4.DefaultRegion)
+	c.signer = awssign.Credential{
+		AccessKey: config.AccessKey, SecretKey: config.SecretKey, Region: awssign.DefaultRegion,
+	}
 	c.transfer = stripeio.New(c.router)
 	c.transfer.Timeout = c.timeout
 	c.limiter.Timeout = c.timeout

@@ -8,16 +8,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/config"
-	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // The lifetime of a presigned URL.
 const (
 	DefaultPresignLifetime = time.Hour
-	MaxPresignLifetime     = sigv4.MaxPresignedSeconds * time.Second
+	MaxPresignLifetime     = awssign.MaxPresignedSeconds * time.Second
 )
 
 var presignMethods = []string{http.MethodGet, http.MethodHead, http.MethodPut}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -44,7 +45,7 @@ var (
 func Parse(request *http.Request, query url.Values) (*Authorization, error) {
 	header := request.Header.Get("Authorization")
 	switch {
-	case header != "" && query.Has(signatureQuery):
+	case header != "" && query.Has(awssign.SignatureQuery):
 		return nil, apierror.InvalidArgument.Errorf(
 			"the request has both an Authorization header and an X-Amz-Signature parameter",
 		)
@@ -52,7 +53,7 @@ func Parse(request *http.Request, query url.Values) (*Authorization, error) {
 		return parseVersion2Header(request, strings.TrimPrefix(header, "AWS "))
 	case header != "":
 		return parseHeader(request, header)
-	case query.Has(signatureQuery):
+	case query.Has(awssign.SignatureQuery):
 		return parseQuery(request, query)
 	case query.Has("AWSAccessKeyId"):
 		return parseVersion2Query(request, query)
@@ -61,14 +62,14 @@ func Parse(request *http.Request, query url.Values) (*Authorization, error) {
 }
 
 func parseHeader(request *http.Request, header string) (*Authorization, error) {
-	fields, isSupported := strings.CutPrefix(header, algorithm+" ")
+	fields, isSupported := strings.CutPrefix(header, awssign.Algorithm+" ")
 	if !isSupported {
 		return nil, apierror.AuthorizationHeaderMalformed.Errorf(
-			"the Authorization header must start with %s", algorithm,
+			"the Authorization header must start with %s", awssign.Algorithm,
 		)
 	}
 	authorization := &Authorization{
-		timestamp: request.Header.Get(dateHeader), PayloadHash: request.Header.Get(payloadHashHeader),
+		timestamp: request.Header.Get(awssign.DateHeader), PayloadHash: request.Header.Get(awssign.PayloadHashHeader),
 	}
 	var credential string
 	for field := range strings.SplitSeq(fields, ",") {
@@ -87,7 +88,7 @@ func parseHeader(request *http.Request, header string) (*Authorization, error) {
 		if err != nil {
 			return nil, errMissingDate
 		}
-		authorization.timestamp = date.UTC().Format(timestampLayout)
+		authorization.timestamp = date.UTC().Format(awssign.TimestampLayout)
 	}
 	if (authorization.PayloadHash == "") && (request.ContentLength == 0) {
 		// Generic signers, such as curl 7, send no such header.
@@ -101,8 +102,8 @@ func parseHeader(request *http.Request, header string) (*Authorization, error) {
 
 func parseQuery(request *http.Request, query url.Values) (*Authorization, error) {
 	malformed := apierror.AuthorizationQueryParametersError
-	if query.Get("X-Amz-Algorithm") != algorithm {
-		return nil, malformed.Errorf("X-Amz-Algorithm must be %s", algorithm)
+	if query.Get("X-Amz-Algorithm") != awssign.Algorithm {
+		return nil, malformed.Errorf("X-Amz-Algorithm must be %s", awssign.Algorithm)
 	}
 	expiresSeconds, err := strconv.ParseInt(query.Get("X-Amz-Expires"), 10, 32)
 	if err != nil {
@@ -115,14 +116,14 @@ func parseQuery(request *http.Request, query url.Values) (*Authorization, error)
 	authorization := &Authorization{
 		PayloadHash:   UnsignedPayload,
 		IsPresigned:   true,
-		timestamp:     query.Get(dateHeader),
+		timestamp:     query.Get(awssign.DateHeader),
 		signedHeaders: query.Get("X-Amz-SignedHeaders"),
-		signature:     query.Get(signatureQuery),
+		signature:     query.Get(awssign.SignatureQuery),
 	}
-	if query.Has(payloadHashHeader) {
-		authorization.PayloadHash = query.Get(payloadHashHeader)
-	} else if authorization.signsHeader(payloadHashHeader) {
-		authorization.PayloadHash = request.Header.Get(payloadHashHeader)
+	if query.Has(awssign.PayloadHashHeader) {
+		authorization.PayloadHash = query.Get(awssign.PayloadHashHeader)
+	} else if authorization.signsHeader(awssign.PayloadHashHeader) {
+		authorization.PayloadHash = request.Header.Get(awssign.PayloadHashHeader)
 	}
 	err = authorization.parseFields(query.Get("X-Amz-Credential"), malformed)
 	authorization.expiresAt = authorization.SignedAt.Add(time.Duration(expiresSeconds) * time.Second)
@@ -132,16 +133,16 @@ func parseQuery(request *http.Request, query url.Values) (*Authorization, error)
 // parseCredential sets SignedAt, AccessKey and scope. malformed is the code of its errors.
 func (a *Authorization) parseCredential(credential string, malformed apierror.Code) error {
 	var err error
-	a.SignedAt, err = time.Parse(timestampLayout, a.timestamp)
+	a.SignedAt, err = time.Parse(awssign.TimestampLayout, a.timestamp)
 	if err != nil {
 		return malformed.Errorf("X-Amz-Date must have the form YYYYMMDDTHHMMSSZ")
 	}
 	a.AccessKey, a.scope, _ = strings.Cut(credential, "/")
-	if a.AccessKey == "" || strings.Count(a.scope, "/") != 3 || !strings.HasSuffix(a.scope, scopeSuffix) {
-		return malformed.Errorf("the credential must have the form KEY/DATE/REGION%s", scopeSuffix)
+	if a.AccessKey == "" || strings.Count(a.scope, "/") != 3 || !strings.HasSuffix(a.scope, awssign.ScopeSuffix) {
+		return malformed.Errorf("the credential must have the form KEY/DATE/REGION%s", awssign.ScopeSuffix)
 	}
 	date, _, _ := strings.Cut(a.scope, "/")
-	if date != a.timestamp[:dateLength] {
+	if date != a.timestamp[:awssign.DateLength] {
 		return malformed.Errorf("the date in the credential differs from X-Amz-Date %s", a.timestamp)
 	}
 	return nil

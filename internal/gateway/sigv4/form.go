@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -158,8 +159,8 @@ func verifyPolicySignature(authorization *Authorization, secret string) error {
 	if authorization.isVersion2 {
 		expected = signVersion2(secret, authorization.encodedPolicy)
 	} else {
-		key := deriveKeyBytes(secret, authorization.timestamp[:dateLength], authorization.getRegion())
-		expected = hex.EncodeToString(computeHMAC(key, []byte(authorization.encodedPolicy)))
+		key := awssign.DeriveKeyBytes(secret, authorization.timestamp[:awssign.DateLength], authorization.getRegion())
+		expected = hex.EncodeToString(awssign.ComputeHMAC(key, []byte(authorization.encodedPolicy)))
 	}
 	if !AreEqual(expected, authorization.signature) {
 		return errSignatureMismatch

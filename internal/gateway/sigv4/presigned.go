@@ -4,35 +4,22 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 )
 
 // signatureParameters authenticate a presigned URL.
 var signatureParameters = []string{
-	"X-Amz-Algorithm", "X-Amz-Credential", dateHeader, "X-Amz-Expires", "X-Amz-SignedHeaders", signatureQuery,
-	payloadHashHeader, "AWSAccessKeyId", "Expires", "Signature",
+	"X-Amz-Algorithm", "X-Amz-Credential", awssign.DateHeader, "X-Amz-Expires", "X-Amz-SignedHeaders",
+	awssign.SignatureQuery,
+	awssign.PayloadHashHeader, "AWSAccessKeyId", "Expires", "Signature",
 }
 
-// Presign returns a URL with which anybody may send method to target, which has no query, from now until
-// lifetime has passed. target.Path holds the unescaped path.
+// Presign is awssign.Credential.Presign.
 func (s *Signer) Presign(method string, target url.URL, now time.Time, lifetime time.Duration) string {
-	timestamp := now.UTC().Format(timestampLayout)
-	key := deriveKey(s.secretKey, timestamp[:dateLength], s.region)
-	query := url.Values{
-		"X-Amz-Algorithm":     {algorithm},
-		"X-Amz-Credential":    {s.accessKey + "/" + key.scope},
-		dateHeader:            {timestamp},
-		"X-Amz-Expires":       {strconv.Itoa(int(lifetime.Seconds()))},
-		"X-Amz-SignedHeaders": {"host"},
-	}
-	target.RawPath = EscapePath(target.Path)
-	request := &http.Request{Method: method, URL: &target}
-	digest := hashCanonicalRequest(request, target.RawPath, query, "host", UnsignedPayload)
-	query.Set(signatureQuery, key.sign(algorithm, timestamp, "", digest))
-	target.RawQuery = query.Encode()
-	return target.String()
+	return s.credential.Presign(method, target, now, lifetime)
 }
 
 // isHeaderParameter reports whether a query parameter stands for a header, which a presigner has moved there.

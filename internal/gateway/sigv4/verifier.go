@@ -8,13 +8,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
 // Limits on the age of a signature.
 const (
 	MaxClockSkew        = 15 * time.Minute
-	MaxPresignedSeconds = 7 * 24 * 60 * 60
+	MaxPresignedSeconds = awssign.MaxPresignedSeconds
 )
 
 // maxCachedKeys bounds the cache of signing keys, which is emptied when full.
@@ -33,12 +34,12 @@ type cacheKey struct{ secret, scope string }
 type Verifier struct {
 	mutex sync.RWMutex
 	// keys holds only keys that have verified a signature.
-	keys map[cacheKey]*signingKey
+	keys map[cacheKey]*awssign.SigningKey
 }
 
 // NewVerifier returns a Verifier with an empty cache.
 func NewVerifier() *Verifier {
-	return &Verifier{keys: map[cacheKey]*signingKey{}}
+	return &Verifier{keys: map[cacheKey]*awssign.SigningKey{}}
 }
 
 // Verify checks that the holder of secret signed the request, that the signature
@@ -65,13 +66,13 @@ func (v *Verifier) Verify(
 	key, isCached := v.keys[cacheKey{secret, authorization.scope}]
 	v.mutex.RUnlock()
 	if !isCached {
-		key = deriveKey(secret, authorization.timestamp[:dateLength], authorization.getRegion())
+		key = awssign.DeriveKey(secret, authorization.timestamp[:awssign.DateLength], authorization.getRegion())
 	}
 	isSignedPath := func(escapedPath string) bool {
-		digest := hashCanonicalRequest(
+		digest := awssign.HashCanonicalRequest(
 			request, escapedPath, query, authorization.signedHeaders, authorization.PayloadHash,
 		)
-		return AreEqual(key.sign(algorithm, authorization.timestamp, "", digest), authorization.signature)
+		return AreEqual(key.Sign(awssign.Algorithm, authorization.timestamp, "", digest), authorization.signature)
 	}
 	// Some clients sign the path as they send it. Both encodings decode to the same key.
 	if !isSignedPath(EscapePath(request.URL.Path)) && !isSignedPath(request.URL.EscapedPath()) {
@@ -82,14 +83,14 @@ func (v *Verifier) Verify(
 		if len(v.keys) >= maxCachedKeys {
 			clear(v.keys)
 		}
-		v.keys[cacheKey{secret, key.scope}] = key
+		v.keys[cacheKey{secret, key.Scope}] = key
 		v.mutex.Unlock()
 	}
 	return ChunkSigner{key: key, timestamp: authorization.timestamp, previousSignature: authorization.signature}, nil
 }
 
 func (a *Authorization) getRegion() string {
-	return strings.TrimSuffix(a.scope[dateLength+1:], scopeSuffix)
+	return strings.TrimSuffix(a.scope[awssign.DateLength+1:], awssign.ScopeSuffix)
 }
 
 func checkClaims(request *http.Request, query url.Values, authorization *Authorization) error {
@@ -98,7 +99,7 @@ func checkClaims(request *http.Request, query url.Values, authorization *Authori
 	}
 	for name := range request.Header {
 		// The payload hash is part of the canonical request even when it is not listed.
-		if !strings.HasPrefix(name, "X-Amz-") || (name == payloadHashHeader) {
+		if !strings.HasPrefix(name, "X-Amz-") || (name == awssign.PayloadHashHeader) {
 			continue
 		}
 		if !authorization.signsHeader(name) && !hasHeaderParameter(query, name) {
@@ -115,7 +116,7 @@ func (a *Authorization) CheckTime(now time.Time) error {
 	case age < -MaxClockSkew, (age > MaxClockSkew) && !a.IsPresigned:
 		return apierror.RequestTimeTooSkewed.Errorf(
 			"the request time %s differs from the server time %s by more than %s",
-			a.SignedAt.UTC().Format(timestampLayout), now.UTC().Format(timestampLayout), MaxClockSkew)
+			a.SignedAt.UTC().Format(awssign.TimestampLayout), now.UTC().Format(awssign.TimestampLayout), MaxClockSkew)
 	case a.IsPresigned && now.After(a.expiresAt):
 		return apierror.AccessDenied.Errorf("the presigned URL has expired")
 	case a.IsVersion2URL() && (a.expiresAt.Sub(now) > MaxPresignedSeconds*time.Second+MaxClockSkew):

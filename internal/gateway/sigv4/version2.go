@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
 
@@ -44,7 +45,7 @@ func parseVersion2Header(request *http.Request, credential string) (*Authorizati
 		return nil, apierror.InvalidRequest.Errorf("the Authorization header must have the form AWS KEY:SIGNATURE")
 	}
 	authorization := &Authorization{AccessKey: accessKey, isVersion2: true, signature: signature}
-	date := request.Header.Get(dateHeader)
+	date := request.Header.Get(awssign.DateHeader)
 	if date == "" {
 		date = request.Header.Get("Date")
 		authorization.timestamp = date
@@ -82,12 +83,12 @@ func (a *Authorization) mergeHeaders(request *http.Request, query url.Values) ht
 }
 
 func (a *Authorization) parseVersion2PayloadHash(header http.Header) error {
-	a.PayloadHash = header.Get(payloadHashHeader)
+	a.PayloadHash = header.Get(awssign.PayloadHashHeader)
 	switch a.PayloadHash {
 	case "":
 		a.PayloadHash = UnsignedPayload
 	case StreamingSigned, StreamingSignedTrailer:
-		return apierror.InvalidRequest.Errorf("signed chunks need %s", algorithm)
+		return apierror.InvalidRequest.Errorf("signed chunks need %s", awssign.Algorithm)
 	}
 	return nil
 }

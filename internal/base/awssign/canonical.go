@@ -1,5 +1,6 @@
-// Package sigv4 signs and verifies S3 requests with AWS Signature Version 4. It also verifies Version 2.
-package sigv4
+// Package awssign computes AWS Signature Version 4 for S3. The client presigns URLs with it, and the gateway's
+// package sigv4 verifies requests.
+package awssign
 
 import (
 	"cmp"
@@ -14,31 +15,21 @@ import (
 	"sync"
 )
 
-// DefaultRegion is the region that clients assume without any configuration.
-const DefaultRegion = "us-east-1"
-
-// Values of X-Amz-Content-Sha256.
+// Elements of a signed request.
 const (
-	EmptyPayloadHash         = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
-	UnsignedPayload          = "UNSIGNED-PAYLOAD"
-	StreamingSigned          = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
-	StreamingSignedTrailer   = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
-	StreamingUnsignedTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+	UnsignedPayload   = "UNSIGNED-PAYLOAD"
+	Algorithm         = "AWS4-HMAC-SHA256"
+	TimestampLayout   = "20060102T150405Z"
+	DateLength        = len("20060102")
+	ScopeSuffix       = "/s3/aws4_request"
+	DateHeader        = "X-Amz-Date"
+	PayloadHashHeader = "X-Amz-Content-Sha256"
+	SignatureQuery    = "X-Amz-Signature"
 )
 
-const (
-	algorithm         = "AWS4-HMAC-SHA256"
-	timestampLayout   = "20060102T150405Z"
-	dateLength        = len("20060102")
-	scopeSuffix       = "/s3/aws4_request"
-	dateHeader        = "X-Amz-Date"
-	payloadHashHeader = "X-Amz-Content-Sha256"
-	signatureQuery    = "X-Amz-Signature"
-)
-
-// signingKey is derived from a secret for one date and region.
-type signingKey struct {
-	scope string
+// SigningKey is derived from a secret for one date and region.
+type SigningKey struct {
+	Scope string
 	// macs holds keyed hashes, whose Reset saves two of the six SHA-256 blocks of a signature.
 	macs sync.Pool
 }
@@ -49,28 +40,30 @@ type keyedHash struct {
 	text []byte
 }
 
-func deriveKeyBytes(secret, date, region string) []byte {
+// DeriveKeyBytes returns the HMAC key of a secret for one date and region.
+func DeriveKeyBytes(secret, date, region string) []byte {
 	key := []byte("AWS4" + secret)
 	for _, element := range []string{date, region, "s3", "aws4_request"} {
-		key = computeHMAC(key, []byte(element))
+		key = ComputeHMAC(key, []byte(element))
 	}
 	return key
 }
 
-func deriveKey(secret, date, region string) *signingKey {
-	key := deriveKeyBytes(secret, date, region)
-	return &signingKey{scope: date + "/" + region + scopeSuffix, macs: sync.Pool{New: func() any {
+// DeriveKey is DeriveKeyBytes for repeated use.
+func DeriveKey(secret, date, region string) *SigningKey {
+	key := DeriveKeyBytes(secret, date, region)
+	return &SigningKey{Scope: date + "/" + region + ScopeSuffix, macs: sync.Pool{New: func() any {
 		return &keyedHash{Hash: hmac.New(sha256.New, key)}
 	}}}
 }
 
-// sign returns the hexadecimal signature of a string to sign that ends with the digest.
+// Sign returns the hexadecimal signature of a string to sign that ends with the digest.
 // middleLines is empty or ends with a newline.
-func (k *signingKey) sign(algorithmName, timestamp, middleLines string, digest []byte) string {
+func (k *SigningKey) Sign(algorithmName, timestamp, middleLines string, digest []byte) string {
 	mac := k.macs.Get().(*keyedHash)
 	defer k.macs.Put(mac)
 	text := mac.text[:0]
-	for _, line := range []string{algorithmName, timestamp, k.scope} {
+	for _, line := range []string{algorithmName, timestamp, k.Scope} {
 		text = append(append(text, line...), '\n')
 	}
 	mac.text = hex.AppendEncode(append(text, middleLines...), digest)
@@ -79,15 +72,16 @@ func (k *signingKey) sign(algorithmName, timestamp, middleLines string, digest [
 	return string(hex.AppendEncode(make([]byte, 0, 2*sha256.Size), mac.Sum(mac.text[:0])))
 }
 
-func computeHMAC(key, message []byte) []byte {
+// ComputeHMAC returns the HMAC-SHA256 of message.
+func ComputeHMAC(key, message []byte) []byte {
 	mac := hmac.New(sha256.New, key)
 	mac.Write(message)
 	return mac.Sum(nil)
 }
 
-// hashCanonicalRequest returns the digest that a request's signature covers.
+// HashCanonicalRequest returns the digest that a request's signature covers.
 // signedHeaders holds lowercase names separated by semicolons.
-func hashCanonicalRequest(
+func HashCanonicalRequest(
 	request *http.Request, escapedPath string, query url.Values, signedHeaders, payloadHash string,
 ) []byte {
 	text := make([]byte, 0, 1024)
@@ -106,7 +100,7 @@ func hashCanonicalRequest(
 func appendCanonicalQuery(text []byte, query url.Values) []byte {
 	var pairs [][2]string
 	for name, values := range query {
-		if name == signatureQuery {
+		if name == SignatureQuery {
 			continue
 		}
 		for _, value := range values {
@@ -132,9 +126,9 @@ func appendHeaderValues(text []byte, request *http.Request, name string) []byte 
 	case "transfer-encoding":
 		values = request.TransferEncoding
 	case "x-amz-date": // Every request signs these two, and canonicalizing a name allocates.
-		values = request.Header[dateHeader]
+		values = request.Header[DateHeader]
 	case "x-amz-content-sha256":
-		values = request.Header[payloadHashHeader]
+		values = request.Header[PayloadHashHeader]
 	default:
 		values = request.Header.Values(name)
 	}
