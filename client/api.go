@@ -365,7 +365,6 @@ func (c *Client) ListVersionsPage(
 
 // MakeImmutable gives an existing version the protection of PutOptions.IsImmutable, and keeps its version number.
 // It fails with ErrPreconditionFailed if the key has another version. After ErrOutcomeUnknown, repeat it.
-// It has no effect while a metadata server runs v0.2.0.
 func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version uint64) error {
 	return c.objects.MakeImmutable(ctx, bucket, key, version)
 }
@@ -422,8 +421,8 @@ func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identi
 	return c.objects.ResolveIdentity(ctx, bucket, key, identity)
 }
 
-// ResolveWithReceipt is ResolveIdentity. If it aborts the write, it records receipt as in CommitOptions,
-// unless a metadata server runs v0.3.0. With a receipt, it also aborts a write whose commit a recovery may have lost.
+// ResolveWithReceipt is ResolveIdentity. If it aborts the write, it records receipt as in CommitOptions.
+// With a receipt, it also aborts a write whose commit a recovery may have lost.
 // Resolve still reports that write's outcome as unknown.
 func (c *Client) ResolveWithReceipt(
 	ctx context.Context, bucket, key string, identity Identity, receipt string,
@@ -879,7 +878,7 @@ type PresignOptions = objectio.PresignOptions
 //		// SystemMetadata holds HTTP headers and S3 checksums.
 //		UserMetadata, SystemMetadata, Tags map[string]string
 //		// TagsSourceVersion, if it is the version that the put replaces, supplies its latest tags instead of Tags.
-//		// The returned ObjectInfo shows Tags. It has no effect while a metadata server runs v0.3.0.
+//		// The returned ObjectInfo shows Tags.
 //		TagsSourceVersion uint64
 //		// ETag replaces the default, which is derived from the checksum.
 //		ETag string
@@ -941,7 +940,7 @@ type Reader = objectio.Reader
 //		Latency time.Duration
 //		// ConnectTime is the wait for a new connection.
 //		ConnectTime time.Duration
-//		// QueueTime and ServiceTime are reported by the server. Servers of v0.2.0 report none.
+//		// QueueTime and ServiceTime are reported by the server.
 //		QueueTime, ServiceTime time.Duration
 //		// IsAnswered is false if the client stopped waiting, usually because another server answered in its place.
 //		IsAnswered bool
@@ -1202,8 +1201,7 @@ var (
 //
 // It fails with ErrPreconditionFailed, before any delete, if a run above the prefix has files below it. It keeps a
 // run that is published or restored during the call, and fails likewise if that includes earlier objects.
-// It needs a read grant on the whole
-// prefix, and v0.4.0 on every metadata server.
+// It needs a read grant on the whole prefix.
 func (c *Client) DeletePrefix(
 	ctx context.Context, bucket, prefix string, options DeletePrefixOptions,
 ) (DeletedObjects, error) {

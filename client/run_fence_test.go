@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -117,33 +116,5 @@ func TestRepeatedPublishAdvisesNoDeleteOfAnotherRunsFile(t *testing.T) {
 		_, err = f.publishRun(directory, "run")
 		require.ErrorContains(t, err, "delete the object")
 		require.NotEqual(t, intentIndex, openIntent(), "the intent still admits a delayed commit")
-	})
-}
-
-func TestClientWithMapOfRevision2DeletesNoRunAndBypassesNoFence(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
-		old := f.putData("run/reads", []byte("reads"))
-		router := f.NewRouter("outdated")
-		view, err := router.Refresh(f.ctx)
-		require.NoError(t, err)
-		// No later map replaces this one, and only the client sees its rule.
-		outdated := view.Delta(0).CloneVT()
-		outdated.Epoch += 1000
-		outdated.Settings.Revision = protocol.Revision2
-		rule := &protocol.LifecycleRule{ObjectAgeMs: 1}
-		outdated.Buckets[0].Lifecycle = &protocol.LifecycleConfiguration{Rules: []*protocol.LifecycleRule{rule}}
-		router.Install(outdated)
-		store := f.newClient("outdated", objectio.WithRouter(router))
-		time.Sleep(time.Second)
-
-		_, err = store.DeletePrefix(f.ctx, bucket, "run", client.DeletePrefixOptions{})
-		require.ErrorIs(t, err, client.ErrUnavailable)
-		require.ErrorContains(t, err, "needs v0.4.0 on every metadata server")
-		_, err = store.Publish(f.ctx, writeRun(t, newTwoFileRun()), bucket, "run", client.PublishOptions{})
-		require.ErrorIs(t, err, client.ErrUnavailable)
-		f.requireAbsent("run/manifest.json")
-		rewritten, err := f.store.Stat(f.ctx, bucket, "run/reads")
-		require.NoError(t, err)
-		require.Greater(t, rewritten.Version, old.Version, "a server of v0.3.0 could expire the old version")
 	})
 }

@@ -131,8 +131,7 @@ func (c *Client) sendActivityReport() {
 	if c.isClosed.Load() {
 		return
 	}
-	view := c.router.View()
-	if (view == nil) || (view.Settings().GetRevision() < protocol.Revision2) {
+	if c.router.View() == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), activityReportTimeout)

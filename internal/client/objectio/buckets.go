@@ -69,9 +69,6 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 				IsWriteOnce: options.IsWriteOnce, IsRangeGuardDisabled: options.IsRangeGuardDisabled,
 				RetentionMs: retentionMs, Versioning: protocol.Versioning(options.Versioning),
 			}
-			if options != (BucketOptions{IsWriteOnce: options.IsWriteOnce}) {
-				return request, checkBucketSettingSupport(view)
-			}
 			return request, nil
 		})
 		err = c.convertCreationError(ctx, err, name, knownEpoch)
@@ -130,7 +127,7 @@ func (c *Client) storeBucketUpdate(ctx context.Context, name string, update Buck
 		if !errors.Is(err, ErrPreconditionFailed) || (knownView == nil) {
 			return err
 		}
-		isRecorded := (protocol.GetBucketChangeID(ctx) != 0) && (knownView.Settings().Revision >= protocol.Revision3)
+		isRecorded := protocol.GetBucketChangeID(ctx) != 0
 		// An unanswered try may have been applied, and its repetition would undo the other update.
 		refusal, _ := errors.AsType[*remoteError](err)
 		if (refusal != nil) && refusal.hasUnansweredTry && !isRecorded {
@@ -161,8 +158,7 @@ func (c *Client) tryBucketUpdate(
 		if update.CORSRules != nil {
 			request.Cors = encodeCORSRules(*update.CORSRules)
 		}
-		return request, cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
-			checkBucketSettingSupport(view))
+		return request, cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request))
 	})
 	return knownView, err
 }
@@ -176,14 +172,6 @@ func findChangedBucket(ctx context.Context, view *clustermap.View, name string) 
 		}
 	}
 	return FindBucket(view, name)
-}
-
-// checkBucketSettingSupport fails if a server could ignore the setting.
-func checkBucketSettingSupport(view *clustermap.View) error {
-	if view.Settings().Revision < protocol.Revision2 {
-		return fmt.Errorf("%w: this bucket setting needs v0.3.0 on every metadata server", ErrUnavailable)
-	}
-	return nil
 }
 
 // DeleteBucket deletes a bucket, or fails with ErrBucketNotEmpty.

@@ -11,7 +11,6 @@ import (
 
 // MakeImmutable gives an existing version the protection of PutOptions.IsImmutable, and keeps its version number.
 // It fails with ErrPreconditionFailed if the key has another version. After ErrOutcomeUnknown, repeat it.
-// It has no effect while a metadata server runs v0.2.0.
 func (c *Client) MakeImmutable(ctx context.Context, bucket, key string, version uint64) error {
 	return c.RunWithKey(ctx, "make immutable", bucket, key, func(t Target) error {
 		response, err := c.lookUpExpectedVersion(ctx, t, version)

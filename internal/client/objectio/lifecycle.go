@@ -9,9 +9,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// maxExpiryMargin allows for the time between Publish's last check of a file and the commit of the manifest.
-const maxExpiryMargin = 6 * time.Hour
-
 // LifecycleRule makes the cluster delete old data under a prefix. An age of 0 turns its action off.
 // Where rules overlap, the lowest age applies.
 type LifecycleRule struct {
@@ -66,11 +63,4 @@ func decodeLifecycleRules(configuration *protocol.LifecycleConfiguration) (rules
 		})
 	}
 	return rules
-}
-
-// IsAboutToExpire reports whether a lifecycle rule of the cached map may soon select the object, or already has.
-func (c *Client) IsAboutToExpire(info ObjectInfo) bool {
-	lifecycle := c.router.View().BucketByName(info.Bucket).GetLifecycle()
-	rule, age := lifecycle.FindRule(info.Key, (*protocol.LifecycleRule).GetObjectAgeMs)
-	return (rule != nil) && (c.wallClock().Sub(info.ModifiedAt) > age-min(age/2, maxExpiryMargin))
 }

@@ -3,7 +3,6 @@ package objectio
 import (
 	"context"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
@@ -74,16 +73,15 @@ func (c *Client) ListVersionsPage(
 		if err != nil {
 			return err
 		}
-		method := c.selectVersionsMethod()
 		startsInKey := (cursor.endSequence != 0) && strings.HasPrefix(options.StartAfter, options.Prefix) &&
 			(string(request.Start) == options.StartAfter+"\x00")
-		if startsInKey && (method == protocol.Method_LIST_VERSIONS) {
+		if startsInKey {
 			request.Start = []byte(options.StartAfter)
 			request.EndSequence = cursor.endSequence
 		} else {
 			cursor = historyCursor{}
 		}
-		entries, isTruncated, err := c.fetchListEntries(ctx, method, request)
+		entries, isTruncated, err := c.fetchListEntries(ctx, protocol.Method_LIST_VERSIONS, request)
 		if err == nil {
 			page, err = newVersionPage(bucket, entries, isTruncated)
 		}
@@ -122,14 +120,13 @@ func (c *Client) fetchKeyVersions(ctx context.Context, t Target, limit int, endS
 	request.Start = []byte(t.Key)
 	request.EndSequence = endSequence
 	request.IsExactKey = true
-	method := c.selectVersionsMethod()
 	var response *protocol.ListObjectsResponse
 	callLeader := func(ctx context.Context, address string, _ []protocol.ShardID) ([]*protocol.Redirect, error) {
 		if c.router.View().IsBucketDeleted(t.bucketID) {
 			return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
 		}
 		response = &protocol.ListObjectsResponse{}
-		call := rpc.Request{Method: method, Message: request, Response: response}
+		call := rpc.Request{Method: protocol.Method_LIST_VERSIONS, Message: request, Response: response}
 		_, err := c.router.Pool().Call(ctx, address, call)
 		return response.Redirects, err
 	}
@@ -139,20 +136,7 @@ func (c *Client) fetchKeyVersions(ctx context.Context, t Target, limit int, endS
 	if err != nil {
 		return VersionPage{}, err
 	}
-	if method == protocol.Method_LIST_OBJECTS {
-		// It ignores is_exact_key, and a key has at most one entry.
-		isOtherKey := func(entry *protocol.ListEntry) bool { return entry.Key != t.Key }
-		return newVersionPage(t.bucket, slices.DeleteFunc(response.Entries, isOtherKey), false)
-	}
 	return newVersionPage(t.bucket, response.Entries, response.IsTruncated)
-}
-
-// selectVersionsMethod allows for servers of v0.2.0. While there is one, every version is current.
-func (c *Client) selectVersionsMethod() protocol.Method {
-	if c.GetSettings().Revision < protocol.Revision2 {
-		return protocol.Method_LIST_OBJECTS
-	}
-	return protocol.Method_LIST_VERSIONS
 }
 
 func newVersionPage(bucket string, entries []*protocol.ListEntry, isTruncated bool) (VersionPage, error) {

@@ -225,8 +225,8 @@ func (c *Client) ResolveIdentity(ctx context.Context, bucket, key string, identi
 	return c.ResolveWithReceipt(ctx, bucket, key, identity, "")
 }
 
-// ResolveWithReceipt is ResolveIdentity. If it aborts the write, it records receipt as in CommitOptions,
-// unless a metadata server runs v0.3.0. With a receipt, it also aborts a write whose commit a recovery may have lost.
+// ResolveWithReceipt is ResolveIdentity. If it aborts the write, it records receipt as in CommitOptions.
+// With a receipt, it also aborts a write whose commit a recovery may have lost.
 // Resolve still reports that write's outcome as unknown.
 func (c *Client) ResolveWithReceipt(
 	ctx context.Context, bucket, key string, identity Identity, receipt string,

@@ -33,7 +33,7 @@ type PutOptions struct {
 	// SystemMetadata holds HTTP headers and S3 checksums.
 	UserMetadata, SystemMetadata, Tags map[string]string
 	// TagsSourceVersion, if it is the version that the put replaces, supplies its latest tags instead of Tags.
-	// The returned ObjectInfo shows Tags. It has no effect while a metadata server runs v0.3.0.
+	// The returned ObjectInfo shows Tags.
 	TagsSourceVersion uint64
 	// ETag replaces the default, which is derived from the checksum.
 	ETag string

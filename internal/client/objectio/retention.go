@@ -48,17 +48,16 @@ func (u BucketUpdate) encodeRetentionPolicy(request *protocol.UpdateBucketReques
 }
 
 // syncBucket returns once every shard has logged the bucket's present retention policy and epoch, or later ones.
-// From Revision3, the shards have then also removed the versions that the policy no longer retains.
+// The shards have then also removed the versions that the policy no longer retains.
 func (c *Client) syncBucket(ctx context.Context, name string) error {
 	view, err := c.RefreshView(ctx)
 	if err != nil {
 		return err
 	}
 	bucket := view.BucketByName(name)
-	sync := &protocol.SyncBucket{MinPolicyEpoch: bucket.GetRetentionPolicy().GetEpoch()}
-	if view.Settings().Revision >= protocol.Revision3 {
-		sync.MinBucketEpoch = bucket.GetEpoch()
-		sync.ExpiresVersions = true
+	sync := &protocol.SyncBucket{
+		MinPolicyEpoch: bucket.GetRetentionPolicy().GetEpoch(), MinBucketEpoch: bucket.GetEpoch(),
+		ExpiresVersions: true,
 	}
 	if (sync.MinPolicyEpoch == 0) && (sync.MinBucketEpoch == 0) {
 		return nil

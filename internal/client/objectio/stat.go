@@ -43,8 +43,8 @@ func (c *Client) lookUpInfo(
 	ctx context.Context, t Target, request *protocol.LookupRequest, onProvisional func(message []byte),
 ) (ObjectInfo, LookupResult, error) {
 	response, err := c.lookUpInSession(ctx, t, request, onProvisional)
-	if err == nil {
-		err = checkSelectedVersion(request, response.Object)
+	if (err == nil) && response.Object.GetIsDeleteMarker() {
+		err = ErrDeleteMarker
 	}
 	if err != nil {
 		return ObjectInfo{}, LookupResult{}, err

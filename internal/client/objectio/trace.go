@@ -39,7 +39,7 @@ type RequestTiming struct {
 	Latency time.Duration
 	// ConnectTime is the wait for a new connection.
 	ConnectTime time.Duration
-	// QueueTime and ServiceTime are reported by the server. Servers of v0.2.0 report none.
+	// QueueTime and ServiceTime are reported by the server.
 	QueueTime, ServiceTime time.Duration
 	// IsAnswered is false if the client stopped waiting, usually because another server answered in its place.
 	IsAnswered bool

@@ -17,8 +17,7 @@ type Usage struct {
 // per shard, and needs a read grant on all its keys. For a prefix it lists the versions.
 func (c *Client) GetUsage(ctx context.Context, bucket, prefix string) (usage Usage, err error) {
 	err = c.runWithBucket(ctx, bucket, func(current Incarnation) error {
-		// Servers of v0.2.0 keep the counters, but do not report them.
-		if (prefix != "") || (c.GetSettings().Revision < protocol.Revision2) {
+		if prefix != "" {
 			usage, err = c.scanUsage(ctx, bucket, prefix)
 			return err
 		}

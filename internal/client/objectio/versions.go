@@ -46,17 +46,6 @@ func (id *VersionID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// checkSelectedVersion checks the reply to a lookup. A server of v0.2.0 ignores version_id.
-func checkSelectedVersion(request *protocol.LookupRequest, object *protocol.Object) error {
-	if object.GetIsDeleteMarker() {
-		return ErrDeleteMarker
-	}
-	if (request.VersionId != 0) && (request.VersionId != object.ResolveVersionID()) {
-		return fmt.Errorf("%w: the key has no version with ID %s", ErrNotFound, VersionID(request.VersionId))
-	}
-	return nil
-}
-
 // UndeleteOptions are the options of Undelete. Condition applies to the current version.
 type UndeleteOptions struct {
 	Identity

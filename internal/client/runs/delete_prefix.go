@@ -57,8 +57,7 @@ type prefixDeletion struct {
 //
 // It fails with ErrPreconditionFailed, before any delete, if a run above the prefix has files below it. It keeps a
 // run that is published or restored during the call, and fails likewise if that includes earlier objects.
-// It needs a read grant on the whole
-// prefix, and v0.4.0 on every metadata server.
+// It needs a read grant on the whole prefix.
 func (c *Client) DeletePrefix(
 	ctx context.Context, bucket, prefix string, options DeletePrefixOptions,
 ) (DeletedObjects, error) {
@@ -74,10 +73,8 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 		return fmt.Errorf("%w: the prefix is empty, which would select the whole bucket", objectio.ErrInvalidArgument)
 	}
 	d.client.refreshFenceEpoch(ctx)
-	err := d.client.checkRunFenceSupport(ctx)
-	if err == nil {
-		d.incarnation, err = d.client.objects.ResolveBucket(ctx, d.bucket, objectio.Incarnation{})
-	}
+	var err error
+	d.incarnation, err = d.client.objects.ResolveBucket(ctx, d.bucket, objectio.Incarnation{})
 	if err != nil {
 		return err
 	}

@@ -42,8 +42,6 @@ type publication struct {
 	// scan is the latest one. manifest has the same entries, with the stored content.
 	scan     *directoryScan
 	manifest Manifest
-	// isPublished is set while the call checks the files of an existing manifest.
-	isPublished bool
 	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
 	hasLostRace bool
 	// isStored is set once the files of manifest have been uploaded or found.
@@ -172,7 +170,6 @@ func (p *publication) readPublishedRun(ctx context.Context) (RunInfo, error) {
 
 // createRun requires the open intent of condition.
 func (p *publication) createRun(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
-	p.isPublished = false
 	p.conflicts = nil
 	if !p.isStored {
 		err := p.storeFiles(ctx)
@@ -234,7 +231,6 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 	if err != nil {
 		return err
 	}
-	p.isPublished = true
 	p.isStored = false
 	p.manifest = published
 	p.manifest.Files = slices.Clone(published.Files)
@@ -356,9 +352,6 @@ func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addB
 func (p *publication) protectObject(
 	ctx context.Context, file *ManifestFile, info objectio.ObjectInfo,
 ) (isProtected bool, err error) {
-	if !p.client.supportsRunFence() && !p.isPublished && p.client.objects.IsAboutToExpire(info) {
-		return p.rewriteObject(ctx, file, info, "a lifecycle rule is about to delete it")
-	}
 	writtenVersion, _ := p.writtenVersions.Load(file.Path)
 	if writtenVersion == info.Version {
 		return true, nil
@@ -368,22 +361,21 @@ func (p *publication) protectObject(
 		return false, err
 	}
 	if isLost {
-		return p.rewriteObject(ctx, file, info, "its fragments are unreadable")
+		return p.rewriteObject(ctx, file, info)
 	}
 	return p.client.renewVersion(ctx, info, true)
 }
 
-// rewriteObject replaces the version of info by the same content. That also fails the conditional delete of a server
-// of v0.3.0 whose pass has selected the object. reason is for the error of a key without a write grant.
+// rewriteObject replaces the version of info, whose fragments are unreadable, by the same content.
 func (p *publication) rewriteObject(
-	ctx context.Context, file *ManifestFile, info objectio.ObjectInfo, reason string,
+	ctx context.Context, file *ManifestFile, info objectio.ObjectInfo,
 ) (isRewritten bool, err error) {
 	options := p.newRewriteOptions(file, nil)
 	options.IfVersion = info.Version
 	rewritten, err := p.uploadFile(ctx, file, options)
 	switch {
 	case errors.Is(err, objectio.ErrPermissionDenied):
-		return false, fmt.Errorf("rewrite %q, because %s: %w", info.Key, reason, err)
+		return false, fmt.Errorf("rewrite %q, because its fragments are unreadable: %w", info.Key, err)
 	case isVersionReplaced(err, info.Version):
 		return false, nil
 	}

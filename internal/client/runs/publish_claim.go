@@ -78,9 +78,6 @@ func (p *publication) logWait(prefix string) {
 
 // checkEnclosingIntents fails with errEnclosingPrefixClaimed if an enclosing intent has files below the prefix.
 func (p *publication) checkEnclosingIntents(ctx context.Context) error {
-	if !p.client.supportsRunFence() {
-		return nil
-	}
 	prefix := joinKey(p.prefix, "")
 	for directory := range runfence.ListDirectories(prefix) {
 		if (directory == "") || (directory == prefix) {
@@ -101,7 +98,7 @@ func (p *publication) checkEnclosingIntents(ctx context.Context) error {
 // It is checkEnclosingIntents, and then waits for the intents in the run's own directories.
 func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 	err := p.checkEnclosingIntents(ctx)
-	if (err != nil) || !p.client.supportsRunFence() {
+	if err != nil {
 		return err
 	}
 	prefix := joinKey(p.prefix, "")
@@ -144,8 +141,6 @@ func (p *publication) hasIntent(ctx context.Context, directory, subdirectory str
 // releaseClaim spares another source a wait. After a failure, the intent times out instead.
 // holderID is FenceManifest.holder_id.
 func (p *publication) releaseClaim(ctx context.Context, holderID uint64) {
-	if p.client.supportsRunFence() {
-		request := &protocol.FenceManifest{HolderId: holderID}
-		_, _ = p.client.proposeFence(ctx, p.bucket, joinKey(p.prefix, ManifestName), request)
-	}
+	request := &protocol.FenceManifest{HolderId: holderID}
+	_, _ = p.client.proposeFence(ctx, p.bucket, joinKey(p.prefix, ManifestName), request)
 }

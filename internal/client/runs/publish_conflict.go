@@ -146,14 +146,12 @@ func (p *publication) explainConflicts(ctx context.Context) error {
 // fenceAndReadRun aborts the intent of a manifest key before it reads the run, so that
 // the delayed commit of an earlier Publish cannot follow the advised delete of stored.
 func (p *publication) fenceAndReadRun(ctx context.Context, manifestKey string, stored ManifestFile) (RunInfo, error) {
-	if p.client.supportsRunFence() {
-		fence, err := p.client.fenceManifest(ctx, p.bucket, manifestKey, joinKey(p.prefix, ""))
-		if err != nil {
-			return RunInfo{}, err
-		}
-		if fence.HasIntent {
-			return RunInfo{}, p.newConflictError(stored, fmt.Sprintf(openIntentAdvice, manifestKey))
-		}
+	fence, err := p.client.fenceManifest(ctx, p.bucket, manifestKey, joinKey(p.prefix, ""))
+	if err != nil {
+		return RunInfo{}, err
+	}
+	if fence.HasIntent {
+		return RunInfo{}, p.newConflictError(stored, fmt.Sprintf(openIntentAdvice, manifestKey))
 	}
 	return p.client.readRunIfPresent(ctx, p.bucket, manifestKey)
 }

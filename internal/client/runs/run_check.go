@@ -35,8 +35,8 @@ const (
 	compareMultipartSize
 )
 
-// RecoveredRun describes a manifest that
-// CheckRecoveredRuns has renamed, could not check, or has kept without its files.
+// RecoveredRun describes a manifest that CheckRecoveredRuns has renamed, could not check, or has kept
+// without its files.
 type RecoveredRun struct {
 	Bucket      string `json:"bucket"`
 	ManifestKey string `json:"manifest_key"`
@@ -47,15 +47,15 @@ type RecoveredRun struct {
 	IsUnreadable bool `json:"is_unreadable,omitempty"`
 }
 
-// CheckRecoveredRuns renames each current
-// manifest that lacks a file, and needs the node credential. It may call report concurrently.
+// CheckRecoveredRuns renames each current manifest that lacks a file, and needs the node credential.
+// It may call report concurrently.
 // If a manifest or a file that it must compare is unreadable, it checks the other runs and fails with ErrUnreadable.
 func (c *Client) CheckRecoveredRuns(ctx context.Context, report func(RecoveredRun)) error {
 	return c.checkRuns(protocol.WithRunCheck(ctx), compareMultipartContent, c.renameManifest, report)
 }
 
-// ListIncompleteRuns returns BUCKET/KEY of each
-// manifest that precedes the latest recovery and that CheckRecoveredRuns would rename, in order. It changes nothing.
+// ListIncompleteRuns returns BUCKET/KEY of each manifest that precedes the latest recovery and that
+// CheckRecoveredRuns would rename, in order. It changes nothing.
 // It compares multipart files only by size, since CheckRecoveredRuns has read them.
 func (c *Client) ListIncompleteRuns(ctx context.Context) ([]string, error) {
 	var mutex sync.Mutex

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -20,9 +19,6 @@ import (
 // These are the client's requests in the protocol of package runfence.
 
 const (
-	// unsupportedIntentIndex is the intent of a cluster below Revision3. A shard accepts it
-	// only while it is below that revision too, and so has applied no fence.
-	unsupportedIntentIndex = math.MaxUint64
 	// maxIntentCount bounds the tries to commit one manifest.
 	maxIntentCount        = 4
 	intentRefreshesPerAge = 4
@@ -35,11 +31,6 @@ var errCommitInterrupted = fmt.Errorf("%w: a removal or a conflicting publish in
 // errRunUnknown accompanies an ErrPermissionDenied for a manifest key that may also be absent.
 var errRunUnknown = errors.New("the access key cannot check whether that manifest exists")
 
-// supportsRunFence requires that a bucket has been resolved.
-func (c *Client) supportsRunFence() bool {
-	return c.objects.GetSettings().Revision >= protocol.Revision3
-}
-
 // getMapEpoch requires that a bucket has been resolved.
 func (c *Client) getMapEpoch() uint64 { return c.objects.GetRouter().View().Epoch() }
 
@@ -51,24 +42,11 @@ func (c *Client) refreshFenceEpoch(ctx context.Context) {
 	}
 }
 
-// checkRunFenceSupport fails if a committer could miss a fence.
-func (c *Client) checkRunFenceSupport(ctx context.Context) error {
-	view, err := c.objects.WaitForView(ctx)
-	if (err == nil) && (view.Settings().Revision < protocol.Revision3) {
-		view, err = c.objects.RefreshView(ctx)
-	}
-	if (err == nil) && (view.Settings().Revision < protocol.Revision3) {
-		return fmt.Errorf("%w: deleting or replacing the files of runs needs v0.4.0 on every metadata server",
-			objectio.ErrUnavailable)
-	}
-	return err
-}
-
 // retryCommit calls commit again after errCommitInterrupted.
 func (c *Client) retryCommit(ctx context.Context, commit func() error) error {
 	err := commit()
 	for tryCount := 1; errors.Is(err, errCommitInterrupted) && (tryCount < maxIntentCount); tryCount++ {
-		// The map may predate Revision3 or a recovery. Without a newer one, the next try fails too.
+		// The map may predate a recovery. Without a newer one, the next try fails too.
 		_, _, _ = c.objects.GetRecentView(ctx)
 		err = commit()
 	}
@@ -99,9 +77,6 @@ func (c *Client) runWithClaimedIntent(
 	ctx context.Context, bucket, key string, files []ManifestFile, sourceID, holderID uint64,
 	use func(objectio.Condition) error,
 ) error {
-	if !c.supportsRunFence() {
-		return use(objectio.NewIntentCondition(unsupportedIntentIndex, 0))
-	}
 	paths := make([]string, len(files))
 	for index, file := range files {
 		paths[index] = file.Path
@@ -132,18 +107,13 @@ func (c *Client) runWithClaimedIntent(
 }
 
 // renewVersion makes the deletes fail whose senders have observed a current version before the call.
-// isRenewed is false if the key no longer has that version. Below Revision3, no deleter depends on a renewal.
+// isRenewed is false if the key no longer has that version.
 func (c *Client) renewVersion(
 	ctx context.Context, info objectio.ObjectInfo, makesImmutable bool,
 ) (isRenewed bool, err error) {
-	switch {
-	case c.supportsRunFence():
-		request := &protocol.RenewVersion{Version: info.Version, MakesImmutable: makesImmutable}
-		command := &protocol.Command{Operation: &protocol.Command_RenewVersion{RenewVersion: request}}
-		_, err = c.proposeRunCommand(ctx, "renew", info.Bucket, info.Key, command)
-	case makesImmutable:
-		err = c.objects.MakeImmutable(ctx, info.Bucket, info.Key, info.Version)
-	}
+	request := &protocol.RenewVersion{Version: info.Version, MakesImmutable: makesImmutable}
+	command := &protocol.Command{Operation: &protocol.Command_RenewVersion{RenewVersion: request}}
+	_, err = c.proposeRunCommand(ctx, "renew", info.Bucket, info.Key, command)
 	if errors.Is(err, objectio.ErrNotFound) || errors.Is(err, objectio.ErrPreconditionFailed) {
 		return false, nil
 	}
@@ -207,9 +177,6 @@ func (c *Client) readRunIfPresent(ctx context.Context, bucket, key string) (RunI
 	run, readErr := c.readCurrentRun(ctx, bucket, key)
 	if !errors.Is(readErr, objectio.ErrPermissionDenied) {
 		return run, readErr
-	}
-	if !c.supportsRunFence() {
-		return RunInfo{}, fmt.Errorf("%w before every metadata server runs v0.4.0: %w", errRunUnknown, readErr)
 	}
 	fence, err := c.proposeFence(ctx, bucket, key, &protocol.FenceManifest{KeepsIntent: true})
 	switch {

@@ -168,10 +168,6 @@ func (r *prefixRestoration) checkContent(ctx context.Context, info objectio.Obje
 func (r *prefixRestoration) fenceReplacement(
 	ctx context.Context, current objectio.ListEntry, selected *objectio.VersionEntry,
 ) (objectio.Condition, error) {
-	err := r.client.checkRunFenceSupport(ctx)
-	if err != nil {
-		return objectio.Condition{}, err
-	}
 	var keptErr error
 	deleter := runfence.Deleter{
 		Concurrency: 1, GetMapEpoch: r.client.getMapEpoch,
