@@ -13,30 +13,39 @@ import (
 // that later. So the failure goes to reportFailure instead, before Pebble's call returns. From then on, changes to the
 // manifest are discarded and removals are refused, which leaves the files as a crash would. The database stays
 // readable and can be closed, but its owner must not regard any later flush or ingestion as durable.
-func GuardManifest(fileSystem vfs.FS, reportFailure func(error)) vfs.FS {
-	return &manifestGuard{FS: fileSystem, reportFailure: reportFailure}
+func GuardManifest(fileSystem vfs.FS, reportFailure func(error)) *ManifestGuard {
+	return &ManifestGuard{FS: fileSystem, reportFailure: reportFailure}
 }
 
-type manifestGuard struct {
+// ManifestGuard is the result of GuardManifest.
+type ManifestGuard struct {
 	vfs.FS
 	reportFailure func(error)
-	// failure is nil until a change has failed.
+	// failure is nil until the first call of Fail.
 	failure atomic.Pointer[error]
 }
 
 // runChange skips change after a failure.
-func (g *manifestGuard) runChange(change func() error) {
+func (g *ManifestGuard) runChange(change func() error) {
 	if g.failure.Load() != nil {
 		return
 	}
 	err := change()
 	if err != nil {
-		g.reportFailure(err)
-		g.failure.Store(&err)
+		g.Fail(err)
 	}
 }
 
-func (g *manifestGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// Fail treats err like a failed change. A pebble.Logger whose Fatalf returns must call it, because
+// Pebble then continues with a violated invariant.
+func (g *ManifestGuard) Fail(err error) {
+	// The owner must know of the failure before a flush can complete without being durable.
+	g.reportFailure(err)
+	g.failure.Store(&err)
+}
+
+// Create guards the changes of a manifest or a marker file.
+func (g *ManifestGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	baseName := g.PathBase(name)
 	// The name of a marker file selects the current manifest.
 	if !strings.HasPrefix(baseName, "MANIFEST-") && !strings.HasPrefix(baseName, "marker.") {
@@ -55,7 +64,7 @@ func (g *manifestGuard) Create(name string, category vfs.DiskWriteCategory) (vfs
 }
 
 // OpenDir guards the syncs of a directory, because Pebble panics if the one for a marker file fails.
-func (g *manifestGuard) OpenDir(name string) (vfs.File, error) {
+func (g *ManifestGuard) OpenDir(name string) (vfs.File, error) {
 	directory, err := g.FS.OpenDir(name)
 	if err != nil {
 		return nil, err
@@ -63,7 +72,8 @@ func (g *manifestGuard) OpenDir(name string) (vfs.File, error) {
 	return manifestFile{directory, g}, nil
 }
 
-func (g *manifestGuard) Remove(name string) error {
+// Remove fails after a failure, since the durable manifest may still list the file.
+func (g *ManifestGuard) Remove(name string) error {
 	failure := g.failure.Load()
 	if failure != nil {
 		return *failure
@@ -75,7 +85,7 @@ func (g *manifestGuard) Remove(name string) error {
 type manifestFile struct {
 	// File is nil if it was not created.
 	vfs.File
-	guard *manifestGuard
+	guard *ManifestGuard
 }
 
 func (f manifestFile) Write(data []byte) (int, error) {

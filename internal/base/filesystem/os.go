@@ -117,7 +117,9 @@ func (f *osFile) queryCache(offset, length int64) (isCached, isKnown bool) {
 	var status unix.Cachestat_t
 	_, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT, uintptr(f.descriptor),
 		uintptr(unsafe.Pointer(&queried)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
-	return int64(status.Cache)*int64(os.Getpagesize()) >= length, errno == 0
+	// The kernel counts each page that overlaps the range.
+	pageBytes := int64(os.Getpagesize())
+	return int64(status.Cache)*pageBytes >= offset%pageBytes+length, errno == 0
 }
 
 func (f *osFile) GetID() FileID { return f.id }

@@ -28,6 +28,28 @@ func TestCachedReadStartsNoDeviceRead(t *testing.T) {
 	require.False(t, isCached)
 }
 
+func TestUnalignedRangeIsCachedOnlyWithItsLastPage(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	pageBytes := int64(os.Getpagesize())
+	cachedBytes := 16 * pageBytes
+	require.NoError(t, os.WriteFile(path, make([]byte, 16*cachedBytes), 0o600))
+	require.NoError(t, SyncAndEvict(NewOS(), path))
+	opened, err := NewOS().OpenDataFile(path)
+	require.NoError(t, err)
+	defer opened.Close()
+	file := opened.(*osFile)
+	_, err = file.File.ReadAt(make([]byte, cachedBytes), 0)
+	require.NoError(t, err)
+	isCached, isKnown := file.queryCache(cachedBytes, pageBytes)
+	if isCached || !isKnown {
+		t.Skip("the file system or the kernel cannot show an eviction")
+	}
+	isCached, _ = file.queryCache(512, cachedBytes-512)
+	require.True(t, isCached)
+	isCached, _ = file.queryCache(512, cachedBytes)
+	require.False(t, isCached)
+}
+
 func TestSplitWriteIsComplete(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "file")
 	file, err := NewOS().CreateDataFile(path)

@@ -94,3 +94,28 @@ func TestCompactionAfterFailedManifestWriteDoesNotPanic(t *testing.T) {
 	require.ErrorIs(t, host.Err(), syscall.EIO)
 	require.NoError(t, host.Close())
 }
+
+// Pebble continues after Fatalf with a violated invariant, so nothing that it does later may become durable.
+func TestFlushAfterFatalfDoesNotReachTheManifest(t *testing.T) {
+	options := Options{FS: filesystem.NewMemory(), Directory: "raft", Sizes: GetSmallSizes()}
+	host, err := Open(options)
+	require.NoError(t, err)
+	require.NoError(t, host.DB().Set([]byte("before"), nil, pebble.NoSync))
+	require.NoError(t, host.flushDatabase())
+	require.NoError(t, host.DB().Set([]byte("after"), nil, pebble.NoSync))
+	host.databaseOptions.Logger.Fatalf("already being compacted")
+	require.ErrorContains(t, host.Err(), "already being compacted")
+	require.NoError(t, host.DB().Flush())
+	require.NoError(t, host.Close())
+
+	db, err := pebble.Open("raft/"+stateDirectoryName, &pebble.Options{FS: options.FS, ReadOnly: true})
+	require.NoError(t, err)
+	defer db.Close()
+	for key, expectedErr := range map[string]error{"before": nil, "after": pebble.ErrNotFound} {
+		_, closer, err := db.Get([]byte(key))
+		if err == nil {
+			require.NoError(t, closer.Close())
+		}
+		require.ErrorIs(t, err, expectedErr, key)
+	}
+}

@@ -105,9 +105,10 @@ func markCorruption(err error) error {
 
 func (h *Host) makeDatabaseOptions() *pebble.Options {
 	sizes := h.options.Sizes
+	// Pebble removes tables by their paths, so it must not record that in a manifest that a restart would not find.
+	guard := filesystem.GuardManifest(filesystem.ReachableFS{FS: tableFS{h.options.FS, h}}, h.fail)
 	options := &pebble.Options{
-		// Pebble removes tables by their paths, so it must not record that in a manifest that a restart would not find.
-		FS: filesystem.GuardManifest(filesystem.ReachableFS{FS: tableFS{h.options.FS, h}}, h.fail),
+		FS: guard,
 		// Pinned: FormatNewest would let a dependency upgrade change the disk format.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true, // The Raft log is replayed from the flushed applied indexes.
@@ -120,7 +121,7 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		LBaseMaxBytes:               32 * sizes.MemTableBytes,
 		MaxOpenFiles:                sizes.MaxOpenTableCount,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.NumCPU()/2, 1), 4) },
-		Logger:                      databaseLogger{h},
+		Logger:                      databaseLogger{h.options.Logger, guard},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
@@ -168,19 +169,22 @@ func (h *Host) flushDatabase() error {
 	}
 }
 
-// databaseLogger turns Pebble's fatal errors into a failure of the host.
-type databaseLogger struct{ host *Host }
+// databaseLogger turns Pebble's fatal errors into a failure of the host, which leaves the files as a crash would.
+type databaseLogger struct {
+	logger *slog.Logger
+	guard  *filesystem.ManifestGuard
+}
 
 func (l databaseLogger) Infof(format string, arguments ...any) {
-	l.host.options.Logger.Debug(fmt.Sprintf(format, arguments...), slog.String("component", "pebble"))
+	l.logger.Debug(fmt.Sprintf(format, arguments...), slog.String("component", "pebble"))
 }
 
 func (l databaseLogger) Errorf(format string, arguments ...any) {
-	l.host.options.Logger.Error(fmt.Sprintf(format, arguments...), slog.String("component", "pebble"))
+	l.logger.Error(fmt.Sprintf(format, arguments...), slog.String("component", "pebble"))
 }
 
 func (l databaseLogger) Fatalf(format string, arguments ...any) {
-	l.host.fail(fmt.Errorf("database: "+format, arguments...))
+	l.guard.Fail(fmt.Errorf("database: "+format, arguments...))
 }
 
 // raftLogger drops Raft's per-message logging, and panics where Raft expects no return.

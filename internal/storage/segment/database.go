@@ -257,7 +257,7 @@ func (d *database) close() {
 	})
 }
 
-// pebbleLogger keeps Pebble from ending the process.
+// pebbleLogger keeps Pebble from ending the process. Fatalf ends writeCtx, so guardedFS then changes no file.
 type pebbleLogger struct{ database *database }
 
 func (pebbleLogger) Infof(string, ...any) {}

@@ -3,6 +3,7 @@ package segment
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -37,5 +38,30 @@ func TestCloseAfterFailedManifestWriteDoesNotPanic(t *testing.T) {
 		<-store.Done()
 		require.ErrorIs(t, store.Err(), syscall.EIO)
 		require.NoError(t, store.Close())
+	})
+}
+
+// Pebble continues after Fatalf with a violated invariant, so nothing that it does later may become durable.
+func TestIndexFilesDoNotChangeAfterFatalf(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory := filesystem.NewMemory()
+		store := openTestStore(t, memory)
+		index := store.index.getDatabase()
+		require.NoError(t, index.db.Set([]byte("a"), nil, pebble.NoSync))
+		synctest.Wait()
+		var writeCount atomic.Int64
+		memory.SetFaultHook(func(operation filesystem.Operation, _ string) error {
+			if operation == filesystem.OperationWrite {
+				writeCount.Add(1)
+			}
+			return nil
+		})
+		pebbleLogger{index}.Fatalf("already being compacted")
+		require.ErrorIs(t, store.Err(), ErrIndexCorrupt)
+		_, err := index.db.AsyncFlush()
+		require.NoError(t, err)
+		synctest.Wait()
+		require.NoError(t, store.Close())
+		require.Zero(t, writeCount.Load())
 	})
 }
