@@ -70,6 +70,19 @@ func (a *application) printNewKey(ctx context.Context, router *routing.Router, k
 	return nil
 }
 
+// checkSecretDestination checks outputPath or, if that is empty, the standard output.
+func (a *application) checkSecretDestination(outputPath string) error {
+	if outputPath == "" {
+		return a.checkOutputIsOpen("the secret of the new key")
+	}
+	// The configuration is renamed onto outputPath, which would replace a link, a FIFO or a device.
+	existing, err := os.Lstat(outputPath)
+	if (err == nil) && !existing.Mode().IsRegular() {
+		return newUsageError("--output %s exists and is not a regular file", outputPath)
+	}
+	return nil
+}
+
 func (a *application) newKeyCreateCommand() *cobra.Command {
 	var readPaths, createPaths, writePaths []string
 	var isAdmin bool
@@ -83,10 +96,9 @@ The BUCKET of a grant may be '*' for all buckets. A PREFIX ends at a slash: runs
 but not runs/seq10/a. 'runs/seq1*' covers both.`,
 		Args: cobra.ExactArgs(1),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
-			// The configuration is renamed onto outputPath, which would replace a link, a FIFO or a device.
-			existing, err := os.Lstat(outputPath)
-			if err == nil && !existing.Mode().IsRegular() {
-				return newUsageError("--output %s exists and is not a regular file", outputPath)
+			err := a.checkSecretDestination(outputPath)
+			if err != nil {
+				return err
 			}
 			grants := slices.Concat(
 				parseGrants(readPaths, admin.Grant{CanRead: true}),

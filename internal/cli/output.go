@@ -5,10 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
 // printResult prints value as a JSON line with --json, and otherwise the formatted text line.
@@ -18,6 +21,16 @@ func (a *application) printResult(value any, format string, arguments ...any) er
 	}
 	_, err := fmt.Fprintf(a.stdout, format+"\n", arguments...)
 	return err
+}
+
+// checkOutputIsOpen precedes a command that cannot repeat its output. loss describes that output.
+func (a *application) checkOutputIsOpen(loss string) error {
+	file, isFile := a.stdout.(*os.File)
+	if isFile && localfile.MayBeClosedStream(file.Name()) {
+		return newUsageError("the standard output is closed, or is %[1]s opened for reading and writing, so %[2]s "+
+			"would be lost: to discard the output, open %[1]s for writing only, as >%[1]s does", os.DevNull, loss)
+	}
+	return nil
 }
 
 // quoteText keeps a user's text from injecting lines or terminal escape sequences.

@@ -62,6 +62,12 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 func (a *application) runWatch(
 	ctx context.Context, store *client.Client, bucket string, options client.WatchOptions,
 ) error {
+	if options.CursorFile != "" {
+		err := a.checkOutputIsOpen("the lines that --cursor-file records as printed")
+		if err != nil {
+			return err
+		}
+	}
 	// A write to a pipe without a reader then fails with EPIPE instead of terminating the process.
 	signal.Ignore(syscall.SIGPIPE)
 	startCtx, cancelStart := a.cancelAtBrokenPipe(ctx)

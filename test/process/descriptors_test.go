@@ -53,3 +53,31 @@ func TestDescriptorThatWasNotPassedIsRefused(t *testing.T) {
 	checkCommand("put /dev/null runs/empty <&-", 0, "")
 	assert.Equal(t, "content", cluster.RunSuccessfully("get", "runs/key", "-"))
 }
+
+func TestClosedOutputLosesNoCursorPositionAndNoSecret(t *testing.T) {
+	cluster := startCluster(t, nil)
+	path := filepath.Join(t.TempDir(), "file")
+	runScript := func(script string) testcluster.Output {
+		return testcluster.RunCommand(t, newShellCommand(cluster, script, path))
+	}
+	require.Zero(t, runScript(`"$0" put - runs/key </dev/null`).ExitCode)
+	for _, arguments := range []string{`watch runs --cursor-file "$1"`, "key create unsaved --admin"} {
+		output := runScript(`timeout 30 "$0" ` + arguments + " >&-")
+		assert.Equal(t, 2, output.ExitCode, arguments)
+		assert.Contains(t, output.Stderr, "the standard output is closed", arguments)
+	}
+	require.NoFileExists(t, path)
+	require.NotContains(t, cluster.RunSuccessfully("key", "list"), "unsaved")
+
+	// 1<>/dev/null is what Python's DEVNULL passes.
+	for _, script := range []string{
+		`"$0" watch runs --cursor-file "$1.cursor" >/dev/null & ` +
+			`while kill -0 $! && [ ! -s "$1.cursor" ]; do sleep 0.1; done; kill $!`,
+		`"$0" key create discarded --admin >/dev/null`,
+		`"$0" key create saved --admin --output "$1" 1<>/dev/null`,
+		`"$0" get runs/key - 1<>/dev/null`,
+	} {
+		output := runScript(script)
+		assert.Zero(t, output.ExitCode, "%s: %s", script, output.Stderr)
+	}
+}
