@@ -207,6 +207,10 @@ func (n *Node) openDataDirectory() error {
 	fileSystem := n.environment.FS
 	n.agentFS = &deferredLockFS{FS: fileSystem, lockPath: fileSystem.PathJoin(n.config.DataDirectory, lockFileName)}
 	n.closers = append(n.closers, n.agentFS.Close)
+	if n.config.Role == config.RoleStorage {
+		// Close does not wait for this goroutine, because the device may hang.
+		go n.agentFS.followReplacements(n.ctx)
+	}
 	err := filesystem.CreateDirectory(fileSystem, n.config.DataDirectory)
 	if err == nil {
 		err = n.lockDataDirectory()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -28,6 +29,18 @@ func TestControlStateIsRestoredOnlyOnMountedDisk(t *testing.T) {
 		_, err = fileSystem.CrashClone().Stat(agentDirectory + "/cluster-map")
 		require.NoError(t, err)
 		_, err = fileSystem.Lock(lockPath)
+		require.ErrorIs(t, err, syscall.EAGAIN)
+	})
+}
+
+func TestReturnedDataDirectoryIsLocked(t *testing.T) {
+	runSimulation(t, mountDataDirectories, func(t *testing.T, f *fixture) {
+		const lockPath = simcluster.DataDirectory + "/LOCK"
+		fileSystem := f.GetNode("storage-1").GetFileSystem()
+		// The directory has its state files, and a LOCK other than the one that the node holds.
+		require.NoError(t, filesystem.ReplaceFile(fileSystem, lockPath, nil))
+		time.Sleep(10 * time.Second)
+		_, err := fileSystem.Lock(lockPath)
 		require.ErrorIs(t, err, syscall.EAGAIN)
 	})
 }
