@@ -97,10 +97,14 @@ func (a *application) verifyBackup(ctx context.Context, path string) error {
 
 func (a *application) printBackup(action, path string, manifest backup.Manifest) error {
 	result := map[string]any{
-		"directory": path, "shard_count": manifest.ShardCount,
-		"size": manifest.GetSizeBytes(), "time": manifest.GetTime(),
+		"directory": path, "shard_count": manifest.ShardCount, "size": manifest.GetSizeBytes(), "time": nil,
 	}
-	return a.printResult(result, "%s %d shards and the control group: %s, with every write before %s",
-		action, manifest.ShardCount, humanize.IBytes(uint64(manifest.GetSizeBytes())),
-		manifest.GetTime().Format(time.RFC3339))
+	coverage := "saved commits of a server, whose time is unknown"
+	backupTime := manifest.GetTime()
+	if !backupTime.IsZero() {
+		result["time"] = backupTime
+		coverage = "every write before " + backupTime.Format(time.RFC3339)
+	}
+	return a.printResult(result, "%s %d shards and the control group: %s, with %s",
+		action, manifest.ShardCount, humanize.IBytes(uint64(manifest.GetSizeBytes())), coverage)
 }

@@ -10,6 +10,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func TestBackupIsPrivateVerifiableAndShownByStatus(t *testing.T) {
@@ -40,6 +44,24 @@ func TestBackupIsPrivateVerifiableAndShownByStatus(t *testing.T) {
 		snapshotPath := paths[len(paths)-1]
 		require.NoError(t, os.Remove(snapshotPath))
 		require.Contains(t, f.runCommand(exitFailure, "backup", directory, "--verify").stderr, snapshotPath)
+	})
+}
+
+func TestBackupWithSavedCommitsIsShownWithoutATime(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		f.runCommand(exitSuccess, "backup", directory)
+		reader, err := backup.Open(filesystem.NewOS(), directory)
+		require.NoError(t, err)
+		report := &protocol.ReplicaReport{LastTerm: reader.Groups[0].Term, LastIndex: reader.Groups[0].Index + 1}
+		savedPath := filepath.Join(directory, backup.OmittedCommitsPrefix+"7-metadata-1")
+		readNoRows := func() ([]byte, error) { return nil, nil }
+		require.NoError(t, backup.SaveReplica(filesystem.NewOS(), savedPath, reader.Manifest, report, readNoRows))
+
+		text := f.runCommand(exitSuccess, "backup", directory, "--verify").stdout
+		require.Contains(t, text, "with saved commits")
+		require.NotContains(t, text, "0001")
+		require.Contains(t, f.runCommand(exitSuccess, "backup", directory, "--verify", "--json").stdout, `"time":null`)
 	})
 }
 

@@ -126,11 +126,14 @@ func (a *application) newInitCommand() *cobra.Command {
 				return err
 			}
 			if deployment.IsGenesisOutdated {
+				advice := "'cpstore settings' changes the settings."
+				if deployment.FixedSettingsError != nil {
+					advice = "revert these in the inventory:\n" + deployment.FixedSettingsError.Error()
+				}
 				fmt.Fprintf(a.stderr,
 					"note: a cluster forms with the settings and metadata addresses of the first init, and the "+
 						"inventory now differs.\n"+
-						"If the cluster has never formed, run init on a new directory. Otherwise 'cpstore "+
-						"settings' changes the settings.\n")
+						"If the cluster has never formed, run init on a new directory. Otherwise %s\n", advice)
 			}
 			clusterID := deployment.Client.ClusterID
 			isTLS := deployment.Client.CACertificate != ""

@@ -112,7 +112,7 @@ func formatStatus(status *admin.Status) string {
 		}
 		var disks []string
 		for _, disk := range node.Disks {
-			disks = append(disks, formatDisk(disk))
+			disks = append(disks, formatDisk(disk, node.IsDown))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s%s\n", quoteText(node.Name), quoteText(node.Address),
 			quoteText(node.Rack), quoteText(node.Version), state, details, strings.Join(disks, ", "))
@@ -145,10 +145,9 @@ func formatStatus(status *admin.Status) string {
 		fmt.Fprintf(&text, "mounts:       %s\n", description)
 	}
 	writeOfflineReasons(&text, status.Nodes)
-	fmt.Fprintf(
-		&text, "shards:       %d, %d under-replicated, %d without a leader\n", status.ShardCount,
-		status.UnderReplicatedShardCount, status.LeaderlessShardCount,
-	)
+	fmt.Fprintf(&text,
+		"shards:       %d and the control group; of these %d groups, %d under-replicated, %d without a leader\n",
+		status.ShardCount, status.ShardCount+1, status.UnderReplicatedShardCount, status.LeaderlessShardCount)
 	if status.BalancingShardCount > 0 {
 		fmt.Fprintf(&text, "              %d move a replica for balance\n", status.BalancingShardCount)
 	}
@@ -206,11 +205,16 @@ func writeRecommendedSysctls(text *strings.Builder, nodes []admin.NodeStatus) {
 	}
 }
 
-func formatDisk(disk admin.DiskStatus) string {
+func formatDisk(disk admin.DiskStatus, isNodeDown bool) string {
 	if disk.ID == 0 {
 		return fmt.Sprintf("disk at %s %s", quoteText(disk.Path), disk.State)
 	}
-	description := fmt.Sprintf("disk %d: %s", disk.ID, humanize.IBytes(disk.StoredBytes))
+	size := humanize.IBytes(disk.StoredBytes)
+	if isNodeDown || disk.IsOffline {
+		// Without a report, StoredBytes comes from the map, which omits small and recent changes.
+		size = "size unknown"
+	}
+	description := fmt.Sprintf("disk %d: %s", disk.ID, size)
 	if disk.Class != "" && disk.Class != "unknown" {
 		description += " (" + disk.Class + ")"
 	}

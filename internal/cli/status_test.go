@@ -28,6 +28,21 @@ func TestStatusTextGroupsRecommendedSysctls(t *testing.T) {
 	require.Contains(t, text, "set net.core.somaxconn=4096 on 2 of 3 nodes, such as storage-2")
 }
 
+func TestStatusTextCountsTheControlGroupAmongTheGroups(t *testing.T) {
+	text := formatStatus(&admin.Status{ShardCount: 16, UnderReplicatedShardCount: 17})
+	require.Contains(t, text, "16 and the control group; of these 17 groups, 17 under-replicated, 0 without a leader\n")
+}
+
+func TestStatusTextShowsNoSizeOfAnUnreachableDisk(t *testing.T) {
+	text := formatStatus(&admin.Status{Nodes: []admin.NodeStatus{
+		{Name: "storage-1", IsDown: true, Disks: []admin.DiskStatus{{ID: 1, State: "active"}}},
+		{Name: "storage-2", Disks: []admin.DiskStatus{{ID: 2, State: "active", IsOffline: true}, {ID: 3, State: "active"}}},
+	}})
+	for _, expected := range []string{"disk 1: size unknown", "disk 2: size unknown", "disk 3: 0 B"} {
+		require.Contains(t, text, expected)
+	}
+}
+
 func TestStatusWithoutAMetadataMajority(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		require.Regexp(t, "^HEALTHY at ", f.runCommand(exitSuccess, "status", "--wait", "1m").stdout)

@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // ReadLease returns how long a lookup protects its version from reclamation.
 func (s *Settings) ReadLease() time.Duration { return time.Duration(s.ReadLeaseMs) * time.Millisecond }
@@ -65,4 +68,29 @@ func (s *Settings) Validate() error {
 		)
 	}
 	return nil
+}
+
+// CheckFixedFields returns an error that names each field of updated that differs from s, although it cannot change
+// once the cluster exists.
+func (s *Settings) CheckFixedFields(updated *Settings) error {
+	var errs []error
+	for _, fixed := range []struct {
+		name             string
+		current, updated uint64
+	}{
+		{"shard_count", uint64(s.ShardCount), uint64(updated.ShardCount)},
+		{"replica_count", uint64(s.ReplicaCount), uint64(updated.ReplicaCount)},
+		{"data_fragments", uint64(s.DataFragmentCount), uint64(updated.DataFragmentCount)},
+		{"parity_fragments", uint64(s.ParityFragmentCount), uint64(updated.ParityFragmentCount)},
+		{"read_lease_ms", s.ReadLeaseMs, updated.ReadLeaseMs},
+		{"write_id_retention_ms", s.WriteIdRetentionMs, updated.WriteIdRetentionMs},
+		{"max_fragments_per_rack", uint64(s.MaxFragmentsPerRack), uint64(updated.MaxFragmentsPerRack)},
+	} {
+		if fixed.current != fixed.updated {
+			errs = append(errs, Errorf(Code_INVALID_ARGUMENT,
+				"%s was fixed at %d when the cluster was created, so it cannot become %d",
+				fixed.name, fixed.current, fixed.updated))
+		}
+	}
+	return errors.Join(errs...)
 }

@@ -35,7 +35,7 @@ func TestHealthWaitsForDrainButNotForBalance(t *testing.T) {
 
 		require.NoError(t, admin.DrainNode(t.Context(), f.router, "metadata-1"))
 		_, err = admin.WaitUntilHealthy(f.newContext(10*time.Second), f.router)
-		require.ErrorContains(t, err, "5 under-replicated shards")
+		require.ErrorContains(t, err, "5 under-replicated groups")
 		f.requireHealthWithin(5 * time.Minute)
 		f.requireContents()
 	})

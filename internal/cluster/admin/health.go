@@ -110,8 +110,8 @@ func (s *Status) ListProblems() (problems []string) {
 	if awaitsDrains {
 		addCount("draining disks", uint64(s.Repair.DrainingDiskCount))
 	}
-	addCount("under-replicated shards", uint64(s.UnderReplicatedShardCount))
-	addCount("shards without a leader", uint64(s.LeaderlessShardCount))
+	addCount("under-replicated groups", uint64(s.UnderReplicatedShardCount))
+	addCount("groups without a leader", uint64(s.LeaderlessShardCount))
 	addCount("shards whose stripes are not yet counted", uint64(s.UncountedShardCount))
 	addCount("degraded stripes", s.DegradedStripeCount)
 	addCount("unreadable stripes", s.UnreadableStripeCount)

@@ -29,6 +29,8 @@ type Deployment struct {
 	// IsGenesisOutdated is set if the inventory's settings or metadata addresses are not those that the cluster forms
 	// with.
 	IsGenesisOutdated bool
+	// FixedSettingsError names those of the differing settings that no running cluster can change. It may be nil.
+	FixedSettingsError error
 }
 
 // Generate builds the configurations for a valid inventory.
@@ -44,6 +46,7 @@ func Generate(inventory Inventory, secrets *Secrets) (Deployment, error) {
 	deployment := Deployment{Client: template.GetClientConfig()}
 	deployment.Client.AccessKey = secrets.Genesis.AdminAccessKey
 	deployment.Client.SecretKey = secrets.Genesis.AdminSecretKey
+	deployment.FixedSettingsError = secrets.Genesis.Settings.ToProto().CheckFixedFields(inventory.Settings.ToProto())
 	deployment.IsGenesisOutdated = inventory.Settings != secrets.Genesis.Settings ||
 		slices.ContainsFunc(secrets.Genesis.MetadataAddresses, func(address string) bool {
 			return !slices.Contains(template.MetadataAddresses, address)

@@ -110,7 +110,7 @@ func (m Manifest) GetSizeBytes() (total int64) {
 	return total
 }
 
-// GetTime returns the oldest Group.Time, or the zero time if a group has no copy.
+// GetTime returns the oldest Group.Time, or the zero time if a group has no copy or only saved commits.
 func (m Manifest) GetTime() time.Time {
 	var times []time.Time
 	for _, groupID := range m.listGroupIDs() {
