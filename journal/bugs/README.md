@@ -254,6 +254,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Two bit errors in different shards stopped nearly every shard](two-bit-errors-stop-all-shards.md)
 - [A follower released fragments that its durable copy needed](unfinished-snapshot-releases-hold.md)
 - [One unreadable sector failed gets, and stopped its server after every start](unreadable-metadata-sector.md)
+- [Pebble changed its manifest after `Fatalf`](pebble-continues-after-fatalf.md)
 
 ## Elections and membership
 
@@ -309,6 +310,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A transient read error of a summary destroyed intact fragments](transient-summary-error-destroys-fragments.md)
 - [One unreadable sector stopped a node at every start](unreadable-sector-stops-start.md)
 - [The metadata watchdog refused reads that no other replica could answer](watchdog-refuses-servable-reads.md)
+- [A data directory that was mounted again stayed unlocked](returned-data-directory-unlocked.md)
 
 ## Bucket changes and settings
 
@@ -432,6 +434,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`Commit` stored the metadata of a later `Stage`](stage-keeps-caller-maps.md)
 - [SIGHUP to `cpstore start` killed every node of the machine](start-sighup.md)
 - [A request timeout of 0 failed administrative commands](zero-request-timeout.md)
+- [A closed standard output advanced a cursor, and lost a secret](closed-output-loses-cursor-and-secret.md)
 
 ## Mixed releases
 

@@ -10,6 +10,6 @@ Found by the tester of the command line, a model.
 The runtime opens `/dev/null` with `O_RDWR`, and `</dev/null` does not, so `put` requires `--size` for such a standard stream.
 
 **Cost.** Python's `DEVNULL` is indistinguishable from a closed input, so `put -` needs `--size 0` there too.
-`put --exec` with a closed input and `watch` with a closed output still use `/dev/null`: a refusal would fail them under every daemon that passes it.
+`put --exec` with a closed input still uses `/dev/null`: a refusal would fail it under every daemon that passes that. See also [a closed output](closed-output-loses-cursor-and-secret.md).
 
 **Tests.** `TestDescriptorThatWasNotPassedIsRefused`.
