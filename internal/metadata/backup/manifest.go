@@ -43,7 +43,7 @@ type Group struct {
 	Index uint64 `json:"index"`
 	// Term is that of a committed entry at or before Index.
 	Term uint64 `json:"term"`
-	// LastEntry identifies the entry at Index. It is zero if unknown, as with a backup or a server of v0.3.0.
+	// LastEntry identifies the entry at Index. It is zero if unknown, as in a backup of v0.3.0.
 	LastEntry Fingerprint `json:"last_entry,omitzero"`
 	// SourceReplicaID is that of the replica whose rows Snapshot holds, or 0 if unknown.
 	SourceReplicaID uint64 `json:"source_replica_id,string,omitzero"`

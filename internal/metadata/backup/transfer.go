@@ -121,9 +121,6 @@ func (g *groupCopy) checkContinuation(response *protocol.ReadBackupLogResponse) 
 		return errLostCommits
 	case response.NeedsSnapshot:
 		return errNeedsSnapshot
-	case response.PreviousEntry == nil:
-		// The entries of a server of v0.3.0 reset LastEntry, so the first upgraded leader causes a snapshot.
-		return nil
 	case g.LastEntry.Term == 0:
 		return errNeedsSnapshot
 	default:

@@ -94,14 +94,13 @@ func (d *draft) checkStripesDuring(isStopping, isRemaining map[protocol.NodeID]b
 }
 
 // collectSuspectDisks returns the disks that may lack fragments of any shard, or UNAVAILABLE until every shard has
-// reported them. A leader of an earlier release names none, so it must count no degraded stripe.
+// reported them.
 func (d *draft) collectSuspectDisks(observed *observation) (map[protocol.DiskID]bool, error) {
 	basis := clustermap.New(d.CloneVT()).ComputeCountBasis()
 	isSuspect := map[protocol.DiskID]bool{}
 	for shardID := range protocol.ShardID(d.Settings.ShardCount) {
 		report := observed.groupReports[shardID].GetRepair()
-		isComplete := basis.IsCountCurrent(report) && (report.DegradedStripeCount == 0)
-		if !isComplete && !basis.HasCurrentSuspects(report) {
+		if !basis.HasCurrentSuspects(report) {
 			return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 				"shard %d has not reported which disks lack fragments; try again, or use --force", shardID)
 		}
