@@ -54,6 +54,7 @@ type testCluster struct {
 	deliveries sync.WaitGroup
 	sentBytes  atomic.Int64
 	revision   atomic.Uint32
+	witnesses  testWitnesses
 
 	mutex sync.Mutex
 	// acknowledged maps each group's positions to the data that was acknowledged there.
@@ -195,6 +196,7 @@ func (c *testCluster) openHost(nodeID protocol.NodeID) (*Host, error) {
 	return Open(Options{
 		FS: fileSystem, Directory: "data/raft", ClusterID: "test", Transport: testTransport{c, nodeID},
 		NewStateMachine: newSequenceMachine, Sizes: sizes, GetRevision: c.revision.Load,
+		Witnesses:         witnessClient{c, nodeID},
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID%2 == 1 },
 	})
 }

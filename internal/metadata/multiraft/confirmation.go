@@ -55,11 +55,37 @@ func (c *confirmationState) getOverlapDelay() time.Duration {
 	return max(c.overlapDelay, minOverlapDelay)
 }
 
-// isConfirmed reports whether a quorum, the leader included, has confirmed the term of batch.
-func (batch *readBatch) isConfirmed() bool {
-	return batch.view.configuration.hasQuorum(func(replicaID uint64) bool {
-		return replicaID == batch.group.ReplicaID || slices.Contains(batch.confirmedBy, replicaID)
-	})
+// isConfirmed reports whether a quorum of verified stores or all voters have confirmed the term of batch. The leader
+// is one of them. An unverified store may have forgotten a higher term.
+func (h *Host) isConfirmed(batch *readBatch) bool {
+	members := batch.view.configuration
+	hasConfirmed := func(replicaID uint64) bool {
+		return (replicaID == batch.group.ReplicaID) || slices.Contains(batch.confirmedBy, replicaID)
+	}
+	isCounted := func(replicaID uint64) bool {
+		if replicaID == batch.group.ReplicaID {
+			return h.IsVerified()
+		}
+		return hasConfirmed(replicaID) && !slices.Contains(batch.unverifiedIDs, replicaID)
+	}
+	return members.hasQuorum(isCounted) || members.isUnanimous(hasConfirmed)
+}
+
+// addConfirmation reports whether it has changed batch.
+func (batch *readBatch) addConfirmation(replicaID uint64, isVerified bool) bool {
+	if !slices.Contains(batch.confirmedBy, replicaID) {
+		batch.confirmedBy = append(batch.confirmedBy, replicaID)
+		if !isVerified {
+			batch.unverifiedIDs = append(batch.unverifiedIDs, replicaID)
+		}
+		return true
+	}
+	index := slices.Index(batch.unverifiedIDs, replicaID)
+	if !isVerified || (index < 0) {
+		return false
+	}
+	batch.unverifiedIDs = slices.Delete(batch.unverifiedIDs, index, index+1)
+	return true
 }
 
 // startRound sends a round for all queued reads, unless one is awaited. A read
@@ -100,7 +126,7 @@ func (r *readTracker) completeDecidedBatch(round *round, batch *readBatch) {
 	switch {
 	case !batch.view.isElected || !view.isElected || view.term != batch.view.term:
 		r.redirectLocked(batch)
-	case batch.isConfirmed() && batch.group.announcedTerm.Load() == view.term:
+	case r.host.isConfirmed(batch) && batch.group.announcedTerm.Load() == view.term:
 		r.awaitApplyLocked(batch)
 	case r.host.tickCount.Load()-batch.tick > requestTimeoutTicks:
 		r.completeLocked(batch, errReadTimeout)
@@ -184,7 +210,8 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 	return nil
 }
 
-func (r *readTracker) receiveResponse(nodeID protocol.NodeID, body []byte) error {
+func (r *readTracker) receiveResponse(header batchHeader, body []byte) error {
+	nodeID := header.nodeID
 	decoder := codec.Decoder{Remaining: body}
 	incarnation := decoder.ReadUint()
 	roundID := decoder.ReadUint()
@@ -202,8 +229,7 @@ func (r *readTracker) receiveResponse(nodeID protocol.NodeID, body []byte) error
 				decoder.Fail()
 			} else {
 				batch := &round.batches[slot]
-				if batch.callbacks != nil && !slices.Contains(batch.confirmedBy, replicaID) {
-					batch.confirmedBy = append(batch.confirmedBy, replicaID)
+				if batch.callbacks != nil && batch.addConfirmation(replicaID, header.syncCount != unverifiedCount) {
 					r.confirmation.recordConfirmation(nodeID, roundID)
 					r.completeDecidedBatch(round, batch)
 				}

@@ -8,6 +8,7 @@ import (
 )
 
 func TestConfirmationMustCompleteAQuorum(t *testing.T) {
+	host := &Host{}
 	leader := &group{}
 	leader.ReplicaID = makeReplicaIDs(1)[0]
 	with := makeReplicaIDs(1, 2, 3)
@@ -27,6 +28,6 @@ func TestConfirmationMustCompleteAQuorum(t *testing.T) {
 	} {
 		view := &groupView{configuration: newConfiguration(test.members, 0, 0)}
 		batch := readBatch{group: leader, view: view, confirmedBy: makeReplicaIDs(1, 2)}
-		require.Equal(t, test.isConfirmed, batch.isConfirmed(), name)
+		require.Equal(t, test.isConfirmed, host.isConfirmed(&batch), name)
 	}
 }

@@ -9,7 +9,8 @@
 //  1. [Host.Propose] adds it to the inbox. A busy host collects proposals there for proposalWindow.
 //  2. The event loop gives it to Raft, saves the entry in the log's open frame, and sends it to the followers.
 //  3. On each replica, the log writer syncs the frame. Only then does the event loop release the acknowledgement.
-//  4. With a quorum, the leader's event loop dispatches the committed entry to an applier.
+//  4. The leader waits for all voters, or for a quorum and the witnesses (tally.go). It then dispatches the committed
+//     entry to an applier.
 //  5. The applier commits a Pebble batch, calls StateMachine.Publish, and calls the proposal's callback.
 //
 // Pebble has no write-ahead log. After a crash, each group replays the Raft log from its flushed applied index.
@@ -32,9 +33,9 @@
 //     applier, which owns the group's state machine and comparison.
 //   - The callers of ConfirmRead and [Host.Receive] start, answer and finish rounds under readTracker.mutex. They run
 //     up to maxInlineCallbacks callbacks themselves, and pass more to the runCallbacks goroutines.
-//   - Background tasks send snapshots, flush and compact the database, watch the free space, and scan ranges for the
-//     state comparison. A snapshot is installed by the caller of [Host.ReceiveSnapshotChunk], while the group's Raft
-//     node is stopped and its applier has finished.
+//   - Background tasks send snapshots, flush and compact the database, watch the free space, call the witnesses, and
+//     scan ranges for the state comparison. A snapshot is installed by the caller of [Host.ReceiveSnapshotChunk], while
+//     the group's Raft node is stopped and its applier has finished.
 //
 // Host.tasks counts all of them, and [Host.Close] waits for it. A callback may run on any of these goroutines or on
 // its caller's, so it must not block. No mutex of this package is held during a callback.
@@ -51,6 +52,7 @@
 //
 //   - In each group: truncated <= flushed <= applied <= dispatched <= commit index <= last index.
 //   - A vote or an acknowledgement counts only after the records behind it are synced, the leader's own included.
+//   - It counts in a quorum that is not unanimous only after the witnesses have recorded those syncs.
 //   - A group's view is published before any message that depends on it is sent. So a replica that has voted in a
 //     term confirms no round of a lower term.
 //   - A read joins only a round that has not been sent.

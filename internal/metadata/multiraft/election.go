@@ -162,9 +162,10 @@ func (l *eventLoop) hasUnsyncedRecords(g *group) bool {
 	return g.log.RequiredCount() > l.log.SyncCount()
 }
 
-// isAwaitingVotes reports whether a campaign of g would interrupt an election that only waits for disks.
+// isAwaitingVotes reports whether a campaign of g would interrupt an election that only waits for disks or witnesses.
 func (l *eventLoop) isAwaitingVotes(g *group) bool {
-	return (g.leaderID == raft.None) && (l.hasUnsyncedRecords(g) || (g.election.voteWaitTicks > 0))
+	hasHeldQuorum := g.isTallyCurrent() && (g.tally.quorumIndex > 0)
+	return (g.leaderID == raft.None) && (l.hasUnsyncedRecords(g) || (g.election.voteWaitTicks > 0) || hasHeldQuorum)
 }
 
 func (l *eventLoop) tickFollower(g *group) {
@@ -271,7 +272,7 @@ func (l *eventLoop) receiveVoteRequest(g *group, m *incomingMessage) {
 	if m.messageType == raftpb.MsgPreVote {
 		l.receivePreVote(g, m)
 	} else {
-		l.step(g, &m.message)
+		l.stepVoteRequest(g, m)
 	}
 }
 

@@ -85,6 +85,13 @@ type group struct {
 	suspensionEndTick int64
 	// isNeededByLeader is set while the leader cannot commit without this replica, whose host is full.
 	isNeededByLeader bool
+	// tally is nil unless the replica campaigns or leads.
+	tally *tally
+	// awaitsWitnesses is set while the group is in witnessRequests.groups.
+	awaitsWitnesses bool
+	// acknowledged is the highest acknowledgement that this process has sent, with its term.
+	acknowledged logPosition
+	grantedVote  grantedVote
 }
 
 // groupView is an immutable copy of what other goroutines need from the event loop.
@@ -325,6 +332,7 @@ func (l *eventLoop) startNode(g *group, state appliedState) (err error) {
 func (l *eventLoop) stopNode(g *group) {
 	g.node = nil
 	g.leadership = nil
+	g.tally = nil
 	g.leaderID = raft.None
 	l.publishView(g)
 	l.releaseRedirects(g)

@@ -14,8 +14,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// loseTerm has nodes 1 and 2 commit lostCount entries in a new term, and rolls node 2 back to before that election.
-// All nodes are then down. It returns the history of node 1.
+// loseTerm has nodes 1 and 2 commit lostCount entries in a new term, and rolls node 2 and the witnesses back to
+// before that election. All nodes are then down. It returns the history of node 1.
 func (c *testCluster) loseTerm(lostCount int) []string {
 	c.commitEntries(3, 10)
 	time.Sleep(time.Second)
@@ -28,6 +28,7 @@ func (c *testCluster) loseTerm(lostCount int) []string {
 	history := readHistory(c.t, c.getHost(1), 0)
 	c.crash(1, 2)
 	c.nodes[1].memory = oldDisk
+	c.witnesses.forgetCounts()
 	clear(c.acknowledged)
 	clear(c.lastPosition)
 	return history

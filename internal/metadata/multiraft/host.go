@@ -59,11 +59,12 @@ type Host struct {
 	// spaceFlags holds the spaceFlagMask bits of each node. It is nil unless this host or a peer is full.
 	spaceFlags atomic.Pointer[map[protocol.NodeID]byte]
 
-	loop      *eventLoop
-	inbox     inbox
-	peers     peerTable
-	reads     readTracker
-	snapshots snapshotTransfers
+	loop         *eventLoop
+	inbox        inbox
+	peers        peerTable
+	reads        readTracker
+	snapshots    snapshotTransfers
+	verification verification
 	// rangeScanSlots has maxRangeScans units.
 	rangeScanSlots *semaphore.Weighted
 	// rangeScanLock limits the scans to one core.
@@ -96,6 +97,8 @@ func Open(options Options) (*Host, error) {
 	h.space.Store(&Space{})
 	h.logGrowth = make(chan struct{}, 1)
 	h.compactionRequests = make(chan struct{}, 1)
+	h.verification.requiredCount.Store(1)
+	h.verification.required = make(chan struct{}, 1)
 	h.reads.initialize(h)
 	h.snapshots.initialize()
 	err := h.recoverStore()
@@ -133,7 +136,7 @@ func (h *Host) recoverStore() (err error) {
 		return err
 	}
 	h.loop = newEventLoop(h, log)
-	h.syncCount.Store(log.SyncCount())
+	h.syncCount.Store(log.StoreCount())
 	h.peers.initialize(log.CopyWitnessedCounts())
 	err = h.openOrSalvageDatabase()
 	if err != nil {
@@ -162,12 +165,13 @@ func recoverPanic(err *error) {
 func (h *Host) Start(nodeID protocol.NodeID) {
 	h.nodeID.Store(uint32(nodeID))
 	h.inbox.addCommand(h.loop.tick)
+	h.tasks.Go(h.runVerifications)
 }
 
 // StoreID returns the random ID that the directory received when it was created.
 func (h *Host) StoreID() uint64 { return h.storeID }
 
-// SyncCount returns the number of log writes that this store has synced.
+// SyncCount returns raftlog.Log.StoreCount.
 func (h *Host) SyncCount() uint64 { return h.syncCount.Load() }
 
 // GetSyncDuration returns the mean duration of the last few log writes.

@@ -38,6 +38,11 @@ type eventLoop struct {
 	handOverEndTick   int64
 	truncation        truncationState
 	snapshotAdmission snapshotAdmission
+
+	witnessRequests witnessRequests
+	responseBuffer  incomingMessage
+	// isSavingStartNumber is set from a passed comparison with the witnesses until the store is verified.
+	isSavingStartNumber bool
 }
 
 // syncWaiter holds either messages or a caller until a frame is durable.
@@ -81,6 +86,7 @@ func (l *eventLoop) runUntilStopped() (err error) {
 		}
 		l.processDirtyGroups()
 		l.snapshotAdmission.admittedCount = 0
+		l.startWitnessRequest()
 		l.startWrite()
 		l.sendQueuedBatches()
 		for _, worker := range l.appliers {
@@ -154,6 +160,7 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 	case raftpb.MsgHeartbeat:
 		g.noteLeaderIncarnation(m)
 		g.noteHeartbeat(m)
+		g.limitHeartbeatCommit(m)
 	case raftpb.MsgApp:
 		g.noteLeaderIncarnation(m)
 		if l.dropsAppend(g, m) {
@@ -171,11 +178,18 @@ func (l *eventLoop) receiveMessage(g *group, m *incomingMessage) {
 			g.leadership.responseTicks[m.from] = l.tickCount
 			g.leadership.sendsEmptyAppends = g.leadership.sendsEmptyAppends || m.messageType == raftpb.MsgHeartbeatResp
 		}
+		if m.messageType == raftpb.MsgAppResp {
+			l.receiveResponse(g, m)
+			return
+		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		l.receiveVoteRequest(g, m)
 		return
 	case raftpb.MsgVoteResp:
 		g.recordVoteResponse(m)
+		l.rejectForeignVote(m)
+		l.receiveResponse(g, m)
+		return
 	case raftpb.MsgTimeoutNow:
 		if !g.isInMinority.Load() {
 			g.takeover = pendingTakeover{message: &m.message, tick: l.tickCount}
@@ -220,6 +234,7 @@ func (l *eventLoop) processDirtyGroups() {
 			l.rejectQueuedProposals(g, newNotLeaderError(g.GroupID, raft.None))
 			continue
 		}
+		l.releaseResponses(g)
 		if len(g.queuedProposals) > 0 {
 			l.proposeHistoryID(g)
 		}
@@ -340,7 +355,7 @@ func (l *eventLoop) releaseWaiter(waiter syncWaiter) {
 	}
 	for _, message := range waiter.messages {
 		if message.GetTo() == g.ReplicaID {
-			l.step(g, message)
+			l.receiveOwnResponse(g, message)
 		} else {
 			l.sendMessage(g, message)
 		}
@@ -354,6 +369,7 @@ func (l *eventLoop) startWrite() {
 		return
 	}
 	l.recordWitnessedCounts()
+	l.freezeUnverifiedCount()
 	l.isWriting = true
 	l.writeStartTick = l.tickCount
 	l.writingWaiters, l.unsealedWaiters = l.unsealedWaiters, l.writingWaiters
@@ -386,7 +402,7 @@ func (l *eventLoop) writeFrames() {
 
 func (l *eventLoop) finishWrite(frame *raftlog.Frame) {
 	l.log.Finish(frame)
-	l.host.syncCount.Store(l.log.SyncCount())
+	l.host.syncCount.Store(l.log.StoreCount())
 	l.isWriting = false
 	l.recordWriteDuration()
 	l.reportLogGrowth()
@@ -402,6 +418,7 @@ func (l *eventLoop) writeFinalFrame() error {
 	if l.log.UnsealedBytes() == 0 {
 		return nil
 	}
+	l.freezeUnverifiedCount()
 	return l.log.Write(l.log.Seal())
 }
 

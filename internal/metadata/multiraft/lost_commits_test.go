@@ -11,7 +11,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// loseCommit has nodes 2 and 3 forget one entry, and commit laterCount others. It returns the history of node 1, which
+// loseCommit has nodes 2 and 3 and the witnesses forget one entry, and commit laterCount others. It returns the history of node 1, which
 // has that entry and is down.
 func (c *testCluster) loseCommit(leaderID protocol.NodeID, laterCount int) []string {
 	c.moveLeaders(leaderID)
@@ -25,6 +25,7 @@ func (c *testCluster) loseCommit(leaderID protocol.NodeID, laterCount int) []str
 	history := readHistory(c.t, c.getHost(1), 0)
 	c.crash(1, 2)
 	c.nodes[1].memory = oldDisk
+	c.witnesses.forgetCounts()
 	clear(c.acknowledged)
 	clear(c.lastPosition)
 	c.restart(2)

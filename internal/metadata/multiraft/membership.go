@@ -47,6 +47,13 @@ func (c *configuration) hasQuorum(isCounted func(replicaID uint64) bool) bool {
 	return hasMajority(c.voters, isCounted) && (len(c.outgoingVoters) == 0 || hasMajority(c.outgoingVoters, isCounted))
 }
 
+// isUnanimous reports whether every voter is counted.
+func (c *configuration) isUnanimous(isCounted func(replicaID uint64) bool) bool {
+	return !slices.ContainsFunc(c.replicaIDs, func(replicaID uint64) bool {
+		return c.isVoter(replicaID) && !isCounted(replicaID)
+	})
+}
+
 func hasMajority(voters []uint64, isCounted func(replicaID uint64) bool) bool {
 	count := 0
 	for _, replicaID := range voters {

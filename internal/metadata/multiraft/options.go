@@ -113,9 +113,11 @@ type Options struct {
 	IsStoreListed func(nodeID protocol.NodeID, storeID uint64) bool
 	// GetRevision, if set, returns the cluster's revision. It runs on the event loop after Start, and must not block.
 	GetRevision func() uint32
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
-	Sizes       Sizes
+	// Witnesses defaults to none.
+	Witnesses  Witnesses
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	Sizes      Sizes
 }
 
 func (o *Options) setDefaults() {
@@ -136,13 +138,16 @@ func (o *Options) setDefaults() {
 	if o.GetRevision == nil {
 		o.GetRevision = func() uint32 { return protocol.Revision0 }
 	}
+	if o.Witnesses == nil {
+		o.Witnesses = absentWitnesses{}
+	}
 	if o.OnLeaderChange == nil {
 		o.OnLeaderChange = func(protocol.GroupID, bool) {}
 	}
 }
 
 type metrics struct {
-	syncSeconds, roundSeconds, applySeconds                     prometheus.Histogram
+	syncSeconds, roundSeconds, applySeconds, witnessSeconds     prometheus.Histogram
 	logBytes, ledGroups                                         prometheus.Gauge
 	appliedEntries, elections, readRounds, sentSnapshots, drops prometheus.Counter
 	comparedBytes, skippedComparisons                           prometheus.Counter
@@ -151,7 +156,7 @@ type metrics struct {
 func (m *metrics) unregister(registerer prometheus.Registerer) {
 	for _, collector := range []prometheus.Collector{
 		m.syncSeconds, m.logBytes, m.ledGroups, m.appliedEntries, m.elections, m.readRounds, m.sentSnapshots, m.drops,
-		m.comparedBytes, m.skippedComparisons, m.roundSeconds, m.applySeconds,
+		m.comparedBytes, m.skippedComparisons, m.roundSeconds, m.applySeconds, m.witnessSeconds,
 	} {
 		if registerer != nil {
 			registerer.Unregister(collector)
@@ -170,9 +175,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: buckets})
 	}
 	return &metrics{
-		syncSeconds:  newHistogram("log_sync_seconds", "Duration of one log write and fdatasync."),
-		roundSeconds: newHistogram("read_round_seconds", "Time until a confirmation round's first response."),
-		applySeconds: newHistogram("apply_seconds", "Time from the commit of a batch's oldest entry to its result."),
+		syncSeconds:    newHistogram("log_sync_seconds", "Duration of one log write and fdatasync."),
+		roundSeconds:   newHistogram("read_round_seconds", "Time until a confirmation round's first response."),
+		applySeconds:   newHistogram("apply_seconds", "Time from the commit of a batch's oldest entry to its result."),
+		witnessSeconds: newHistogram("witness_seconds", "Duration of a request to the witnesses for a late voter."),
 		logBytes: factory.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "log_bytes", Help: "Size of the live log segments.",
 		}),

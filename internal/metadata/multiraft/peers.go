@@ -102,7 +102,7 @@ func (h *Host) Receive(batch []byte) error {
 	case kindMessages:
 		messages, err := decodeMessages(bytes.Clone(body), header.nodeID, nodeID)
 		for _, m := range messages {
-			m.incarnation = header.incarnation
+			m.storeID, m.incarnation, m.syncCount = header.storeID, header.incarnation, header.syncCount
 		}
 		if len(messages) > 0 && !h.inbox.addMessages(messages, len(body)) {
 			h.metrics.drops.Inc()
@@ -111,7 +111,7 @@ func (h *Host) Receive(batch []byte) error {
 	case kindConfirmRequest:
 		return h.answerConfirmRequest(header, body)
 	case kindConfirmResponse:
-		return h.reads.receiveResponse(header.nodeID, body)
+		return h.reads.receiveResponse(header, body)
 	}
 	return newBatchError("unknown kind %d", header.kind)
 }
@@ -220,6 +220,8 @@ func (l *eventLoop) sendMessage(g *group, message *raftpb.Message) {
 	if isElectionMessage(message.GetType()) {
 		g.attachCommitPosition(message)
 	}
+	g.addressVote(message)
+	g.noteAcknowledgement(message)
 	claim, isCurrent := l.makeHistoryClaim(g, message)
 	if !isCurrent {
 		return

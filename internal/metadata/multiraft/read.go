@@ -44,6 +44,8 @@ type readBatch struct {
 	index       uint64
 	tick        int64
 	confirmedBy []uint64
+	// unverifiedIDs holds those of confirmedBy whose stores were unverified.
+	unverifiedIDs []uint64
 }
 
 // newReadBatch returns a batch without callbacks, for the reads of g that have already arrived.
@@ -111,7 +113,7 @@ func (h *Host) AllowsProvisionalRead(groupID protocol.GroupID) bool {
 		return false
 	}
 	batch := readBatch{group: g, view: g.view.Load()}
-	return batch.view.isLeader && (g.announcedTerm.Load() == batch.view.term) && !batch.isConfirmed()
+	return batch.view.isLeader && (g.announcedTerm.Load() == batch.view.term) && !h.isConfirmed(&batch)
 }
 
 func (h *Host) queueRead(groupID protocol.GroupID, isRowRead bool, done func(err error)) {

@@ -134,7 +134,7 @@ func TestRollbackIsWitnessed(t *testing.T) {
 		}
 		host := c.restart(3)
 		<-host.Done()
-		require.ErrorContains(t, host.Err(), "out of range")
+		require.ErrorIs(t, host.Err(), ErrRolledBack)
 		c.nodes[2].host.Store(nil)
 		require.NoError(t, host.Close())
 

@@ -59,7 +59,7 @@ func (h *Host) finishBatch(batch []byte, toNodeID protocol.NodeID, kind, flags b
 	binary.LittleEndian.PutUint32(batch[7:], h.nodeID.Load())
 	binary.LittleEndian.PutUint64(batch[11:], h.storeID)
 	binary.LittleEndian.PutUint64(batch[19:], h.incarnation)
-	binary.LittleEndian.PutUint64(batch[27:], h.syncCount.Load())
+	binary.LittleEndian.PutUint64(batch[27:], h.getAnnouncedCount())
 	binary.LittleEndian.PutUint32(batch[35:], uint32(toNodeID))
 	binary.LittleEndian.PutUint32(batch[1:], codec.ComputeChecksum(0, batch[5:]))
 	return batch
@@ -129,7 +129,7 @@ type incomingMessage struct {
 	message                                            raftpb.Message
 	to, from, term, logTerm, index, commit, rejectHint uint64
 	claim                                              historyClaim
-	incarnation                                        uint64 // of the sender
+	storeID, incarnation, syncCount                    uint64 // of the sender
 	groupID                                            protocol.GroupID
 	messageType                                        raftpb.MessageType
 	isRejection                                        bool

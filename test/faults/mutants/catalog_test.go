@@ -93,7 +93,7 @@ var mutants = []mutant{
 		substitutions: []substitution{
 			{
 				"internal/metadata/multiraft/confirmation.go",
-				"isConfirmed() bool {", "isConfirmed() bool { if true { return true }",
+				"isConfirmed(batch *readBatch) bool {", "isConfirmed(batch *readBatch) bool { if true { return true }",
 			},
 		},
 	},

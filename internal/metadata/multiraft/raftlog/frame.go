@@ -20,6 +20,8 @@ const (
 	recordReset
 	recordRemoval
 	recordWitness
+	recordCountOrigin
+	recordFrozenCount
 )
 
 // Frame is the unit of writing: all records that one fdatasync makes durable.
@@ -28,6 +30,7 @@ type Frame struct {
 	data          []byte // frameHeaderBytes of space, then the payload
 	segmentNumber uint32
 	offset        int64
+	storeCount    uint64
 	// recycledNumber is the spare file that becomes the segment when offset is 0, or 0.
 	recycledNumber uint32
 	// removedNumbers are the spare files to delete after the write.

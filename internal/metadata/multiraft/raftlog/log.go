@@ -70,7 +70,9 @@ type Log struct {
 	rotatedAt     time.Time
 	sealedCount   uint64
 	syncCount     uint64
-	syncedEnd     uint64 // position after the last synced frame
+	storeCount    uint64
+	origin        countOrigin // includes the records that are not synced
+	syncedEnd     uint64      // position after the last synced frame
 	appendedBytes int64
 	cachedBytes   int
 
@@ -192,6 +194,7 @@ func (l *Log) startSegment() {
 	for storeID, syncCount := range l.witness {
 		l.appendRecord(recordWitness, storeID, syncCount)
 	}
+	l.appendOrigin()
 }
 
 // Seal returns the records appended since the last call, for Write.
@@ -200,6 +203,7 @@ func (l *Log) Seal() *Frame {
 	l.open = nil
 	l.sealedCount++
 	frame.header = frameHeader{version: formatVersion, syncCount: l.sealedCount, firstSegment: l.segments[0].number}
+	frame.storeCount = l.origin.computeStoreCount(l.sealedCount)
 	removalCount := min(l.countExcessSpares(), maxRemovalsPerFrame)
 	frame.removedNumbers = l.spares[:removalCount]
 	l.spares = l.spares[removalCount:]
@@ -224,7 +228,7 @@ func (l *Log) Write(frame *Frame) error { return l.writer.writeFrame(frame) }
 
 // Finish records that Write of frame succeeded.
 func (l *Log) Finish(frame *Frame) {
-	l.syncCount = frame.header.syncCount
+	l.syncCount, l.storeCount = frame.header.syncCount, frame.storeCount
 	l.syncedEnd = makePosition(frame.segmentNumber, frame.offset+int64(len(frame.data)))
 	if cap(frame.data) <= maxReusedBufferBytes {
 		l.spareBuffer = frame.data

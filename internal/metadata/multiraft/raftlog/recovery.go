@@ -151,6 +151,7 @@ func (l *Log) replaySegment(numbers []uint32, number uint32) error {
 			return fmt.Errorf("%w: frame %d in segment %d: %w", ErrCorrupt, frame.header.syncCount, number, err)
 		}
 		l.syncCount, l.sealedCount = frame.header.syncCount, frame.header.syncCount
+		l.storeCount = l.origin.computeStoreCount(l.syncCount)
 		l.syncedEnd = frame.payloadPosition + uint64(len(frame.payload))
 	}
 	size := int64(uint32(l.syncedEnd))
@@ -163,10 +164,7 @@ func (l *Log) replayFrame(frame storedFrame) error {
 	decoder := &codec.Decoder{Remaining: frame.payload}
 	for decoder.HasMore() {
 		recordType := decoder.ReadUint()
-		if recordType == recordWitness {
-			storeID := decoder.ReadUint()
-			syncCount := decoder.ReadUint()
-			l.witness[storeID] = syncCount
+		if l.replayStoreRecord(recordType, decoder) {
 			continue
 		}
 		groupID := protocol.GroupID(decoder.ReadUint32())
@@ -197,6 +195,22 @@ func (l *Log) replayFrame(frame storedFrame) error {
 		}
 	}
 	return decoder.Err
+}
+
+// replayStoreRecord replays a record that belongs to no group, and reports whether recordType is such a type.
+func (l *Log) replayStoreRecord(recordType uint64, decoder *codec.Decoder) bool {
+	switch recordType {
+	case recordWitness:
+		storeID := decoder.ReadUint()
+		l.witness[storeID] = decoder.ReadUint()
+	case recordCountOrigin:
+		l.origin = countOrigin{storeCount: decoder.ReadUint(), frameNumber: decoder.ReadUint()}
+	case recordFrozenCount:
+		l.origin = countOrigin{storeCount: decoder.ReadUint(), isFrozen: true}
+	default:
+		return false
+	}
+	return true
 }
 
 func (g *Group) replayEntries(decoder *codec.Decoder, frameEnd uint64) {

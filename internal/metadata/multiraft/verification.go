@@ -1,0 +1,136 @@
+package multiraft
+
+// A store is unverified from each start or interruption until the witnesses have shown that it has every response
+// which they have recorded. Meanwhile it takes part only in unanimous decisions. See docs/formats/raft.md#old-disks.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
+)
+
+// ErrRolledBack reports that the store lacks log writes on which a decision may rest. It must never vote again.
+var ErrRolledBack = errors.New("the store is an old copy")
+
+const (
+	// unverifiedCount is the sync count in the batches of an unverified store.
+	unverifiedCount = 0
+	// countRecordInterval is the time after which an idle store finds that its start number is fenced.
+	countRecordInterval = 2 * time.Second
+)
+
+// verification is the state of a store's verification.
+type verification struct {
+	// The store is verified while both are equal. requiredCount starts at 1.
+	requiredCount, passedCount atomic.Uint64
+	// required wakes verifyStore.
+	required chan struct{}
+}
+
+// RequireVerification makes the store unverified, because a copy of it may have run. It never blocks.
+func (h *Host) RequireVerification() {
+	h.verification.requiredCount.Add(1)
+	async.Notify(h.verification.required)
+}
+
+// IsVerified reports whether the store's responses count in a quorum that is not unanimous. It never blocks.
+func (h *Host) IsVerified() bool {
+	return (h.verification.passedCount.Load() == h.verification.requiredCount.Load()) || !h.options.Witnesses.Exist()
+}
+
+// getAnnouncedCount returns the sync count for a response that is sent now.
+func (h *Host) getAnnouncedCount() uint64 {
+	if !h.IsVerified() {
+		return unverifiedCount
+	}
+	return h.syncCount.Load()
+}
+
+// freezeUnverifiedCount precedes each log write, which would otherwise hide as much of a rollback.
+func (l *eventLoop) freezeUnverifiedCount() {
+	if !l.host.IsVerified() && !l.isSavingStartNumber {
+		l.log.FreezeStoreCount()
+	}
+}
+
+// runVerifications is a goroutine that runs from Start on.
+func (h *Host) runVerifications() {
+	for failureCount := 0; h.ctx.Err() == nil; {
+		var err error
+		delay := countRecordInterval
+		if !h.IsVerified() {
+			err = h.verifyStore(computeWitnessTimeout(failureCount))
+		} else if h.options.Witnesses.Exist() {
+			_, _ = h.recordCounts(map[uint64]uint64{h.storeID: h.SyncCount()}, minWitnessTimeout) // It is repeated.
+		} else {
+			delay = tickInterval
+		}
+		switch {
+		case errors.Is(err, ErrRolledBack):
+			h.fail(err)
+		case err != nil:
+			if failureCount == 0 {
+				h.options.Logger.Warn("the store counts only in unanimous decisions until the witnesses answer", "error", err)
+			}
+			failureCount++
+			delay = 2 * tickInterval
+		default:
+			failureCount = 0
+		}
+		select {
+		case <-h.verification.required:
+		case <-time.After(delay):
+		case <-h.ctx.Done():
+		}
+	}
+}
+
+// verifyStore fences the store's earlier start numbers, so that no response which it may have forgotten is recorded
+// after the comparison. It then continues under a new one.
+func (h *Host) verifyStore(timeout time.Duration) error {
+	requiredCount := h.verification.requiredCount.Load()
+	ctx, cancel := context.WithTimeout(h.ctx, timeout)
+	defer cancel()
+	minStartNumber := raftlog.GetStartNumber(h.SyncCount()) + 1
+	startNumber, recordedCount, err := h.options.Witnesses.FenceStore(ctx, h.storeID, minStartNumber)
+	if err != nil {
+		return err
+	}
+	syncCount := h.SyncCount()
+	if recordedCount > syncCount {
+		return fmt.Errorf("%w: its sync count is %#x, and the witnesses have recorded %#x",
+			ErrRolledBack, syncCount, recordedCount)
+	}
+	err = h.saveStartNumber(startNumber)
+	if err != nil {
+		return err
+	}
+	h.verification.passedCount.Store(requiredCount)
+	h.inbox.addCommand(h.loop.finishVerification)
+	return nil
+}
+
+func (h *Host) saveStartNumber(startNumber uint64) error {
+	result := make(chan error, 1)
+	h.inbox.addCommand(func() {
+		l := h.loop
+		l.isSavingStartNumber = true
+		l.log.SetStartNumber(startNumber)
+		l.runAfterSync(l.log.RequiredCount(), syncWaiter{result: result})
+	})
+	return h.waitForResult(result)
+}
+
+// finishVerification lets the groups count this store's own responses.
+func (l *eventLoop) finishVerification() {
+	l.isSavingStartNumber = false
+	for _, g := range *l.host.groups.Load() {
+		l.markDirty(g)
+	}
+	l.host.reads.completeDecidedRounds()
+}

@@ -1,0 +1,56 @@
+# Old metadata disks
+
+## Problem
+
+A metadata server that returned with a slightly old disk voted, and acknowledged puts were lost: always while the other holder was down, and in 8 of 10 runs with
+every server up. The check at the start compared the store's sync count with what other nodes had *happened* to save. A co-voter saved a count only with its next log
+write, and a storage server up to 4 s later. Three earlier fixes (`bugs/short-rollback-loses-commits.md`, `bugs/reused-term-joins-histories.md`,
+`bugs/resumed-server-loses-commits.md`) narrowed that window or reported the loss afterwards.
+
+Two things must hold together: an old disk never causes a wrong answer, and after a power loss two of three servers serve without the third. Servers A and B cannot
+tell "A and C committed x, and A forgot it" from "nothing happened", unless a third durable copy of something preceded the acknowledgement of x.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A vote floor: after a start, a voter waits for the positions of n − quorum + 1 co-voters | Prototyped before this change. It lost no put in 10 runs, but 2 of them stayed unavailable, and after a power loss two of three servers wait for the dead one by design. It failed 23 of 218 metadata tests. Not built again. |
+| A floor from the witnesses, which record each shard's log position | Equivalent in safety to the choice, but a request grows with the shards instead of the servers, and a floor needs rules for joint configurations, snapshots and generations. It keeps an old disk in service, where the choice replaces it. |
+| Witness every commit | One more round trip and fsync on every put, and the witnesses' load grows with the peak. |
+| Record at the witnesses *beside* the replication | No added latency, but the record may name an entry that only the dead leader has. A and B then wait for it. So the record must follow the quorum's fsync. |
+| Record only that a voter has fallen behind, as Kafka's in-sync replicas do | Nearly free. But if B was behind at the power loss and C stays dead, A cannot prove that it is intact, so the group waits for C. |
+| **All voters, or else witnessed sync counts** | Chosen. Nothing is added while all voters keep up, but a commit waits for the slowest of them, for at most 5 ms. A request has one count per metadata server. |
+
+The rule sits in one place: Raft receives a vote or an acknowledgement only when it is safe (`multiraft/tally.go`). Holding back the *commit index* instead would have
+needed changes to the saved hard state, to snapshots and to the commit position in election messages, which all follow Raft's commit index.
+
+## What the model changed
+
+`test/model/old_disk.pml` (8.3 million states) was written before the code, and each rule has a variant that fails without it.
+
+- **The first design was wrong.** It took a unanimous election as safe, because the other voters remember their votes. They do, and Raft therefore grants the *same*
+  candidate's request again. A leader that was rolled back to before its campaign led the same term twice, with other entries at the same indexes. A vote now names
+  the candidate's incarnation.
+- **A fence is needed**, not only a read of the count. A leader's record of an acknowledgement can arrive after its sender has been rolled back and has passed its check.
+- **Frames alone do not order two copies.** A copy that ran for five writes has a lower count than its paused original, which lacks them. So the count begins with a
+  start number, which the witnesses assign.
+- **A machine that resumes from an old memory image as a leader is not covered.** It appends other entries in its own term before it can notice anything. The model has
+  only the original that resumes after a copy has run.
+
+## Starting without the witnesses
+
+Requiring the witnesses at each start would have been simplest. But the control group then could not start before the storage servers, could not register moved ones,
+and `status` could not name the cause. So an unverified store runs, and counts only in unanimous decisions. Its count is frozen meanwhile: without that, the model
+loses a commit, since the store's own writes carry it past the recorded count.
+
+## What stays
+
+`lost_commits.go`, `history_conflict.go` and `history_id.go` are not unreachable. A cluster is at revision 3 during its upgrade, a majority or the witnesses can be
+rolled back together (as by restoring every virtual machine from snapshots), and backups compare history IDs. Their tests now roll the witnesses back too. The three
+known issues of that detection needed a single old disk to vote, which no longer happens, so their tests are gone.
+
+A group with one voter is always unanimous. Its witnesses get its count every 2 s, so a longer rollback is detected, and a shorter one is not. The data is lost in both cases.
+
+## Cost at 1,000 servers with one metadata server down
+
+Each metadata server that shares a group with it has one request in flight, to 2m + 2 witnesses, whatever the number of shards and storage servers.
