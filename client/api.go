@@ -117,6 +117,11 @@ var (
 	ErrDeleteMarker = objectio.ErrDeleteMarker
 )
 
+// ErrVersionsRetained is the ErrPreconditionFailed of an UpdateBucket that would shorten the lifetime of versions.
+var (
+	ErrVersionsRetained = objectio.ErrVersionsRetained
+)
+
 // ResolveAbandonedWrites resolves the writes that a context of TrackAbandonedWrites has recorded, even if ctx has
 // ended. It returns nil if none of them can commit any more, and none has added a run's manifest. Otherwise it
 // returns the ErrOutcomeUnknown of such a write.
@@ -167,11 +172,14 @@ type BucketOptions = objectio.BucketOptions
 //		// CORSRules and LifecycleRules each replace all rules of their kind.
 //		CORSRules      *[]CORSRule
 //		LifecycleRules *[]LifecycleRule
-//		// Retention also applies to the versions that are already retained.
+//		// Retention and Versioning also apply to the versions that are already retained. While there are any, an update
+//		// that shortens their lifetime fails with ErrVersionsRetained, unless it has MayShortenRetention.
 //		Retention  *time.Duration
 //		Versioning *Versioning
 //		// MayShortenRetention and an administrator key are required to lower Retention, also to 0.
 //		MayShortenRetention bool
+//		// ProtectsRetainedVersions limits MayShortenRetention to a bucket without retained versions.
+//		ProtectsRetainedVersions bool
 //	}
 type BucketUpdate = objectio.BucketUpdate
 

@@ -215,3 +215,19 @@ func TestFsckNamesUnreadableRetainedVersion(t *testing.T) {
 		require.Equal(t, []string{expected}, f.checkCluster().UnreadableObjects)
 	})
 }
+
+func TestUpdateBucketRefusesToShortenTheLifetimeOfVersions(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setVersioning(client.VersioningEnabled)
+		f.putData("key", []byte("content"))
+		require.NoError(t, f.deleteKey("key"))
+		for _, update := range []client.BucketUpdate{
+			{Versioning: new(client.VersioningDisabled)}, {Retention: new(time.Second)},
+		} {
+			require.ErrorIs(t, f.store.UpdateBucket(f.ctx, bucket, update), client.ErrVersionsRetained)
+		}
+		f.setVersioning(client.VersioningSuspended)
+		time.Sleep(time.Minute)
+		f.requireUsage("", client.Usage{RetainedCount: 1, RetainedBytes: 7, DeleteMarkerCount: 1})
+	})
+}

@@ -93,20 +93,24 @@ func formatRetention(retention time.Duration) string {
 }
 
 func (a *application) newBucketUpdateCommand() *cobra.Command {
-	var hasRangeGuard bool
+	var hasRangeGuard, isForced bool
 	update := client.BucketUpdate{MayShortenRetention: true}
 	command := &cobra.Command{
 		Use:   "update NAME",
 		Short: "Change a bucket's settings",
 		Long: "Change a bucket's settings. A new --retain also applies to the versions that are already retained,\n" +
-			"so a shorter one deletes the older of them. That needs an administrator key.",
+			"so a shorter one deletes the older of them. That needs --force and an administrator key.",
 		Args: cobra.ExactArgs(1),
 	}
 	command.RunE = a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if command.Flags().Changed(rangeGuardFlag) {
 			update.IsRangeGuardDisabled = new(!hasRangeGuard)
 		}
+		update.ProtectsRetainedVersions = !isForced
 		err := store.UpdateBucket(ctx, arguments[0], update)
+		if errors.Is(err, client.ErrVersionsRetained) {
+			return fmt.Errorf("%w; to accept that, pass --force", err)
+		}
 		if err != nil {
 			return err
 		}
@@ -119,6 +123,7 @@ func (a *application) newBucketUpdateCommand() *cobra.Command {
 		return a.printBucket("updated bucket ", bucket)
 	})
 	command.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, false, rangeGuardUsage)
+	command.Flags().BoolVar(&isForced, "force", false, "accept that versions which are already retained expire earlier")
 	addRetainFlag(command, func(retention time.Duration) { update.Retention = &retention })
 	usage := "without --retain, keep versions until they are deleted: `STATE` is enabled, suspended or disabled"
 	command.Flags().Func(versioningFlag, usage, func(text string) error {

@@ -43,3 +43,37 @@ func TestInterruptedBucketUpdateReportsItsEffect(t *testing.T) {
 		}
 	})
 }
+
+func TestShorterRetentionNeedsForceWhileVersionsAreRetained(t *testing.T) {
+	for name, test := range map[string]struct{ initial, shorter []string }{
+		"lower retention":            {[]string{"--retain", "30d"}, []string{"--retain", "1s"}},
+		"end of retention":           {[]string{"--retain", "30d"}, []string{"--retain", "0"}},
+		"retention after versioning": {[]string{"--versioning", "enabled"}, []string{"--retain", "1s"}},
+		"end of versioning":          {[]string{"--versioning", "enabled"}, []string{"--versioning", "disabled"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				updateBucket := func(expectedExitCode int, flags ...string) string {
+					return f.runCommand(expectedExitCode, append([]string{"bucket", "update", "runs"}, flags...)...).stderr
+				}
+				updateBucket(exitSuccess, test.initial...)
+				updateBucket(exitSuccess, test.shorter...)
+				updateBucket(exitSuccess, "--retain", "0")
+				updateBucket(exitSuccess, test.initial...)
+				for _, key := range []string{"runs/a", "runs/b"} {
+					f.runCommand(exitSuccess, "put", "-", key)
+					f.runCommand(exitSuccess, "rm", key)
+				}
+
+				refusal := updateBucket(exitPreconditionFailed, test.shorter...)
+				require.Contains(t, refusal, "2 retained versions (14 B)")
+				require.Contains(t, refusal, "--force")
+				time.Sleep(time.Minute)
+				f.runCommand(exitSuccess, "undelete", "runs/a")
+
+				updateBucket(exitSuccess, append(test.shorter, "--force")...)
+				f.runCommand(exitNotFound, "undelete", "runs/b")
+			})
+		})
+	}
+}

@@ -32,3 +32,9 @@ func (p *RetentionPolicy) MergeLostPolicy(stored *RetentionPolicy) *RetentionPol
 	}
 	return merged
 }
+
+// MayDifferInShards reports whether the shards may apply a successor of the map's policy p that recovery, the control
+// group's latest, has lost. Either may be nil.
+func (p *RetentionPolicy) MayDifferInShards(recovery *Recovery) bool {
+	return (recovery != nil) && (p.GetIsRecovered() || (p.GetEpoch() <= recovery.Epoch))
+}

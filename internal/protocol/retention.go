@@ -72,3 +72,15 @@ func (c *Command) GetWrite() *Write {
 	return cmp.Or(c.GetCommit().GetWrite(), c.GetDelete().GetWrite(),
 		c.GetUndelete().GetWrite(), c.GetDeleteVersion().GetWrite(), c.GetSetTags().GetWrite())
 }
+
+// MergeRetentionPolicy returns the retention and the versioning that r makes of previous, which may be nil.
+func (r *UpdateBucketRequest) MergeRetentionPolicy(previous *RetentionPolicy) *RetentionPolicy {
+	policy := &RetentionPolicy{RetentionMs: previous.GetRetentionMs(), Versioning: previous.GetVersioning()}
+	if r.RetentionMs != nil {
+		policy.RetentionMs = *r.RetentionMs
+	}
+	if r.Versioning != nil {
+		policy.Versioning = *r.Versioning
+	}
+	return policy
+}

@@ -51,6 +51,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [After a read error, a listing of versions succeeded without some keys](version-listing-omits-keys-after-read-error.md)
 - [A change of versioning ended the retention that a recovery had kept](versioning-drops-kept-retention.md)
 - [A bucket with versioning and no retention lost its earlier versions](versioning-expires-versions.md)
+- [A shorter retention destroyed retained runs without a warning](shorter-retention-destroys-runs.md)
 
 ## Undelete
 

@@ -64,6 +64,10 @@ func TestVersioningKeepsRetentionThatTheMapHasLost(t *testing.T) {
 				time.Sleep(10 * time.Second)
 				require.NoError(t, statVersion())
 
+				unforced := client.BucketUpdate{
+					Retention: new(time.Second), MayShortenRetention: true, ProtectsRetainedVersions: true,
+				}
+				require.ErrorIs(t, f.store.UpdateBucket(t.Context(), bucketName, unforced), client.ErrVersionsRetained)
 				f.updateRetention(time.Second)
 				time.Sleep(5 * time.Second)
 				require.ErrorIs(t, statVersion(), client.ErrNotFound)

@@ -49,11 +49,14 @@ type BucketUpdate struct {
 	// CORSRules and LifecycleRules each replace all rules of their kind.
 	CORSRules      *[]CORSRule
 	LifecycleRules *[]LifecycleRule
-	// Retention also applies to the versions that are already retained.
+	// Retention and Versioning also apply to the versions that are already retained. While there are any, an update
+	// that shortens their lifetime fails with ErrVersionsRetained, unless it has MayShortenRetention.
 	Retention  *time.Duration
 	Versioning *Versioning
 	// MayShortenRetention and an administrator key are required to lower Retention, also to 0.
 	MayShortenRetention bool
+	// ProtectsRetainedVersions limits MayShortenRetention to a bucket without retained versions.
+	ProtectsRetainedVersions bool
 }
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
@@ -158,7 +161,11 @@ func (c *Client) tryBucketUpdate(
 		if update.CORSRules != nil {
 			request.Cors = encodeCORSRules(*update.CORSRules)
 		}
-		return request, cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request))
+		err = cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request))
+		if (err == nil) && (update.ProtectsRetainedVersions || !update.MayShortenRetention) {
+			err = c.checkRetainedVersionsAreKept(ctx, view, bucket, request)
+		}
+		return request, err
 	})
 	return knownView, err
 }

@@ -5,14 +5,19 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 // maxConcurrentSyncs bounds the shards that receive a new retention policy at a time.
 const maxConcurrentSyncs = 64
+
+// ErrVersionsRetained is the ErrPreconditionFailed of an UpdateBucket that would shorten the lifetime of versions.
+var ErrVersionsRetained = fmt.Errorf("%w: the update would delete retained versions early", ErrPreconditionFailed)
 
 // Versioning says what a bucket without a Retention does with replaced and deleted versions.
 type Versioning int
@@ -45,6 +50,33 @@ func (u BucketUpdate) encodeRetentionPolicy(request *protocol.UpdateBucketReques
 	retentionMs, err := encodeRetention(*u.Retention)
 	request.RetentionMs = &retentionMs
 	return err
+}
+
+// checkRetainedVersionsAreKept fails with ErrVersionsRetained if request may shorten the lifetime of a version.
+// The request's known_epoch makes the control group refuse it if the policy has changed since view.
+func (c *Client) checkRetainedVersionsAreKept(
+	ctx context.Context, view *clustermap.View, bucket *protocol.Bucket, request *protocol.UpdateBucketRequest,
+) error {
+	previous := bucket.RetentionPolicy
+	policy := request.MergeRetentionPolicy(previous)
+	if (policy.RetentionMs < previous.GetRetentionMs()) && !request.MayShortenRetention {
+		return nil // The control group refuses it.
+	}
+	replacesLostPolicy := (request.RetentionMs != nil) && request.MayShortenRetention &&
+		previous.MayDifferInShards(view.Group(protocol.ControlGroupID).GetRecovery())
+	if (policy.GetLifetimeMs() >= previous.GetLifetimeMs()) && !replacesLostPolicy {
+		return nil
+	}
+	usage, err := c.GetUsage(ctx, bucket.Name, "")
+	if (err != nil) || (usage.RetainedCount == 0) {
+		return err
+	}
+	cause := "has a shorter lifetime"
+	if replacesLostPolicy {
+		cause = "replaces any longer retention that a recovery has left only in the shards"
+	}
+	return fmt.Errorf("%w: the bucket has %d retained versions (%s); the new setting %s, and deletes the older "+
+		"ones at once", ErrVersionsRetained, usage.RetainedCount, humanize.IBytes(uint64(usage.RetainedBytes)), cause)
 }
 
 // syncBucket returns once every shard has logged the bucket's present retention policy and epoch, or later ones.

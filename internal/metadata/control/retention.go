@@ -21,19 +21,12 @@ func (s *Service) restrictRetentionChange(call *rpc.Call, request any) {
 // changeRetentionPolicy applies the retention settings of request to bucket, which is not yet part of the draft.
 func (d *draft) changeRetentionPolicy(bucket *protocol.Bucket, request *protocol.UpdateBucketRequest) error {
 	previous := bucket.RetentionPolicy
-	policy := &protocol.RetentionPolicy{
-		Epoch: d.Epoch, RetentionMs: previous.GetRetentionMs(), Versioning: previous.GetVersioning(),
-	}
-	if request.RetentionMs != nil {
-		policy.RetentionMs = *request.RetentionMs
-	}
-	if request.Versioning != nil {
-		policy.Versioning = *request.Versioning
-	}
+	policy := request.MergeRetentionPolicy(previous)
+	policy.Epoch = d.Epoch
 	isUnchanged := (policy.RetentionMs == previous.GetRetentionMs()) && (policy.Versioning == previous.GetVersioning())
 	// The shards may have a policy that a recovery has lost. An administrator replaces it by repeating the map's.
 	recovery := d.findGroup(protocol.ControlGroupID).GetRecovery()
-	mayDifferInShards := (recovery != nil) && (previous.GetIsRecovered() || (previous.GetEpoch() <= recovery.Epoch))
+	mayDifferInShards := previous.MayDifferInShards(recovery)
 	replacesLostPolicy := mayDifferInShards && (request.RetentionMs != nil) && request.MayShortenRetention
 	switch {
 	case isUnchanged && !replacesLostPolicy:
