@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: install-clients tools test-known test-devices test-upgrade test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: install-clients tools test-known test-devices test-upgrade test-model test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -32,7 +32,11 @@ RACE_PACKAGES ?= ./...
 
 # -cpu 1 avoids a ThreadSanitizer abort inside testing/synctest (golang/go#78156).
 test-race:
-	go test -tags assertions -race -short -cpu 1 -timeout 45m -exec $(CURDIR)/scripts/exec-tests.sh $(RACE_PACKAGES)
+	scripts/run-sharded-tests.sh -tags assertions -race -short -cpu 1 -timeout 45m $(RACE_PACKAGES)
+
+# Checks the Promela models of the protocols. Requires spin and gcc.
+test-model:
+	go test -tags model -count 1 -timeout 45m -parallel $$(($$(nproc) / 4 + 1)) ./test/model
 
 # Installs real S3 clients, with micromamba into .tools/ and with apt-get.
 install-clients:
@@ -98,6 +102,7 @@ test-known: install-clients
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:
 	go vet ./...
+	go vet -C tools ./...
 	for system in darwin windows; do GOOS=$$system go vet -trimpath ./cmd/cpstore ./internal/base/localfile || exit 1; done
 	$(GOLANGCI_LINT) run
 	cd tools && $(GOLANGCI_LINT) run

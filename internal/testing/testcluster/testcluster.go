@@ -34,7 +34,9 @@ func Main(m *testing.M) int {
 	}
 	defer os.RemoveAll(directory)
 	Executable = filepath.Join(directory, "cpstore")
-	build := exec.Command("go", "build", "-o", Executable, "github.com/curlew-genomics/cpstore/cmd/cpstore")
+	// -trimpath shares the build cache with BuildProgram and `make dist`.
+	build := exec.Command("go", "build", "-trimpath", "-o", Executable,
+		"github.com/curlew-genomics/cpstore/cmd/cpstore")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	output, err := build.CombinedOutput()
 	if err != nil {
