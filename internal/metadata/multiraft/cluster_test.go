@@ -24,9 +24,10 @@ import (
 )
 
 type testNode struct {
-	id     protocol.NodeID
-	memory *vfs.MemFS
-	host   atomic.Pointer[Host] // nil while the node is down
+	lacksLease atomic.Bool
+	id         protocol.NodeID
+	memory     *vfs.MemFS
+	host       atomic.Pointer[Host] // nil while the node is down
 	// onOperation, if set, runs before each file operation and may fail it.
 	onOperation atomic.Pointer[func(errorfs.Op) error]
 }
@@ -198,6 +199,7 @@ func (c *testCluster) openHost(nodeID protocol.NodeID) (*Host, error) {
 		NewStateMachine: newSequenceMachine, Sizes: sizes, GetRevision: c.revision.Load,
 		Witnesses:         witnessClient{c, nodeID},
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID%2 == 1 },
+		HasLease:          func() bool { return !c.nodes[nodeID-1].lacksLease.Load() },
 	})
 }
 

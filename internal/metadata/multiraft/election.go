@@ -213,6 +213,9 @@ func (l *eventLoop) forgetLeader(g *group) {
 // computeCandidateRank orders the live voters. The order rotates with the group
 // ID, which spreads a failed host's groups over the survivors.
 func (l *eventLoop) computeCandidateRank(g *group) int {
+	if l.yieldsToLeaseHolder(g) {
+		return len(g.configuration.voters)
+	}
 	if g.election.isPreferred {
 		return 0
 	}

@@ -127,6 +127,8 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 	}
 	if l.refusesLeadership() {
 		l.transferLeadership(g, g.configuration.isVoter)
+	} else if l.lacksLease() {
+		l.transferLeadership(g, l.isOnLeaseHolder)
 	}
 	l.handOverIfPaused(g)
 	l.advanceMembership(g)
@@ -194,7 +196,8 @@ func (l *eventLoop) listSuccessors(g *group, isEligible func(replicaID uint64) b
 	return slices.DeleteFunc(l.listHealthyReplicas(g), func(replicaID uint64) bool {
 		return replicaID == g.ReplicaID || !slices.Contains(g.configuration.voters, replicaID) ||
 			!isEligible(replicaID) || g.exchange.received[replicaID].isInMinority ||
-			l.peers[getNodeID(replicaID)].contact.refusesLeadership
+			l.peers[getNodeID(replicaID)].contact.refusesLeadership ||
+			(l.needsLeaseHolder(g) && !l.isOnLeaseHolder(replicaID))
 	})
 }
 

@@ -36,6 +36,7 @@ type eventLoop struct {
 
 	reportedLogBytes  int64
 	handOverEndTick   int64
+	leaseTick         int64 // the last tick at which the host had its lease
 	truncation        truncationState
 	snapshotAdmission snapshotAdmission
 
@@ -429,6 +430,7 @@ func (l *eventLoop) tick() {
 	l.tickCount++
 	l.host.tickCount.Store(l.tickCount)
 	l.detectDiskStalls()
+	l.pollLease()
 	havePeersChanged := l.tickPeers()
 	l.publishFullNodes()
 	for _, g := range *l.host.groups.Load() {

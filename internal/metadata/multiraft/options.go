@@ -111,6 +111,9 @@ type Options struct {
 	AllowsFollowerLag func(groupID protocol.GroupID) bool
 	// IsStoreListed, if set, selects the senders whose batches and snapshots are accepted. It must not block.
 	IsStoreListed func(nodeID protocol.NodeID, storeID uint64) bool
+	// HasLease, if set, reports whether this host may answer clients. Otherwise it leads only the groups in which no
+	// other voter may. It runs on the event loop, and must not block.
+	HasLease func() bool
 	// GetRevision, if set, returns the cluster's revision. It runs on the event loop after Start, and must not block.
 	GetRevision func() uint32
 	// Witnesses defaults to none.
@@ -134,6 +137,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.IsStoreListed == nil {
 		o.IsStoreListed = func(protocol.NodeID, uint64) bool { return true }
+	}
+	if o.HasLease == nil {
+		o.HasLease = func() bool { return true }
 	}
 	if o.GetRevision == nil {
 		o.GetRevision = func() uint32 { return protocol.Revision0 }

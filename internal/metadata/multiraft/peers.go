@@ -20,7 +20,7 @@ type contact struct {
 	// The ticks of the last batch of any kind, with flagHasContact, and with flagSharesGroup.
 	heardTick, liveTick, sharedTick int64
 	refusesLeadership               bool
-	isCatchingUp                    bool
+	isCatchingUp, lacksLease        bool
 	spaceFlags                      byte
 }
 
@@ -58,6 +58,7 @@ func (t *peerTable) recordBatch(header batchHeader, tick int64) (hasSpaceChanged
 	c.incarnation = header.incarnation
 	c.refusesLeadership = header.flags&flagRefusesLeadership != 0
 	c.isCatchingUp = header.flags&flagIsCatchingUp != 0
+	c.lacksLease = header.flags&flagLacksLease != 0
 	previousSpaceFlags := c.spaceFlags
 	c.spaceFlags = header.flags & spaceFlagMask
 	if header.flags&flagHasContact != 0 {
@@ -267,6 +268,9 @@ func (l *eventLoop) sendBatch(p *peer) {
 	}
 	if l.host.IsCatchingUp() {
 		flags |= flagIsCatchingUp
+	}
+	if l.lacksLease() {
+		flags |= flagLacksLease
 	}
 	l.host.options.Transport.Send(p.nodeID, l.host.finishBatch(p.batch, p.nodeID, kindMessages, flags))
 	p.batch = startBatch(p.batch)

@@ -39,6 +39,8 @@ const (
 	// flagIsExhausted and flagNeedsCompaction are those fields of the sender's Space. They need Revision3.
 	flagIsExhausted
 	flagNeedsCompaction
+	// flagLacksLease: the sender's Options.HasLease is false. It needs Revision4.
+	flagLacksLease
 
 	spaceFlagMask = flagIsFull | flagIsExhausted | flagNeedsCompaction
 )
