@@ -21,6 +21,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ProbeResult int32
+
+const (
+	// The cause of the failure is the prober's machine or resolver.
+	ProbeResult_PROBE_RESULT_INCONCLUSIVE ProbeResult = 0
+	ProbeResult_PROBE_RESULT_ANSWERED     ProbeResult = 1
+	ProbeResult_PROBE_RESULT_FAILED       ProbeResult = 2
+)
+
+// Enum value maps for ProbeResult.
+var (
+	ProbeResult_name = map[int32]string{
+		0: "PROBE_RESULT_INCONCLUSIVE",
+		1: "PROBE_RESULT_ANSWERED",
+		2: "PROBE_RESULT_FAILED",
+	}
+	ProbeResult_value = map[string]int32{
+		"PROBE_RESULT_INCONCLUSIVE": 0,
+		"PROBE_RESULT_ANSWERED":     1,
+		"PROBE_RESULT_FAILED":       2,
+	}
+)
+
+func (x ProbeResult) Enum() *ProbeResult {
+	p := new(ProbeResult)
+	*p = x
+	return p
+}
+
+func (x ProbeResult) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ProbeResult) Descriptor() protoreflect.EnumDescriptor {
+	return file_control_proto_enumTypes[0].Descriptor()
+}
+
+func (ProbeResult) Type() protoreflect.EnumType {
+	return &file_control_proto_enumTypes[0]
+}
+
+func (x ProbeResult) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ProbeResult.Descriptor instead.
+func (ProbeResult) EnumDescriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{0}
+}
+
 // MapChange names the epoch from which a change is in the map.
 type MapChange struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2553,6 +2603,113 @@ func (x *GetWitnessResponse) GetHasOpenBallot() bool {
 	return false
 }
 
+// ProbeServerRequest asks a metadata server whether it can reach a storage server.
+type ProbeServerRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId NodeID                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The receiver refuses the request unless its map has the node at this address.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeServerRequest) Reset() {
+	*x = ProbeServerRequest{}
+	mi := &file_control_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeServerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeServerRequest) ProtoMessage() {}
+
+func (x *ProbeServerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeServerRequest.ProtoReflect.Descriptor instead.
+func (*ProbeServerRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ProbeServerRequest) GetNodeId() NodeID {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ProbeServerRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+type ProbeServerResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result ProbeResult            `protobuf:"varint,1,opt,name=result,proto3,enum=cpstore.ProbeResult" json:"result,omitempty"`
+	// The server's answer to GET_HEARTBEAT, if any.
+	Heartbeat     *HeartbeatRequest `protobuf:"bytes,2,opt,name=heartbeat,proto3" json:"heartbeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeServerResponse) Reset() {
+	*x = ProbeServerResponse{}
+	mi := &file_control_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeServerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeServerResponse) ProtoMessage() {}
+
+func (x *ProbeServerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeServerResponse.ProtoReflect.Descriptor instead.
+func (*ProbeServerResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ProbeServerResponse) GetResult() ProbeResult {
+	if x != nil {
+		return x.Result
+	}
+	return ProbeResult_PROBE_RESULT_INCONCLUSIVE
+}
+
+func (x *ProbeServerResponse) GetHeartbeat() *HeartbeatRequest {
+	if x != nil {
+		return x.Heartbeat
+	}
+	return nil
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
@@ -2801,7 +2958,17 @@ const file_control_proto_rawDesc = "" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12\"\n" +
 	"\rclock_unix_ms\x18\x04 \x01(\x03R\vclockUnixMs\x12&\n" +
-	"\x0fhas_open_ballot\x18\x05 \x01(\bR\rhasOpenBallotB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x0fhas_open_ballot\x18\x05 \x01(\bR\rhasOpenBallot\"G\n" +
+	"\x12ProbeServerRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"|\n" +
+	"\x13ProbeServerResponse\x12,\n" +
+	"\x06result\x18\x01 \x01(\x0e2\x14.cpstore.ProbeResultR\x06result\x127\n" +
+	"\theartbeat\x18\x02 \x01(\v2\x19.cpstore.HeartbeatRequestR\theartbeat*`\n" +
+	"\vProbeResult\x12\x1d\n" +
+	"\x19PROBE_RESULT_INCONCLUSIVE\x10\x00\x12\x19\n" +
+	"\x15PROBE_RESULT_ANSWERED\x10\x01\x12\x17\n" +
+	"\x13PROBE_RESULT_FAILED\x10\x02B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -2815,96 +2982,102 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_control_proto_goTypes = []any{
-	(*MapChange)(nil),              // 0: cpstore.MapChange
-	(*RegisterNodeRequest)(nil),    // 1: cpstore.RegisterNodeRequest
-	(*RegisterNodeResponse)(nil),   // 2: cpstore.RegisterNodeResponse
-	(*SyncCount)(nil),              // 3: cpstore.SyncCount
-	(*HeartbeatRequest)(nil),       // 4: cpstore.HeartbeatRequest
-	(*MetadataSpace)(nil),          // 5: cpstore.MetadataSpace
-	(*Divergence)(nil),             // 6: cpstore.Divergence
-	(*HeartbeatResponse)(nil),      // 7: cpstore.HeartbeatResponse
-	(*DiskReport)(nil),             // 8: cpstore.DiskReport
-	(*GroupReport)(nil),            // 9: cpstore.GroupReport
-	(*Activity)(nil),               // 10: cpstore.Activity
-	(*ReportActivityRequest)(nil),  // 11: cpstore.ReportActivityRequest
-	(*CreateBucketRequest)(nil),    // 12: cpstore.CreateBucketRequest
-	(*UpdateBucketRequest)(nil),    // 13: cpstore.UpdateBucketRequest
-	(*DeleteBucketRequest)(nil),    // 14: cpstore.DeleteBucketRequest
-	(*CreateKeyRequest)(nil),       // 15: cpstore.CreateKeyRequest
-	(*RevokeKeyRequest)(nil),       // 16: cpstore.RevokeKeyRequest
-	(*DrainNodeRequest)(nil),       // 17: cpstore.DrainNodeRequest
-	(*DrainDiskRequest)(nil),       // 18: cpstore.DrainDiskRequest
-	(*CancelDrainRequest)(nil),     // 19: cpstore.CancelDrainRequest
-	(*SetMaintenanceRequest)(nil),  // 20: cpstore.SetMaintenanceRequest
-	(*ConfirmRecoveryRequest)(nil), // 21: cpstore.ConfirmRecoveryRequest
-	(*ForgetMountRequest)(nil),     // 22: cpstore.ForgetMountRequest
-	(*UpdateSettingsRequest)(nil),  // 23: cpstore.UpdateSettingsRequest
-	(*ClusterStatus)(nil),          // 24: cpstore.ClusterStatus
-	(*ActivitySample)(nil),         // 25: cpstore.ActivitySample
-	(*ClientSample)(nil),           // 26: cpstore.ClientSample
-	(*NodeStatus)(nil),             // 27: cpstore.NodeStatus
-	(*GroupStatus)(nil),            // 28: cpstore.GroupStatus
-	(*GetWitnessRequest)(nil),      // 29: cpstore.GetWitnessRequest
-	(*GetWitnessResponse)(nil),     // 30: cpstore.GetWitnessResponse
-	nil,                            // 31: cpstore.ReportActivityRequest.PutLatenciesEntry
-	nil,                            // 32: cpstore.ReportActivityRequest.GetLatenciesEntry
-	(*Node)(nil),                   // 33: cpstore.Node
-	(*Disk)(nil),                   // 34: cpstore.Disk
-	(DiskClass)(0),                 // 35: cpstore.DiskClass
-	(*RepairReport)(nil),           // 36: cpstore.RepairReport
-	(Versioning)(0),                // 37: cpstore.Versioning
-	(*Caller)(nil),                 // 38: cpstore.Caller
-	(*ClockReading)(nil),           // 39: cpstore.ClockReading
-	(*CorsConfiguration)(nil),      // 40: cpstore.CorsConfiguration
-	(*LifecycleConfiguration)(nil), // 41: cpstore.LifecycleConfiguration
-	(*AccessKey)(nil),              // 42: cpstore.AccessKey
-	(*Settings)(nil),               // 43: cpstore.Settings
-	(*ClusterMap)(nil),             // 44: cpstore.ClusterMap
+	(ProbeResult)(0),               // 0: cpstore.ProbeResult
+	(*MapChange)(nil),              // 1: cpstore.MapChange
+	(*RegisterNodeRequest)(nil),    // 2: cpstore.RegisterNodeRequest
+	(*RegisterNodeResponse)(nil),   // 3: cpstore.RegisterNodeResponse
+	(*SyncCount)(nil),              // 4: cpstore.SyncCount
+	(*HeartbeatRequest)(nil),       // 5: cpstore.HeartbeatRequest
+	(*MetadataSpace)(nil),          // 6: cpstore.MetadataSpace
+	(*Divergence)(nil),             // 7: cpstore.Divergence
+	(*HeartbeatResponse)(nil),      // 8: cpstore.HeartbeatResponse
+	(*DiskReport)(nil),             // 9: cpstore.DiskReport
+	(*GroupReport)(nil),            // 10: cpstore.GroupReport
+	(*Activity)(nil),               // 11: cpstore.Activity
+	(*ReportActivityRequest)(nil),  // 12: cpstore.ReportActivityRequest
+	(*CreateBucketRequest)(nil),    // 13: cpstore.CreateBucketRequest
+	(*UpdateBucketRequest)(nil),    // 14: cpstore.UpdateBucketRequest
+	(*DeleteBucketRequest)(nil),    // 15: cpstore.DeleteBucketRequest
+	(*CreateKeyRequest)(nil),       // 16: cpstore.CreateKeyRequest
+	(*RevokeKeyRequest)(nil),       // 17: cpstore.RevokeKeyRequest
+	(*DrainNodeRequest)(nil),       // 18: cpstore.DrainNodeRequest
+	(*DrainDiskRequest)(nil),       // 19: cpstore.DrainDiskRequest
+	(*CancelDrainRequest)(nil),     // 20: cpstore.CancelDrainRequest
+	(*SetMaintenanceRequest)(nil),  // 21: cpstore.SetMaintenanceRequest
+	(*ConfirmRecoveryRequest)(nil), // 22: cpstore.ConfirmRecoveryRequest
+	(*ForgetMountRequest)(nil),     // 23: cpstore.ForgetMountRequest
+	(*UpdateSettingsRequest)(nil),  // 24: cpstore.UpdateSettingsRequest
+	(*ClusterStatus)(nil),          // 25: cpstore.ClusterStatus
+	(*ActivitySample)(nil),         // 26: cpstore.ActivitySample
+	(*ClientSample)(nil),           // 27: cpstore.ClientSample
+	(*NodeStatus)(nil),             // 28: cpstore.NodeStatus
+	(*GroupStatus)(nil),            // 29: cpstore.GroupStatus
+	(*GetWitnessRequest)(nil),      // 30: cpstore.GetWitnessRequest
+	(*GetWitnessResponse)(nil),     // 31: cpstore.GetWitnessResponse
+	(*ProbeServerRequest)(nil),     // 32: cpstore.ProbeServerRequest
+	(*ProbeServerResponse)(nil),    // 33: cpstore.ProbeServerResponse
+	nil,                            // 34: cpstore.ReportActivityRequest.PutLatenciesEntry
+	nil,                            // 35: cpstore.ReportActivityRequest.GetLatenciesEntry
+	(*Node)(nil),                   // 36: cpstore.Node
+	(*Disk)(nil),                   // 37: cpstore.Disk
+	(DiskClass)(0),                 // 38: cpstore.DiskClass
+	(*RepairReport)(nil),           // 39: cpstore.RepairReport
+	(Versioning)(0),                // 40: cpstore.Versioning
+	(*Caller)(nil),                 // 41: cpstore.Caller
+	(*ClockReading)(nil),           // 42: cpstore.ClockReading
+	(*CorsConfiguration)(nil),      // 43: cpstore.CorsConfiguration
+	(*LifecycleConfiguration)(nil), // 44: cpstore.LifecycleConfiguration
+	(*AccessKey)(nil),              // 45: cpstore.AccessKey
+	(*Settings)(nil),               // 46: cpstore.Settings
+	(*ClusterMap)(nil),             // 47: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
-	33, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
-	34, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
-	8,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
-	9,  // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
-	3,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
-	10, // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
-	6,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
-	5,  // 7: cpstore.HeartbeatRequest.metadata_space:type_name -> cpstore.MetadataSpace
-	3,  // 8: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
-	35, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
-	36, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
-	31, // 11: cpstore.ReportActivityRequest.put_latencies:type_name -> cpstore.ReportActivityRequest.PutLatenciesEntry
-	32, // 12: cpstore.ReportActivityRequest.get_latencies:type_name -> cpstore.ReportActivityRequest.GetLatenciesEntry
-	37, // 13: cpstore.CreateBucketRequest.versioning:type_name -> cpstore.Versioning
-	38, // 14: cpstore.CreateBucketRequest.caller:type_name -> cpstore.Caller
-	39, // 15: cpstore.CreateBucketRequest.deadline:type_name -> cpstore.ClockReading
-	40, // 16: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
-	37, // 17: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
-	38, // 18: cpstore.UpdateBucketRequest.caller:type_name -> cpstore.Caller
-	41, // 19: cpstore.UpdateBucketRequest.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	39, // 20: cpstore.UpdateBucketRequest.deadline:type_name -> cpstore.ClockReading
-	38, // 21: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
-	39, // 22: cpstore.DeleteBucketRequest.deadline:type_name -> cpstore.ClockReading
-	42, // 23: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	43, // 24: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	44, // 25: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	27, // 26: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	28, // 27: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	25, // 28: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	26, // 29: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
-	8,  // 30: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	10, // 31: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	6,  // 32: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	5,  // 33: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
-	9,  // 34: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	44, // 35: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	36, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
+	37, // 1: cpstore.RegisterNodeRequest.disks:type_name -> cpstore.Disk
+	9,  // 2: cpstore.HeartbeatRequest.disks:type_name -> cpstore.DiskReport
+	10, // 3: cpstore.HeartbeatRequest.groups:type_name -> cpstore.GroupReport
+	4,  // 4: cpstore.HeartbeatRequest.sync_count:type_name -> cpstore.SyncCount
+	11, // 5: cpstore.HeartbeatRequest.activity:type_name -> cpstore.Activity
+	7,  // 6: cpstore.HeartbeatRequest.divergences:type_name -> cpstore.Divergence
+	6,  // 7: cpstore.HeartbeatRequest.metadata_space:type_name -> cpstore.MetadataSpace
+	4,  // 8: cpstore.HeartbeatResponse.sync_counts:type_name -> cpstore.SyncCount
+	38, // 9: cpstore.DiskReport.class:type_name -> cpstore.DiskClass
+	39, // 10: cpstore.GroupReport.repair:type_name -> cpstore.RepairReport
+	34, // 11: cpstore.ReportActivityRequest.put_latencies:type_name -> cpstore.ReportActivityRequest.PutLatenciesEntry
+	35, // 12: cpstore.ReportActivityRequest.get_latencies:type_name -> cpstore.ReportActivityRequest.GetLatenciesEntry
+	40, // 13: cpstore.CreateBucketRequest.versioning:type_name -> cpstore.Versioning
+	41, // 14: cpstore.CreateBucketRequest.caller:type_name -> cpstore.Caller
+	42, // 15: cpstore.CreateBucketRequest.deadline:type_name -> cpstore.ClockReading
+	43, // 16: cpstore.UpdateBucketRequest.cors:type_name -> cpstore.CorsConfiguration
+	40, // 17: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
+	41, // 18: cpstore.UpdateBucketRequest.caller:type_name -> cpstore.Caller
+	44, // 19: cpstore.UpdateBucketRequest.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	42, // 20: cpstore.UpdateBucketRequest.deadline:type_name -> cpstore.ClockReading
+	41, // 21: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
+	42, // 22: cpstore.DeleteBucketRequest.deadline:type_name -> cpstore.ClockReading
+	45, // 23: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	46, // 24: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	47, // 25: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	28, // 26: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	29, // 27: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	26, // 28: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	27, // 29: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
+	9,  // 30: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	11, // 31: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	7,  // 32: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	6,  // 33: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	10, // 34: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	47, // 35: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	0,  // 36: cpstore.ProbeServerResponse.result:type_name -> cpstore.ProbeResult
+	5,  // 37: cpstore.ProbeServerResponse.heartbeat:type_name -> cpstore.HeartbeatRequest
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2923,13 +3096,14 @@ func file_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   33,
+			NumEnums:      1,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_control_proto_goTypes,
 		DependencyIndexes: file_control_proto_depIdxs,
+		EnumInfos:         file_control_proto_enumTypes,
 		MessageInfos:      file_control_proto_msgTypes,
 	}.Build()
 	File_control_proto = out.File

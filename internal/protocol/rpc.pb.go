@@ -63,6 +63,7 @@ const (
 	Method_COPY_READ_SESSIONS  Method = 47
 	Method_FETCH_READ_SESSIONS Method = 230 // From v0.4.0.
 	Method_GET_REQUEST_RATE    Method = 48
+	Method_PROBE_SERVER        Method = 49 // From v0.5.0.
 	// The leader of a shard or of the control group.
 	Method_READ_BACKUP_LOG      Method = 140
 	Method_READ_BACKUP_SNAPSHOT Method = 141
@@ -136,6 +137,7 @@ var (
 		47:  "COPY_READ_SESSIONS",
 		230: "FETCH_READ_SESSIONS",
 		48:  "GET_REQUEST_RATE",
+		49:  "PROBE_SERVER",
 		140: "READ_BACKUP_LOG",
 		141: "READ_BACKUP_SNAPSHOT",
 		142: "REPORT_BACKUP",
@@ -202,6 +204,7 @@ var (
 		"COPY_READ_SESSIONS":    47,
 		"FETCH_READ_SESSIONS":   230,
 		"GET_REQUEST_RATE":      48,
+		"PROBE_SERVER":          49,
 		"READ_BACKUP_LOG":       140,
 		"READ_BACKUP_SNAPSHOT":  141,
 		"REPORT_BACKUP":         142,
@@ -889,7 +892,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xdb\t\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xed\t\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -926,7 +929,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x10ACTIVATE_REPLICA\x10p\x12\x16\n" +
 	"\x12COPY_READ_SESSIONS\x10/\x12\x18\n" +
 	"\x13FETCH_READ_SESSIONS\x10\xe6\x01\x12\x14\n" +
-	"\x10GET_REQUEST_RATE\x100\x12\x14\n" +
+	"\x10GET_REQUEST_RATE\x100\x12\x10\n" +
+	"\fPROBE_SERVER\x101\x12\x14\n" +
 	"\x0fREAD_BACKUP_LOG\x10\x8c\x01\x12\x19\n" +
 	"\x14READ_BACKUP_SNAPSHOT\x10\x8d\x01\x12\x12\n" +
 	"\rREPORT_BACKUP\x10\x8e\x01\x12\x0f\n" +

@@ -17,6 +17,7 @@ func (s *Service) registerHandlers() {
 	rpc.Handle(server, protocol.Method_GET_MAP, rpc.AccessKey, s.getMap)
 	rpc.Handle(server, protocol.Method_REGISTER_NODE, rpc.AccessNode, s.registerNode)
 	rpc.Handle(server, protocol.Method_HEARTBEAT, rpc.AccessNode, s.receiveHeartbeat)
+	rpc.Handle(server, protocol.Method_PROBE_SERVER, rpc.AccessNode, s.handleProbeServer)
 	rpc.Handle(server, protocol.Method_DELETE_BUCKET, rpc.AccessKey, s.deleteBucket)
 	rpc.Handle(server, protocol.Method_GET_STATUS, rpc.AccessAdmin, s.getStatus)
 	rpc.Handle(server, protocol.Method_REPORT_ACTIVITY, rpc.AccessKey, s.receiveActivity)

@@ -47,11 +47,12 @@ func TestDiskOutageAccumulatesAcrossElections(t *testing.T) {
 }
 
 func TestOnlyAnsweredProbeEndsRecordedOutage(t *testing.T) {
-	for hasAnswered, expectedState := range map[bool]protocol.State{true: stateActive, false: stateLost} {
+	expectedStates := map[protocol.ProbeResult]protocol.State{probeAnswered: stateActive, probeFailed: stateLost}
+	for result, expectedState := range expectedStates {
 		runWithLeader(t, func(_ *testing.T, f *leaderFixture) {
 			f.runTerm(50*time.Second, nil)
 			f.runTerm(time.Second, newDiskHeartbeat(newUsableReport()))
-			f.observer.recordProbe(testStorageNodeID, time.Now(), hasAnswered)
+			f.observer.recordProbe(testStorageNodeID, time.Now(), probeVerdict{result: result})
 			f.run(time.Second, newDiskHeartbeat(newUsableReport()))
 			f.run(58*time.Second, nil)
 			f.requireState(true, expectedState)

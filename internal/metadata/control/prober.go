@@ -1,15 +1,11 @@
 package control
 
 import (
-	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
-	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const (
@@ -26,27 +22,25 @@ func (s *Service) runProber() {
 		if err != nil {
 			continue
 		}
+		status, _ := s.options.Host.GetStatus(protocol.ControlGroupID)
+		peerAddresses := listProbePeers(view, s.options.Router.Pool(), status.LeaderNodeID)
 		var probes sync.WaitGroup
 		for _, node := range view.Nodes() {
 			if (node.Role == protocol.Role_ROLE_STORAGE) && s.observer.hasRecentHeartbeat(node.Id) {
-				probes.Go(func() { s.probeServer(node) })
+				probes.Go(func() { s.probeServer(node, peerAddresses) })
 			}
 		}
 		probes.Wait()
 	}
 }
 
-func (s *Service) probeServer(node *protocol.Node) {
-	ctx, cancel := context.WithTimeout(s.ctx, probeTimeout)
-	defer cancel()
+func (s *Service) probeServer(node *protocol.Node, peerAddresses []string) {
 	startTime := time.Now()
-	pool := s.options.Router.Pool()
-	err := pool.CheckDial(ctx, node.Address)
-	if errors.Is(err, rpc.ErrLocalResource) {
+	verdict := probeWithPeers(s.ctx, s.options.Router.Pool(), node, peerAddresses)
+	if verdict.result == probeInconclusive {
 		return
 	}
-	hasAnswered := (err == nil) && admin.PollServer(ctx, pool, node).HasAnswered
-	hasBecomeUnreachable := s.observer.recordProbe(node.Id, startTime, hasAnswered)
+	hasBecomeUnreachable := s.observer.recordProbe(node.Id, startTime, verdict)
 	if hasBecomeUnreachable {
 		s.options.Logger.Warn("a storage server sends heartbeats but does not answer at its address; it counts as down",
 			"node", node.Name, "address", node.Address)
@@ -62,6 +56,19 @@ type probeState struct {
 	isUnreachable    bool
 	// hasAnswered is the result of the latest probe.
 	hasAnswered bool
+	// peerAddress is that of the metadata server whose probe was answered in place of the leader's, or "".
+	peerAddress string
+}
+
+// getProbePeer returns probeState.peerAddress.
+func (o *observer) getProbePeer(nodeID protocol.NodeID) string {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	record := o.nodes[nodeID]
+	if record == nil {
+		return ""
+	}
+	return record.probes.peerAddress
 }
 
 func (o *observer) hasRecentHeartbeat(nodeID protocol.NodeID) bool {
@@ -71,15 +78,15 @@ func (o *observer) hasRecentHeartbeat(nodeID protocol.NodeID) bool {
 	return (record != nil) && (time.Since(record.heardAt) < reportLifetime)
 }
 
-// recordProbe takes the result of a probe that began at startTime. The node must have sent a heartbeat.
+// recordProbe takes the conclusive verdict of probes that began at startTime. The node must have sent a heartbeat.
 func (o *observer) recordProbe(
-	nodeID protocol.NodeID, startTime time.Time, hasAnswered bool,
+	nodeID protocol.NodeID, startTime time.Time, verdict probeVerdict,
 ) (hasBecomeUnreachable bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	state := &o.nodes[nodeID].probes
-	if hasAnswered {
-		*state = probeState{seriesStartTime: state.seriesStartTime, hasAnswered: true}
+	if verdict.result == probeAnswered {
+		*state = probeState{seriesStartTime: state.seriesStartTime, hasAnswered: true, peerAddress: verdict.peerAddress}
 		return false
 	}
 	state.hasAnswered = false

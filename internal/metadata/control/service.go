@@ -41,8 +41,8 @@ type Options struct {
 	Registerer           prometheus.Registerer
 }
 
-// Service runs on every metadata server. It serves WATCH_MAP and, while the server leads the control group, all other
-// control methods.
+// Service runs on every metadata server. It serves WATCH_MAP, PROBE_SERVER and, while the server leads the control
+// group, all other control methods.
 type Service struct {
 	options   Options
 	ctx       context.Context

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -32,7 +33,7 @@ func (s *Service) pollCluster(ctx context.Context) (*clustermap.View, *observati
 		return nil, nil, err
 	}
 	upNodes := slices.DeleteFunc(slices.Clone(view.Nodes()), (*protocol.Node).GetIsDown)
-	results := admin.PollServers(ctx, s.options.Router.Pool(), upNodes)
+	results := s.pollServers(ctx, upNodes)
 	view, term, err := s.getLeaderView()
 	if err != nil {
 		return nil, nil, err
@@ -45,6 +46,29 @@ func (s *Service) pollCluster(ctx context.Context) (*clustermap.View, *observati
 	}
 	observed.indexReports(view)
 	return view, observed, nil
+}
+
+// pollServers also asks the peer of each storage server that only a peer's probe has reached.
+func (s *Service) pollServers(ctx context.Context, nodes []*protocol.Node) map[protocol.NodeID]admin.PollResult {
+	ctx, cancel := context.WithTimeout(ctx, peerProbeDelay)
+	defer cancel()
+	pool := s.options.Router.Pool()
+	peerResponses := make([]*protocol.ProbeServerResponse, len(nodes))
+	var calls sync.WaitGroup
+	for index, node := range nodes {
+		peerAddress := s.observer.getProbePeer(node.Id)
+		if peerAddress != "" {
+			calls.Go(func() { peerResponses[index] = probeThroughPeer(ctx, pool, peerAddress, node) })
+		}
+	}
+	results := admin.PollServers(ctx, pool, nodes)
+	calls.Wait()
+	for index, response := range peerResponses {
+		if response.GetResult() == probeAnswered {
+			results[nodes[index].Id] = admin.PollResult{Heartbeat: response.Heartbeat, HasAnswered: true}
+		}
+	}
+	return results
 }
 
 func buildStatus(view *clustermap.View, observed *observation) *protocol.ClusterStatus {
