@@ -52,14 +52,10 @@ func TestRunCheckKeepsManifestThatIsAFileOfAnEnclosingRun(t *testing.T) {
 	})
 }
 
-func TestRunCheckKeepsNestedManifestWhoseFileIsRetainedForTheEnclosingRun(t *testing.T) {
+func TestRunCheckRenamesBothManifestsOfARetainedNestedFile(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.updateRetention(time.Hour)
 		inputDirectory := f.createDirectoryWithFiles(2)
-		// The nested manifest must not list the version of the enclosing run's file by chance.
-		for range 50 {
-			f.putObject(f.makeKeyInShard("padding-", f.computeShardID("input/0.bam")), 100)
-		}
 		f.requirePublish(inputDirectory, bucketName, "input")
 		reader, err := f.store.Get(t.Context(), bucketName, "input/manifest.json", client.GetOptions{})
 		require.NoError(t, err)
@@ -78,9 +74,11 @@ func TestRunCheckKeepsNestedManifestWhoseFileIsRetainedForTheEnclosingRun(t *tes
 
 		f.restoreMetadata(f.copyMetadata())
 
-		_, err = f.store.Download(t.Context(), bucketName, "retained", t.TempDir(), client.DownloadOptions{})
+		for _, prefix := range []string{"retained/input", "retained", "overwritten/input", "overwritten"} {
+			f.requireNoManifest(prefix)
+		}
+		_, err = f.store.UndeletePrefix(t.Context(), bucketName, "retained", client.UndeletePrefixOptions{})
 		require.NoError(t, err)
-		f.requireNoManifest("overwritten/input")
-		f.requireNoManifest("overwritten")
+		f.requireCompleteRun(bucketName, "retained")
 	})
 }

@@ -236,7 +236,7 @@ func TestRunCheckAcceptsNoVersionThatWasDeletedBeforeTheManifestsCommit(t *testi
 	}
 }
 
-// Unfenced deletes remove the first run, so no marker has is_run_removal.
+// Deletes of single keys remove the first run.
 func TestRecoveryRevivesNoManifestAboveAnotherRun(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.updateRetention(time.Hour)
@@ -270,6 +270,27 @@ func TestRestoreRevivesNoManifestOfRunThatWasDeletedKeyByKey(t *testing.T) {
 	})
 }
 
+func TestLaggingSurvivorRevivesNoManifestOfDeletedRun(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.MetadataCount = 6 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		const key = "42/manifest.json"
+		f.updateRetention(time.Hour)
+		f.requirePublish(f.createRunDirectory(), bucketName, "42")
+		time.Sleep(time.Second)
+		nodes := f.listReplicaNodes(f.computeShardID(key))
+		nodes[0].Kill()
+		f.deleteKeysInReverseOrder()
+		powerOffNodes(nodes[1:])
+		f.startNodes(nodes[0])
+		time.Sleep(10 * time.Second)
+		require.NoError(t, f.recoverGroups(nil))
+		page, err := f.store.ListPage(t.Context(), bucketName, client.ListOptions{})
+		require.NoError(t, err)
+		require.Less(t, len(page.Entries), 24)
+		f.requireNoManifest("42")
+	})
+}
+
 // deleteKeysInReverseOrder deletes the manifest of a run from createRunDirectory before its files.
 func (f *fixture) deleteKeysInReverseOrder() {
 	page, err := f.store.ListPage(f.t.Context(), bucketName, client.ListOptions{})
@@ -280,15 +301,17 @@ func (f *fixture) deleteKeysInReverseOrder() {
 	}
 }
 
-func TestRunCheckKeepsRunWhoseDeletedFileIsRetained(t *testing.T) {
+func TestUndeleteRestoresRunThatTheCheckRenamedForARetainedFile(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.updateRetention(time.Hour)
 		f.requirePublish(f.createRunDirectory(), bucketName, "42")
 		_, err := f.store.Delete(t.Context(), bucketName, "42/0.bam", client.DeleteOptions{})
 		require.NoError(t, err)
 		f.restoreMetadata(f.copyMetadata())
-		_, err = f.store.Download(t.Context(), bucketName, "42", t.TempDir(), client.DownloadOptions{})
+		f.requireNoManifest("42")
+		_, err = f.store.UndeletePrefix(t.Context(), bucketName, "42", client.UndeletePrefixOptions{})
 		require.NoError(t, err)
+		f.requireCompleteRun(bucketName, "42")
 	})
 }
 

@@ -33,8 +33,6 @@ type VersionEntry struct {
 	RetiredAt time.Time
 
 	minRemovedID, maxRemovedID VersionID
-	// isRunRemoval is set for the delete marker of a deleter in the protocol of package runfence.
-	isRunRemoval bool
 }
 
 // MayFollow reports whether an undeleted version with that ID may have been deleted from directly above the entry.
@@ -152,7 +150,6 @@ func newVersionPage(bucket string, entries []*protocol.ListEntry, isTruncated bo
 			ListEntry: listed, IsDeleteMarker: entry.Object.GetIsDeleteMarker(), IsLatest: isLatest,
 			Sequence: entry.Sequence, RetiredAt: convertTime(entry.RetiredUnixMs),
 			minRemovedID: VersionID(entry.MinRemovedId), maxRemovedID: VersionID(entry.MaxRemovedId),
-			isRunRemoval: entry.Object.GetIsRunRemoval(),
 		}
 	}
 	return page, nil

@@ -65,8 +65,5 @@ func NewObservedObject(entry ListEntry) runfence.Object {
 	return runfence.Object{Key: entry.Key, Version: entry.Version, RenewalIndex: entry.renewalIndex, Size: entry.Size}
 }
 
-// IsRunRemoval reports whether entry is the delete marker of a deleter in the protocol of package runfence.
-func IsRunRemoval(entry VersionEntry) bool { return entry.isRunRemoval }
-
 // GetCommitTime returns the ModifiedAt that a version had before any undelete.
 func GetCommitTime(info ObjectInfo) time.Time { return cmp.Or(info.committedAt, info.ModifiedAt) }

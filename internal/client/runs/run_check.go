@@ -11,7 +11,6 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -157,16 +156,15 @@ func (c *Client) checkRecoveredRun(
 	for manifest.Version != 0 {
 		run, err := c.readCurrentRun(ctx, bucket, manifest.Key)
 		var missingFiles []ManifestFile
-		var lostIndex int
 		// A run that was copied through S3 may lack the content type.
 		if (err == nil) && (len(run.Manifest.Files) > 0) {
-			missingFiles, lostIndex, err = c.checkRunFiles(ctx, run, mode)
+			missingFiles, err = c.checkRunFiles(ctx, run, mode)
 		}
 		var isEnclosedFile bool
 		// Publish makes its files immutable too, but gives them no content type.
 		isPublishedManifest := run.ManifestInfo.IsImmutable && hasManifestContentType(run.ManifestInfo)
 		if (err == nil) && (len(missingFiles) > 0) && !isPublishedManifest {
-			isEnclosedFile, err = c.isFileOfEnclosingRun(ctx, run, mode)
+			isEnclosedFile, err = c.isFileOfEnclosingRun(ctx, run)
 		}
 		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, IsUnreadable: isContentUnreadable(err)}
 		if result.IsUnreadable || errors.Is(err, errLaterFormat) {
@@ -182,12 +180,6 @@ func (c *Client) checkRecoveredRun(
 			report(result)
 			return nil
 		}
-		if lostIndex < 0 {
-			result.Problem = fmt.Sprintf("%d of %d files are deleted but retained, such as %q",
-				len(missingFiles), len(run.Manifest.Files), missingFiles[0].Path)
-			report(result)
-			return nil
-		}
 		// Publish makes its manifests immutable.
 		if !run.ManifestInfo.IsImmutable && (len(missingFiles) == len(run.Manifest.Files)) {
 			result.Problem = "it is a copy, and none of its files is present"
@@ -195,7 +187,7 @@ func (c *Client) checkRecoveredRun(
 			return nil
 		}
 		result.Problem = fmt.Sprintf("%d of %d files are absent or have other content, such as %q",
-			len(missingFiles), len(run.Manifest.Files), missingFiles[lostIndex].Path)
+			len(missingFiles), len(run.Manifest.Files), missingFiles[0].Path)
 		result.NewKey, err = handle(ctx, bucket, manifest)
 		if err == nil {
 			report(result)
@@ -217,9 +209,8 @@ func (c *Client) checkRecoveredRun(
 	return nil
 }
 
-// isFileOfEnclosingRun reports whether a current run above run lists its manifest, and either does not list all of its
-// files or has lost none of its own.
-func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo, mode multipartCheck) (bool, error) {
+// isFileOfEnclosingRun reports whether a current run above run lists its manifest, but not all of its files.
+func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo) (bool, error) {
 	for directory := range runfence.ListDirectories(run.ManifestInfo.Key) {
 		key := directory + ManifestName
 		if key == run.ManifestInfo.Key {
@@ -236,17 +227,6 @@ func (c *Client) isFileOfEnclosingRun(ctx context.Context, run RunInfo, mode mul
 		if isListedWithoutAllFiles(run, []plannedRun{enclosingRun}) {
 			return true, nil
 		}
-		if !enclosingRun.listsManifest(run) {
-			continue
-		}
-		// The versions in a copied manifest belong to other keys, so only outer identifies a retained file.
-		_, lostIndex, err := c.checkRunFiles(ctx, outer, mode)
-		if err != nil {
-			return false, fmt.Errorf("it is a file of the run of %q: %w", key, err)
-		}
-		if lostIndex < 0 {
-			return true, nil
-		}
 	}
 	return false, nil
 }
@@ -255,34 +235,28 @@ func isContentUnreadable(err error) bool {
 	return errors.Is(err, objectio.ErrUnreadable) || errors.Is(err, objectio.ErrChecksumMismatch)
 }
 
-// checkRunFiles returns the files that run is known to lack, and findLostFile's index for them.
-// With compareMultipartContent, it reads the unverified files until one is lost or unreadable.
-func (c *Client) checkRunFiles(
-	ctx context.Context, run RunInfo, mode multipartCheck,
-) (missingFiles []ManifestFile, lostIndex int, _ error) {
+// checkRunFiles returns the files that run is known to lack. A retained version does not count, since a recovery may
+// have lost the delete of the manifest that preceded the file's.
+// With compareMultipartContent, it reads the unverified files until one differs or is unreadable.
+func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartCheck) ([]ManifestFile, error) {
 	missingFiles, unverifiedFiles, err := c.listMissingFiles(ctx, run)
-	if err != nil {
-		return nil, -1, err
-	}
-	lostIndex, err = c.findLostFile(ctx, run, missingFiles)
-	if (err != nil) || (lostIndex >= 0) || (mode == compareMultipartSize) {
-		return missingFiles, lostIndex, err
+	if (err != nil) || (len(missingFiles) > 0) || (mode == compareMultipartSize) {
+		return missingFiles, err
 	}
 	for _, file := range unverifiedFiles {
 		key := getManifestDirectory(run.ManifestInfo.Key) + file.Path
-		err := c.readRunFile(
-			ctx, run.ManifestInfo.Bucket, key, newContentVerifier(file, objectio.DigestSelection{}), io.Discard,
-		)
+		verifier := newContentVerifier(file, objectio.DigestSelection{})
+		err := c.readRunFile(ctx, run.ManifestInfo.Bucket, key, verifier, io.Discard)
 		switch {
 		case errors.Is(err, objectio.ErrVersionChanged):
-			return append(missingFiles, file), len(missingFiles), nil
+			return []ManifestFile{file}, nil
 		case isContentUnreadable(err):
-			return nil, -1, fmt.Errorf("compare the multipart object %q with the manifest: %w", key, err)
+			return nil, fmt.Errorf("compare the multipart object %q with the manifest: %w", key, err)
 		case err != nil:
-			return nil, -1, err
+			return nil, err
 		}
 	}
-	return missingFiles, -1, nil
+	return nil, nil
 }
 
 // listMissingFiles returns the files of the run whose keys are absent or contradict the manifest.
@@ -313,49 +287,6 @@ func (c *Client) listMissingFiles(
 		}
 	}
 	return missingFiles, unverifiedFiles, nil
-}
-
-// findLostFile returns the index of the first of missingFiles that a recovery may have separated from run, or -1.
-func (c *Client) findLostFile(ctx context.Context, run RunInfo, missingFiles []ManifestFile) (int, error) {
-	for index, file := range missingFiles {
-		isRetained, err := c.isRetainedForRun(ctx, run.ManifestInfo, file)
-		if (err != nil) || !isRetained {
-			return index, err
-		}
-	}
-	return -1, nil
-}
-
-// isRetainedForRun reports whether the published version of file is retained, and only unfenced deletes have followed
-// it, after the commit of manifest. Then the run still downloads, and the key holds no other content.
-// It is false if a restore may have lost an earlier delete of manifest, but cannot tell that for a lagging survivor.
-func (c *Client) isRetainedForRun(ctx context.Context, manifest objectio.ObjectInfo, file ManifestFile) (bool, error) {
-	key := getManifestDirectory(manifest.Key) + file.Path
-	for entry, err := range c.objects.ListKeyVersions(ctx, manifest.Bucket, key, objectio.MaxPageSize) {
-		if err != nil {
-			return false, err
-		}
-		isPublished := (entry.Version == file.Version) || (uint64(entry.VersionID) == file.Version)
-		if isPublished && mayHoldFile(entry, file) {
-			// One that was retired before the manifest was undeleted lacks its own undelete.
-			followsManifest := !entry.RetiredAt.Before(manifest.ModifiedAt)
-			return entry.IsLatest || (followsManifest && !c.isRestoredFromBefore(manifest, entry.RetiredAt)), nil
-		}
-		if !entry.IsDeleteMarker || objectio.IsRunRemoval(entry) {
-			return false, nil
-		}
-	}
-	return false, nil
-}
-
-// isRestoredFromBefore reports whether the shard of manifest awaits the check after a restore of a backup that is older
-// than eventTime.
-func (c *Client) isRestoredFromBefore(manifest objectio.ObjectInfo, eventTime time.Time) bool {
-	view := c.objects.GetRouter().View()
-	bucketID := view.BucketByName(manifest.Bucket).GetId()
-	group := view.Group(protocol.ComputeShardID(bucketID, manifest.Key, view.Settings().ShardCount))
-	backupUnixMs := group.GetRecovery().GetBackupUnixMs()
-	return group.HasUncheckedRuns() && (backupUnixMs != 0) && (backupUnixMs < eventTime.UnixMilli())
 }
 
 // getRenamedKeyFormat returns the prefix of the new keys of a manifest, and the base of the version that follows it.
