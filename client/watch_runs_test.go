@@ -7,12 +7,14 @@ import (
 	"io"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
@@ -323,5 +325,79 @@ func TestPartialCursorOfAScanCoversTheEarlierVersionsOfAKey(t *testing.T) {
 
 		leader.Kill()
 		require.Equal(t, []string{objects[1].Key, objects[1].Key}, f.readKeys(f.startWatcher(options)))
+	})
+}
+
+func TestWatchOfRunsTrustsNoVersionNumberOfACopy(t *testing.T) {
+	for name, isImmutable := range map[string]bool{"immutable": true, "mutable": false} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				var entries []string
+				var stored client.ObjectInfo
+				for index := range 10 {
+					stored = f.putData(fmt.Sprint("copy/", index), nil)
+					entry := formatFileEntry(strconv.Itoa(index), stored, "")
+					versionField := fmt.Sprint(`"version":`, stored.Version)
+					entries = append(entries, strings.Replace(entry, `"version":1`, versionField, 1))
+				}
+				entries = append(entries, formatFileEntry("last", stored, ""))
+				f.putManifest("copy/manifest.json", isImmutable, entries...)
+				watcher := f.startWatcher(client.WatchOptions{RunsOnly: true})
+				require.Empty(t, f.readKeys(watcher))
+				f.putData("copy/last", nil)
+				require.Equal(t, []string{"copy/manifest.json"}, f.readKeys(watcher))
+			})
+		})
+	}
+}
+
+// putManifest stores a manifest without an intent. entries are results of formatFileEntry.
+func (f *fixture) putManifest(key string, isImmutable bool, entries ...string) {
+	text := `{"format_version":1,"files":[` + strings.Join(entries, ",") + `]}`
+	_, err := f.store.Put(f.ctx, bucket, key, strings.NewReader(text), client.PutOptions{
+		IsImmutable: isImmutable, SystemMetadata: map[string]string{"Content-Type": "application/json"},
+	})
+	require.NoError(f.t, err)
+}
+
+func TestWatchOfRunsComparesTheContentOfMultipartFiles(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		entry := formatFileEntry("reads", f.putData("source", []byte("later")), "")
+		f.putMultipart("copy/reads", []byte("older"))
+		f.putManifest("copy/manifest.json", false, entry)
+		watcher := f.startWatcher(client.WatchOptions{RunsOnly: true})
+		require.Empty(t, f.readKeys(watcher))
+		f.putMultipart("copy/reads", []byte("later"))
+		require.Equal(t, []string{"copy/manifest.json"}, f.readKeys(watcher))
+	})
+}
+
+func TestWatchOfRunsAcceptsNoUnreadableFileOfACopy(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.putManifest("copy/manifest.json", false, formatFileEntry("absent", f.putData("source", nil), ""))
+		f.publishSmallRun("published")
+		store := f.newClientWithGrants("watcher",
+			admin.Grant{Bucket: bucket, Prefix: "copy/manifest.json", CanRead: true},
+			admin.Grant{Bucket: bucket, Prefix: "published/manifest.json", CanRead: true})
+		watcher, err := store.Watch(f.ctx, bucket, client.WatchOptions{RunsOnly: true})
+		require.NoError(t, err)
+		defer watcher.Close()
+		require.Equal(t, []string{"published/manifest.json"}, f.readKeys(watcher))
+	})
+}
+
+func TestWatchOfRunsReportsAPublishedRunThatHasLostAFile(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		f.publishFiles(bucket, "run", newRunFiles("reads", "content"))
+		require.NoError(t, f.deleteKey("run/reads"))
+		watcher := f.startWatcher(client.WatchOptions{RunsOnly: true})
+		require.Equal(t, []string{"run/manifest.json"}, f.readKeys(watcher))
+
+		// Undelete opens no intent, and checks no file.
+		require.NoError(t, f.deleteKey("run/manifest.json"))
+		_, err := f.store.Undelete(f.ctx, bucket, "run/manifest.json", client.UndeleteOptions{})
+		require.NoError(t, err)
+		require.Empty(t, f.readKeys(watcher))
 	})
 }

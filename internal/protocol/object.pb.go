@@ -266,7 +266,10 @@ type Object struct {
 	// From Revision3, if the version has been undeleted: its modified_unix_ms before the first undelete.
 	CommittedUnixMs int64 `protobuf:"varint,270,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
 	// From Revision3, in a delete marker: its Delete had if_renewal_index, and so followed that of the key's manifests.
-	IsRunRemoval  bool `protobuf:"varint,280,opt,name=is_run_removal,json=isRunRemoval,proto3" json:"is_run_removal,omitempty"`
+	IsRunRemoval bool `protobuf:"varint,280,opt,name=is_run_removal,json=isRunRemoval,proto3" json:"is_run_removal,omitempty"`
+	// From Revision4: the Commit or Undelete that made this version current had if_intent_index. So it is a manifest
+	// whose files were all stored at that time.
+	IsRunCommit   bool `protobuf:"varint,281,opt,name=is_run_commit,json=isRunCommit,proto3" json:"is_run_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -444,6 +447,13 @@ func (x *Object) GetCommittedUnixMs() int64 {
 func (x *Object) GetIsRunRemoval() bool {
 	if x != nil {
 		return x.IsRunRemoval
+	}
+	return false
+}
+
+func (x *Object) GetIsRunCommit() bool {
+	if x != nil {
+		return x.IsRunCommit
 	}
 	return false
 }
@@ -1139,7 +1149,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xe0\x05\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x85\x06\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1167,7 +1177,8 @@ const file_object_proto_rawDesc = "" +
 	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\x12%\n" +
 	"\x0eshrunk_unix_ms\x18\xd6\x01 \x01(\x03R\fshrunkUnixMs\x12+\n" +
 	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\x12%\n" +
-	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\"\xae\x02\n" +
+	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\x12#\n" +
+	"\ris_run_commit\x18\x99\x02 \x01(\bR\visRunCommit\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +

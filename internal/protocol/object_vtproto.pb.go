@@ -104,6 +104,7 @@ func (m *Object) CloneVT() *Object {
 	r.ShrunkUnixMs = m.ShrunkUnixMs
 	r.CommittedUnixMs = m.CommittedUnixMs
 	r.IsRunRemoval = m.IsRunRemoval
+	r.IsRunCommit = m.IsRunCommit
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -527,6 +528,9 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.IsRunRemoval != that.IsRunRemoval {
+		return false
+	}
+	if this.IsRunCommit != that.IsRunCommit {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1002,6 +1006,18 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRunCommit {
+		i--
+		if m.IsRunCommit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.IsRunRemoval {
 		i--
@@ -1923,6 +1939,9 @@ func (m *Object) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedUnixMs))
 	}
 	if m.IsRunRemoval {
+		n += 3
+	}
+	if m.IsRunCommit {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -3130,6 +3149,26 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRunRemoval = bool(v != 0)
+		case 281:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRunCommit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRunCommit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package objectio
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"time"
@@ -154,4 +155,14 @@ func convertTime(unixMs int64) time.Time {
 		return time.Time{}
 	}
 	return time.UnixMilli(unixMs).UTC()
+}
+
+// LookUpObject is Stat with the fields that ObjectInfo omits. operation is for the error.
+func (c *Client) LookUpObject(ctx context.Context, operation, bucket, key string) (object *protocol.Object, _ error) {
+	err := c.RunWithKey(ctx, operation, bucket, key, func(t Target) error {
+		response, err := c.LookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
+		object = response.GetObject().CloneVT()
+		return err
+	})
+	return object, err
 }

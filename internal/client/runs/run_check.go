@@ -272,6 +272,9 @@ func (c *Client) listMissingFiles(
 			return nil, nil, err
 		}
 		index, isListed := slices.BinarySearchFunc(files, entry.Key[len(prefix):], compareFilePath)
+		if index == len(files) {
+			break
+		}
 		if !isListed {
 			continue
 		}

@@ -3,55 +3,58 @@ package runs
 import (
 	"context"
 	"errors"
-	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
-)
-
-const (
-	// manifestSampleCount is the number of files that a watch decodes before it needs a whole manifest.
-	manifestSampleCount = 100
-	// ManifestCheckConcurrency applies to each response, to the pending manifests, and to the files of one manifest.
-	ManifestCheckConcurrency = 16
-	// mutableVersionMatchCount applies to the manifests of v0.2.0, and to copies. A version is an index in the log
-	// of one shard, so a single copied file may have the listed one by chance.
-	mutableVersionMatchCount = 8
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
 // ErrFileNotStored means that a listed file is not stored below the manifest's prefix. It may be stored later.
 var ErrFileNotStored = errors.New("a listed file is not stored")
 
-// IsRunManifest reports whether object is still current, and describes a run at its own prefix.
-// A false result without an error is final. After any error, a later call may return true.
-func (c *Client) IsRunManifest(ctx context.Context, object objectio.ObjectInfo) (bool, error) {
-	prefix := strings.TrimSuffix(object.Key, ManifestName)
-	if (prefix != "") && !strings.HasSuffix(prefix, "/") {
+// ManifestCheck decides whether one object is the manifest of a complete run. It is not safe for concurrent use.
+type ManifestCheck struct {
+	client *Client
+	// multipartFiles holds the latest multipart object that was read for each path, so a repetition reads none again.
+	multipartFiles map[string]ManifestFile
+}
+
+// NewManifestCheck returns a check for the repeated calls of IsRunManifest with one object.
+func (c *Client) NewManifestCheck() *ManifestCheck {
+	return &ManifestCheck{client: c, multipartFiles: map[string]ManifestFile{}}
+}
+
+// IsRunManifest reports whether object is still current, and describes a run at its own prefix: it was committed under
+// an intent, or every file that it lists is stored. A false result without an error is final.
+// After any error, a later call may return true.
+func (m *ManifestCheck) IsRunManifest(ctx context.Context, object objectio.ObjectInfo) (bool, error) {
+	if !runfence.IsManifestKey(object.Key) {
 		return false, nil
 	}
-	files, err := c.readManifestFiles(ctx, object, manifestSampleCount)
+	current, err := m.client.objects.LookUpObject(ctx, "watch", object.Bucket, object.Key)
+	if (err != nil) || (current.GetVersion() != object.Version) {
+		return false, IgnoreNonManifest(err)
+	}
+	if current.IsRunCommit {
+		return true, nil
+	}
+	// The first file spares the saved manifest of another run a whole read and a listing at each repetition.
+	files, err := m.readFiles(ctx, object, 1)
+	if (err != nil) || (len(files) == 0) {
+		return (err == nil) && object.IsImmutable, IgnoreNonManifest(err)
+	}
+	_, err = m.statFile(ctx, object, files[0])
+	if err != nil {
+		return false, err
+	}
+	files, err = m.readFiles(ctx, object, 0)
 	if err != nil {
 		return false, IgnoreNonManifest(err)
 	}
-	if len(files) == 0 {
-		return object.IsImmutable, nil
-	}
-	isOriginal, err := c.checkManifestSample(ctx, object, prefix, files)
-	if isOriginal || (err != nil) || (len(files) < manifestSampleCount) {
-		return err == nil, err
-	}
-	files, err = c.readManifestFiles(ctx, object, 0)
-	if err != nil {
-		return false, IgnoreNonManifest(err)
-	}
-	checkFile := func(ctx context.Context, file *ManifestFile) error {
-		_, err := c.checkStoredFile(ctx, object.Bucket, prefix, *file)
-		return err
-	}
-	err = forEachFile(ctx, files[manifestSampleCount:], ManifestCheckConcurrency, checkFile)
+	err = m.checkFiles(ctx, object, files)
 	return err == nil, err
 }
 
-// IgnoreNonManifest returns nil for an error of readManifestFiles that no later call can resolve.
+// IgnoreNonManifest returns nil for an error of a manifest's read that no later call can resolve.
 func IgnoreNonManifest(err error) error {
 	if errors.Is(err, objectio.ErrInvalidManifest) || errors.Is(err, objectio.ErrNotFound) ||
 		errors.Is(err, objectio.ErrPreconditionFailed) {
@@ -60,54 +63,65 @@ func IgnoreNonManifest(err error) error {
 	return err
 }
 
-// readManifestFiles returns the first sampleCount files, or all if that is 0.
-func (c *Client) readManifestFiles(
-	ctx context.Context, object objectio.ObjectInfo, sampleCount int,
+// readFiles returns the first sampleCount files of manifest, or all if that is 0.
+func (m *ManifestCheck) readFiles(
+	ctx context.Context, manifest objectio.ObjectInfo, sampleCount int,
 ) ([]ManifestFile, error) {
-	reader, err := c.objects.Get(ctx, object.Bucket, object.Key, objectio.GetOptions{IfVersion: object.Version})
+	options := objectio.GetOptions{IfVersion: manifest.Version}
+	reader, err := m.client.objects.Get(ctx, manifest.Bucket, manifest.Key, options)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	manifest, err := decodeManifestStart(reader, sampleCount)
-	return manifest.Files, err
+	decoded, err := decodeManifestStart(reader, sampleCount)
+	return decoded.Files, err
 }
 
-// checkManifestSample succeeds if all of files are stored, or with isOriginal if their versions show that the manifest
-// was written for prefix. Publish commits one only for a complete run, which is reported even if it loses a file.
-func (c *Client) checkManifestSample(
-	ctx context.Context, object objectio.ObjectInfo, prefix string, files []ManifestFile,
-) (isOriginal bool, err error) {
-	var incompleteErr error
-	matchCount := 0
-	for _, file := range files {
-		version, err := c.checkStoredFile(ctx, object.Bucket, prefix, file)
-		switch {
-		case errors.Is(err, ErrFileNotStored):
-			incompleteErr = err
-		case err != nil:
-			return false, err
-		case version == file.Version:
-			matchCount++
-			if object.IsImmutable || (matchCount == mutableVersionMatchCount) {
-				return true, nil
-			}
+// checkFiles fails unless each of files is stored. A listing omits the keys that the caller may not read.
+func (m *ManifestCheck) checkFiles(ctx context.Context, manifest objectio.ObjectInfo, files []ManifestFile) error {
+	missingFiles, unverifiedFiles, err := m.client.listMissingFiles(ctx, newRunInfo(Manifest{Files: files}, manifest))
+	if err != nil {
+		return err
+	}
+	if len(missingFiles) > 0 {
+		return ErrFileNotStored
+	}
+	for _, file := range unverifiedFiles {
+		err := m.checkMultipartFile(ctx, manifest, file)
+		if err != nil {
+			return err
 		}
 	}
-	return false, incompleteErr
+	return nil
 }
 
-// checkStoredFile returns the version of the object that holds file, or ErrFileNotStored.
-// It accepts a key outside the caller's grants, with version 0.
-func (c *Client) checkStoredFile(ctx context.Context, bucket, prefix string, file ManifestFile) (uint64, error) {
-	info, err := c.objects.Stat(ctx, bucket, joinKey(prefix, file.Path))
-	// The checksum of a multipart object is not that of its content.
-	hasContent := (info.Size == file.Size) && ((info.PartCount > 0) || (info.Checksum == file.Checksum))
-	switch {
-	case errors.Is(err, objectio.ErrPermissionDenied):
-		return 0, nil
-	case errors.Is(err, objectio.ErrNotFound), errors.Is(err, objectio.ErrInvalidArgument), (err == nil) && !hasContent:
-		return 0, ErrFileNotStored
+func (m *ManifestCheck) checkMultipartFile(ctx context.Context, manifest objectio.ObjectInfo, file ManifestFile) error {
+	info, err := m.statFile(ctx, manifest, file)
+	if err != nil {
+		return err
 	}
-	return info.Version, err
+	stored := m.multipartFiles[file.Path]
+	if stored.Version != info.Version {
+		stored, err = m.client.describeObject(ctx, file, info)
+		if err != nil {
+			return err
+		}
+		m.multipartFiles[file.Path] = stored
+	}
+	if !haveSameBytes(stored, file) {
+		return ErrFileNotStored
+	}
+	return nil
+}
+
+// statFile returns the object at the key of file, or ErrFileNotStored if its metadata contradicts file.
+func (m *ManifestCheck) statFile(
+	ctx context.Context, manifest objectio.ObjectInfo, file ManifestFile,
+) (objectio.ObjectInfo, error) {
+	info, err := m.client.objects.Stat(ctx, manifest.Bucket, getManifestDirectory(manifest.Key)+file.Path)
+	err = checkRunObject(info, err, file)
+	if errors.Is(err, objectio.ErrVersionChanged) || errors.Is(err, objectio.ErrInvalidArgument) {
+		return info, ErrFileNotStored
+	}
+	return info, err
 }

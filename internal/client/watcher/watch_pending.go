@@ -57,8 +57,9 @@ func (p *watchPoller) startRechecks(candidate pendingManifest) {
 	p.calls.Go(func() {
 		startTime := time.Now()
 		hasWarned := false
+		check := p.client.runs.NewManifestCheck()
 		for p.recheckSlots.Acquire(p.ctx, 1) == nil {
-			events, err := p.client.recheckManifest(admission.WithoutQueueBound(p.ctx), p.bucket, candidate)
+			events, err := p.client.recheckManifest(admission.WithoutQueueBound(p.ctx), p.bucket, candidate, check)
 			p.recheckSlots.Release(1)
 			if err == nil {
 				response := &protocol.WatchObjectsResponse{Events: events}
@@ -79,14 +80,9 @@ func (p *watchPoller) startRechecks(candidate pendingManifest) {
 
 // recheckManifest is IsRunManifest for a pending manifest. It returns one event, or none for a final false result.
 func (c *Client) recheckManifest(
-	ctx context.Context, bucket string, candidate pendingManifest,
+	ctx context.Context, bucket string, candidate pendingManifest, check *runs.ManifestCheck,
 ) ([]*protocol.WatchEvent, error) {
-	var object *protocol.Object
-	err := c.objects.RunWithKey(ctx, "watch", bucket, candidate.Key, func(t objectio.Target) error {
-		response, err := c.objects.LookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
-		object = response.GetObject().CloneVT()
-		return err
-	})
+	object, err := c.objects.LookUpObject(ctx, "watch", bucket, candidate.Key)
 	if (err != nil) || (object.GetVersion() != candidate.Version) {
 		return nil, runs.IgnoreNonManifest(err)
 	}
@@ -96,7 +92,7 @@ func (c *Client) recheckManifest(
 	if err != nil {
 		return nil, err
 	}
-	isManifest, err := c.runs.IsRunManifest(ctx, info)
+	isManifest, err := check.IsRunManifest(ctx, info)
 	if !isManifest {
 		return nil, err
 	}

@@ -61,7 +61,7 @@ type watchResult struct {
 func startWatchPoller(client *Client, cursor *watchCursor, runsOnly bool) *watchPoller {
 	p := &watchPoller{
 		client: client, cursor: cursor, results: make(chan watchResult, len(cursor.Shards)),
-		runsOnly: runsOnly, bucket: cursor.Bucket, recheckSlots: semaphore.NewWeighted(runs.ManifestCheckConcurrency),
+		runsOnly: runsOnly, bucket: cursor.Bucket, recheckSlots: semaphore.NewWeighted(manifestCheckConcurrency),
 		polls: map[string]*longPoll{}, idleShardIDs: map[string][]protocol.ShardID{},
 	}
 	p.ctx, p.cancel = context.WithCancel(context.Background())

@@ -7,9 +7,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
-	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
+
+// manifestCheckConcurrency applies to each response, and to the pending manifests.
+const manifestCheckConcurrency = 16
 
 // responseCheckTimeout bounds the time for which the checks of a response delay the server's later events.
 const responseCheckTimeout = 2 * time.Second
@@ -28,10 +30,10 @@ func (c *Client) selectRunEvents(
 	isSelected := make([]bool, len(objects))
 	checkErrors := make([]error, len(objects))
 	var group errgroup.Group
-	group.SetLimit(runs.ManifestCheckConcurrency)
+	group.SetLimit(manifestCheckConcurrency)
 	for index, object := range objects {
 		group.Go(func() error {
-			isSelected[index], checkErrors[index] = c.runs.IsRunManifest(ctx, object)
+			isSelected[index], checkErrors[index] = c.runs.NewManifestCheck().IsRunManifest(ctx, object)
 			return nil
 		})
 	}

@@ -161,6 +161,7 @@ func (t *transaction) replaceVersion(previous, next *row.Version) {
 	if next == nil {
 		t.deleteRow(key)
 	} else {
+		t.markRunCommit(next.Object)
 		t.setRow(key, next)
 		t.changedKeys = append(t.changedKeys, ChangedKey{
 			BucketID: t.command.BucketId, Key: t.command.Key, Version: t.index, Object: next.Object,

@@ -158,11 +158,23 @@ func (t *transaction) meetsCondition(condition *protocol.Condition, current *pro
 	return condition.IsMet(current)
 }
 
+// requiresIntent reports whether the command is a Commit or an Undelete on the condition of an intent.
+func (t *transaction) requiresIntent() bool {
+	condition := cmp.Or(t.command.GetCommit().GetCondition(), t.command.GetUndelete().GetCondition())
+	return condition.GetIfIntentIndex() != 0
+}
+
+// markRunCommit sets Object.is_run_commit of a version that becomes current, whatever the sender or its history says.
+func (t *transaction) markRunCommit(object *protocol.Object) {
+	if t.getRevision() >= protocol.Revision4 {
+		object.IsRunCommit = t.requiresIntent()
+	}
+}
+
 // closeCommittedIntent follows the command's operation.
 func (t *transaction) closeCommittedIntent() {
-	condition := cmp.Or(t.command.GetCommit().GetCondition(), t.command.GetUndelete().GetCondition())
 	isCommitted := t.result.Outcome.GetVersion() == t.index
-	if (condition.GetIfIntentIndex() != 0) && isCommitted && (t.getRevision() >= protocol.Revision3) {
+	if t.requiresIntent() && isCommitted && (t.getRevision() >= protocol.Revision3) {
 		t.deleteIntent()
 	}
 }

@@ -96,3 +96,16 @@ func TestExpiryUnderEarlierRulesIsRefused(t *testing.T) {
 	deletion.ExpiryEpoch = 10
 	r.requireOutcome(kindCommitted, deletion)
 }
+
+func TestOnlyACommitUnderAnIntentIsMarked(t *testing.T) {
+	for revision, expected := range map[uint32]bool{protocol.Revision3: false, protocol.Revision4: true} {
+		r := newReplicaAtRevision(t, revision)
+		r.requireOutcome(kindCommitted, r.newManifestPut(r.openIntent()))
+		require.Equal(t, expected, r.lookUpRange(manifestKey, 0, 0).Object.IsRunCommit)
+	}
+	r := newReplica(t)
+	put := r.newPut(manifestKey)
+	put.GetCommit().Object.IsRunCommit = true
+	r.requireOutcome(kindCommitted, put)
+	require.False(t, r.lookUpRange(manifestKey, 0, 0).Object.IsRunCommit)
+}
