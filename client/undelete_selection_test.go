@@ -282,3 +282,16 @@ func TestUndeleteDryRunRefusesToDeleteManifestThatEnclosingRunLists(t *testing.T
 		}
 	})
 }
+
+func TestCopiedManifestOfLaterRunDoesNotBlockUndelete(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		copied := f.copyManifest("input", newRunFiles("reads", "input"))
+		earlier := f.publishAndDelete("run", newRunFiles("reads", "earlier"))
+		f.publishFiles(bucket, "run", newRunFiles("input/manifest.json", copied, "reads", "later"))
+		_, err := f.store.UndeletePrefix(f.ctx, bucket, "run", selectRun(earlier))
+		require.NoError(t, err)
+		require.NoError(t, f.verifyStoredRun(bucket, "run"))
+		f.requireContent("run/reads", []byte("earlier"))
+	})
+}

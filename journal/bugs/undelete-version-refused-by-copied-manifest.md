@@ -1,4 +1,4 @@
-# `undelete --version-id` refuses a run if the later one holds a copy of a manifest (open)
+# `undelete --version-id` refuses a run if the later one holds a copy of a manifest
 
 Found by the tester of the command line, a model. The command exited with 3, and named a key that never existed.
 
@@ -13,4 +13,10 @@ and exited with 0 after restoring it with a missing or a wrong file. That is wor
 
 **Rejected, without a trial.** Taking a manifest for a copy if none of its keys has a history would restore a copied run whose files have all expired.
 
-**Test.** `TestKnownIssueCopiedManifestOfLaterRunBlocksUndelete`.
+**Fix.** With `--version-id`, a nested manifest that is current, has no content type and is no file of the selected run stays a run, but its
+files without any version are no problem. The command does not make that manifest current, so unlike the first attempt it publishes nothing incomplete.
+
+**Limits.** A deleted copy stays deleted, and the command names it and exits with 3 after it has restored the selected run.
+A current copy still causes the refusal if one of its keys has only versions with other content.
+
+**Test.** `TestCopiedManifestOfLaterRunDoesNotBlockUndelete` fails without the fix.

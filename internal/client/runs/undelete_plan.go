@@ -35,6 +35,8 @@ type plannedRun struct {
 	files  []ManifestFile
 	// hasHistory corresponds to files, and is set for the keys that the listing has shown.
 	hasHistory []bool
+	// mayBeCopy means that a file without any version is no problem.
+	mayBeCopy bool
 }
 
 // fileRequirement is the content that one run expects of a key.
@@ -113,8 +115,11 @@ func closeRuns(runs []plannedRun, key string, emit func(*keyRestoration)) []plan
 
 // emitMissingFiles emits a plan without candidates for each file whose key has no version at all.
 func (r plannedRun) emitMissingFiles(emit func(*keyRestoration)) {
+	if r.isExcluded || r.mayBeCopy {
+		return
+	}
 	for index, file := range r.files {
-		if !r.hasHistory[index] && !r.isExcluded {
+		if !r.hasHistory[index] {
 			requirement := fileRequirement{runStatus: r.runStatus, file: file}
 			emit(&keyRestoration{key: r.prefix + file.Path, requirements: []fileRequirement{requirement}})
 		}

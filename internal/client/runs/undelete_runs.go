@@ -188,6 +188,9 @@ func (r *prefixRestoration) openRun(
 		return runs, nil
 	}
 	planned := newPlannedRun(manifest, run.Manifest.Files)
+	// Another run at the prefix may have left it as a file. It is current, so this call does not publish it.
+	isUnrelated := (r.options.ManifestVersionID != 0) && !isSelected && (len(plan.requirements) == 0)
+	planned.mayBeCopy = isUnrelated && manifest.IsLatest && !hasManifestContentType(run.ManifestInfo)
 	planned.isExcluded = r.contradictsSelectedRun(planned, manifest.RetiredAt, runs)
 	if !planned.isExcluded {
 		err = r.checkCurrentRuns(ctx, planned, manifest, runs, currentKeys)
