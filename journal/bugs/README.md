@@ -75,7 +75,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`undelete --recursive` restored a manifest above other bytes](undelete-restores-wrong-content.md)
 - [An undelete changes the result of point-in-time reads (open)](undelete-rewrites-version-history.md)
 - [`undelete --recursive --version-id` deleted the current manifest and then failed](undelete-version-fails-after-delete.md)
-- [`undelete --version-id` refuses a run if the later one holds a copy of a manifest (open)](undelete-version-refused-by-copied-manifest.md)
+- [`undelete --version-id` refuses a run if the later one holds a copy of a manifest](undelete-version-refused-by-copied-manifest.md)
 - [`undelete --recursive --version-id` still refused after the advised delete](undelete-version-refuses-after-advised-delete.md)
 - [`undelete --recursive --version-id` left neither run published](undelete-version-unpublishes-both-runs.md)
 - [A paged listing omitted a version that was undeleted between two pages](version-listing-omits-undeleted.md)
@@ -165,6 +165,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [watch --runs reported a run's own manifest.json](watch-reports-nested-manifest.md)
 - [watch --runs reported an older manifest of a key after the newer one](watch-reports-older-manifest-last.md)
 - [watch --runs reported a saved copy of another run's manifest](watch-reports-saved-manifest.md)
+- [watch --runs reported a copy whose files were missing or wrong](watch-trusts-version-numbers.md)
 
 ## Old metadata disks and lost commits
 

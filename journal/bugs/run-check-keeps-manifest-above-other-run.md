@@ -22,12 +22,17 @@ The rows equal those of a run from which a user has deleted only these files. Te
 - **Cost.** A manifest is also renamed if a user has deleted only a file after the backup, and that delete has survived.
 - **Test.** `TestRestoreRevivesNoManifestOfRunThatWasDeletedKeyByKey` fails without the fix.
 
-## Still open
+## A lagging survivor revived it too
 
-A survivor that lags has no such time. `TestKnownIssueLaggingSurvivorRevivesManifestOfDeletedRun` shows this. None of these designs was built:
+A survivor that lags has no such time. These designs kept the exception, and none was built:
 
 | Design | Obstacle |
 |---|---|
 | Take the time of the survivor's last write | The rows hold only the time of the last tick. An idle shard looks outdated, so intact runs are renamed again. |
 | Make no exception for a manifest on a recovered shard | It [renames manifests](run-check-renames-intact-run.md) after a recovery that has lost nothing. |
 | Require that some file is present on a shard that was not recovered | It misses an interrupted deletion, and renames a small run from which a user has deleted one file. |
+
+- **Fix.** The exception is gone after three repairs: a file that is deleted counts as absent, retained or not. The check reads no history and no clock.
+- **Safety argument.** The check only renames more. A manifest that stays has all its files current, or is one of the two kinds of copies.
+- **Cost.** Any recovery renames the manifest of a run from which a user has deleted a file. The bucket retains both, so `undelete --recursive` restores the run.
+- **Tests.** `TestLaggingSurvivorRevivesNoManifestOfDeletedRun` fails without the fix. `TestUndeleteRestoresRunThatTheCheckRenamedForARetainedFile` covers the remedy.

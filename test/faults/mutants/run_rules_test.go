@@ -1,0 +1,17 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfRunsHasAFailingTest(t *testing.T) {
+	const completenessPath = runsDirectory + "run_completeness.go"
+	requireFailingTests(t, map[string]testedRule{
+		"mark-needs-intent": {
+			substitution{shardFencePath, "object.IsRunCommit = t.requiresIntent()", "object.IsRunCommit = true"},
+			"./client", "TestWatchOfRunsTrustsNoVersionNumberOfACopy",
+		},
+		"multipart-content": {
+			substitution{completenessPath, "if !haveSameBytes(stored, file) {", "if false {"},
+			"./client", "TestWatchOfRunsComparesTheContentOfMultipartFiles",
+		},
+	})
+}
