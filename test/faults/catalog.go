@@ -23,8 +23,12 @@ var plansByKind = map[string]func(*fault){
 	"pause":               (*fault).planPause,
 	"power-loss":          func(f *fault) { f.planPowerLoss(f.pickTargets(diskRoles...)) },
 	"total-power-loss":    func(f *fault) { f.planPowerLoss(f.listServers()) },
+	"power-and-disk-loss": (*fault).planPowerLossWithLostServer,
 	"partition":           func(f *fault) { f.planPartition(false) },
 	"one-way-partition":   func(f *fault) { f.planPartition(true) },
+	"link-partition":      (*fault).planLinkPartition,
+	"client-partition":    func(f *fault) { f.planRolePartition(roleClient, config.RoleGateway) },
+	"storage-partition":   func(f *fault) { f.planRolePartition(config.RoleStorage) },
 	"isolate-leader":      (*fault).planLeaderIsolation,
 	"depose-leader":       (*fault).planLeaderDeposition,
 	"delay":               (*fault).planDelay,
@@ -130,6 +134,17 @@ func (f *fault) planPowerLoss(targets []*host) {
 	}
 }
 
+// planPowerLossWithLostServer cuts the power of the whole cluster, after which one metadata server stays down for good.
+func (f *fault) planPowerLossWithLostServer() {
+	lost := f.pickDamageTarget(config.RoleMetadata, false)
+	if lost == nil {
+		return
+	}
+	f.planPowerLoss(f.listServers())
+	cutPower := f.inject
+	f.inject = func() error { return errors.Join(cutPower(), f.loseServers([]*host{lost})) }
+}
+
 func (f *fault) listOthers(hosts []*host) []*host {
 	return slices.DeleteFunc(slices.Clone(f.hosts), func(listed *host) bool { return slices.Contains(hosts, listed) })
 }
@@ -139,33 +154,6 @@ func blockReceive(rule *netfault.Rule) { rule.IsReceiveBlocked = true }
 func blockBoth(rule *netfault.Rule) {
 	rule.IsSendBlocked = true
 	rule.IsReceiveBlocked = true
-}
-
-// planPartition separates some hosts from all others, or from a random part of them.
-func (f *fault) planPartition(isOneWay bool) {
-	for range 1 + f.random.IntN(3) {
-		f.pickHosts(pickElement(f.random, allRoles...), 1)
-	}
-	side := f.targets
-	otherSide := f.listOthers(f.targets)
-	if f.random.IntN(3) == 0 {
-		otherSide = slices.DeleteFunc(otherSide, func(*host) bool { return f.random.IntN(2) == 0 })
-	}
-	if f.random.IntN(2) == 0 {
-		side, otherSide = otherSide, side
-	}
-	forward := blockBoth
-	backward := blockBoth
-	if isOneWay {
-		// Either no packet passes in one direction, or no connection that one side opens.
-		forward, backward = blockSend, blockReceive
-		if f.random.IntN(2) == 0 {
-			backward = func(*netfault.Rule) {}
-		}
-	}
-	f.inject = func() error {
-		return errors.Join(f.addLinkRules(side, otherSide, forward), f.addLinkRules(otherSide, side, backward))
-	}
 }
 
 // planLeaderIsolation makes a metadata server's peers elect new leaders while it still acts as the leader:
