@@ -200,9 +200,8 @@ func (r *run) watchOrphans() (wait func()) {
 func (r *run) requireCoverage(hasGateways bool) {
 	names := []string{
 		"put: committed", "conditional put: committed", "delete: committed", "get: found", "range get: found",
-		"stat: found", "list: found",
+		"stat: found", "list: found", "watch event", "publish: committed", "download: found", "remove run: committed",
 	}
-	names = append(names, "watch event")
 	if hasGateways {
 		names = append(names, "s3 put: committed", "s3 get: found")
 	}

@@ -1,4 +1,4 @@
-// Package history checks the recorded calls and replies of one key against the
+// Package history checks the recorded calls and replies of one key or run against the
 // store's promises. It knows nothing about the implementation.
 package history
 
@@ -100,6 +100,8 @@ const (
 	Immutability    Promise = "immutability"
 	Healing         Promise = "healing"
 	Progress        Promise = "progress"
+	// Runs covers the promises of publish, download, verify and the removal of a prefix.
+	Runs Promise = "runs"
 	// ClockTolerance means that the wrong clock of one server makes no valid write fail.
 	ClockTolerance Promise = "clock-tolerance"
 	// Contract covers undocumented errors and crashes.

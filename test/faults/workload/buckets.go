@@ -38,16 +38,20 @@ type bucketSet struct {
 	retained *bucket
 	// expiring belongs to the expiry clients.
 	expiring *bucket
+	// runs and writeOnceRuns belong to the run clients.
+	runs, writeOnceRuns *bucket
 }
 
 func newBucketSet(options Options) bucketSet {
 	prefix := options.Bucket + "-" + strings.ToLower(strings.ReplaceAll(options.Prefix, "/", "-"))
 	return bucketSet{
-		shared:    &bucket{name: options.Bucket},
-		writeOnce: &bucket{name: prefix + "write-once", isWriteOnce: true},
-		recreated: &bucket{name: prefix + "recreated", deletionRequests: make(chan struct{}, 1)},
-		sequences: &bucket{name: prefix + "sequences"},
-		expiring:  &bucket{name: prefix + "expiring"},
+		shared:        &bucket{name: options.Bucket},
+		writeOnce:     &bucket{name: prefix + "write-once", isWriteOnce: true},
+		recreated:     &bucket{name: prefix + "recreated", deletionRequests: make(chan struct{}, 1)},
+		sequences:     &bucket{name: prefix + "sequences"},
+		expiring:      &bucket{name: prefix + "expiring"},
+		runs:          &bucket{name: prefix + "runs"},
+		writeOnceRuns: &bucket{name: prefix + "write-once-runs", isWriteOnce: true},
 		retained: &bucket{
 			name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack,
 		},
@@ -84,7 +88,9 @@ func (s *session) createBucketIfAbsent(created *bucket) error {
 func (w *Workload) createBuckets() error {
 	caller := w.sessions[0].Load()
 	set := w.buckets
-	buckets := []*bucket{set.shared, set.writeOnce, set.recreated, set.sequences, set.retained, set.expiring}
+	buckets := []*bucket{
+		set.shared, set.writeOnce, set.recreated, set.sequences, set.retained, set.expiring, set.runs, set.writeOnceRuns,
+	}
 	for _, created := range buckets {
 		err := caller.createBucketIfAbsent(created)
 		if err != nil {

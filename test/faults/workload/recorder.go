@@ -86,6 +86,10 @@ func (r *recorder) recordCall(k *key, variant string, operation history.Operatio
 		operation.Error = err.Error()
 	}
 	r.addOperation(k, operation)
+	r.countCall(variant, operation, err)
+}
+
+func (r *recorder) countCall(variant string, operation history.Operation, err error) {
 	if strings.HasSuffix(operation.Client, "/s3") {
 		variant = "s3 " + variant
 	}
@@ -140,9 +144,7 @@ func (r *recorder) checkGroup(checked *group) {
 		operations := k.takeHistory()
 		violation := history.CheckKey(operations, checkTimeout)
 		if violation != nil {
-			r.AddViolation(
-				violation.Promise, "key %s: %s; history: %s", k.name, violation.Message, r.saveHistory(k, operations),
-			)
+			reportHistory(r, "key "+k.name, violation, operations)
 		}
 		for _, operation := range operations {
 			if operation.Result.IsDefinite() && (operation.Kind != history.Event) {
@@ -150,13 +152,24 @@ func (r *recorder) checkGroup(checked *group) {
 			}
 		}
 	}
+	r.countCheckedCalls(len(definiteCalls))
+}
+
+func (r *recorder) countCheckedCalls(callCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.report.CheckedCount += int64(len(definiteCalls))
+	r.report.CheckedCount += int64(callCount)
+}
+
+// reportHistory fails the run, and saves the history of subject.
+func reportHistory[Operation any](r *recorder, subject string, violation *history.Violation, operations []Operation) {
+	r.AddViolation(
+		violation.Promise, "%s: %s; history: %s", subject, violation.Message, saveHistory(r, subject, operations),
+	)
 }
 
 // saveHistory writes one operation per line. It returns the file's path, or why there is none.
-func (r *recorder) saveHistory(k *key, operations []history.Operation) string {
+func saveHistory[Operation any](r *recorder, subject string, operations []Operation) string {
 	if r.outputDirectory == "" || r.savedHistoryCount.Add(1) > maxSavedHistoryCount {
 		return "not saved"
 	}
@@ -165,7 +178,7 @@ func (r *recorder) saveHistory(k *key, operations []history.Operation) string {
 		line, _ := json.Marshal(operation) // Every field can be encoded.
 		lines = append(append(lines, line...), '\n')
 	}
-	path := filepath.Join(r.outputDirectory, strings.ReplaceAll(k.name, "/", "-")+".jsonl")
+	path := filepath.Join(r.outputDirectory, strings.NewReplacer("/", "-", " ", "-").Replace(subject)+".jsonl")
 	err := os.WriteFile(path, lines, 0o600)
 	if err != nil {
 		return err.Error()

@@ -168,6 +168,7 @@ func (w *Workload) VerifyObjects() int64 {
 	w.removeBucket(w.buckets.sequences)
 	w.removeRetainedBucket()
 	w.removeExpiringBucket()
+	w.removeRunBuckets()
 	var objectCount atomic.Int64
 	objectCount.Add(1) // pinnedKey
 	w.finishGroups(w.keys.listGroups(), func(random *rand.Rand, verified *group) error {

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/url"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,7 +39,7 @@ type Options struct {
 	// MayHaveDrainedDisk reports whether a disk may have been draining or replaced since a time,
 	// which expires its staged data.
 	MayHaveDrainedDisk func(since time.Time) bool
-	// OutputDirectory, if set, receives each history that has a violation.
+	// OutputDirectory, if set, receives each history that has a violation, and holds the local files of runs.
 	OutputDirectory string
 }
 
@@ -50,7 +51,10 @@ type Workload struct {
 	buckets     bucketSet
 	watchers    watcherSet
 	undoClients []*undoClient
-	sessions    []atomic.Pointer[session]
+	runClients  []*runClient
+	// localDirectory holds the directories that are published and downloaded.
+	localDirectory string
+	sessions       []atomic.Pointer[session]
 	// Each of these bounds the calls of one kind that run beside the workers.
 	slowReadSlots, heldPutSlots, waitSlots, sequenceSlots, retirementSlots chan struct{}
 
@@ -87,6 +91,9 @@ func Start(options Options) (*Workload, error) {
 		}
 	}
 	err := w.createBuckets()
+	if err == nil {
+		w.localDirectory, err = os.MkdirTemp(options.OutputDirectory, "runs-")
+	}
 	if err != nil {
 		w.Close()
 		return nil, err
@@ -95,6 +102,7 @@ func Start(options Options) (*Workload, error) {
 	w.startWatchers(random)
 	w.startUndoClients()
 	w.startExpiryClients()
+	w.startRunClients()
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
@@ -126,6 +134,7 @@ func (w *Workload) Close() {
 	for index := range w.sessions {
 		w.sessions[index].Load().close()
 	}
+	w.removeLocalDirectory(w.localDirectory)
 }
 
 func (w *Workload) isStopped() bool {
