@@ -34,13 +34,14 @@ func startProcessCluster(ctx context.Context, options LocalOptions) (started clu
 		return cluster{}, nil, err
 	}
 	return cluster{
-		shape:           c.servers.shape,
-		machines:        machines,
-		addMachine:      c.addMachine,
-		removeMachine:   c.removeMachine,
-		newClientConfig: func(string) client.Config { return c.ClientConfig },
-		getNetwork:      func(string) rpc.Network { return rpc.TCP{} },
-		settings:        c.settings,
+		shape:               c.servers.shape,
+		machines:            machines,
+		addMachine:          c.addMachine,
+		removeMachine:       c.removeMachine,
+		newClientConfig:     func(string) client.Config { return c.ClientConfig },
+		newNodeClientConfig: c.loadNodeClientConfig,
+		getNetwork:          func(string) rpc.Network { return rpc.TCP{} },
+		settings:            c.settings,
 	}, c.stopMachines, nil
 }
 
@@ -110,6 +111,14 @@ func (c *processCluster) applyInventory() error {
 		c.ClientConfig = client.Config(deployment.Client)
 	}
 	return err
+}
+
+func (c *processCluster) loadNodeClientConfig(string) (config.Client, error) {
+	nodeConfig, err := config.LoadNode(inventory.GetNodePath(c.Directory, c.servers.servers[0].Name))
+	if err != nil {
+		return config.Client{}, err
+	}
+	return nodeConfig.GetClientConfig(), nil
 }
 
 func (c *processCluster) createMachine(server config.Server) (machine, error) {

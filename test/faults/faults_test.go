@@ -18,6 +18,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
+const shortLease = 15 * time.Second
+
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "first seed of the simulated runs")
 	seedCount       = flag.Uint64("seed-count", 3, "number of simulated runs")
@@ -87,19 +89,33 @@ func TestTieredCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { runSimulation(t, options.Seed) })
 }
 
+func TestSimulatedRecovery(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := newOptions(t, *firstSeed)
+		options.FaultKinds = []string{recoverKind}
+		simulateFaults(t, options, shortLease)
+	})
+}
+
 func runSimulation(t *testing.T, seed uint64) {
 	options := newOptions(t, seed)
 	options.Duration = *faultDuration
-	options.WorkerCount = 8
-	options.ThinkTime = 4 * time.Second
-	if *outputDirectory != "" {
-		options.Directory = filepath.Join(*outputDirectory, fmt.Sprintf("simulated-%d", seed))
-		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
-	}
 	lease := *simulatedLease
 	// One seed in five has timers so short that it crosses the ID horizon.
 	if (lease == 0) && (seed%5 == 4) {
-		lease = 15 * time.Second
+		lease = shortLease
+	}
+	simulateFaults(t, options, lease)
+}
+
+// simulateFaults uses the default timers if lease is 0.
+func simulateFaults(t *testing.T, options Options, lease time.Duration) {
+	options.WorkerCount = 8
+	options.ThinkTime = 4 * time.Second
+	if *outputDirectory != "" {
+		options.Directory = filepath.Join(*outputDirectory, fmt.Sprintf("simulated-%d", options.Seed))
+		require.NoError(t, os.MkdirAll(options.Directory, 0o700))
 	}
 	target := startSimulatedCluster(t, options.getTopology(), lease)
 	report, err := runWithFaults(t.Context(), target, options, cmp.Or(lease, 30*time.Second))
@@ -122,7 +138,7 @@ func TestProcessCluster(t *testing.T) {
 	options.ThinkTime = 10 * time.Millisecond
 	options.Directory = t.TempDir()
 	if len(options.FaultKinds) == 0 {
-		options.FaultKinds = ListFaultKinds() // The default repeats the replica moves, which take up to 25 s each.
+		options.FaultKinds = listRoundKinds() // The default repeats the replica moves, which take up to 25 s each.
 	}
 	report, err := RunLocal(t.Context(), options)
 	require.NoError(t, err)

@@ -66,18 +66,21 @@ func RunLocal(ctx context.Context, options LocalOptions) (Report, error) {
 func runWithFaults(
 	ctx context.Context, target cluster, options Options, maxShortDuration time.Duration,
 ) (Report, error) {
-	n := &nemesis{
-		run:     &run{logger: options.Logger, settings: target.settings, faultCounts: map[string]int{}},
-		cluster: target, random: rand.New(rand.NewPCG(options.Seed, 0)), kinds: options.FaultKinds,
-		maxShortDuration: maxShortDuration,
+	kinds := slices.Clone(options.FaultKinds)
+	if len(kinds) == 0 {
+		kinds = listDefaultKinds(options.Seed)
 	}
-	if len(n.kinds) == 0 {
-		n.kinds = listDefaultKinds()
-	}
-	for _, kind := range n.kinds {
-		if plansByKind[kind] == nil {
+	for _, kind := range kinds {
+		if !slices.Contains(ListFaultKinds(), kind) {
 			return Report{}, fmt.Errorf("unknown fault %q, expected one of %q", kind, ListFaultKinds())
 		}
+	}
+	hasRecovery := slices.Contains(kinds, recoverKind)
+	n := &nemesis{
+		run:     &run{logger: options.Logger, settings: target.settings, faultCounts: map[string]int{}},
+		cluster: target, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		kinds:            slices.DeleteFunc(kinds, func(kind string) bool { return kind == recoverKind }),
+		maxShortDuration: maxShortDuration,
 	}
 	var err error
 	n.router, err = config.Client(target.newClientConfig("admin")).NewRouter(slog.New(slog.DiscardHandler))
@@ -96,7 +99,11 @@ func runWithFaults(
 	}
 	defer n.workload.Close()
 	time.Sleep(maxShortDuration / 2)
-	n.injectFaults(ctx, options.Duration)
+	recoveryDuration := options.Duration
+	if len(n.kinds) > 0 {
+		n.injectFaults(ctx, options.Duration)
+		recoveryDuration = 0
+	}
 	skipsFinalChecks := false
 	for _, violation := range n.workload.GetReport().Violations {
 		n.logger.Error("the faults end early", "violation", violation)
@@ -105,6 +112,9 @@ func runWithFaults(
 	n.workload.Stop()
 	if !skipsFinalChecks {
 		n.finishRun()
+	}
+	if hasRecovery {
+		n.runRecoveries(ctx, recoveryDuration)
 	}
 	for _, server := range slices.Concat(n.listServers(), n.removedHosts) {
 		for _, name := range server.machine.listSteps() {
@@ -180,6 +190,8 @@ func (n *nemesis) finishRun() {
 	n.workload.RetireObjects()
 	n.waitForEmptyDisks()
 	waitForOrphans()
-	n.checkReclamation()
-	n.requireCoverage(true)
+	if len(n.kinds) > 0 {
+		n.checkReclamation()
+		n.requireCoverage(true)
+	}
 }

@@ -49,8 +49,10 @@ type cluster struct {
 	removeMachine func(name string) error
 	// newClientConfig returns an administrator's configuration for a client on the named host.
 	newClientConfig func(host string) client.Config
-	getNetwork      func(host string) rpc.Network
-	settings        config.Settings
+	// newNodeClientConfig returns one with the credential of the nodes.
+	newNodeClientConfig func(host string) (config.Client, error)
+	getNetwork          func(host string) rpc.Network
+	settings            config.Settings
 }
 
 // rules are the faults that one process injects into itself.

@@ -84,6 +84,11 @@ func startSimulatedCluster(t *testing.T, shape topology, lease time.Duration) cl
 		started.machines = append(started.machines, attachMachine(listed))
 	}
 	started.newClientConfig = simulated.NewClientConfig
+	started.newNodeClientConfig = func(host string) (config.Client, error) {
+		clientConfig := simulated.ListNodes(config.RoleMetadata)[0].Config.GetClientConfig()
+		clientConfig.Dial = simulated.Network.Host(host).Dial
+		return clientConfig, nil
+	}
 	started.getNetwork = func(host string) rpc.Network { return simulated.Network.Host(host) }
 	started.addMachine = func(role string) (machine, error) {
 		return attachMachine(simulated.AddStoppedNode(role)), nil

@@ -20,11 +20,17 @@ import (
 const burstCallCount = 60
 
 // ListFaultKinds returns the names of all faults.
-func ListFaultKinds() []string { return slices.Sorted(maps.Keys(plansByKind)) }
+func ListFaultKinds() []string { return append(listRoundKinds(), recoverKind) }
 
-// listDefaultKinds returns all kinds. It repeats the replica moves, whose steps need many draws.
-func listDefaultKinds() []string {
-	return append(ListFaultKinds(), "replica-move", "replica-move", "replica-move-loss", "replica-move-loss")
+func listRoundKinds() []string { return slices.Sorted(maps.Keys(plansByKind)) }
+
+// listDefaultKinds repeats the replica moves, whose steps need many draws. Two seeds in seven end with a recovery.
+func listDefaultKinds(seed uint64) []string {
+	kinds := append(listRoundKinds(), "replica-move", "replica-move", "replica-move-loss", "replica-move-loss")
+	if seed%7 >= 5 {
+		kinds = append(kinds, recoverKind)
+	}
+	return kinds
 }
 
 // nemesis injects faults in rounds. A round has one to three overlapping faults, and ends once the cluster commits

@@ -131,7 +131,7 @@ func (s runState) apply(operation RunOperation, isWriteOnce bool) (isPossible bo
 	case s.hasEnded:
 		return true, s
 	case operation.Kind == Publish:
-		mayCreate := (s.content == Unpublished) && !(isWriteOnce && s.wasPublished)
+		mayCreate := (s.content == Unpublished) && (!isWriteOnce || !s.wasPublished)
 		isPossible = mayCreate || (!isInDoubt && (s.content == operation.Content))
 		s.content = operation.Content
 		s.wasPublished = true

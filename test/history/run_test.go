@@ -59,14 +59,28 @@ func TestCheckRunFindsEachBrokenRule(t *testing.T) {
 		isWriteOnce bool
 		operations  operations
 	}{
-		"published":                {operations: operations{published, found}},
-		"published twice":          {operations: operations{published, newPublish("a", Committed, 3, 4), found}},
-		"late publish":             {operations: operations{newPublish("a", Unknown, 1, 2), removed, absent, found}},
-		"late removal":             {operations: operations{published, newRemoval("runs", Unknown, 3, 4), absent}},
-		"removal without effect":   {operations: operations{published, newRemoval("runs", Unknown, 3, 4), found}},
-		"other content afterward":  {operations: operations{published, removed, newPublish("b", Committed, 5, 6)}},
-		"conflict":                 {operations: operations{published, newPublish("b", PreconditionFailed, 5, 6)}},
-		"file of a failed publish": {operations: operations{newPublish("a", Refused, 1, 2), removed, storedFile}},
+		"published": {operations: operations{published, found}},
+		"published twice": {
+			operations: operations{published, newPublish("a", Committed, 3, 4), found},
+		},
+		"late publish": {
+			operations: operations{newPublish("a", Unknown, 1, 2), removed, absent, found},
+		},
+		"late removal": {
+			operations: operations{published, newRemoval("runs", Unknown, 3, 4), absent},
+		},
+		"removal without effect": {
+			operations: operations{published, newRemoval("runs", Unknown, 3, 4), found},
+		},
+		"other content afterward": {
+			operations: operations{published, removed, newPublish("b", Committed, 5, 6)},
+		},
+		"conflict": {
+			operations: operations{published, newPublish("b", PreconditionFailed, 5, 6)},
+		},
+		"file of a failed publish": {
+			operations: operations{newPublish("a", Refused, 1, 2), removed, storedFile},
+		},
 		"removal during a download": {
 			operations: operations{
 				published, newRemoval(testPrefix, Committed, 3, 30), newDownload(Incomplete, Unpublished, 0, 10),
@@ -76,17 +90,27 @@ func TestCheckRunFindsEachBrokenRule(t *testing.T) {
 			isWriteOnce: true, operations: operations{published, removed, newPublish("a", PreconditionFailed, 5, 6)},
 		},
 
-		"lost publish":               {Runs, false, operations{published, absent}},
-		"missing file":               {Runs, false, operations{published, newDownload(Incomplete, Unpublished, 0, 10)}},
-		"other content":              {Runs, false, operations{published, newDownload(Found, "b", 0, 10)}},
-		"two winners":                {Runs, false, operations{published, newPublish("b", Committed, 1, 3)}},
-		"refused publish":            {Runs, false, operations{newPublish("a", Refused, 1, 2), found}},
-		"removed run returns":        {Runs, false, operations{published, removed, found}},
-		"removal leaves files":       {Runs, false, operations{published, removed, storedFile}},
-		"unexplained conflict":       {Runs, false, operations{published, removed, newPublish("b", PreconditionFailed, 5, 6)}},
-		"second write-once manifest": {Runs, true, operations{published, removed, newPublish("a", Committed, 5, 6)}},
-		"removal of a longer name":   {Runs, false, operations{published, newRemoval("runs/42", Committed, 3, 4), absent}},
-		"removal of a shorter name":  {Runs, false, operations{published, newRemoval("run", Committed, 3, 4), absent}},
+		"lost publish": {Runs, false, operations{published, absent}},
+		"missing file": {
+			Runs, false, operations{published, newDownload(Incomplete, Unpublished, 0, 10)},
+		},
+		"other content":        {Runs, false, operations{published, newDownload(Found, "b", 0, 10)}},
+		"two winners":          {Runs, false, operations{published, newPublish("b", Committed, 1, 3)}},
+		"refused publish":      {Runs, false, operations{newPublish("a", Refused, 1, 2), found}},
+		"removed run returns":  {Runs, false, operations{published, removed, found}},
+		"removal leaves files": {Runs, false, operations{published, removed, storedFile}},
+		"unexplained conflict": {
+			Runs, false, operations{published, removed, newPublish("b", PreconditionFailed, 5, 6)},
+		},
+		"second write-once manifest": {
+			Runs, true, operations{published, removed, newPublish("a", Committed, 5, 6)},
+		},
+		"removal of a longer name": {
+			Runs, false, operations{published, newRemoval("runs/42", Committed, 3, 4), absent},
+		},
+		"removal of a shorter name": {
+			Runs, false, operations{published, newRemoval("run", Committed, 3, 4), absent},
+		},
 		"removal of a subdirectory": {
 			Runs, false, operations{published, newRemoval(testPrefix+"/data", Committed, 3, 4), absent},
 		},
@@ -98,7 +122,8 @@ func TestCheckRunFindsEachBrokenRule(t *testing.T) {
 			Runs, false,
 			operations{
 				published, newRemoval(testPrefix, Committed, 3, 30), newPublish("a", Committed, 4, 31),
-				newDownload(Found, "a", 7, 5), newDownload(Incomplete, Unpublished, 0, 10), newDownload(Found, "a", 7, 20),
+				newDownload(Found, "a", 7, 5), newDownload(Incomplete, Unpublished, 0, 10),
+				newDownload(Found, "a", 7, 20),
 			},
 		},
 	} {

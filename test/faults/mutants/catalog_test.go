@@ -29,6 +29,8 @@ var skipFileCheck = substitution{
 	"FileID, minBytes int64) error {", "FileID, minBytes int64) error { if true { return nil }",
 }
 
+var recoveryFlags = []string{"-lease=15s", "-duration=3m"}
+
 var mutants = []mutant{
 	{
 		name:             "abort-fence",
@@ -350,5 +352,51 @@ var mutants = []mutant{
 		simulatedFlags:   []string{"-duration=4m"},
 		expectedPromises: []history.Promise{history.Immutability},
 		substitutions:    []substitution{{"internal/metadata/shard/commit.go", "commit.Object.IsImmutable = true", ""}},
+	},
+	{
+		name:             "run-intent",
+		faultKinds:       "delay",
+		simulatedFlags:   []string{"-duration=6m"},
+		expectedPromises: []history.Promise{history.Runs},
+		substitutions:    []substitution{runFenceMutants["intent-abort"]},
+	},
+	{
+		name:             "recovery-run-check",
+		faultKinds:       "recover",
+		simulatedFlags:   recoveryFlags,
+		needsManySeeds:   true,
+		expectedPromises: []history.Promise{history.Runs},
+		substitutions: []substitution{
+			{"internal/client/runs/run_check.go", "if (err != nil) || (len(missingFiles) == 0) {", "if true {"},
+		},
+	},
+	{
+		name:             "recovery-version-gap",
+		faultKinds:       "recover",
+		simulatedFlags:   recoveryFlags,
+		expectedPromises: []history.Promise{history.Linearizability},
+		substitutions: []substitution{
+			{"internal/metadata/control/recovery.go", "recoveryIndexGap = 1 << 40", "recoveryIndexGap = 2"},
+			{"internal/metadata/control/recovery.go", "*maxEntriesPerSecond)", "*0)"},
+		},
+	},
+	{
+		name:             "recovery-lost-outcome",
+		faultKinds:       "recover",
+		simulatedFlags:   recoveryFlags,
+		expectedPromises: []history.Promise{history.ExactlyOnce},
+		substitutions: []substitution{
+			{"internal/metadata/shard/recovery.go", "return issuedUnixMs <=", "return false && issuedUnixMs <="},
+		},
+	},
+	{
+		name:             "recovery-term-starts",
+		faultKinds:       "recover",
+		simulatedFlags:   recoveryFlags,
+		needsManySeeds:   true,
+		expectedPromises: []history.Promise{history.ExactlyOnce},
+		substitutions: []substitution{
+			{"internal/metadata/multiraft/term_starts.go", "return start.Excl", "return false && start.Excl"},
+		},
 	},
 }

@@ -20,6 +20,8 @@ type bucket struct {
 	name        string
 	isWriteOnce bool
 	retention   time.Duration
+	// mayLoseWrites turns off the checks of single replies that a recovery would fail.
+	mayLoseWrites bool
 	// presentSince is the recorder's clock from which on the bucket has certainly existed, or maybeAbsent.
 	presentSince atomic.Int64
 	// isPaused keeps the workers from writing to the bucket while it is being emptied.
@@ -40,6 +42,8 @@ type bucketSet struct {
 	expiring *bucket
 	// runs and writeOnceRuns belong to the run clients.
 	runs, writeOnceRuns *bucket
+	// recovered exists only during a RecoveryLoad.
+	recovered *bucket
 }
 
 func newBucketSet(options Options) bucketSet {
@@ -52,6 +56,7 @@ func newBucketSet(options Options) bucketSet {
 		expiring:      &bucket{name: prefix + "expiring"},
 		runs:          &bucket{name: prefix + "runs"},
 		writeOnceRuns: &bucket{name: prefix + "write-once-runs", isWriteOnce: true},
+		recovered:     &bucket{name: prefix + "recovered", mayLoseWrites: true},
 		retained: &bucket{
 			name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack,
 		},
@@ -89,7 +94,8 @@ func (w *Workload) createBuckets() error {
 	caller := w.sessions[0].Load()
 	set := w.buckets
 	buckets := []*bucket{
-		set.shared, set.writeOnce, set.recreated, set.sequences, set.retained, set.expiring, set.runs, set.writeOnceRuns,
+		set.shared, set.writeOnce, set.recreated, set.sequences, set.retained, set.expiring,
+		set.runs, set.writeOnceRuns,
 	}
 	for _, created := range buckets {
 		err := caller.createBucketIfAbsent(created)

@@ -68,18 +68,20 @@ func (w *Workload) checkTimeRefusal(k *key, operation history.Operation, err err
 	case w.wrongClocks.wereSeveralWrongSince(callTime):
 	case isClockRefusal(err):
 		w.AddViolation(history.ClockTolerance, "a valid %s of %s was refused: %v", operation.Kind, k.name, err)
+	case k.group.bucket.mayLoseWrites:
 	case errors.Is(err, client.ErrWriteIDExpired) && writeIDAge < w.options.Settings.WriteIDRetention.Duration*3/4:
 		w.AddViolation(history.ClockTolerance, "a write ID expired at the age of %s: %v", writeIDAge, err)
 	}
 }
 
 // checkAttemptExpiry reports ErrAttemptExpired for data whose staging began well within stage_timeout.
-// staging is the call that staged it. The deletion of a bucket may expire it too.
+// staging is the call that staged it. The deletion of a bucket, or a recovery, may expire it too.
 func (w *Workload) checkAttemptExpiry(k *key, staging history.Operation, err error) {
 	stageTime := time.UnixMilli(staging.CallUnixMs)
 	age := time.Since(stageTime)
 	isTimely := age < w.options.Settings.StageTimeout.Duration/2
-	if !errors.Is(err, client.ErrAttemptExpired) || !isTimely || k.group.bucket.presentSince.Load() > staging.Call {
+	isBucketStable := !k.group.bucket.mayLoseWrites && (k.group.bucket.presentSince.Load() <= staging.Call)
+	if !errors.Is(err, client.ErrAttemptExpired) || !isTimely || !isBucketStable {
 		return
 	}
 	if !w.wrongClocks.wereSeveralWrongSince(stageTime) && !w.options.MayHaveDrainedDisk(stageTime) {

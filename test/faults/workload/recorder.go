@@ -72,7 +72,7 @@ func (r *recorder) addOperation(k *key, operation history.Operation) {
 	if operation.Version > k.newest.Version {
 		k.newest = operation
 	} else if operation.Result == history.Found && operation.Version < k.newest.Version &&
-		operation.Call > k.newest.Return {
+		operation.Call > k.newest.Return && !k.group.bucket.mayLoseWrites {
 		r.AddViolation(
 			history.Monotonicity, "%s of %s saw version %d after version %d", operation.Kind, k.name, operation.Version,
 			k.newest.Version,
@@ -139,10 +139,16 @@ func (r *recorder) GetReport() Report {
 
 // checkGroup retires the keys of a group, checks their complete histories, and saves those with a violation.
 func (r *recorder) checkGroup(checked *group) {
+	r.checkGroupWith(checked, func(operations []history.Operation) *history.Violation {
+		return history.CheckKey(operations, checkTimeout)
+	})
+}
+
+func (r *recorder) checkGroupWith(checked *group, checkKey func([]history.Operation) *history.Violation) {
 	definiteCalls := map[int64]bool{}
 	for _, k := range checked.keys {
 		operations := k.takeHistory()
-		violation := history.CheckKey(operations, checkTimeout)
+		violation := checkKey(operations)
 		if violation != nil {
 			reportHistory(r, "key "+k.name, violation, operations)
 		}

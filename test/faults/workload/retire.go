@@ -52,7 +52,7 @@ func (w *Workload) resolveWritesOfKey(ctx context.Context, random *rand.Rand, ta
 
 // resolveBeforeExpiry resolves a write in the background if its outcome could be forgotten before the key retires.
 func (w *Workload) resolveBeforeExpiry(k *key, writeID client.WriteID) {
-	if !w.hasShortRetention() {
+	if !w.hasShortRetention() || k.group.bucket.mayLoseWrites {
 		return
 	}
 	retention := w.options.Settings.WriteIDRetention.Duration
@@ -132,6 +132,23 @@ func (w *Workload) retryFinalCall(call func() error) error {
 	}
 }
 
+// requireFinalCall reports a violation unless call succeeds within finalTimeout.
+func (w *Workload) requireFinalCall(call func() error) (hasSucceeded bool) {
+	err := w.retryFinalCall(call)
+	if err == nil {
+		return true
+	}
+	promise := history.Progress
+	if errors.Is(err, client.ErrUnreadable) {
+		promise = history.Durability
+	}
+	if errors.Is(err, errEventMissed) {
+		promise = history.Watch
+	}
+	w.AddViolation(promise, "after the faults ended: %v", err)
+	return false
+}
+
 // finishGroups requires that finish succeeds for each group within finalTimeout.
 func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group) error) {
 	var calls errgroup.Group
@@ -139,23 +156,14 @@ func (w *Workload) finishGroups(groups []*group, finish func(*rand.Rand, *group)
 	for index, remaining := range groups {
 		calls.Go(func() error {
 			random := rand.New(rand.NewPCG(w.options.Seed, uint64(index)))
-			err := w.retryFinalCall(func() error {
+			isFinished := w.requireFinalCall(func() error {
 				err := finish(random, remaining)
 				w.restoreBucketAfterStop(remaining.bucket, err)
 				return err
 			})
-			if err == nil {
-				return nil
+			if !isFinished {
+				w.checkGroup(remaining)
 			}
-			promise := history.Progress
-			if errors.Is(err, client.ErrUnreadable) {
-				promise = history.Durability
-			}
-			if errors.Is(err, errEventMissed) {
-				promise = history.Watch
-			}
-			w.AddViolation(promise, "after the faults ended: %v", err)
-			w.checkGroup(remaining)
 			return nil
 		})
 	}

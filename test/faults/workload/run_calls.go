@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -55,7 +56,7 @@ func (c runCaller) listOtherSources(excluded runSource) []string {
 func (c runCaller) identifyTree(kind history.Kind, entries tree) []string {
 	names := c.listSources(func(source runSource) bool { return maps.Equal(source.entries, entries) })
 	if names == nil {
-		c.AddViolation(history.Runs, "%s of %s returned the entries %v, which no publisher had", kind, c.prefix, entries)
+		c.AddViolation(history.Runs, "%s of %s returned %v, which no publisher had", kind, c.prefix, entries)
 	}
 	return names
 }
@@ -206,8 +207,10 @@ func (c runCaller) getRunFile(filePath string) error {
 	switch {
 	case err == nil:
 		operation.Result = history.Found
-		operation.StoredContents = c.listSources(func(source runSource) bool { return source.entries[filePath] == entry })
-		operation.States = append(states, operation.StoredContents...)
+		operation.StoredContents = c.listSources(func(source runSource) bool {
+			return source.entries[filePath] == entry
+		})
+		operation.States = slices.Concat(states, operation.StoredContents)
 		if operation.StoredContents == nil {
 			c.AddViolation(history.Integrity, "%s/%s holds %+v, which no publisher had", c.prefix, filePath, entry)
 		}

@@ -1,12 +1,10 @@
 package workload
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 
@@ -79,22 +77,11 @@ func (c *runClient) retireBeforeStop(g *runGroup) (isRetired bool) {
 	return false
 }
 
-// requireFinalRunCall requires that call succeeds in a cluster without faults.
-func (w *Workload) requireFinalRunCall(call func() error) {
-	err := w.retryFinalCall(call)
-	switch {
-	case errors.Is(err, client.ErrUnreadable):
-		w.AddViolation(history.Durability, "after the faults ended: %v", err)
-	case err != nil:
-		w.AddViolation(history.Progress, "after the faults ended: %v", err)
-	}
-}
-
 // removeRunBuckets retires the remaining groups. It requires Stop.
 func (w *Workload) removeRunBuckets() {
 	for _, c := range w.runClients {
 		for _, g := range c.keptGroups {
-			w.requireFinalRunCall(func() error { return g.retireRuns(c.random) })
+			w.requireFinalCall(func() error { return g.retireRuns(c.random) })
 			g.checkRuns(g.operations)
 		}
 	}

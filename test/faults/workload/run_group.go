@@ -142,8 +142,12 @@ func (g *runGroup) inspectRun(random *rand.Rand, path string, source runSource) 
 
 // callEachRun stops at the first error.
 func (g *runGroup) callEachRun(random *rand.Rand, paths []string, call func(runCaller) error) error {
+	timeout := longTimeout
+	if g.bucket.mayLoseWrites {
+		timeout += 2 * client.DefaultTimeout // A publish waits for the fragments of a file before it rewrites it.
+	}
 	for _, path := range paths {
-		caller, cancel := g.newRunCaller(random, path, longTimeout)
+		caller, cancel := g.newRunCaller(random, path, timeout)
 		err := call(caller)
 		cancel()
 		if err != nil {

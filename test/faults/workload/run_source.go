@@ -24,7 +24,8 @@ const (
 
 // runFilePaths holds the files that a run may have.
 var runFilePaths = []string{
-	"_SUCCESS", "report", dataDirectory + "/1", dataDirectory + "/2", dataDirectory + "/lane/3", dataDirectory + "/lane/4",
+	"_SUCCESS", "report",
+	dataDirectory + "/1", dataDirectory + "/2", dataDirectory + "/lane/3", dataDirectory + "/lane/4",
 }
 
 // treeEntry describes a file by its size and checksum, a link by its target, and a directory by its type alone.
