@@ -120,6 +120,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [What the workload of the fault harness missed](fault-workload.md)
 - [Faults during replica moves](faults-during-moves.md)
 - [Checking watches and lost files in the fault harness](harness-files-and-watches.md)
+- [Runs, rollbacks and recoveries in the fault harness](harness-runs-and-recovery.md)
 - [Bugs found by reading the code](bugs.md)
 
 ## Measurements
