@@ -484,8 +484,9 @@ func (c *Client) StatWithOptions(
 	return c.objects.StatWithOptions(ctx, bucket, key, options)
 }
 
-// Undelete makes a retained version current, and retains the version that it replaces. It is a write like Put: it
-// commits at most once, assigns a new Version and ModifiedAt, and wakes Wait and Watch. No data is copied.
+// Undelete adds a current version with the content and metadata of a retained one, and retains the version that it
+// replaces. It is a write like Put: it commits at most once, assigns a new Version, VersionID and ModifiedAt, and wakes
+// Wait and Watch. The retained version stays until it expires. The two share their fragments, so no data is copied.
 //
 // It fails with ErrNotFound if no such version is retained, and with ErrPreconditionFailed if there is nothing to
 // undo or the key's content is immutable and differs. It first reads a version that predates a recovery of its shard,
@@ -804,9 +805,12 @@ func WithTraceSampling(fraction float64) Option {
 //		ModifiedAt      time.Time
 //		// Receipt is CommitOptions.Receipt of the commit that decided the write.
 //		Receipt string
-//		// VersionID identifies the version or delete marker that a committed write added, restored, tagged or removed.
-//		VersionID      VersionID
-//		IsDeleteMarker bool
+//		// VersionID identifies the version or delete marker that a committed write added, tagged or removed.
+//		VersionID VersionID
+//		// SourceVersionID identifies the retained version that an undelete has restored. It is 0 for any other write,
+//		// and while a metadata server runs v0.4.0, whose undelete keeps the VersionID.
+//		SourceVersionID VersionID
+//		IsDeleteMarker  bool
 //		// contains filtered or unexported fields
 //	}
 type Outcome = objectio.Outcome
@@ -1126,8 +1130,8 @@ type Usage = objectio.Usage
 //	func (e VersionEntry) MayFollow(removedID VersionID) bool
 type VersionEntry = objectio.VersionEntry
 
-// VersionID identifies one version or delete marker of a key. Unlike ObjectInfo.Version, it stays the same when a
-// retained version becomes current again. In options, the zero value selects no particular version.
+// VersionID identifies one version or delete marker of a key. Unlike ObjectInfo.Version, it stays the same when
+// DeleteVersion makes a retained version current again. In options, the zero value selects no version.
 //
 //	type VersionID uint64
 //

@@ -10,7 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
+
+// runAtEachRevision also runs test at Revision3, where an undelete moves a version.
+func runAtEachRevision(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Parallel()
+	t.Run("latest", func(t *testing.T) { runInCluster(t, test) })
+	t.Run("minimum", func(t *testing.T) { runInConfiguredCluster(t, simcluster.UseMinRevision, test) })
+}
 
 // listDuringUndeletes returns the IDs that entries lists for key. After each entry, it may overwrite the key and
 // undelete some of versionIDs, each of them at most once.
@@ -36,7 +44,7 @@ func (f *fixture) listDuringUndeletes(
 }
 
 func TestVersionListingShowsEachVersionOnceDuringUndeletes(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	runAtEachRevision(t, func(t *testing.T, f *fixture) {
 		const keyCount = 24
 		for index := range keyCount {
 			f.putData(strconv.Itoa(index), nil)
@@ -77,7 +85,7 @@ func TestVersionListingShowsOverwrittenNullVersionOnce(t *testing.T) {
 }
 
 func TestVersionListingFindsUndeletedVersionBelowManyNewOnes(t *testing.T) {
-	runInCluster(t, func(t *testing.T, f *fixture) {
+	runAtEachRevision(t, func(t *testing.T, f *fixture) {
 		f.setVersioning(client.VersioningEnabled)
 		oldID := f.putData("key", nil).VersionID
 		newID := f.putData("key", nil).VersionID

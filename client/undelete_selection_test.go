@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
 // newInterceptedClient returns a client that calls intercept before its first request of method that contains text.
@@ -140,8 +141,13 @@ func (f *fixture) requireRollback(lostKey string, method protocol.Method) {
 
 	text := map[protocol.Method]string{protocol.Method_PROPOSE: "manifest.json", protocol.Method_LOOKUP: "lane/reads"}
 	store := f.newInterceptedClient(method, text[method], func() {
-		_, err := f.store.DeleteVersion(f.ctx, bucket, lostKey, lost.VersionID, client.DeleteVersionOptions{})
-		assert.NoError(f.t, err)
+		// The call may already have added a version with the same content.
+		for entry, err := range f.store.ListKeyVersions(f.ctx, bucket, lostKey, client.MaxPageSize) {
+			if entry.Checksum == lost.Checksum {
+				_, err = f.store.DeleteVersion(f.ctx, bucket, lostKey, entry.VersionID, client.DeleteVersionOptions{})
+			}
+			assert.NoError(f.t, err)
+		}
 	})
 	_, err = store.UndeletePrefix(f.ctx, bucket, "run", selectRun(earlier))
 	require.ErrorIs(f.t, err, client.ErrNotFound)
@@ -293,5 +299,37 @@ func TestCopiedManifestOfLaterRunDoesNotBlockUndelete(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, f.verifyStoredRun(bucket, "run"))
 		f.requireContent("run/reads", []byte("earlier"))
+	})
+}
+
+func TestUndeletePrefixTakesUndeletedManifestForTheSelectedOne(t *testing.T) {
+	runAtEachRevision(t, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Hour)
+		earlier := f.publishAndDelete("run", newRunFiles("reads", "earlier"))
+		f.publishFiles(bucket, "run", newRunFiles("reads", "later"))
+		for _, expected := range []client.RestoredObjects{
+			{ObjectCount: 2, TotalBytes: 7 + earlier.ManifestInfo.Size}, {UnchangedCount: 2},
+		} {
+			restored, err := f.store.UndeletePrefix(f.ctx, bucket, "run", selectRun(earlier))
+			require.NoError(t, err)
+			require.Equal(t, expected, restored)
+		}
+	})
+}
+
+func TestUndeletedRunOutlastsTheVersionsThatItWasRestoredFrom(t *testing.T) {
+	runInConfiguredCluster(t, useShortTimers, func(t *testing.T, f *fixture) {
+		f.setRetention(time.Minute)
+		files := newRunFiles("reads", string(testutil.GenerateBytes(smallSize)))
+		run := f.publishAndDelete("run", files)
+		for range 2 {
+			_, err := f.store.UndeletePrefix(f.ctx, bucket, "run", client.UndeletePrefixOptions{})
+			require.NoError(t, err)
+			time.Sleep(2 * time.Minute)
+			f.requireUsage("", client.Usage{ObjectCount: 2, ObjectBytes: smallSize + run.ManifestInfo.Size})
+			require.NoError(t, f.verifyStoredRun(bucket, "run"))
+			f.requireDownload("run", files)
+			f.deletePrefix(bucket, "run")
+		}
 	})
 }

@@ -20,6 +20,8 @@ Only the chosen design was built. The others were rejected by reasoning, so they
 | Readers of a version that moves | Teaching `ExtendRead` to follow the version. A client of v0.2.0 sends only the native version, which changes. | Every version that leaves a row is queued as garbage, as before, and the content has a reference count. |
 | Counters for `du` | A migration that scans old data. | None is needed: v0.1.0 already counted each bucket's objects and bytes. `TestReleasedFixturesOpen` compares the counters with a listing. |
 
+An undelete at first moved the version to the head of its history. It now [adds a version](bugs/undelete-rewrites-version-history.md).
+
 Repair, drains and audits needed no change, since they work on attempt rows, which last until the last reference is released.
 
 ## Safety

@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
+// Before Revision4, an undelete moves a version.
 func TestVersionListingShowsVersionUndeletedBetweenPages(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
+	runWithOptions(t, "http", simcluster.UseMinRevision, func(f *fixture) {
 		f.setVersioning("Enabled").requireOK()
 		var expectedIDs []string
 		for range 6 {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 func TestSelfCopyOfNullVersionKeepsConcurrentPut(t *testing.T) {
@@ -72,8 +73,9 @@ func TestPurgeOfDeletedKeyMakesNoVersionCurrent(t *testing.T) {
 	})
 }
 
+// Before Revision4, an undelete moves a version, so that its ID is not its position.
 func TestVersionListingContinuesAtDeletedID(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
+	runWithOptions(t, "http", simcluster.UseMinRevision, func(f *fixture) {
 		f.setVersioning("Enabled").requireOK()
 		var ids []string
 		for range 5 {
@@ -95,5 +97,28 @@ func TestVersionListingContinuesAtDeletedID(t *testing.T) {
 		f.deletePath("/runs/key?versionId=" + ids[2])
 		require.Equal(f, []string{ids[3], ids[1]}, listAfter(ids[0]))
 		require.Equal(f, []string{ids[1]}, listAfter(ids[2]))
+	})
+}
+
+// rclone and mc read at a time by selecting the newest entry of a version listing up to that time.
+func TestUndeleteKeepsTheResultOfPointInTimeReads(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		f.setVersioning("Enabled").requireOK()
+		f.put("/runs/key", []byte("A"))
+		time.Sleep(time.Second)
+		expectedID := f.put("/runs/key", []byte("B")).getVersionID()
+		readTime := time.Now().Add(time.Second)
+		time.Sleep(2 * time.Second)
+		f.deletePath("/runs/key")
+		_, err := f.store.Undelete(f.Context(), bucket, "key", client.UndeleteOptions{})
+		require.NoError(f, err)
+
+		page := f.send("GET /runs?versions", nil).requireOK()
+		index := slices.IndexFunc(page.findElements("LastModified"), func(text string) bool {
+			modifiedAt, err := time.Parse(time.RFC3339, text)
+			require.NoError(f, err)
+			return modifiedAt.Before(readTime)
+		})
+		require.Equal(f, expectedID, page.findElements("VersionId")[index])
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 func (r reply) getVersionID() string { return r.header.Get("X-Amz-Version-Id") }
@@ -132,8 +133,9 @@ func TestRetriesAddNoVersions(t *testing.T) {
 	})
 }
 
+// Before Revision4, an undelete moves a version, so that its ID is not its position.
 func TestVersionListingContinuesFromEitherMarker(t *testing.T) {
-	runWithGateways(t, func(f *fixture) {
+	runWithOptions(t, "http", simcluster.UseMinRevision, func(f *fixture) {
 		f.setVersioning("Enabled").requireOK()
 		undeletedID := f.put("/runs/a", []byte("1")).getVersionID()
 		oldID := f.put("/runs/a", []byte("2")).getVersionID()

@@ -66,6 +66,9 @@ func (s *Server) logAppliedCommand(
 		record.AccessKey = command.Caller.GetKeyId()
 		record.ClientAddress = command.Caller.GetAddress()
 	}
+	if outcome.SourceVersionId != protocol.NullVersionID {
+		record.SourceVersionID = outcome.SourceVersionId
+	}
 	s.appendAuditRecord(stream, record, s.options.Router.View())
 }
 

@@ -42,6 +42,9 @@ type Environment struct {
 	Logger    *slog.Logger
 	// DescriptorLimit is the number of file descriptors that the node may open; 0 means no limit.
 	DescriptorLimit int
+	// Revision, unless 0, replaces protocol.LatestRevision as the one that the node announces. Tests set it to keep a
+	// cluster in the state of a rolling upgrade.
+	Revision uint32
 	// Reloads, which may be nil, delivers the configurations that Run passes to Node.Reload.
 	Reloads <-chan config.Node
 }
@@ -289,6 +292,7 @@ func (n *Node) connect() (err error) {
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
 		Clock: n.clock, SysctlAdvisor: sysctlAdvisor, RestartNode: func() { n.cancel(ErrRestartRequired) },
 		Started: n.started, IsReadOnly: n.isDataReadOnly, PrepareNewDirectory: n.newDirectoryPreparer(),
+		Revision: n.environment.Revision,
 	})
 	return err
 }

@@ -246,7 +246,7 @@ type Object struct {
 	IsImmutable bool `protobuf:"varint,10,opt,name=is_immutable,json=isImmutable,proto3" json:"is_immutable,omitempty"`
 	// CRC-64/NVME of the content, whatever its parts. 0 if a client of v0.2.0 or earlier wrote any of it.
 	Crc64 uint64 `protobuf:"fixed64,11,opt,name=crc64,proto3" json:"crc64,omitempty"`
-	// The log index of the first commit, which stays when a retained version becomes current again.
+	// The log index of the Commit or Undelete that added the version, also if it becomes current again later.
 	// 0 for the null version, which is written while versioning is not enabled. Read it with ResolveVersionID.
 	VersionId uint64 `protobuf:"varint,12,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// Only in lookups by version ID and in listings of versions.
@@ -263,13 +263,15 @@ type Object struct {
 	ContentChangedUnixMs int64 `protobuf:"varint,212,opt,name=content_changed_unix_ms,json=contentChangedUnixMs,proto3" json:"content_changed_unix_ms,omitempty"`
 	// From Revision3, when a version of at most 256 KiB last followed a larger one, or 0.
 	ShrunkUnixMs int64 `protobuf:"varint,214,opt,name=shrunk_unix_ms,json=shrunkUnixMs,proto3" json:"shrunk_unix_ms,omitempty"`
-	// From Revision3, if the version has been undeleted: its modified_unix_ms before the first undelete.
+	// From Revision3, if the version has been undeleted: the modified_unix_ms of its content's commit.
 	CommittedUnixMs int64 `protobuf:"varint,270,opt,name=committed_unix_ms,json=committedUnixMs,proto3" json:"committed_unix_ms,omitempty"`
 	// From Revision3, in a delete marker: its Delete had if_renewal_index, and so followed that of the key's manifests.
 	IsRunRemoval bool `protobuf:"varint,280,opt,name=is_run_removal,json=isRunRemoval,proto3" json:"is_run_removal,omitempty"`
 	// From Revision4: the Commit or Undelete that made this version current had if_intent_index. So it is a manifest
 	// whose files were all stored at that time.
-	IsRunCommit   bool `protobuf:"varint,281,opt,name=is_run_commit,json=isRunCommit,proto3" json:"is_run_commit,omitempty"`
+	IsRunCommit bool `protobuf:"varint,281,opt,name=is_run_commit,json=isRunCommit,proto3" json:"is_run_commit,omitempty"`
+	// From Revision4, in the version that an Undelete has added: ResolveOriginVersion of the retained one.
+	OriginVersion uint64 `protobuf:"varint,282,opt,name=origin_version,json=originVersion,proto3" json:"origin_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -456,6 +458,13 @@ func (x *Object) GetIsRunCommit() bool {
 		return x.IsRunCommit
 	}
 	return false
+}
+
+func (x *Object) GetOriginVersion() uint64 {
+	if x != nil {
+		return x.OriginVersion
+	}
+	return 0
 }
 
 type Attributes struct {
@@ -750,6 +759,8 @@ type Outcome struct {
 	// The Object.version_id of what the write has added, restored or permanently deleted.
 	VersionId      uint64 `protobuf:"varint,10,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	IsDeleteMarker bool   `protobuf:"varint,11,opt,name=is_delete_marker,json=isDeleteMarker,proto3" json:"is_delete_marker,omitempty"`
+	// From Revision4, for an Undelete: the ID of the retained version, as in Undelete.version_id.
+	SourceVersionId uint64 `protobuf:"varint,14,opt,name=source_version_id,json=sourceVersionId,proto3" json:"source_version_id,omitempty"`
 	// The version that an Undelete or a DeleteVersion selects does not exist.
 	IsVersionMissing bool `protobuf:"varint,12,opt,name=is_version_missing,json=isVersionMissing,proto3" json:"is_version_missing,omitempty"`
 	// A DeleteVersion lacked bypasses_retention.
@@ -846,6 +857,13 @@ func (x *Outcome) GetIsDeleteMarker() bool {
 		return x.IsDeleteMarker
 	}
 	return false
+}
+
+func (x *Outcome) GetSourceVersionId() uint64 {
+	if x != nil {
+		return x.SourceVersionId
+	}
+	return 0
 }
 
 func (x *Outcome) GetIsVersionMissing() bool {
@@ -1149,7 +1167,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x85\x06\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xad\x06\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1178,7 +1196,8 @@ const file_object_proto_rawDesc = "" +
 	"\x0eshrunk_unix_ms\x18\xd6\x01 \x01(\x03R\fshrunkUnixMs\x12+\n" +
 	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\x12%\n" +
 	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\x12#\n" +
-	"\ris_run_commit\x18\x99\x02 \x01(\bR\visRunCommit\"\xae\x02\n" +
+	"\ris_run_commit\x18\x99\x02 \x01(\bR\visRunCommit\x12&\n" +
+	"\x0eorigin_version\x18\x9a\x02 \x01(\x04R\roriginVersion\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +
@@ -1209,7 +1228,7 @@ const file_object_proto_rawDesc = "" +
 	"\x11_if_renewal_index\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xff\x03\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xab\x04\n" +
 	"\aOutcome\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.cpstore.OutcomeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
@@ -1220,7 +1239,8 @@ const file_object_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\n" +
 	" \x01(\x04R\tversionId\x12(\n" +
-	"\x10is_delete_marker\x18\v \x01(\bR\x0eisDeleteMarker\x12,\n" +
+	"\x10is_delete_marker\x18\v \x01(\bR\x0eisDeleteMarker\x12*\n" +
+	"\x11source_version_id\x18\x0e \x01(\x04R\x0fsourceVersionId\x12,\n" +
 	"\x12is_version_missing\x18\f \x01(\bR\x10isVersionMissing\x12-\n" +
 	"\x12violates_retention\x18\r \x01(\bR\x11violatesRetention\x12*\n" +
 	"\x11lacks_write_grant\x18P \x01(\bR\x0flacksWriteGrant\x12:\n" +

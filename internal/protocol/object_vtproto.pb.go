@@ -105,6 +105,7 @@ func (m *Object) CloneVT() *Object {
 	r.CommittedUnixMs = m.CommittedUnixMs
 	r.IsRunRemoval = m.IsRunRemoval
 	r.IsRunCommit = m.IsRunCommit
+	r.OriginVersion = m.OriginVersion
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -257,6 +258,7 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.ViolatesImmutability = m.ViolatesImmutability
 	r.VersionId = m.VersionId
 	r.IsDeleteMarker = m.IsDeleteMarker
+	r.SourceVersionId = m.SourceVersionId
 	r.IsVersionMissing = m.IsVersionMissing
 	r.ViolatesRetention = m.ViolatesRetention
 	r.LacksWriteGrant = m.LacksWriteGrant
@@ -533,6 +535,9 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.IsRunCommit != that.IsRunCommit {
 		return false
 	}
+	if this.OriginVersion != that.OriginVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -713,6 +718,9 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 		return false
 	}
 	if this.ViolatesRetention != that.ViolatesRetention {
+		return false
+	}
+	if this.SourceVersionId != that.SourceVersionId {
 		return false
 	}
 	if this.LacksWriteGrant != that.LacksWriteGrant {
@@ -1006,6 +1014,13 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OriginVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginVersion))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.IsRunCommit {
 		i--
@@ -1518,6 +1533,11 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
+	if m.SourceVersionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceVersionId))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.ViolatesRetention {
 		i--
 		if m.ViolatesRetention {
@@ -1944,6 +1964,9 @@ func (m *Object) SizeVT() (n int) {
 	if m.IsRunCommit {
 		n += 3
 	}
+	if m.OriginVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OriginVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2087,6 +2110,9 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.ViolatesRetention {
 		n += 2
+	}
+	if m.SourceVersionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceVersionId))
 	}
 	if m.LacksWriteGrant {
 		n += 3
@@ -3169,6 +3195,25 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRunCommit = bool(v != 0)
+		case 282:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginVersion", wireType)
+			}
+			m.OriginVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4287,6 +4332,25 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ViolatesRetention = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersionId", wireType)
+			}
+			m.SourceVersionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceVersionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 80:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LacksWriteGrant", wireType)

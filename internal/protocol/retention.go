@@ -17,6 +17,12 @@ const (
 // ResolveVersionID returns the ID that selects the version, which is never 0.
 func (o *Object) ResolveVersionID() uint64 { return cmp.Or(o.GetVersionId(), NullVersionID) }
 
+// ResolveOriginVersion returns the log index of the put that wrote the content. Undeletes pass it on, so two versions
+// of a key with the same result differ only in their numbers, times, tags and immutability.
+func (o *Object) ResolveOriginVersion() uint64 {
+	return cmp.Or(o.GetOriginVersion(), o.GetVersionId(), o.GetVersion())
+}
+
 // FormatVersionID returns a decimal number or "null".
 func FormatVersionID(versionID uint64) string {
 	if versionID == NullVersionID {

@@ -161,7 +161,8 @@ func (x *RetentionPolicy) GetRecoveryEpoch() uint64 {
 	return 0
 }
 
-// Undelete makes a retained version current, under a new version number. Needs Revision2.
+// Undelete adds a current version with the content of a retained one. It needs Revision2.
+// Before Revision4, it moves the retained version instead, with its ID.
 type Undelete struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Write *Write                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`

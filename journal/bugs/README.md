@@ -73,7 +73,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`undelete --recursive` reported an outage as a missing version](undelete-reports-outage-as-not-found.md)
 - [An undelete restored another `null` version than it had checked](undelete-restores-replaced-null-version.md)
 - [`undelete --recursive` restored a manifest above other bytes](undelete-restores-wrong-content.md)
-- [An undelete changes the result of point-in-time reads (open)](undelete-rewrites-version-history.md)
+- [An undelete changed the result of point-in-time reads](undelete-rewrites-version-history.md)
 - [`undelete --recursive --version-id` deleted the current manifest and then failed](undelete-version-fails-after-delete.md)
 - [`undelete --version-id` refuses a run if the later one holds a copy of a manifest](undelete-version-refused-by-copied-manifest.md)
 - [`undelete --recursive --version-id` still refused after the advised delete](undelete-version-refuses-after-advised-delete.md)

@@ -13,8 +13,9 @@ import (
 
 // historyCursor is the position of a listing within one key's history.
 //
-// A listing descends by Sequence, and Undelete moves a version to the head of the history, which the listing has
-// passed. So each further page of the key also examines the entries that have been added at the head.
+// A listing descends by Sequence, and before Revision4, Undelete moves a version to the head of the history, which the
+// listing has passed. So each further page of the key also examines the entries that have been added at the head.
+// The release that no longer runs beside v0.4.0 needs only endSequence.
 type historyCursor struct {
 	// endSequence is the lowest sequence that the listing has reached. It is 0 in the zero cursor.
 	endSequence uint64

@@ -51,6 +51,8 @@ type ObjectInfo struct {
 
 	// committedAt is the original ModifiedAt of an undeleted version, and otherwise zero.
 	committedAt time.Time
+	// originVersion is Object.origin_version.
+	originVersion uint64
 }
 
 // PartInfo describes one part of a multipart upload.
@@ -83,7 +85,7 @@ func NewObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, err
 		ModifiedAt:  convertTime(object.ModifiedUnixMs),
 		PartCount:   int(object.PartCount),
 		IsImmutable: object.IsImmutable,
-		committedAt: convertTime(object.CommittedUnixMs),
+		committedAt: convertTime(object.CommittedUnixMs), originVersion: object.OriginVersion,
 	}
 	copy(info.Checksum[:], object.Checksum)
 	copy(info.WriteID[:], object.WriteId)

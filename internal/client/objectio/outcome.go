@@ -69,9 +69,12 @@ type Outcome struct {
 	ModifiedAt      time.Time
 	// Receipt is CommitOptions.Receipt of the commit that decided the write.
 	Receipt string
-	// VersionID identifies the version or delete marker that a committed write added, restored, tagged or removed.
-	VersionID      VersionID
-	IsDeleteMarker bool
+	// VersionID identifies the version or delete marker that a committed write added, tagged or removed.
+	VersionID VersionID
+	// SourceVersionID identifies the retained version that an undelete has restored. It is 0 for any other write,
+	// and while a metadata server runs v0.4.0, whose undelete keeps the VersionID.
+	SourceVersionID VersionID
+	IsDeleteMarker  bool
 
 	// These are the fields of the same names in CommandResult.
 	isReplayed, isImmutable bool
@@ -86,6 +89,7 @@ func newOutcome(write *protocol.Write, outcome *protocol.Outcome) Outcome {
 		ModifiedAt:      convertTime(outcome.GetModifiedUnixMs()),
 		Receipt:         string(outcome.GetReceipt()),
 		VersionID:       getOutcomeVersionID(outcome),
+		SourceVersionID: VersionID(outcome.GetSourceVersionId()),
 		IsDeleteMarker:  outcome.GetIsDeleteMarker(),
 	}
 }

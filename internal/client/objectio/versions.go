@@ -10,8 +10,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// VersionID identifies one version or delete marker of a key. Unlike ObjectInfo.Version, it stays the same when a
-// retained version becomes current again. In options, the zero value selects no particular version.
+// VersionID identifies one version or delete marker of a key. Unlike ObjectInfo.Version, it stays the same when
+// DeleteVersion makes a retained version current again. In options, the zero value selects no version.
 type VersionID uint64
 
 // NullVersionID is the ID of whatever is written while the bucket's versioning is not enabled.
@@ -46,6 +46,21 @@ func (id *VersionID) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
+// HaveSameOrigin reports whether two versions of a key are the same one, or stem from the same one by undeletes.
+func HaveSameOrigin(a, b ObjectInfo) bool {
+	// The null version gets another Version when it becomes current again, and its ID is reused.
+	isSameEntry := (a.VersionID == b.VersionID) && (a.Checksum == b.Checksum)
+	return isSameEntry || (a.resolveOriginVersion() == b.resolveOriginVersion())
+}
+
+// resolveOriginVersion is protocol.Object.ResolveOriginVersion.
+func (i ObjectInfo) resolveOriginVersion() uint64 {
+	if i.VersionID == NullVersionID {
+		return i.Version
+	}
+	return cmp.Or(i.originVersion, uint64(i.VersionID))
+}
+
 // UndeleteOptions are the options of Undelete. Condition applies to the current version.
 type UndeleteOptions struct {
 	Identity
@@ -54,8 +69,9 @@ type UndeleteOptions struct {
 	VersionID VersionID
 }
 
-// Undelete makes a retained version current, and retains the version that it replaces. It is a write like Put: it
-// commits at most once, assigns a new Version and ModifiedAt, and wakes Wait and Watch. No data is copied.
+// Undelete adds a current version with the content and metadata of a retained one, and retains the version that it
+// replaces. It is a write like Put: it commits at most once, assigns a new Version, VersionID and ModifiedAt, and wakes
+// Wait and Watch. The retained version stays until it expires. The two share their fragments, so no data is copied.
 //
 // It fails with ErrNotFound if no such version is retained, and with ErrPreconditionFailed if there is nothing to
 // undo or the key's content is immutable and differs. It first reads a version that predates a recovery of its shard,

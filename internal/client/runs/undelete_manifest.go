@@ -1,6 +1,7 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,7 +78,7 @@ func (c *Client) replayUndelete(
 	outcome, err := c.objects.Undelete(ctx, bucket, key, options)
 	if errors.Is(err, objectio.ErrWriteIDConflict) && (options.VersionID == 0) {
 		options.IfAbsent = true
-		options.VersionID = recorded.VersionID
+		options.VersionID = cmp.Or(recorded.SourceVersionID, recorded.VersionID)
 		return c.objects.Undelete(ctx, bucket, key, options)
 	}
 	return outcome, err

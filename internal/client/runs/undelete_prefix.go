@@ -139,10 +139,16 @@ func (r *prefixRestoration) deleteOtherManifest(ctx context.Context) (objectio.V
 	return other.VersionID, nil
 }
 
-// findOtherManifest returns the current manifest of the prefix, or nil if there is none or it is the selected one.
+// findOtherManifest returns the current manifest of the prefix, or nil if there is none or it is the selected one,
+// perhaps undeleted.
 func (r *prefixRestoration) findOtherManifest(ctx context.Context) (*objectio.ListEntry, error) {
 	current, err := r.findCurrentEntry(ctx, r.prefix+ManifestName)
 	if (current == nil) || (current.VersionID == r.options.ManifestVersionID) {
+		return nil, err
+	}
+	selection := objectio.StatOptions{VersionID: r.options.ManifestVersionID}
+	selected, err := r.client.objects.StatWithOptions(ctx, r.bucket, current.Key, selection)
+	if (err != nil) || objectio.HaveSameOrigin(current.ObjectInfo, selected) {
 		return nil, err
 	}
 	return current, nil
@@ -241,11 +247,6 @@ func isStateConflict(err error) bool {
 	return errors.Is(err, objectio.ErrNotFound) || errors.Is(err, objectio.ErrPreconditionFailed)
 }
 
-// isSameVersion compares the content too, since NullVersionID is reused.
-func isSameVersion(a, b objectio.ObjectInfo) bool {
-	return (a.VersionID == b.VersionID) && (a.Checksum == b.Checksum)
-}
-
 // restoreVersion makes selected current, unless other content has been written since the key was listed. It continues
 // from the steps of a concurrent call: the delete of the listed current version, and the undelete of selected.
 func (r *prefixRestoration) restoreVersion(
@@ -265,7 +266,7 @@ func (r *prefixRestoration) restoreVersion(
 		switch {
 		case errors.Is(statErr, objectio.ErrNotFound) && (plan.current != nil):
 			plan.current = nil
-		case (statErr == nil) && isSameVersion(info, selected.ObjectInfo) && (info.Version != selected.Version):
+		case (statErr == nil) && objectio.HaveSameOrigin(info, selected.ObjectInfo) && (info.Version != selected.Version):
 			*selected = newCurrentEntry(info)
 		case (statErr == nil) || errors.Is(statErr, objectio.ErrNotFound):
 			return err

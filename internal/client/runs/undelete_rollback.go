@@ -42,7 +42,7 @@ func (r *prefixRestoration) rollBack(ctx context.Context, deletedID objectio.Ver
 func (r *prefixRestoration) deleteRestoredManifests(ctx context.Context) error {
 	for _, restored := range slices.Backward(r.restoredManifests) {
 		current, err := r.findCurrentEntry(ctx, restored.Key)
-		if (current != nil) && isSameVersion(current.ObjectInfo, restored) {
+		if (current != nil) && objectio.HaveSameOrigin(current.ObjectInfo, restored) {
 			err = r.retireCurrent(ctx, *current, nil)
 		}
 		// A current run may need it.

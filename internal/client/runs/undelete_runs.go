@@ -235,7 +235,7 @@ func (r *prefixRestoration) refreshManifest(
 		return listed, nil
 	case err != nil:
 		return objectio.VersionEntry{}, err
-	case !r.isSelectedManifest(listed.Key) || (info.VersionID == listed.VersionID):
+	case !r.isSelectedManifest(listed.Key) || objectio.HaveSameOrigin(info, listed.ObjectInfo):
 		return newCurrentEntry(info), nil
 	case r.options.IsDryRun:
 		return listed, nil

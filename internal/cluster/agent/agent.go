@@ -59,6 +59,8 @@ type Options struct {
 	Started <-chan struct{}
 	// PrepareNewDirectory must succeed before a lost Directory is created again. If it is nil, none is.
 	PrepareNewDirectory func() error
+	// Revision is the one that the node announces. 0 selects protocol.LatestRevision.
+	Revision uint32
 }
 
 // Agent runs in every node.

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func (a *Agent) Register(
 	}
 	router := a.options.Router
 	request := &protocol.RegisterNodeRequest{Node: node.CloneVT(), Disks: disks, StartId: max(rand.Uint64(), 1)}
-	request.Node.Revision = protocol.LatestRevision
+	request.Node.Revision = a.GetRevision()
 	view := router.View()
 	if view != nil {
 		request.PreviousStartId = view.NodeByName(node.Name).GetStartId()
@@ -151,10 +152,13 @@ func (a *Agent) getHeartbeat(context.Context, *rpc.Call, *protocol.Empty) (rpc.M
 	return a.buildHeartbeat(), nil
 }
 
+// GetRevision returns the revision that the node announces.
+func (a *Agent) GetRevision() uint32 { return cmp.Or(a.options.Revision, protocol.LatestRevision) }
+
 // buildHeartbeat requires that StartHeartbeats was called.
 func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
 	source := a.heartbeat.Load()
-	request := &protocol.HeartbeatRequest{NodeId: source.nodeID, Revision: protocol.LatestRevision}
+	request := &protocol.HeartbeatRequest{NodeId: source.nodeID, Revision: a.GetRevision()}
 	if source.fill != nil {
 		source.fill(request)
 	}

@@ -34,6 +34,7 @@ type Record struct {
 	Version         uint64            `json:"version,omitempty"`
 	PreviousVersion uint64            `json:"previous_version,omitempty"`
 	VersionID       uint64            `json:"version_id,omitempty"`
+	SourceVersionID uint64            `json:"source_version_id,omitempty"`
 	WriteID         uuid.UUID         `json:"write_id,omitzero"`
 	Request         json.RawMessage   `json:"request,omitempty"`
 }

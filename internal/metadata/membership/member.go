@@ -247,7 +247,7 @@ func (m *Member) describeNode(storeID uint64) *protocol.Node {
 	node := m.options.Node.CloneVT()
 	node.Role = protocol.Role_ROLE_METADATA
 	node.StoreId = storeID
-	node.Revision = protocol.LatestRevision
+	node.Revision = m.options.Agent.GetRevision()
 	return node
 }
 

@@ -104,6 +104,9 @@ func (t *transaction) acceptContent(commit *protocol.Commit, completion *complet
 	object.Version = t.index
 	object.ModifiedUnixMs = t.getEventUnixMs()
 	object.WriteId = commit.Write.Id
+	if t.getRevision() >= protocol.Revision4 {
+		object.OriginVersion = 0
+	}
 	version := &row.Version{Object: object, InlineData: commit.InlineData, Stripe: commit.Stripe}
 	version.ModifiedMs = t.newTimeStamp()
 	if commit.Stripe != nil {

@@ -157,8 +157,15 @@ func (m *model) recordWrite(key string, object modelObject, isDelete bool) {
 	m.objects[key] = object
 }
 
-func (m *model) restoreRetained(key string, index int) {
-	object := m.histories[key][index].modelObject
+func (o modelObject) getOriginVersion() uint64 {
+	if o.versionID == nullVersionID {
+		return o.version
+	}
+	return cmp.Or(o.originVersion, o.versionID)
+}
+
+// restoreObject makes object current, and removes the retained entry with its ID.
+func (m *model) restoreObject(key string, object modelObject) {
 	object.version = m.index
 	object.isImmutable = object.isImmutable || m.objects[key].isImmutable
 	m.retireCurrent(key, object.versionID)
@@ -171,7 +178,7 @@ func (m *model) restoreRetained(key string, index int) {
 // applyUndelete reports whether the command commits.
 func (m *model) applyUndelete(key string, versionID uint64) bool {
 	index := m.findRetainedIndex(key, versionID)
-	_, exists := m.objects[key]
+	current, exists := m.objects[key]
 	if !exists && (versionID == 0) {
 		index = slices.IndexFunc(m.histories[key], func(entry modelRetained) bool { return !entry.isMarker })
 	}
@@ -182,7 +189,15 @@ func (m *model) applyUndelete(key string, versionID uint64) bool {
 	if isProtected && (required != m.histories[key][index].content) {
 		return false
 	}
-	m.restoreRetained(key, index)
+	object := m.histories[key][index].modelObject
+	if m.revision >= protocol.Revision4 {
+		if exists && (current.getOriginVersion() == object.getOriginVersion()) {
+			return false
+		}
+		object.originVersion = object.getOriginVersion()
+		object.versionID = m.index
+	}
+	m.restoreObject(key, object)
 	return true
 }
 
@@ -204,7 +219,7 @@ func (m *model) applyDeleteVersion(key string, request *protocol.DeleteVersion) 
 	}
 	wasLatest := isCurrent || (!exists && (index == 0))
 	if wasLatest && (len(m.histories[key]) > 0) && !m.histories[key][0].isMarker {
-		m.restoreRetained(key, 0)
+		m.restoreObject(key, m.histories[key][0].modelObject)
 	}
 	return true
 }

@@ -23,6 +23,8 @@ type modelObject struct {
 	// content is the result of describeContent.
 	content     string
 	isImmutable bool
+	// originVersion is 0 unless an undelete has added the version.
+	originVersion uint64
 }
 
 type modelRead struct {

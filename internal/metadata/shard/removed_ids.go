@@ -8,8 +8,8 @@ import (
 )
 
 // An S3 listing may continue at the ID of a version that has since been deleted. That ID is also its position in the
-// history, unless the version was undeleted. The next older entry then records the ID, in min_removed_id and
-// max_removed_id, so the record needs no row of its own.
+// history, unless an Undelete before Revision4 moved the version. The next older entry then records the ID, in
+// min_removed_id and max_removed_id, so the record needs no row of its own.
 
 // recordRemovedID precedes the permanent deletion of an entry of the command's key.
 func (t *transaction) recordRemovedID(removed *row.Version) {

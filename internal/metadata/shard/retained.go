@@ -9,11 +9,14 @@ import (
 )
 
 // A key's history is its current version, if any, followed by its retained versions and delete markers in
-// descending order of sequence. A version has three numbers, which are equal until it is restored:
+// descending order of sequence. A version has three numbers:
 //
 //   - Object.version is the log index of the entry that last made it current.
-//   - Its sequence is the log index of the entry that last put it at the head of the history.
-//   - Its version ID is the log index of its commit, or NullVersionID.
+//   - Its sequence is the log index of the entry that put it at the head of the history.
+//   - Its version ID is the log index of its commit or undelete, or NullVersionID.
+//
+// From Revision4, no entry changes its sequence or its time, so the history shows what was current at each time.
+// An earlier Undelete moved the version to the head, with its ID.
 //
 // journal/retained-versions.md has the reasons.
 

@@ -61,13 +61,23 @@ func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.V
 		failure.IsVersionMissing = true
 		return failure
 	}
-	if t.violatesImmutability(current, retained.Version.Object) {
+	source := retained.Version.Object
+	addsVersion := t.getRevision() >= protocol.Revision4
+	if addsVersion && (current != nil) && (current.Object.ResolveOriginVersion() == source.ResolveOriginVersion()) {
+		return failure
+	}
+	if t.violatesImmutability(current, source) {
 		failure.ViolatesImmutability = true
 		return failure
 	}
 	t.orderEventTime(current)
-	t.passRemovedIDs(retained.Version)
-	restored := t.takeRetained(retained)
+	var restored *row.Version
+	if addsVersion {
+		restored = t.copyRetained(retained)
+	} else {
+		t.passRemovedIDs(retained.Version)
+		restored = t.takeRetained(retained)
+	}
 	restored.Sequence = 0
 	restored.MinRemovedId = 0
 	restored.MaxRemovedId = 0
@@ -81,7 +91,22 @@ func (t *transaction) undeleteVersion(request *protocol.Undelete, current *row.V
 	restored.Object.IsImmutable = restored.Object.IsImmutable || current.GetObject().GetIsImmutable()
 	t.retainVersion(current, restored.Object)
 	t.replaceVersion(current, restored)
-	return t.newCommittedOutcome(current, restored.Object)
+	outcome := t.newCommittedOutcome(current, restored.Object)
+	if addsVersion {
+		outcome.SourceVersionId = source.ResolveVersionID()
+	}
+	return outcome
+}
+
+// copyRetained returns a new version that shares the content of a retained one, which keeps its position, ID and times.
+// It gets an ID under any versioning, so that it replaces no null version.
+func (t *transaction) copyRetained(retained *row.Retained) *row.Version {
+	restored := t.shareVersion(retained.Version)
+	t.refreshStripe(restored)
+	restored.Object.OriginVersion = restored.Object.ResolveOriginVersion()
+	restored.Object.Version = t.index
+	restored.Object.VersionId = t.index
+	return restored
 }
 
 // takeRetained removes a retained version of the command's key, and returns the row that makes it current.

@@ -74,12 +74,18 @@ func (u *undoClient) runSteps() {
 			u.putVersion()
 		case draw == 2:
 			u.deleteCurrent()
-		case (draw == 3) && !version.retiredAfter.IsZero():
+		case (draw == 3) && !u.isContentCurrent(version):
 			u.undeleteVersion(version)
 		default:
 			_ = u.verifyVersion(version) // It reports the errors that no fault excuses.
 		}
 	}
+}
+
+// isContentCurrent reports whether an undelete of version has nothing to undo.
+func (u *undoClient) isContentCurrent(version *undoVersion) bool {
+	newest := u.versions[len(u.versions)-1]
+	return newest.retiredAfter.IsZero() && (newest.content == version.content)
 }
 
 func (u *undoClient) putVersion() {
@@ -107,17 +113,20 @@ func (u *undoClient) undeleteVersion(version *undoVersion) {
 		options := client.UndeleteOptions{Identity: identity, VersionID: version.id}
 		return store.Undelete(ctx, u.buckets.retained.name, u.key.name, options)
 	}
-	_, err := u.decideWrite("undelete", undelete)
+	outcome, err := u.decideWrite("undelete", undelete)
 	if errors.Is(err, client.ErrNotFound) {
 		u.recordExpiry(version)
 	}
 	if err != nil {
 		return
 	}
-	u.forgetVersion(version)
-	version.retiredAfter = time.Time{}
-	u.versions = append(u.versions, version)
-	_ = u.verifyVersion(version) // It reports the errors that no fault excuses.
+	if outcome.VersionID == version.id {
+		// The cluster is at Revision3, where an undelete moves the version.
+		u.forgetVersion(version)
+	}
+	restored := &undoVersion{id: outcome.VersionID, content: version.content}
+	u.versions = append(u.versions, restored)
+	_ = u.verifyVersion(restored) // It reports the errors that no fault excuses.
 }
 
 // decideWrite repeats a write until it has committed, and then retires the current version, or until it has failed
