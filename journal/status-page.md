@@ -40,4 +40,18 @@ bytes are an estimate.
 ## Bucket usage
 
 Each shard already has a row of counters per bucket. Heartbeats would carry shards times buckets entries every second, so
-the page reads the rows of at most 50 buckets on demand.
+the page reads the rows on demand. It first read those of the first 50 names, which hid the largest buckets. It now scans each shard's rows
+once, in requests of 1,000 buckets, and shows the 50 largest. That is at most one row per bucket and shard; the time was measured at no large size.
+
+## Reloading
+
+The page first reloaded through a `Refresh` header, without any script. A browser keeps showing the old page while that request hangs, so a tab stayed
+"healthy" for ever, and each reload erased the search field.
+
+| Option | Result |
+|---|---|
+| A CSS animation that hides the verdict after a delay | Not built. It changes neither the tab's title nor the loss of input. |
+| The status in a frame, below a static form | Not built. The frame can hang too, and links and `curl` would need a second URL. |
+| One inline script, allowed by its hash | Chosen. It replaces everything but the form, and shows "unknown" after a failure or 10 s. |
+
+With a node paused by SIGSTOP, Chromium showed "unknown" within 26 s. `TestPageOfAHungNodeShowsNoVerdictAndKeepsItsInput` covers both faults.

@@ -13,9 +13,9 @@ func (s *Server) handleGetBucketUsage(
 	ctx context.Context, call *rpc.Call, request *protocol.GetBucketUsageRequest,
 ) (rpc.Message, error) {
 	bucketCount := len(request.BucketIds)
-	if bucketCount > protocol.MaxListEntries {
+	if (bucketCount == 0) || (bucketCount > protocol.MaxListEntries) {
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-			"bucket_ids has %d elements, the limit is %d", bucketCount, protocol.MaxListEntries)
+			"bucket_ids has %d elements, expected 1 to %d", bucketCount, protocol.MaxListEntries)
 	}
 	view := s.options.Router.View()
 	for _, bucketID := range request.BucketIds {
@@ -30,16 +30,17 @@ func (s *Server) handleGetBucketUsage(
 		return nil, err
 	}
 	response := &protocol.GetBucketUsageResponse{Redirects: redirects}
-	for _, bucketID := range request.BucketIds {
-		sum := &protocol.BucketUsage{}
-		for _, read := range reads {
-			usages, err := read.machine.ReadUsage(s.host.DB(), bucketID, bucketID)
-			if err != nil {
-				return nil, read.checkResult(err)
-			}
-			sum.AddUsage(usages[bucketID])
+	for range request.BucketIds {
+		response.Usages = append(response.Usages, &protocol.BucketUsage{})
+	}
+	for _, read := range reads {
+		usages, err := read.machine.ReadUsage(s.host.DB(), slices.Min(request.BucketIds), slices.Max(request.BucketIds))
+		if err != nil {
+			return nil, read.checkResult(err)
 		}
-		response.Usages = append(response.Usages, sum)
+		for index, bucketID := range request.BucketIds {
+			response.Usages[index].AddUsage(usages[bucketID])
+		}
 	}
 	return response, checkResults(reads, nil)
 }

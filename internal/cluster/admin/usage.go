@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -13,19 +14,21 @@ type BucketUsage struct {
 	*protocol.BucketUsage
 }
 
-// GetBucketUsage asks every shard for its counters of at most protocol.MaxListEntries buckets.
+// GetBucketUsage asks every shard for its counters of buckets.
 func GetBucketUsage(ctx context.Context, router *routing.Router, buckets []*protocol.Bucket) ([]BucketUsage, error) {
-	if len(buckets) == 0 {
-		return nil, nil
-	}
-	var bucketIDs []protocol.BucketID
-	for _, bucket := range buckets {
-		bucketIDs = append(bucketIDs, bucket.Id)
-	}
-	sums, err := router.FetchBucketUsage(ctx, bucketIDs...)
 	var usages []BucketUsage
-	for index, sum := range sums {
-		usages = append(usages, BucketUsage{Name: buckets[index].Name, BucketUsage: sum})
+	for batch := range slices.Chunk(buckets, protocol.MaxListEntries) {
+		var bucketIDs []protocol.BucketID
+		for _, bucket := range batch {
+			bucketIDs = append(bucketIDs, bucket.Id)
+		}
+		sums, err := router.FetchBucketUsage(ctx, bucketIDs...)
+		if err != nil {
+			return nil, err
+		}
+		for index, sum := range sums {
+			usages = append(usages, BucketUsage{Name: batch[index].Name, BucketUsage: sum})
+		}
 	}
-	return usages, err
+	return usages, nil
 }

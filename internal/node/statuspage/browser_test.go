@@ -4,12 +4,14 @@ import (
 	"context"
 	"fmt"
 	"html"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,17 +59,21 @@ const phoneFrame = `<body style="margin: 0"><iframe width="390" height="4000" st
 		range.selectNodeContents(cell);
 		return range.getBoundingClientRect().height > 30;
 	});
-	document.title = page.documentElement.scrollWidth + ' px, ' + wrappedCells.length + ' wrapped cells';
+	page.querySelectorAll('.scroll').forEach(table => table.scrollTo(10000, 0));
+	const hiddenNames = [...page.querySelectorAll('td:first-child')].filter(cell => cell.getBoundingClientRect().left < 0);
+	document.title = page.documentElement.scrollWidth + ' px, ' + wrappedCells.length + ' wrapped cells, ' +
+		hiddenNames.length + ' hidden names';
 "></iframe>`
 
-// CheckPhoneLayout requires that page fits a width of 390 px, and that no name or number in its tables wraps.
+// CheckPhoneLayout requires that page fits a width of 390 px, that no name or number in its tables wraps,
+// and that a row's name stays visible when its table is scrolled.
 func CheckPhoneLayout(t *testing.T, page string) {
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(writer, phoneFrame, html.EscapeString(page))
 	}))
 	defer server.Close()
 	head, _, _ := strings.Cut(loadInChromium(t, server.URL, "500,4100"), "</head>")
-	require.Contains(t, head, "<title>390 px, 0 wrapped cells</title>")
+	require.Contains(t, head, "<title>390 px, 0 wrapped cells, 0 hidden names</title>")
 }
 
 // RenderInChromium returns the DOM that a browser builds from page.
@@ -84,8 +90,69 @@ func TestLargeClusterFitsAPhone(t *testing.T) {
 	CheckPhoneLayout(t, page)
 }
 
+// openInChromium keeps url open until the caller calls closeBrowser.
+func openInChromium(t *testing.T, url string) (closeBrowser func()) {
+	command := exec.Command(findChromium(t), append(listChromiumArguments(t), "--remote-debugging-port=0", url)...)
+	require.NoError(t, command.Start())
+	return func() {
+		_ = command.Process.Signal(os.Interrupt)
+		_ = command.Wait()
+	}
+}
+
+// observerFrame types into the page's form, and then requests /state whenever what a user sees has changed.
+const observerFrame = `<iframe src="/" onload="
+	const page = this.contentDocument;
+	page.forms[0].find.focus();
+	page.forms[0].find.value = 'typed';
+	let previous;
+	setInterval(() => {
+		const page = this.contentDocument;
+		const verdict = [...page.querySelectorAll('.card > h2')].find(heading => heading.checkVisibility());
+		const state = [page.title, verdict.firstChild.data.trim(), page.activeElement.value].join('|');
+		if (state !== previous) fetch('/state?' + new URLSearchParams({state}));
+		previous = state;
+	}, 100);
+	this.onload = null;
+"></iframe>`
+
+func TestPageOfAHungNodeShowsNoVerdictAndKeepsItsInput(t *testing.T) {
+	t.Parallel()
+	page := startPage(t, newTestStatus(8, 3, 16), nil)
+	states := make(chan string, 100)
+	var loadCount atomic.Int32
+	routes := http.NewServeMux()
+	routes.HandleFunc("/observer", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, observerFrame) })
+	routes.HandleFunc("/state", func(_ http.ResponseWriter, request *http.Request) { states <- request.FormValue("state") })
+	routes.HandleFunc("/{$}", func(writer http.ResponseWriter, request *http.Request) {
+		if loadCount.Add(1) == 2 {
+			<-request.Context().Done()
+			return
+		}
+		request.SetBasicAuth("admin", testSecret)
+		response := httptest.NewRecorder()
+		page.Config.Handler.ServeHTTP(response, request)
+		maps.Copy(writer.Header(), response.Header())
+		policy := strings.Replace(contentSecurityPolicy, "frame-ancestors 'none'", "frame-ancestors 'self'", 1)
+		writer.Header().Set("Content-Security-Policy", policy)
+		_, _ = response.Body.WriteTo(writer)
+	})
+	proxy := httptest.NewServer(routes)
+	defer proxy.Close()
+	defer openInChromium(t, proxy.URL+"/observer")()
+	const answered = "outage: cpstore status|outage|typed"
+	for _, expected := range []string{answered, "unknown: cpstore status|Unknown|typed", answered} {
+		select {
+		case state := <-states:
+			require.Equal(t, expected, state)
+		case <-time.After(2 * time.Minute):
+			require.FailNow(t, "the page did not change", "expected %q", expected)
+		}
+	}
+}
+
 func TestPageWithFragmentReloadsInChromium(t *testing.T) {
-	chromium := findChromium(t)
+	t.Parallel()
 	page := startPage(t, newTestStatus(8, 3, 16), nil)
 	queries := make(chan string, 100)
 	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -96,13 +163,7 @@ func TestPageWithFragmentReloadsInChromium(t *testing.T) {
 		page.Config.Handler.ServeHTTP(writer, request)
 	}))
 	defer proxy.Close()
-	arguments := append(listChromiumArguments(t), "--remote-debugging-port=0", proxy.URL+"/?find=runs#node-4")
-	command := exec.Command(chromium, arguments...)
-	require.NoError(t, command.Start())
-	defer func() {
-		_ = command.Process.Signal(os.Interrupt)
-		_ = command.Wait()
-	}()
+	defer openInChromium(t, proxy.URL+"/?find=runs#node-4")()
 	for loadIndex := range 2 {
 		select {
 		case query := <-queries:
@@ -127,7 +188,7 @@ func TestPageInChromium(t *testing.T) {
 			require.Contains(t, document, `<td>&lt;script&gt;document.title="injected"&lt;/script&gt;</td>`)
 			require.Contains(t, document, `<td>"&gt;&lt;img src=x id=injected&gt;</td>`)
 			require.NotContains(t, document, `<img src="x"`)
-			require.NotContains(t, document, "<script")
+			require.Equal(t, 1, strings.Count(document, "<script"), "only the script that reloads the page")
 			require.Equal(t, size.storageCount, strings.Count(document, `<a href="#node-`))
 			require.Equal(t, int(size.shardCount), strings.Count(document, `title="shard `))
 			require.Equal(t, 14, strings.Count(document, `<path class="line `))

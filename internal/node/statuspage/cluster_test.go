@@ -3,6 +3,7 @@ package statuspage_test
 import (
 	"bytes"
 	"fmt"
+	"html"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -81,7 +82,7 @@ func (f *fixture) requirePage(target string, expectedCode int, expectedPatterns 
 	statuspage.NewHandler(f.router).ServeHTTP(response, request)
 	page := response.Body.String()
 	require.Equal(f.t, expectedCode, response.Code, page)
-	require.Equal(f.t, "15; url=?"+request.URL.Query().Encode(), response.Header().Get("Refresh"))
+	require.Contains(f.t, html.UnescapeString(page), `"refresh" content="15; url=?`+request.URL.Query().Encode()+`"`)
 	for _, pattern := range expectedPatterns {
 		require.Regexp(f.t, pattern, page)
 	}
@@ -203,5 +204,19 @@ func TestPageFindsBucketsAndObjects(t *testing.T) {
 		require.NotContains(t, f.requirePage("/?find=%22%3E%3Cimg%3E/%ff", http.StatusOK, "does not exist"), "<img")
 		return f.requirePage("/?find=runs/key-1", http.StatusOK,
 			`in shard \d, led by metadata-\d`, `(<span class="ok">storage-\d</span> ){6}`)
+	})
+}
+
+func TestPageListsTheLargestBuckets(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) string {
+		for index := range protocol.MaxListEntries {
+			require.NoError(t, f.client.CreateBucket(t.Context(), fmt.Sprint("empty-", index), client.BucketOptions{}))
+		}
+		require.NoError(t, f.client.CreateBucket(t.Context(), "small", client.BucketOptions{}))
+		_, err := f.client.Put(t.Context(), "small", "key", bytes.NewReader([]byte("content")), client.PutOptions{})
+		require.NoError(t, err)
+		time.Sleep(reportDelay)
+		return f.requirePage("/", http.StatusOK, "952 more buckets",
+			`</th></tr>\s*<tr><td>runs<.*\s*<tr><td>small</td><td>1</td><td>7 B<.*\s*<tr><td>empty-0<`)
 	})
 }

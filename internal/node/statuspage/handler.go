@@ -1,11 +1,14 @@
 // Package statuspage serves a read-only HTML page of a cluster's state.
-// The page has no script and loads no other resource.
+// The page loads no other resource, and its security policy allows only the script that reloads it.
 package statuspage
 
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/subtle"
+	_ "embed"
+	"encoding/base64"
 	"net/http"
 	"time"
 
@@ -16,10 +19,20 @@ import (
 const (
 	statusTimeout = 5 * time.Second
 	queryTimeout  = 2 * time.Second
-	// refreshSeconds is sent with errors too, so that an open page recovers with the cluster.
-	refreshSeconds        = "15"
-	contentSecurityPolicy = "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'"
+	// refreshSeconds applies to errors, and to browsers without scripts. It equals reloadIntervalMs in reload.js.
+	refreshSeconds = "15"
 )
+
+//go:embed reload.js
+var reloadScript string
+
+var contentSecurityPolicy = buildSecurityPolicy()
+
+func buildSecurityPolicy() string {
+	digest := sha256.Sum256([]byte(reloadScript))
+	return "default-src 'none'; style-src 'unsafe-inline'; form-action 'self'; frame-ancestors 'none'; " +
+		"connect-src 'self'; script-src 'sha256-" + base64.StdEncoding.EncodeToString(digest[:]) + "'"
+}
 
 // NewHandler returns the page, behind RequireAdmin. router must hold the node credential.
 func NewHandler(router *routing.Router) http.Handler {
@@ -29,15 +42,15 @@ func NewHandler(router *routing.Router) http.Handler {
 			http.Error(writer, "the status page is read-only", http.StatusMethodNotAllowed)
 			return
 		}
-		setRefreshHeader(writer, request)
 		writer.Header().Set("Cache-Control", "no-store")
 		status, statusErr := admin.DiagnoseCluster(request.Context(), router, admin.ShortLeaderWait, statusTimeout)
 		if status == nil {
-			http.Error(writer, "cannot read the cluster's status: "+statusErr.Error(), http.StatusServiceUnavailable)
+			reportUnavailable(writer, request, "cannot read the cluster's status: "+statusErr.Error())
 			return
 		}
 		content := buildPage(status, router.View().Keys())
 		content.LeaderError = statusErr
+		content.Refresh = formatRefresh(request)
 		ctx, cancel := context.WithTimeout(request.Context(), queryTimeout)
 		defer cancel()
 		content.Search = runSearch(ctx, router, status, request.URL.Query().Get("find"))
@@ -56,9 +69,15 @@ func NewHandler(router *routing.Router) http.Handler {
 	}))
 }
 
-// setRefreshHeader names the URL, without a fragment. A browser does not reload a URL that has one, but only scrolls.
-func setRefreshHeader(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Refresh", refreshSeconds+"; url=?"+request.URL.Query().Encode())
+// formatRefresh names the URL, without a fragment. A browser does not reload a URL that has one, but only scrolls.
+func formatRefresh(request *http.Request) string {
+	return refreshSeconds + "; url=?" + request.URL.Query().Encode()
+}
+
+// reportUnavailable makes a browser repeat the request, so that an open page recovers with the cluster.
+func reportUnavailable(writer http.ResponseWriter, request *http.Request, message string) {
+	writer.Header().Set("Refresh", formatRefresh(request))
+	http.Error(writer, message, http.StatusServiceUnavailable)
 }
 
 // RequireAdmin passes on the requests whose HTTP Basic credentials are an administrator's access key ID and
@@ -80,8 +99,7 @@ func requireLogin(router *routing.Router, needsAdmin bool, next http.Handler) ht
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		view := router.View()
 		if view == nil {
-			setRefreshHeader(writer, request)
-			http.Error(writer, "this node has no cluster map yet", http.StatusServiceUnavailable)
+			reportUnavailable(writer, request, "this node has no cluster map yet")
 			return
 		}
 		keyID, secret, _ := request.BasicAuth()

@@ -19,6 +19,7 @@ import (
 var pageSource string
 
 var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
+	"getScript":      func() template.JS { return template.JS(reloadScript) },
 	"formatBytes":    humanize.IBytes,
 	"formatLatency":  admin.FormatLatency,
 	"formatNumber":   formatNumber,
@@ -35,6 +36,8 @@ type page struct {
 	LeaderError error
 	Time        string
 	Search      search
+	// Refresh is the value of a Refresh header that reloads the page.
+	Refresh string
 	// DiskCounts counts each disk once, by condition. A disk that only its server's silence affects is "down".
 	DiskCounts map[string]int
 	DiskCount  int

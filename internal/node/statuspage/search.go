@@ -12,13 +12,13 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// maxShownBuckets bounds the cost of a reload, which reads one row per bucket and shard.
 const maxShownBuckets = 50
 
 // search is the result of the page's form.
 type search struct {
 	// Query is a prefix of bucket names, or BUCKET/KEY.
-	Query              string
+	Query string
+	// Buckets holds the largest matches, in descending order of their current and retained bytes.
 	Buckets            []admin.BucketUsage
 	OmittedBucketCount int
 	UsageError         error
@@ -41,13 +41,18 @@ func runSearch(ctx context.Context, router *routing.Router, status *admin.Status
 			buckets = append(buckets, bucket)
 		}
 	}
-	slices.SortFunc(buckets, func(a, b *protocol.Bucket) int { return cmp.Compare(a.Name, b.Name) })
-	shownCount := min(len(buckets), maxShownBuckets)
-	result.OmittedBucketCount = len(buckets) - shownCount
 	if len(status.LeaderlessShardIDs) > 0 {
 		result.UsageError = fmt.Errorf("%d shards have no leader", len(status.LeaderlessShardIDs))
 		return result
 	}
-	result.Buckets, result.UsageError = admin.GetBucketUsage(ctx, router, buckets[:shownCount])
+	// The buckets are in the order of their IDs, so the requests scan each shard's rows once.
+	usages, err := admin.GetBucketUsage(ctx, router, buckets)
+	slices.SortFunc(usages, func(a, b admin.BucketUsage) int {
+		sizeOrder := cmp.Compare(b.ObjectBytes+b.RetainedBytes, a.ObjectBytes+a.RetainedBytes)
+		return cmp.Or(sizeOrder, cmp.Compare(a.Name, b.Name))
+	})
+	result.Buckets = usages[:min(len(usages), maxShownBuckets)]
+	result.OmittedBucketCount = len(usages) - len(result.Buckets)
+	result.UsageError = err
 	return result
 }
