@@ -54,7 +54,8 @@ func TestShorterRetentionNeedsForceWhileVersionsAreRetained(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
 				updateBucket := func(expectedExitCode int, flags ...string) string {
-					return f.runCommand(expectedExitCode, append([]string{"bucket", "update", "runs"}, flags...)...).stderr
+					arguments := append([]string{"bucket", "update", "runs"}, flags...)
+					return f.runCommand(expectedExitCode, arguments...).stderr
 				}
 				updateBucket(exitSuccess, test.initial...)
 				updateBucket(exitSuccess, test.shorter...)

@@ -36,7 +36,8 @@ func TestStatusTextCountsTheControlGroupAmongTheGroups(t *testing.T) {
 func TestStatusTextShowsNoSizeOfAnUnreachableDisk(t *testing.T) {
 	text := formatStatus(&admin.Status{Nodes: []admin.NodeStatus{
 		{Name: "storage-1", IsDown: true, Disks: []admin.DiskStatus{{ID: 1, State: "active"}}},
-		{Name: "storage-2", Disks: []admin.DiskStatus{{ID: 2, State: "active", IsOffline: true}, {ID: 3, State: "active"}}},
+		{Name: "storage-2", Disks: []admin.DiskStatus{{ID: 2, State: "active", IsOffline: true}}},
+		{Name: "storage-3", Disks: []admin.DiskStatus{{ID: 3, State: "active"}}},
 	}})
 	for _, expected := range []string{"disk 1: size unknown", "disk 2: size unknown", "disk 3: 0 B"} {
 		require.Contains(t, text, expected)

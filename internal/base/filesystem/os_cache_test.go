@@ -38,7 +38,7 @@ func TestUnalignedRangeIsCachedOnlyWithItsLastPage(t *testing.T) {
 	require.NoError(t, err)
 	defer opened.Close()
 	file := opened.(*osFile)
-	_, err = file.File.ReadAt(make([]byte, cachedBytes), 0)
+	_, err = file.ReadAt(make([]byte, cachedBytes), 0)
 	require.NoError(t, err)
 	isCached, isKnown := file.queryCache(cachedBytes, pageBytes)
 	if isCached || !isKnown {

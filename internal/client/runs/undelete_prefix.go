@@ -266,7 +266,8 @@ func (r *prefixRestoration) restoreVersion(
 		switch {
 		case errors.Is(statErr, objectio.ErrNotFound) && (plan.current != nil):
 			plan.current = nil
-		case (statErr == nil) && objectio.HaveSameOrigin(info, selected.ObjectInfo) && (info.Version != selected.Version):
+		case (statErr == nil) && objectio.HaveSameOrigin(info, selected.ObjectInfo) &&
+			(info.Version != selected.Version):
 			*selected = newCurrentEntry(info)
 		case (statErr == nil) || errors.Is(statErr, objectio.ErrNotFound):
 			return err

@@ -60,7 +60,8 @@ const phoneFrame = `<body style="margin: 0"><iframe width="390" height="4000" st
 		return range.getBoundingClientRect().height > 30;
 	});
 	page.querySelectorAll('.scroll').forEach(table => table.scrollTo(10000, 0));
-	const hiddenNames = [...page.querySelectorAll('td:first-child')].filter(cell => cell.getBoundingClientRect().left < 0);
+	const names = [...page.querySelectorAll('td:first-child')];
+	const hiddenNames = names.filter(cell => cell.getBoundingClientRect().left < 0);
 	document.title = page.documentElement.scrollWidth + ' px, ' + wrappedCells.length + ' wrapped cells, ' +
 		hiddenNames.length + ' hidden names';
 "></iframe>`
@@ -122,8 +123,12 @@ func TestPageOfAHungNodeShowsNoVerdictAndKeepsItsInput(t *testing.T) {
 	states := make(chan string, 100)
 	var loadCount atomic.Int32
 	routes := http.NewServeMux()
-	routes.HandleFunc("/observer", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, observerFrame) })
-	routes.HandleFunc("/state", func(_ http.ResponseWriter, request *http.Request) { states <- request.FormValue("state") })
+	routes.HandleFunc("/observer", func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, observerFrame)
+	})
+	routes.HandleFunc("/state", func(_ http.ResponseWriter, request *http.Request) {
+		states <- request.FormValue("state")
+	})
 	routes.HandleFunc("/{$}", func(writer http.ResponseWriter, request *http.Request) {
 		if loadCount.Add(1) == 2 {
 			<-request.Context().Done()

@@ -11,7 +11,8 @@ func TestEachRuleOfUndeleteHasAFailingTest(t *testing.T) {
 		},
 		"undelete-reference": {
 			substitution{
-				undeletePath, "t.shareVersion(retained.Version)\n\tt.refreshStripe(restored)\n\trestored.Object.Origin",
+				undeletePath,
+				"t.shareVersion(retained.Version)\n\tt.refreshStripe(restored)\n\trestored.Object.Origin",
 				"retained.Version.CloneVT()\n\tt.refreshStripe(restored)\n\trestored.Object.Origin",
 			},
 			"./internal/metadata/shard", "TestUndeletedVersionAndItsSourceEachKeepTheFragments",
