@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // ifVersionHeader is a condition on the native version, which, unlike an ETag, never repeats.
@@ -97,13 +95,6 @@ func evaluateReadConditions(header http.Header, prefix string, info *objectio.Ob
 	}
 	date, isSet := parseDate(header[prefix+"If-Modified-Since"])
 	return !isSet || modifiedAt.After(date), nil
-}
-
-// recordOtherContentTime returns a context whose first lookup stores Object.other_content_unix_ms in unixMs.
-func recordOtherContentTime(ctx context.Context, unixMs *int64) context.Context {
-	access := objectio.GetSessionAccess(ctx)
-	access.OnLookup = func(object *protocol.Object) { *unixMs = object.GetOtherContentUnixMs() }
-	return objectio.WithSessionAccess(ctx, access)
 }
 
 // hasAmbiguousDate reports whether If-Modified-Since applies, and may be the Last-Modified of another content.

@@ -60,9 +60,9 @@ func (c *call) parseCopySource() (copySource, error) {
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.
 func (c *call) openCopySource(source copySource, requested *objectio.Range) (*objectio.Reader, error) {
-	ctx := c.newReadContext(source.versionID, c.selectCopyStep(requested))
+	guard := c.newLookupGuard(source.versionID, c.selectCopyStep(requested), requested)
 	options := objectio.GetOptions{VersionID: source.versionID, Range: requested}
-	reader, err := c.Client.Get(ctx, source.bucket, source.key, options)
+	reader, info, err := c.Client.GetGuarded(c.ctx, source.bucket, source.key, options, guard)
 	switch {
 	case errors.Is(err, objectio.ErrDeleteMarker):
 		return nil, apierror.InvalidRequest.Errorf("%v", err)
@@ -71,9 +71,8 @@ func (c *call) openCopySource(source copySource, requested *objectio.Range) (*ob
 	case err != nil:
 		return nil, err
 	}
-	info := reader.Info()
-	c.setReadVersionID(sourceVersionIDHeader, &info)
-	isModified, err := evaluateReadConditions(c.request.Header, copySourceHeader+"-", &info)
+	c.setReadVersionID(sourceVersionIDHeader, &info.ObjectInfo)
+	isModified, err := evaluateReadConditions(c.request.Header, copySourceHeader+"-", &info.ObjectInfo)
 	if err == nil && !isModified {
 		err = apierror.PreconditionFailed.Errorf(
 			"the source does not satisfy x-amz-copy-source-if-none-match or -if-modified-since",

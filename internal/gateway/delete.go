@@ -78,7 +78,7 @@ func (c *call) deleteKey(request deletion) (outcome objectio.Outcome, err error)
 	switch {
 	case (request.attributes != attributeCondition{}) && !hasFixedContent(request.versionID):
 		err = apierror.NotImplemented.Errorf("a condition on size or modification time needs a numeric version ID")
-	case c.needsDeleteVersion(request.versionID):
+	case request.versionID != 0:
 		outcome, err = c.deleteVersion(request)
 	default:
 		outcome, err = c.Client.Delete(c.ctx, c.bucket, request.key, request.DeleteOptions)
@@ -253,7 +253,7 @@ func (c *call) deleteTarget(target deleteTarget, identity objectio.Identity) (ob
 		return objectio.Outcome{}, newUnsupportedElementError(target.Unsupported[0].XMLName.Local)
 	}
 	versionID, versionErr := parseVersionID(string(target.VersionID))
-	if c.needsDeleteVersion(versionID) && (identity.IdempotencyKey != "") {
+	if (versionID != 0) && (identity.IdempotencyKey != "") {
 		// One request may name several versions of a key, and each is a separate write.
 		identity.IdempotencyKey += "\n" + versionID.String()
 	}

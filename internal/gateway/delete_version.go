@@ -9,7 +9,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const (
@@ -46,14 +45,6 @@ func (a attributeCondition) checkVersion(info objectio.ObjectInfo) error {
 		return apierror.PreconditionFailed.Errorf("the version has another size or modification time")
 	}
 	return nil
-}
-
-// needsDeleteVersion allows for shards before Revision2, which refuse DeleteVersion and hold only null versions.
-func (c *call) needsDeleteVersion(versionID objectio.VersionID) bool {
-	if versionID == objectio.NullVersionID {
-		return c.Router.View().Settings().Revision >= protocol.Revision2
-	}
-	return versionID != 0
 }
 
 // deleteVersion deletes permanently. No other content can get a numbered version's ID,

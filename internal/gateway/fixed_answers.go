@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"net/http"
 
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 )
@@ -95,7 +96,7 @@ func (c *call) requireResource() error {
 	if c.key == "" {
 		return c.requireBucket()
 	}
-	_, err := c.statVersion(c.ctx, false)
+	_, err := c.statVersion(objectio.LookupGuard{}, false)
 	return err
 }
 

@@ -23,13 +23,11 @@ type selection struct {
 }
 
 func (c *call) headObject() error {
-	var otherContentUnixMs int64
-	ctx := recordOtherContentTime(c.newOpenContext(), &otherContentUnixMs)
-	info, err := c.statVersion(ctx, c.query.Has("partNumber"))
+	info, err := c.statVersion(c.newOpenGuard(), c.query.Has("partNumber"))
 	if err != nil {
 		return err
 	}
-	selected, err := c.prepareRead(&info, parseRange(c.request.Header.Get("Range")), otherContentUnixMs)
+	selected, err := c.prepareRead(&info.ObjectInfo, parseRange(c.request.Header.Get("Range")), info.OtherContentUnixMs)
 	if err == nil {
 		c.writeHeader(selected.status)
 	}
@@ -98,25 +96,23 @@ func (c *call) sendVersion(
 	requested *objectio.Range, step protocol.ReadStep, checkContent func(objectio.Checksum) error,
 ) error {
 	options := objectio.GetOptions{VersionID: c.versionID, Range: requested, IncludeParts: c.query.Has("partNumber")}
-	var otherContentUnixMs int64
-	ctx := recordOtherContentTime(c.newGetContext(step, requested), &otherContentUnixMs)
-	reader, err := c.Client.Get(ctx, c.bucket, c.key, options)
+	guard := c.newLookupGuard(c.versionID, step, requested)
+	reader, info, err := c.Client.GetGuarded(c.ctx, c.bucket, c.key, options, guard)
 	if errors.Is(err, objectio.ErrInvalidRange) {
 		// Conditions take precedence over the range, and they need the object's attributes.
 		options.Range = nil
-		reader, err = c.Client.Get(ctx, c.bucket, c.key, options)
+		reader, info, err = c.Client.GetGuarded(c.ctx, c.bucket, c.key, options, guard)
 	}
 	if err != nil {
 		return c.explainAbsence(err)
 	}
 	defer reader.Close()
-	info := reader.Info()
 	err = checkContent(info.Checksum)
 	if err != nil {
 		return err
 	}
-	c.setReadVersionID(versionIDHeader, &info)
-	selected, err := c.prepareRead(&info, requested, otherContentUnixMs)
+	c.setReadVersionID(versionIDHeader, &info.ObjectInfo)
+	selected, err := c.prepareRead(&info.ObjectInfo, requested, info.OtherContentUnixMs)
 	if err != nil {
 		return err
 	}

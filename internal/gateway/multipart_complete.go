@@ -218,12 +218,13 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (objecti
 		return objectio.ObjectInfo{}, err
 	}
 	etag := request.computeETag()
-	ctx := c.newCommitContext()
-	info, err := c.Client.CompleteUpload(ctx, c.bucket, c.key, c.getUploadID(), parts, objectio.CompleteOptions{
+	options := objectio.CompleteOptions{
 		Identity: write.identity, Condition: condition, ETag: etag,
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
 		Receipt: encodeReceipt(receipt{RequestDigest: write.requestDigest}, etag, systemMetadata),
-	})
+	}
+	objectio.SetReaderID(&options, c.computeWriterID())
+	info, err := c.Client.CompleteUpload(c.ctx, c.bucket, c.key, c.getUploadID(), parts, options)
 	// A retry reports its own checksum, also if the stored one is unreadable.
 	info.SystemMetadata = systemMetadata
 	return info, err

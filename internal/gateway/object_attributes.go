@@ -30,7 +30,7 @@ type objectParts struct {
 
 func (c *call) getObjectAttributes() error {
 	names := strings.Join(c.request.Header.Values("X-Amz-Object-Attributes"), ",")
-	info, err := c.statVersion(c.newOpenContext(), strings.Contains(names, "ObjectParts"))
+	info, err := c.statVersion(c.newOpenGuard(), strings.Contains(names, "ObjectParts"))
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *call) getObjectAttributes() error {
 				response.Checksum = &elements
 			}
 		case "ObjectParts":
-			response.ObjectParts, err = c.pageObjectParts(getVisibleParts(&info))
+			response.ObjectParts, err = c.pageObjectParts(getVisibleParts(&info.ObjectInfo))
 			if err != nil {
 				return err
 			}

@@ -63,7 +63,11 @@ func (c *call) storeObject(
 	body *content, options objectio.PutOptions, proposed receipt,
 ) (info objectio.ObjectInfo, recordedReceipt string, err error) {
 	options.Size = body.getStageSize()
-	staged, err := c.Client.Stage(c.ctx, c.bucket, c.key, body, options)
+	var staged *objectio.StagedObject
+	issuedAt, err := c.renewIdentityDuring(options.Identity, func() (err error) {
+		staged, err = c.Client.Stage(c.ctx, c.bucket, c.key, body, options)
+		return err
+	})
 	if err != nil {
 		return objectio.ObjectInfo{}, "", convertAbsentKey(err, options.Condition)
 	}
@@ -72,13 +76,12 @@ func (c *call) storeObject(
 		return objectio.ObjectInfo{}, "", err
 	}
 	verified.Receipt = encodeReceipt(proposed, verified.ETag, verified.SystemMetadata)
-	access := objectio.GetSessionAccess(c.newCommitContext())
-	access.OnCommit = func(text string) { recordedReceipt = text }
-	info, err = staged.Commit(objectio.WithSessionAccess(c.ctx, access), verified)
+	request := objectio.CommitRequest{CommitOptions: verified, ReaderID: c.computeWriterID(), IssuedAt: issuedAt}
+	result, err := c.Client.CommitStaged(c.ctx, staged, request)
 	if err == nil {
 		// A retry reports its own checksum, also if the stored one is unreadable.
-		info.SystemMetadata = verified.SystemMetadata
-		return info, recordedReceipt, nil
+		result.SystemMetadata = verified.SystemMetadata
+		return result.ObjectInfo, result.Receipt, nil
 	}
 	outcome, err := c.resolveUnknownWrite(c.key, options.Identity, err)
 	info = newCommittedInfo(outcome, verified.ETag, verified.SystemMetadata)

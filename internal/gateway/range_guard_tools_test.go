@@ -14,12 +14,21 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
+// statInSession looks up runs/key as one reader.
+func (f *fixture) statInSession(
+	store *objectio.Client, step protocol.ReadStep, ignoresSize bool, isAbandoned func() bool,
+) error {
+	request := &protocol.GuardedLookup{ReaderId: 7, Step: step, IgnoresSize: ignoresSize}
+	guard := objectio.LookupGuard{Request: request, IsAbandoned: isAbandoned}
+	_, err := store.StatGuarded(f.Context(), bucket, "key", objectio.StatOptions{}, guard)
+	return err
+}
+
 func TestAbandonedRequestReopensNoSession(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
+		store := f.cluster.NewObjectClient("reader")
 		statKey := func(step protocol.ReadStep, isAbandoned bool) error {
-			access := objectio.SessionAccess{ReaderID: 7, Step: step, IsAbandoned: func() bool { return isAbandoned }}
-			_, err := f.store.Stat(objectio.WithSessionAccess(f.Context(), access), bucket, "key")
-			return err
+			return f.statInSession(store, step, false, func() bool { return isAbandoned })
 		}
 		f.overwriteSmallKey(1)
 		require.NoError(f, statKey(protocol.ReadStep_READ_STEP_OPEN, false))
@@ -28,12 +37,10 @@ func TestAbandonedRequestReopensNoSession(t *testing.T) {
 		require.ErrorIs(f, statKey(protocol.ReadStep_READ_STEP_CONTINUE, false), client.ErrPreconditionFailed)
 
 		// The reopen is delayed past another overwrite, and must not select that version.
-		delayed := objectio.SessionAccess{ReaderID: 7, Step: protocol.ReadStep_READ_STEP_OPEN}
-		delayed.IsAbandoned = func() bool {
+		err := f.statInSession(store, protocol.ReadStep_READ_STEP_OPEN, false, func() bool {
 			f.overwriteSmallKey(3)
 			return false
-		}
-		_, err := f.store.Stat(objectio.WithSessionAccess(f.Context(), delayed), bucket, "key")
+		})
 		require.NoError(f, err)
 		require.ErrorIs(f, statKey(protocol.ReadStep_READ_STEP_CONTINUE, false), client.ErrPreconditionFailed)
 	})
@@ -43,12 +50,9 @@ func TestDeleteDuringOpenDoesNotSkipReopen(t *testing.T) {
 	for _, ignoresSize := range []bool{false, true} {
 		t.Run(fmt.Sprint("ignoresSize=", ignoresSize), func(t *testing.T) {
 			runWithGateways(t, func(f *fixture) {
+				store := f.cluster.NewObjectClient("reader")
 				statKey := func(step protocol.ReadStep, isAbandoned func() bool) error {
-					access := objectio.SessionAccess{
-						ReaderID: 7, Step: step, IsAbandoned: isAbandoned, IgnoresSize: ignoresSize,
-					}
-					_, err := f.store.Stat(objectio.WithSessionAccess(f.Context(), access), bucket, "key")
-					return err
+					return f.statInSession(store, step, ignoresSize, isAbandoned)
 				}
 				f.overwriteSmallKey(1)
 				require.NoError(f, statKey(protocol.ReadStep_READ_STEP_OPEN, nil))
@@ -195,5 +199,36 @@ func TestChangedContentIsNeverNotModified(t *testing.T) {
 			f.send("DELETE /runs/key?versionId="+versionID, nil).requireStatus(http.StatusNoContent)
 		})
 		requirePollStatus(http.StatusNotModified, func() {})
+	})
+}
+
+// overwriteKey stores 307,200 bytes.
+func TestScanOfPyarrowOpensKeyThatItOnceReadByName(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		reader := f.withUserAgent(cppSDKAgent)
+		for firstRange, isServed := range map[string]bool{
+			"241664-307199": true, "0-307199": true, "0-65535": true,
+			// These continue a read, or were planned with the size of another version.
+			"4096-8191": false, "4096-307199": false, "241664-307198": false, "241664-307200": false,
+			"0-299999": false, "0-311295": false,
+		} {
+			f.overwriteKey()
+			reader.send("HEAD /runs/key", nil).requireOK()
+			content := f.overwriteKey()
+			reader.sendListing()
+			if isServed {
+				reader.send("GET /runs/key", nil, "Range: bytes="+firstRange).requireStatus(http.StatusPartialContent)
+				reader.requireContinuation(content)
+			} else {
+				reader.requireRefusal("Range: bytes=" + firstRange)
+			}
+		}
+
+		// Only the listed content is opened.
+		reader.send("HEAD /runs/key", nil).requireOK()
+		f.overwriteKey()
+		reader.sendListing()
+		f.overwriteKey()
+		reader.requireRefusal("Range: bytes=241664-307199")
 	})
 }

@@ -9,7 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func (f *fixture) overwriteSmallKey(fill byte) {
@@ -398,5 +400,59 @@ func TestRepeatedGetIsRefusedIfSessionIsLostAfterObjectShrank(t *testing.T) {
 			f.withUserAgent(fmt.Sprint(index)).send("HEAD /runs/other", nil)
 		}
 		reader.requireContent("/runs/key", append(make([]byte, 999), 1))
+	})
+}
+
+func TestListingDoesNotHideLostSession(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		userAgents := []string{boto3Agent, rcloneAgent, cppSDKAgent}
+		f.overwriteKey()
+		for _, userAgent := range userAgents {
+			f.withUserAgent(userAgent).send("HEAD /runs/key", nil).requireOK()
+		}
+		f.restartMetadataServers()
+		content := f.overwriteKey()
+		time.Sleep(3 * time.Second)
+		for _, userAgent := range userAgents {
+			reader := f.withUserAgent(userAgent)
+			reader.sendListing()
+			reader.requireRefusal(laterRange)
+			reader.sendListing()
+			reader.requireContinuation(content)
+		}
+
+		// A new scan starts with the footer.
+		for _, userAgent := range []string{"duckdb/1", cppSDKAgent + " exec-env/new"} {
+			reader := f.withUserAgent(userAgent)
+			reader.sendListing()
+			reader.send("GET /runs/key", nil, "Range: bytes=241664-307199").requireStatus(http.StatusPartialContent)
+			reader.requireContinuation(content)
+		}
+	})
+}
+
+func TestOpenAfterLostSessionIsDeferredLikeReopen(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		store := f.cluster.NewObjectClient("reader")
+		mount := f.withUserAgent("s3fs/1.90 (commit hash unknown; GnuTLS)")
+		f.overwriteKey()
+		mount.send("HEAD /runs/key", nil).requireOK()
+		require.NoError(f, f.statInSession(store, protocol.ReadStep_READ_STEP_OPEN, false, nil))
+		f.restartMetadataServers()
+		f.overwriteKey()
+
+		startTime := time.Now()
+		mount.send("HEAD /runs/key", nil).requireOK()
+		require.Greater(f, time.Since(startTime), time.Second, "the kernel's attributes must expire")
+
+		isAbandoned := func() bool { return true }
+		err := f.statInSession(store, protocol.ReadStep_READ_STEP_OPEN, false, isAbandoned)
+		require.ErrorIs(f, err, objectio.ErrUnavailable)
+		listing := &protocol.GuardedListing{ReaderId: 7, Step: protocol.ReadStep_READ_STEP_OPEN, UsesListedSizes: true}
+		guard := objectio.ListingGuard{Request: listing, IsAbandoned: isAbandoned}
+		_, err = store.ListGuardedPage(f.Context(), bucket, objectio.ListOptions{}, guard)
+		require.ErrorIs(f, err, objectio.ErrUnavailable)
+		err = f.statInSession(store, protocol.ReadStep_READ_STEP_CONTINUE, false, nil)
+		require.ErrorIs(f, err, objectio.ErrPreconditionFailed)
 	})
 }

@@ -6,31 +6,92 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
-func TestSlowRetryDoesNotCommitTwice(t *testing.T) {
-	configure := func(options *simcluster.Options) {
-		options.Settings.WriteIDRetention.Duration = 16 * time.Second
-		options.Settings.StageTimeout.Duration = 8 * time.Second
-	}
-	runWithOptions(t, "http", configure, func(f *fixture) {
-		content := []byte("ACGTAC")
-		putWithDelay := func(delayPerByte time.Duration) reply {
-			contentLength := fmt.Sprintf("Content-Length: %d", len(content))
-			connection := f.dial().sendHeader("PUT /runs/reads", invocationHeader, contentLength)
-			for index := range content {
-				time.Sleep(delayPerByte)
-				connection.sendBytes(content[index : index+1])
-			}
-			return connection.receive()
-		}
-		putWithDelay(0).requireOK()
-		f.put("/runs/reads", []byte("later"))
+const (
+	shortRetention = 16 * time.Second
+	slowContent    = "ACGTAC"
+	firstTryHeader = "Amz-Sdk-Request: attempt=1; max=3"
+	retryHeader    = "Amz-Sdk-Request: attempt=2; max=3"
+)
 
-		// The retry's issue time stays above the horizon, and the first try's outcome expires during its upload.
-		time.Sleep(2 * time.Second)
-		putWithDelay(10 * time.Second).requireStatus(http.StatusInternalServerError)
+func runWithShortRetention(t *testing.T, test func(*fixture)) {
+	runWithOptions(t, "http", func(options *simcluster.Options) {
+		options.Settings.WriteIDRetention.Duration = shortRetention
+		options.Settings.StageTimeout.Duration = shortRetention / 2
+	}, test)
+}
+
+// startSlowPut sends the header of a try of one SDK call.
+func (f *fixture) startSlowPut(tryHeader string) *rawConnection {
+	contentLength := fmt.Sprintf("Content-Length: %d", len(slowContent))
+	return f.dial().sendHeader("PUT /runs/reads", invocationHeader, tryHeader, contentLength)
+}
+
+// finishSlowPut spreads the body over duration.
+func (c *rawConnection) finishSlowPut(duration time.Duration) reply {
+	for index := range slowContent {
+		time.Sleep(duration / time.Duration(len(slowContent)))
+		c.sendBytes([]byte{slowContent[index]})
+	}
+	return c.receive()
+}
+
+func TestSlowRetryDoesNotCommitTwice(t *testing.T) {
+	for name, times := range map[string]struct{ delay, upload time.Duration }{
+		"outlasts the retention":   {2 * time.Second, 4 * shortRetention},
+		"ends after the retention": {shortRetention - time.Second, shortRetention * 3 / 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithShortRetention(t, func(f *fixture) {
+				first := f.startSlowPut(firstTryHeader).finishSlowPut(0).requireOK()
+				f.put("/runs/reads", []byte("later"))
+				time.Sleep(times.delay)
+				retry := f.startSlowPut(retryHeader).finishSlowPut(times.upload).requireOK()
+				require.Equal(f, first.getVersion(), retry.getVersion())
+				f.requireContent("/runs/reads", []byte("later"))
+			})
+		})
+	}
+}
+
+func TestFirstTryMayOutlastRetention(t *testing.T) {
+	runWithShortRetention(t, func(f *fixture) {
+		f.startSlowPut(firstTryHeader).finishSlowPut(4 * shortRetention).requireOK()
+		f.requireContent("/runs/reads", []byte(slowContent))
+	})
+}
+
+func TestSlowTryDoesNotRepeatConcurrentTry(t *testing.T) {
+	runWithShortRetention(t, func(f *fixture) {
+		slow := f.startSlowPut(firstTryHeader)
+		time.Sleep(shortRetention)
+		retry := f.viaGateway(1).startSlowPut(retryHeader).finishSlowPut(0).requireOK()
+		f.put("/runs/reads", []byte("later"))
+		require.Equal(f, retry.getVersion(), slow.finishSlowPut(4*shortRetention).requireOK().getVersion())
+		f.requireContent("/runs/reads", []byte("later"))
+	})
+}
+
+// The other try's outcome is recorded and dropped while the gateway of the slow one cannot query it.
+func TestSlowTryFailsAfterGapInRenewals(t *testing.T) {
+	runWithShortRetention(t, func(f *fixture) {
+		slow := f.startSlowPut(firstTryHeader)
+		time.Sleep(time.Second)
+		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			f.cluster.Network.Block(f.cluster.ListNodes(config.RoleGateway)[0].Config.Name, node.Config.Name)
+		}
+		other := f.viaGateway(1)
+		time.Sleep(shortRetention / 4)
+		other.startSlowPut(retryHeader).finishSlowPut(0).requireOK()
+		other.put("/runs/reads", []byte("later"))
+		time.Sleep(2 * shortRetention)
+		f.cluster.Network.Heal()
+		slow.finishSlowPut(2 * shortRetention).requireStatus(http.StatusInternalServerError)
 		f.requireContent("/runs/reads", []byte("later"))
 	})
 }

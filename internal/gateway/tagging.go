@@ -13,7 +13,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 type tag struct {
@@ -29,7 +28,7 @@ type taggingDocument struct {
 }
 
 func (c *call) getObjectTagging() error {
-	info, err := c.statVersion(c.ctx, false)
+	info, err := c.statVersion(objectio.LookupGuard{}, false)
 	if err != nil {
 		return err
 	}
@@ -62,10 +61,6 @@ func (c *call) setTags(tags map[string]string, status int) error {
 	identity, err := c.parseIdentity()
 	if err != nil {
 		return err
-	}
-	if c.Router.View().Settings().Revision < protocol.Revision3 {
-		// Replicas of v0.3.0 record no outcome for tags, so a retry is a new write.
-		identity = objectio.Identity{}
 	}
 	options := objectio.TagsOptions{Identity: identity, VersionID: c.versionID}
 	versionID, err := c.Client.SetTagsWithOptions(c.ctx, c.bucket, c.key, tags, options)

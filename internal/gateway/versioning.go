@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -103,13 +102,13 @@ func (c *call) setCommitHeaders(info *objectio.ObjectInfo) {
 }
 
 // statVersion describes the version that the request selects.
-func (c *call) statVersion(ctx context.Context, includesParts bool) (objectio.ObjectInfo, error) {
+func (c *call) statVersion(guard objectio.LookupGuard, includesParts bool) (objectio.GuardedInfo, error) {
 	options := objectio.StatOptions{VersionID: c.versionID, IncludeParts: includesParts}
-	info, err := c.Client.StatWithOptions(ctx, c.bucket, c.key, options)
+	info, err := c.Client.StatGuarded(c.ctx, c.bucket, c.key, options, guard)
 	if err != nil {
 		return info, c.explainAbsence(err)
 	}
-	c.setReadVersionID(versionIDHeader, &info)
+	c.setReadVersionID(versionIDHeader, &info.ObjectInfo)
 	return info, nil
 }
 

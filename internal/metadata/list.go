@@ -62,6 +62,10 @@ func (s *Server) handleListObjects(
 	openIterator := func(machine *shard.Shard, scope clustermap.Scope) (*scopedIterator, error) {
 		return s.newScopedIterator(machine, request.BucketId, request.Prefix, scope)
 	}
+	err := request.DecodeRevision3Guard()
+	if err != nil {
+		return nil, err
+	}
 	return s.serveListing(ctx, call, request, openIterator)
 }
 
@@ -76,7 +80,7 @@ func (s *Server) handleListVersions(
 		return restrictIterator(iterator, request.Prefix, scope), nil
 	}
 	// Read sessions follow only current versions.
-	request.ReaderId = 0
+	request.Guard = nil
 	return s.serveListing(ctx, call, request, openIterator)
 }
 
@@ -103,8 +107,8 @@ func (s *Server) serveListing(
 	if (err == nil) && !request.IsRunCheck {
 		err = checkListedManifests(s.options.Router.View(), response.Entries)
 	}
-	if err == nil && request.ReaderId != 0 {
-		err = s.recordListing(ctx, request, response.Entries)
+	if err == nil {
+		err = s.rangeGuard.RecordListing(ctx, request.BucketId, request.Guard, response.Entries)
 	}
 	return response, err
 }

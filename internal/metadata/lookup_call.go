@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/metadata/rangeguard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -42,6 +43,9 @@ func (s *Server) newLookupCall(call *rpc.Call, state *shardState) *lookupCall {
 
 // addLookup adds a lookup, which fails with refusal unless that is nil.
 func (c *lookupCall) addLookup(request *protocol.LookupRequest, refusal error) {
+	if refusal == nil {
+		refusal = request.DecodeRevision3Guard()
+	}
 	c.lookups = append(c.lookups, lookup{lookupCall: c, request: request, err: refusal})
 }
 
@@ -100,8 +104,7 @@ func (c *lookupCall) allowsProvisionalRead() bool {
 	for index := range c.lookups {
 		request := c.lookups[index].request
 		// A read session that is reopened during the round would refuse to continue with the earlier row.
-		isContinuation := (request.ReadStep > protocol.ReadStep_READ_STEP_OPEN) || continuesLargeObject(request)
-		if request.WaitMs != 0 || isContinuation {
+		if request.WaitMs != 0 || rangeguard.MayContinue(request.Guard) {
 			return false
 		}
 		isSelected = isSelected || (request.AcceptsProvisional && isWorthwhile) || request.ForcesProvisional
@@ -142,6 +145,33 @@ func (c *lookupCall) finishProvisionalRead(err error) {
 		return
 	}
 	c.checkSessions()
+}
+
+// checkSessions applies the guarded lookups to their read sessions, and continues in sendResults.
+func (c *lookupCall) checkSessions() {
+	var guarded []rangeguard.Lookup
+	var indexes []int
+	for index := range c.lookups {
+		l := &c.lookups[index]
+		if l.request.Guard != nil {
+			guarded = append(guarded, rangeguard.Lookup{Request: l.request, Response: l.response, Err: l.err})
+			indexes = append(indexes, index)
+		}
+	}
+	if len(guarded) == 0 {
+		c.sendResults()
+		return
+	}
+	c.server.rangeGuard.CheckLookups(c.shard.id, guarded, func(err error) {
+		if err != nil {
+			c.call.Fail(err)
+			return
+		}
+		for guardedIndex, index := range indexes {
+			c.lookups[index].err = guarded[guardedIndex].Err
+		}
+		c.sendResults()
+	})
 }
 
 // sendProvisionalStripes sends nothing if no lookup has a stripe to prefetch.

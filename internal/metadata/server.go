@@ -24,6 +24,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/metadata/control"
 	"github.com/curlew-genomics/cpstore/internal/metadata/membership"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
+	"github.com/curlew-genomics/cpstore/internal/metadata/rangeguard"
 	"github.com/curlew-genomics/cpstore/internal/metadata/repair"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -107,7 +108,7 @@ type Server struct {
 	workers         async.Gate
 	lookupQueue     lookupQueue
 	forwarding      lookupForwarding
-	readSessions    *readSessions
+	rangeGuard      *rangeguard.Guard
 	swaps           swapScheduler
 	changeLog       *changelog.Log
 	waiterCount     atomic.Int64
@@ -124,18 +125,21 @@ type Server struct {
 // Start recovers the local store and returns. The server then forms or joins the cluster in the background.
 func Start(ctx context.Context, options Options) (*Server, error) {
 	s := &Server{
-		options:      options,
-		transport:    raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
-		done:         make(chan struct{}),
-		announcer:    announcer{changed: make(chan struct{}, 1)},
-		shardsByID:   map[protocol.ShardID]*shardState{},
-		readSessions: newReadSessions(options.Router.View, options.CacheBytes),
-		deleteSlots:  semaphore.NewWeighted(maxConcurrentDeletes),
+		options:     options,
+		transport:   raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
+		done:        make(chan struct{}),
+		announcer:   announcer{changed: make(chan struct{}, 1)},
+		shardsByID:  map[protocol.ShardID]*shardState{},
+		deleteSlots: semaphore.NewWeighted(maxConcurrentDeletes),
 	}
 	s.lookupQueue.wakeUp.L = &s.lookupQueue.mutex
 	s.fullDiskLog.Interval = time.Minute
 	s.options.FS = filesystem.RetryWhileFull(options.FS, s.waitForSpace)
 	cacheBytes := cmp.Or(options.CacheBytes, multiraft.DefaultBlockCacheBytes)
+	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	s.rangeGuard = rangeguard.New(s.ctx, rangeguard.Options{
+		Router: options.Router, NodeName: options.Node.Name, ReadTime: options.Clock.ReadTime, CacheBytes: cacheBytes,
+	})
 	s.changeLog = changelog.New(cacheBytes / cacheBytesPerChangeLogByte)
 	err := adjustReserveFile(options.FS, options.Directory, cacheBytes)
 	if err != nil {
@@ -158,7 +162,6 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		s.auditLog.Close()
 		return nil, err
 	}
-	s.ctx, s.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	s.deletionGuard = &deletionGuard{router: options.Router, startWorker: s.workers.Go, ctx: s.ctx}
 	s.isOpen.Store(true)
 	go func() {
@@ -227,8 +230,7 @@ func (s *Server) run() error {
 	s.workers.Go(s.runMaintenance)
 	s.workers.Go(s.runWatchdog)
 	s.workers.Go(s.runListingCompactions)
-	s.workers.Go(s.runSessionReplication)
-	s.workers.Go(s.runSessionRecovery)
+	s.workers.Go(s.rangeGuard.Run)
 	s.startLookupForwarding()
 	s.startLeaseRenewals(nodeID)
 	s.registerHandlers()
@@ -253,8 +255,7 @@ func (s *Server) registerHandlers() {
 	rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, s.handleRaftMessages)
 	rpc.HandleAsync(server, protocol.Method_PROPOSE, rpc.AccessKey, s.handlePropose)
 	rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, s.handleLookup)
-	rpc.HandleAsync(server, protocol.Method_COPY_READ_SESSIONS, rpc.AccessNode, s.handleCopySessions)
-	rpc.HandleAsync(server, protocol.Method_FETCH_READ_SESSIONS, rpc.AccessNode, s.handleFetchSessions)
+	s.rangeGuard.RegisterHandlers(server)
 	rpc.Handle(server, protocol.Method_RAFT_SNAPSHOT, rpc.AccessNode, trackHandler(s, s.handleRaftSnapshot))
 	rpc.Handle(server, protocol.Method_LIST_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleListObjects))
 	rpc.Handle(server, protocol.Method_LIST_VERSIONS, rpc.AccessKey, trackHandler(s, s.handleListVersions))
@@ -318,7 +319,7 @@ func (s *Server) IsShardLeader(shardID protocol.ShardID) bool {
 func (s *Server) HandOver(ctx context.Context) {
 	s.isHandingOver.Store(true)
 	if s.isServing.Load() {
-		s.handOverReadSessions(ctx)
+		s.rangeGuard.HandOver(ctx)
 		s.host.HandOverAll(ctx)
 	}
 }

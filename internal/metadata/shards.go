@@ -113,7 +113,7 @@ func (s *Server) handleLeaderChange(groupID protocol.GroupID, isLeader bool) {
 		state.leadershipChangeCount.Add(1)
 		state.waiters.wakeAll()
 		s.changeLog.SetLeader(groupID, isLeader)
-		s.readSessions.reportLeaderChange()
+		s.rangeGuard.ReportLeaderChange(groupID)
 		if !isLeader {
 			s.hasLostLeadership.Store(true)
 		}

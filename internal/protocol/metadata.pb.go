@@ -171,419 +171,6 @@ func (x *ProposeRequest) GetCaller() *Caller {
 	return nil
 }
 
-// ReadSession is a readsession.Session.
-type ReadSession struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Id               uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Version          uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	ContentHash      uint64                 `protobuf:"fixed64,3,opt,name=content_hash,json=contentHash,proto3" json:"content_hash,omitempty"`
-	RemainingSeconds uint32                 `protobuf:"varint,4,opt,name=remaining_seconds,json=remainingSeconds,proto3" json:"remaining_seconds,omitempty"`
-	ShardId          ShardID                `protobuf:"varint,5,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	IsHighPriority   bool                   `protobuf:"varint,6,opt,name=is_high_priority,json=isHighPriority,proto3" json:"is_high_priority,omitempty"`
-	Crc64            uint64                 `protobuf:"fixed64,7,opt,name=crc64,proto3" json:"crc64,omitempty"`
-	FollowsListings  bool                   `protobuf:"varint,8,opt,name=follows_listings,json=followsListings,proto3" json:"follows_listings,omitempty"`
-	Size             uint64                 `protobuf:"varint,210,opt,name=size,proto3" json:"size,omitempty"`
-	// Only in CopyReadSessionsResponse: the time until which the replica may have lost a session with this ID.
-	LostUnixMs        int64  `protobuf:"varint,211,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
-	MayUseOldSize     bool   `protobuf:"varint,230,opt,name=may_use_old_size,json=mayUseOldSize,proto3" json:"may_use_old_size,omitempty"`
-	SignedUnixSeconds uint32 `protobuf:"varint,212,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *ReadSession) Reset() {
-	*x = ReadSession{}
-	mi := &file_metadata_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadSession) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadSession) ProtoMessage() {}
-
-func (x *ReadSession) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadSession.ProtoReflect.Descriptor instead.
-func (*ReadSession) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ReadSession) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *ReadSession) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *ReadSession) GetContentHash() uint64 {
-	if x != nil {
-		return x.ContentHash
-	}
-	return 0
-}
-
-func (x *ReadSession) GetRemainingSeconds() uint32 {
-	if x != nil {
-		return x.RemainingSeconds
-	}
-	return 0
-}
-
-func (x *ReadSession) GetShardId() ShardID {
-	if x != nil {
-		return x.ShardId
-	}
-	return 0
-}
-
-func (x *ReadSession) GetIsHighPriority() bool {
-	if x != nil {
-		return x.IsHighPriority
-	}
-	return false
-}
-
-func (x *ReadSession) GetCrc64() uint64 {
-	if x != nil {
-		return x.Crc64
-	}
-	return 0
-}
-
-func (x *ReadSession) GetFollowsListings() bool {
-	if x != nil {
-		return x.FollowsListings
-	}
-	return false
-}
-
-func (x *ReadSession) GetSize() uint64 {
-	if x != nil {
-		return x.Size
-	}
-	return 0
-}
-
-func (x *ReadSession) GetLostUnixMs() int64 {
-	if x != nil {
-		return x.LostUnixMs
-	}
-	return 0
-}
-
-func (x *ReadSession) GetMayUseOldSize() bool {
-	if x != nil {
-		return x.MayUseOldSize
-	}
-	return false
-}
-
-func (x *ReadSession) GetSignedUnixSeconds() uint32 {
-	if x != nil {
-		return x.SignedUnixSeconds
-	}
-	return 0
-}
-
-type CopyReadSessionsRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sessions []*ReadSession         `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	// From Revision3, the IDs of the sessions to return.
-	QueriedIds []uint64 `protobuf:"fixed64,210,rep,packed,name=queried_ids,json=queriedIds,proto3" json:"queried_ids,omitempty"`
-	// The shard of each of queried_ids.
-	QueriedShardIds []ShardID `protobuf:"varint,212,rep,packed,name=queried_shard_ids,json=queriedShardIds,proto3" json:"queried_shard_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *CopyReadSessionsRequest) Reset() {
-	*x = CopyReadSessionsRequest{}
-	mi := &file_metadata_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyReadSessionsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyReadSessionsRequest) ProtoMessage() {}
-
-func (x *CopyReadSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyReadSessionsRequest.ProtoReflect.Descriptor instead.
-func (*CopyReadSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *CopyReadSessionsRequest) GetSessions() []*ReadSession {
-	if x != nil {
-		return x.Sessions
-	}
-	return nil
-}
-
-func (x *CopyReadSessionsRequest) GetQueriedIds() []uint64 {
-	if x != nil {
-		return x.QueriedIds
-	}
-	return nil
-}
-
-func (x *CopyReadSessionsRequest) GetQueriedShardIds() []ShardID {
-	if x != nil {
-		return x.QueriedShardIds
-	}
-	return nil
-}
-
-// CopyReadSessionsResponse is empty before v0.4.0.
-type CopyReadSessionsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each of queried_ids. A session that the replica lacks has remaining_seconds 0.
-	Sessions      []*ReadSession `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyReadSessionsResponse) Reset() {
-	*x = CopyReadSessionsResponse{}
-	mi := &file_metadata_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyReadSessionsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyReadSessionsResponse) ProtoMessage() {}
-
-func (x *CopyReadSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyReadSessionsResponse.ProtoReflect.Descriptor instead.
-func (*CopyReadSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *CopyReadSessionsResponse) GetSessions() []*ReadSession {
-	if x != nil {
-		return x.Sessions
-	}
-	return nil
-}
-
-// FetchReadSessionsRequest asks for one page of the sessions of several shards.
-type FetchReadSessionsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The requester's replica IDs, by shard ID.
-	ReplicaIds map[uint32]uint64 `protobuf:"bytes,1,rep,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The previous page's next_cursor, if any.
-	Cursor        *ReadSessionCursor `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FetchReadSessionsRequest) Reset() {
-	*x = FetchReadSessionsRequest{}
-	mi := &file_metadata_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FetchReadSessionsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FetchReadSessionsRequest) ProtoMessage() {}
-
-func (x *FetchReadSessionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FetchReadSessionsRequest.ProtoReflect.Descriptor instead.
-func (*FetchReadSessionsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *FetchReadSessionsRequest) GetReplicaIds() map[uint32]uint64 {
-	if x != nil {
-		return x.ReplicaIds
-	}
-	return nil
-}
-
-func (x *FetchReadSessionsRequest) GetCursor() *ReadSessionCursor {
-	if x != nil {
-		return x.Cursor
-	}
-	return nil
-}
-
-type ReadSessionCursor struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A server with another table, which has restarted, returns its first page.
-	TableId       uint64 `protobuf:"fixed64,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
-	SetIndex      uint64 `protobuf:"varint,2,opt,name=set_index,json=setIndex,proto3" json:"set_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReadSessionCursor) Reset() {
-	*x = ReadSessionCursor{}
-	mi := &file_metadata_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReadSessionCursor) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReadSessionCursor) ProtoMessage() {}
-
-func (x *ReadSessionCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReadSessionCursor.ProtoReflect.Descriptor instead.
-func (*ReadSessionCursor) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ReadSessionCursor) GetTableId() uint64 {
-	if x != nil {
-		return x.TableId
-	}
-	return 0
-}
-
-func (x *ReadSessionCursor) GetSetIndex() uint64 {
-	if x != nil {
-		return x.SetIndex
-	}
-	return 0
-}
-
-type FetchReadSessionsResponse struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Sessions []*ReadSession         `protobuf:"bytes,1,rep,name=sessions,proto3" json:"sessions,omitempty"`
-	// By shard ID, the time until which the server may have lost sessions of this page.
-	// A shard is absent unless the server's map has both its own replica and the requester's.
-	HistoryStartsUnixMs map[uint32]int64 `protobuf:"bytes,2,rep,name=history_starts_unix_ms,json=historyStartsUnixMs,proto3" json:"history_starts_unix_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// Unset after the last page.
-	NextCursor    *ReadSessionCursor `protobuf:"bytes,3,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FetchReadSessionsResponse) Reset() {
-	*x = FetchReadSessionsResponse{}
-	mi := &file_metadata_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FetchReadSessionsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FetchReadSessionsResponse) ProtoMessage() {}
-
-func (x *FetchReadSessionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FetchReadSessionsResponse.ProtoReflect.Descriptor instead.
-func (*FetchReadSessionsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *FetchReadSessionsResponse) GetSessions() []*ReadSession {
-	if x != nil {
-		return x.Sessions
-	}
-	return nil
-}
-
-func (x *FetchReadSessionsResponse) GetHistoryStartsUnixMs() map[uint32]int64 {
-	if x != nil {
-		return x.HistoryStartsUnixMs
-	}
-	return nil
-}
-
-func (x *FetchReadSessionsResponse) GetNextCursor() *ReadSessionCursor {
-	if x != nil {
-		return x.NextCursor
-	}
-	return nil
-}
-
 // Redirect names a requested shard that the server did not answer for.
 type Redirect struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -595,7 +182,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_metadata_proto_msgTypes[7]
+	mi := &file_metadata_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +194,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[7]
+	mi := &file_metadata_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +207,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{7}
+	return file_metadata_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Redirect) GetShardId() ShardID {
@@ -647,13 +234,8 @@ type ListObjectsRequest struct {
 	Start     []byte `protobuf:"bytes,4,opt,name=start,proto3" json:"start,omitempty"`
 	Delimiter string `protobuf:"bytes,5,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
 	Limit     uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	// If set, the listing starts read sessions of the returned keys for this reader.
-	ReaderId uint64 `protobuf:"fixed64,7,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	// The step with which the client reopens the entries that have needs_reopen, if it keeps them in the merge.
-	// v0.2.0 sends none, and the listing itself then reopens every key.
-	ReadStep ReadStep `protobuf:"varint,20,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
-	// If set, a new session has the listed content. Otherwise it gets that of the reader's first range.
-	UsesListedSizes bool `protobuf:"varint,21,opt,name=uses_listed_sizes,json=usesListedSizes,proto3" json:"uses_listed_sizes,omitempty"`
+	// From Revision4, and for LIST_OBJECTS only. Set it with SetGuard.
+	Guard *GuardedListing `protobuf:"bytes,8,opt,name=guard,proto3" json:"guard,omitempty"`
 	// As in LookupRequest.
 	IsRunCheck bool `protobuf:"varint,260,opt,name=is_run_check,json=isRunCheck,proto3" json:"is_run_check,omitempty"`
 	// LIST_VERSIONS only. If set, the entries of the key start are limited to those with a lower sequence.
@@ -663,19 +245,13 @@ type ListObjectsRequest struct {
 	// If set, the listing fails with PERMISSION_DENIED instead of omitting keys. v0.3.0 ignores it.
 	RequiresAllKeys bool    `protobuf:"varint,150,opt,name=requires_all_keys,json=requiresAllKeys,proto3" json:"requires_all_keys,omitempty"`
 	Caller          *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
-	// If set, the listing also starts the sessions of small objects. v0.3.0 ignores it.
-	OpensSmallObjects bool `protobuf:"varint,210,opt,name=opens_small_objects,json=opensSmallObjects,proto3" json:"opens_small_objects,omitempty"`
-	// As in LookupRequest.
-	SignedUnixSeconds uint32 `protobuf:"varint,211,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
-	// Like opens_small_objects, but only for objects whose content has changed within the idle timeout of a session.
-	OpensOverwrittenObjects bool `protobuf:"varint,212,opt,name=opens_overwritten_objects,json=opensOverwrittenObjects,proto3" json:"opens_overwritten_objects,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
 	*x = ListObjectsRequest{}
-	mi := &file_metadata_proto_msgTypes[8]
+	mi := &file_metadata_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +263,7 @@ func (x *ListObjectsRequest) String() string {
 func (*ListObjectsRequest) ProtoMessage() {}
 
 func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[8]
+	mi := &file_metadata_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +276,7 @@ func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{8}
+	return file_metadata_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ListObjectsRequest) GetShardIds() []ShardID {
@@ -745,25 +321,11 @@ func (x *ListObjectsRequest) GetLimit() uint32 {
 	return 0
 }
 
-func (x *ListObjectsRequest) GetReaderId() uint64 {
+func (x *ListObjectsRequest) GetGuard() *GuardedListing {
 	if x != nil {
-		return x.ReaderId
+		return x.Guard
 	}
-	return 0
-}
-
-func (x *ListObjectsRequest) GetReadStep() ReadStep {
-	if x != nil {
-		return x.ReadStep
-	}
-	return ReadStep_READ_STEP_NONE
-}
-
-func (x *ListObjectsRequest) GetUsesListedSizes() bool {
-	if x != nil {
-		return x.UsesListedSizes
-	}
-	return false
+	return nil
 }
 
 func (x *ListObjectsRequest) GetIsRunCheck() bool {
@@ -801,33 +363,12 @@ func (x *ListObjectsRequest) GetCaller() *Caller {
 	return nil
 }
 
-func (x *ListObjectsRequest) GetOpensSmallObjects() bool {
-	if x != nil {
-		return x.OpensSmallObjects
-	}
-	return false
-}
-
-func (x *ListObjectsRequest) GetSignedUnixSeconds() uint32 {
-	if x != nil {
-		return x.SignedUnixSeconds
-	}
-	return 0
-}
-
-func (x *ListObjectsRequest) GetOpensOverwrittenObjects() bool {
-	if x != nil {
-		return x.OpensOverwrittenObjects
-	}
-	return false
-}
-
 type ListEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	// Unset for a common prefix. Without attributes and tags.
 	Object *Object `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
-	// The reader's session has another content; see ListObjectsRequest.read_step.
+	// The reader's session has another content; see GuardedListing.step.
 	NeedsReopen bool `protobuf:"varint,10,opt,name=needs_reopen,json=needsReopen,proto3" json:"needs_reopen,omitempty"`
 	// LIST_VERSIONS only. A key's entries are listed by descending sequence.
 	Sequence uint64 `protobuf:"varint,11,opt,name=sequence,proto3" json:"sequence,omitempty"`
@@ -843,7 +384,7 @@ type ListEntry struct {
 
 func (x *ListEntry) Reset() {
 	*x = ListEntry{}
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +396,7 @@ func (x *ListEntry) String() string {
 func (*ListEntry) ProtoMessage() {}
 
 func (x *ListEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[9]
+	mi := &file_metadata_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +409,7 @@ func (x *ListEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntry.ProtoReflect.Descriptor instead.
 func (*ListEntry) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{9}
+	return file_metadata_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ListEntry) GetKey() string {
@@ -938,7 +479,7 @@ type ListObjectsResponse struct {
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +491,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[10]
+	mi := &file_metadata_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +504,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{10}
+	return file_metadata_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListObjectsResponse) GetEntries() []*ListEntry {
@@ -998,7 +539,7 @@ type GetBucketUsageRequest struct {
 
 func (x *GetBucketUsageRequest) Reset() {
 	*x = GetBucketUsageRequest{}
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +551,7 @@ func (x *GetBucketUsageRequest) String() string {
 func (*GetBucketUsageRequest) ProtoMessage() {}
 
 func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[11]
+	mi := &file_metadata_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +564,7 @@ func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{11}
+	return file_metadata_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetBucketUsageRequest) GetShardIds() []ShardID {
@@ -1051,7 +592,7 @@ type GetBucketUsageResponse struct {
 
 func (x *GetBucketUsageResponse) Reset() {
 	*x = GetBucketUsageResponse{}
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +604,7 @@ func (x *GetBucketUsageResponse) String() string {
 func (*GetBucketUsageResponse) ProtoMessage() {}
 
 func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[12]
+	mi := &file_metadata_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +617,7 @@ func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{12}
+	return file_metadata_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetBucketUsageResponse) GetUsages() []*BucketUsage {
@@ -1107,7 +648,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +660,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[13]
+	mi := &file_metadata_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +673,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{13}
+	return file_metadata_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BucketUsage) GetObjectCount() uint64 {
@@ -1189,7 +730,7 @@ type ListUploadsRequest struct {
 
 func (x *ListUploadsRequest) Reset() {
 	*x = ListUploadsRequest{}
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1201,7 +742,7 @@ func (x *ListUploadsRequest) String() string {
 func (*ListUploadsRequest) ProtoMessage() {}
 
 func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[14]
+	mi := &file_metadata_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1214,7 +755,7 @@ func (x *ListUploadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsRequest.ProtoReflect.Descriptor instead.
 func (*ListUploadsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{14}
+	return file_metadata_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListUploadsRequest) GetShardIds() []ShardID {
@@ -1284,7 +825,7 @@ type ListUploadsResponse struct {
 
 func (x *ListUploadsResponse) Reset() {
 	*x = ListUploadsResponse{}
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +837,7 @@ func (x *ListUploadsResponse) String() string {
 func (*ListUploadsResponse) ProtoMessage() {}
 
 func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[15]
+	mi := &file_metadata_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +850,7 @@ func (x *ListUploadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUploadsResponse.ProtoReflect.Descriptor instead.
 func (*ListUploadsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{15}
+	return file_metadata_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListUploadsResponse) GetUploads() []*Upload {
@@ -1351,7 +892,7 @@ type ListPartsRequest struct {
 
 func (x *ListPartsRequest) Reset() {
 	*x = ListPartsRequest{}
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +904,7 @@ func (x *ListPartsRequest) String() string {
 func (*ListPartsRequest) ProtoMessage() {}
 
 func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[16]
+	mi := &file_metadata_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +917,7 @@ func (x *ListPartsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsRequest.ProtoReflect.Descriptor instead.
 func (*ListPartsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{16}
+	return file_metadata_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListPartsRequest) GetBucketId() BucketID {
@@ -1440,7 +981,7 @@ type ListPartsResponse struct {
 
 func (x *ListPartsResponse) Reset() {
 	*x = ListPartsResponse{}
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +993,7 @@ func (x *ListPartsResponse) String() string {
 func (*ListPartsResponse) ProtoMessage() {}
 
 func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[17]
+	mi := &file_metadata_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1006,7 @@ func (x *ListPartsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPartsResponse.ProtoReflect.Descriptor instead.
 func (*ListPartsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{17}
+	return file_metadata_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListPartsResponse) GetUpload() *Upload {
@@ -1509,7 +1050,7 @@ type GetOutcomeRequest struct {
 
 func (x *GetOutcomeRequest) Reset() {
 	*x = GetOutcomeRequest{}
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1062,7 @@ func (x *GetOutcomeRequest) String() string {
 func (*GetOutcomeRequest) ProtoMessage() {}
 
 func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[18]
+	mi := &file_metadata_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1075,7 @@ func (x *GetOutcomeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOutcomeRequest.ProtoReflect.Descriptor instead.
 func (*GetOutcomeRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{18}
+	return file_metadata_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOutcomeRequest) GetBucketId() BucketID {
@@ -1572,7 +1113,7 @@ type GetVerdictsRequest struct {
 
 func (x *GetVerdictsRequest) Reset() {
 	*x = GetVerdictsRequest{}
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1125,7 @@ func (x *GetVerdictsRequest) String() string {
 func (*GetVerdictsRequest) ProtoMessage() {}
 
 func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[19]
+	mi := &file_metadata_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1138,7 @@ func (x *GetVerdictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsRequest.ProtoReflect.Descriptor instead.
 func (*GetVerdictsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{19}
+	return file_metadata_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetVerdictsRequest) GetDiskId() DiskID {
@@ -1634,7 +1175,7 @@ type GetVerdictsResponse struct {
 
 func (x *GetVerdictsResponse) Reset() {
 	*x = GetVerdictsResponse{}
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1187,7 @@ func (x *GetVerdictsResponse) String() string {
 func (*GetVerdictsResponse) ProtoMessage() {}
 
 func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[20]
+	mi := &file_metadata_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1200,7 @@ func (x *GetVerdictsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetVerdictsResponse.ProtoReflect.Descriptor instead.
 func (*GetVerdictsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{20}
+	return file_metadata_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetVerdictsResponse) GetVerdicts() []byte {
@@ -1695,7 +1236,7 @@ type ReportFragmentsRequest struct {
 
 func (x *ReportFragmentsRequest) Reset() {
 	*x = ReportFragmentsRequest{}
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1248,7 @@ func (x *ReportFragmentsRequest) String() string {
 func (*ReportFragmentsRequest) ProtoMessage() {}
 
 func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[21]
+	mi := &file_metadata_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1261,7 @@ func (x *ReportFragmentsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportFragmentsRequest.ProtoReflect.Descriptor instead.
 func (*ReportFragmentsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{21}
+	return file_metadata_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReportFragmentsRequest) GetDiskId() DiskID {
@@ -1749,7 +1290,7 @@ type ProvisionalStripes struct {
 
 func (x *ProvisionalStripes) Reset() {
 	*x = ProvisionalStripes{}
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1302,7 @@ func (x *ProvisionalStripes) String() string {
 func (*ProvisionalStripes) ProtoMessage() {}
 
 func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[22]
+	mi := &file_metadata_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1315,7 @@ func (x *ProvisionalStripes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvisionalStripes.ProtoReflect.Descriptor instead.
 func (*ProvisionalStripes) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{22}
+	return file_metadata_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProvisionalStripes) GetStripes() []*Stripe {
@@ -1795,7 +1336,7 @@ type ForwardLookupsRequest struct {
 
 func (x *ForwardLookupsRequest) Reset() {
 	*x = ForwardLookupsRequest{}
-	mi := &file_metadata_proto_msgTypes[23]
+	mi := &file_metadata_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1807,7 +1348,7 @@ func (x *ForwardLookupsRequest) String() string {
 func (*ForwardLookupsRequest) ProtoMessage() {}
 
 func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[23]
+	mi := &file_metadata_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1820,7 +1361,7 @@ func (x *ForwardLookupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsRequest.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{23}
+	return file_metadata_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForwardLookupsRequest) GetShardId() ShardID {
@@ -1850,7 +1391,7 @@ type ForwardedLookup struct {
 
 func (x *ForwardedLookup) Reset() {
 	*x = ForwardedLookup{}
-	mi := &file_metadata_proto_msgTypes[24]
+	mi := &file_metadata_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1403,7 @@ func (x *ForwardedLookup) String() string {
 func (*ForwardedLookup) ProtoMessage() {}
 
 func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[24]
+	mi := &file_metadata_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1416,7 @@ func (x *ForwardedLookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedLookup.ProtoReflect.Descriptor instead.
 func (*ForwardedLookup) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{24}
+	return file_metadata_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForwardedLookup) GetRequest() *LookupRequest {
@@ -1909,7 +1450,7 @@ type ForwardLookupsResponse struct {
 
 func (x *ForwardLookupsResponse) Reset() {
 	*x = ForwardLookupsResponse{}
-	mi := &file_metadata_proto_msgTypes[25]
+	mi := &file_metadata_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1462,7 @@ func (x *ForwardLookupsResponse) String() string {
 func (*ForwardLookupsResponse) ProtoMessage() {}
 
 func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[25]
+	mi := &file_metadata_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1475,7 @@ func (x *ForwardLookupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardLookupsResponse.ProtoReflect.Descriptor instead.
 func (*ForwardLookupsResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{25}
+	return file_metadata_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ForwardLookupsResponse) GetResults() []*LookupResult {
@@ -1955,7 +1496,7 @@ type LookupResult struct {
 
 func (x *LookupResult) Reset() {
 	*x = LookupResult{}
-	mi := &file_metadata_proto_msgTypes[26]
+	mi := &file_metadata_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +1508,7 @@ func (x *LookupResult) String() string {
 func (*LookupResult) ProtoMessage() {}
 
 func (x *LookupResult) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[26]
+	mi := &file_metadata_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +1521,7 @@ func (x *LookupResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResult.ProtoReflect.Descriptor instead.
 func (*LookupResult) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{26}
+	return file_metadata_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LookupResult) GetResponse() *LookupResponse {
@@ -2006,7 +1547,7 @@ type GetRequestRateRequest struct {
 
 func (x *GetRequestRateRequest) Reset() {
 	*x = GetRequestRateRequest{}
-	mi := &file_metadata_proto_msgTypes[27]
+	mi := &file_metadata_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +1559,7 @@ func (x *GetRequestRateRequest) String() string {
 func (*GetRequestRateRequest) ProtoMessage() {}
 
 func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[27]
+	mi := &file_metadata_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +1572,7 @@ func (x *GetRequestRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateRequest.ProtoReflect.Descriptor instead.
 func (*GetRequestRateRequest) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{27}
+	return file_metadata_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetRequestRateRequest) GetLeaderNodeId() NodeID {
@@ -2051,7 +1592,7 @@ type GetRequestRateResponse struct {
 
 func (x *GetRequestRateResponse) Reset() {
 	*x = GetRequestRateResponse{}
-	mi := &file_metadata_proto_msgTypes[28]
+	mi := &file_metadata_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +1604,7 @@ func (x *GetRequestRateResponse) String() string {
 func (*GetRequestRateResponse) ProtoMessage() {}
 
 func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[28]
+	mi := &file_metadata_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +1617,7 @@ func (x *GetRequestRateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequestRateResponse.ProtoReflect.Descriptor instead.
 func (*GetRequestRateResponse) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{28}
+	return file_metadata_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
@@ -2099,7 +1640,7 @@ type RoundTripProbe struct {
 
 func (x *RoundTripProbe) Reset() {
 	*x = RoundTripProbe{}
-	mi := &file_metadata_proto_msgTypes[29]
+	mi := &file_metadata_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2111,7 +1652,7 @@ func (x *RoundTripProbe) String() string {
 func (*RoundTripProbe) ProtoMessage() {}
 
 func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_metadata_proto_msgTypes[29]
+	mi := &file_metadata_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2124,7 +1665,7 @@ func (x *RoundTripProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTripProbe.ProtoReflect.Descriptor instead.
 func (*RoundTripProbe) Descriptor() ([]byte, []int) {
-	return file_metadata_proto_rawDescGZIP(), []int{29}
+	return file_metadata_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RoundTripProbe) GetClockNs() int64 {
@@ -2145,7 +1686,7 @@ var File_metadata_proto protoreflect.FileDescriptor
 
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\trpc.proto\x1a\vshard.proto\"\xac\x02\n" +
+	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\trpc.proto\x1a\vshard.proto\"\xac\x02\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
@@ -2153,69 +1694,25 @@ const file_metadata_proto_rawDesc = "" +
 	"\bdeadline\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\x125\n" +
 	"\x16follows_unanswered_try\x18\xbf\x01 \x01(\bR\x14followsUnansweredTry\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"\xa0\x03\n" +
-	"\vReadSession\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
-	"\fcontent_hash\x18\x03 \x01(\x06R\vcontentHash\x12+\n" +
-	"\x11remaining_seconds\x18\x04 \x01(\rR\x10remainingSeconds\x12\x19\n" +
-	"\bshard_id\x18\x05 \x01(\rR\ashardId\x12(\n" +
-	"\x10is_high_priority\x18\x06 \x01(\bR\x0eisHighPriority\x12\x14\n" +
-	"\x05crc64\x18\a \x01(\x06R\x05crc64\x12)\n" +
-	"\x10follows_listings\x18\b \x01(\bR\x0ffollowsListings\x12\x13\n" +
-	"\x04size\x18\xd2\x01 \x01(\x04R\x04size\x12!\n" +
-	"\flost_unix_ms\x18\xd3\x01 \x01(\x03R\n" +
-	"lostUnixMs\x12(\n" +
-	"\x10may_use_old_size\x18\xe6\x01 \x01(\bR\rmayUseOldSize\x12/\n" +
-	"\x13signed_unix_seconds\x18\xd4\x01 \x01(\rR\x11signedUnixSeconds\"\x9a\x01\n" +
-	"\x17CopyReadSessionsRequest\x120\n" +
-	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x12 \n" +
-	"\vqueried_ids\x18\xd2\x01 \x03(\x06R\n" +
-	"queriedIds\x12+\n" +
-	"\x11queried_shard_ids\x18\xd4\x01 \x03(\rR\x0fqueriedShardIds\"L\n" +
-	"\x18CopyReadSessionsResponse\x120\n" +
-	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\"\xe1\x01\n" +
-	"\x18FetchReadSessionsRequest\x12R\n" +
-	"\vreplica_ids\x18\x01 \x03(\v21.cpstore.FetchReadSessionsRequest.ReplicaIdsEntryR\n" +
-	"replicaIds\x122\n" +
-	"\x06cursor\x18\x02 \x01(\v2\x1a.cpstore.ReadSessionCursorR\x06cursor\x1a=\n" +
-	"\x0fReplicaIdsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"K\n" +
-	"\x11ReadSessionCursor\x12\x19\n" +
-	"\btable_id\x18\x01 \x01(\x06R\atableId\x12\x1b\n" +
-	"\tset_index\x18\x02 \x01(\x04R\bsetIndex\"\xc4\x02\n" +
-	"\x19FetchReadSessionsResponse\x120\n" +
-	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x12p\n" +
-	"\x16history_starts_unix_ms\x18\x02 \x03(\v2;.cpstore.FetchReadSessionsResponse.HistoryStartsUnixMsEntryR\x13historyStartsUnixMs\x12;\n" +
-	"\vnext_cursor\x18\x03 \x01(\v2\x1a.cpstore.ReadSessionCursorR\n" +
-	"nextCursor\x1aF\n" +
-	"\x18HistoryStartsUnixMsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"K\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\x86\x05\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xb7\x03\n" +
 	"\x12ListObjectsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +
 	"\x06prefix\x18\x03 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x04 \x01(\fR\x05start\x12\x1c\n" +
 	"\tdelimiter\x18\x05 \x01(\tR\tdelimiter\x12\x14\n" +
-	"\x05limit\x18\x06 \x01(\rR\x05limit\x12\x1b\n" +
-	"\treader_id\x18\a \x01(\x06R\breaderId\x12.\n" +
-	"\tread_step\x18\x14 \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12*\n" +
-	"\x11uses_listed_sizes\x18\x15 \x01(\bR\x0fusesListedSizes\x12!\n" +
+	"\x05limit\x18\x06 \x01(\rR\x05limit\x12-\n" +
+	"\x05guard\x18\b \x01(\v2\x17.cpstore.GuardedListingR\x05guard\x12!\n" +
 	"\fis_run_check\x18\x84\x02 \x01(\bR\n" +
 	"isRunCheck\x12!\n" +
 	"\fend_sequence\x18\x19 \x01(\x04R\vendSequence\x12 \n" +
 	"\fis_exact_key\x18\x1a \x01(\bR\n" +
 	"isExactKey\x12+\n" +
 	"\x11requires_all_keys\x18\x96\x01 \x01(\bR\x0frequiresAllKeys\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12/\n" +
-	"\x13opens_small_objects\x18\xd2\x01 \x01(\bR\x11opensSmallObjects\x12/\n" +
-	"\x13signed_unix_seconds\x18\xd3\x01 \x01(\rR\x11signedUnixSeconds\x12;\n" +
-	"\x19opens_overwritten_objects\x18\xd4\x01 \x01(\bR\x17opensOverwrittenObjects\"\x98\x02\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06callerJ\x04\b\a\x10\bJ\x04\b\x14\x10\x15J\x04\b\x15\x10\x16J\x06\b\xd2\x01\x10\xd5\x01\"\x98\x02\n" +
 	"\tListEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12'\n" +
 	"\x06object\x18\x02 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12!\n" +
@@ -2325,91 +1822,76 @@ func file_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_metadata_proto_goTypes = []any{
-	(Verdict)(0),                      // 0: cpstore.Verdict
-	(*ProposeRequest)(nil),            // 1: cpstore.ProposeRequest
-	(*ReadSession)(nil),               // 2: cpstore.ReadSession
-	(*CopyReadSessionsRequest)(nil),   // 3: cpstore.CopyReadSessionsRequest
-	(*CopyReadSessionsResponse)(nil),  // 4: cpstore.CopyReadSessionsResponse
-	(*FetchReadSessionsRequest)(nil),  // 5: cpstore.FetchReadSessionsRequest
-	(*ReadSessionCursor)(nil),         // 6: cpstore.ReadSessionCursor
-	(*FetchReadSessionsResponse)(nil), // 7: cpstore.FetchReadSessionsResponse
-	(*Redirect)(nil),                  // 8: cpstore.Redirect
-	(*ListObjectsRequest)(nil),        // 9: cpstore.ListObjectsRequest
-	(*ListEntry)(nil),                 // 10: cpstore.ListEntry
-	(*ListObjectsResponse)(nil),       // 11: cpstore.ListObjectsResponse
-	(*GetBucketUsageRequest)(nil),     // 12: cpstore.GetBucketUsageRequest
-	(*GetBucketUsageResponse)(nil),    // 13: cpstore.GetBucketUsageResponse
-	(*BucketUsage)(nil),               // 14: cpstore.BucketUsage
-	(*ListUploadsRequest)(nil),        // 15: cpstore.ListUploadsRequest
-	(*ListUploadsResponse)(nil),       // 16: cpstore.ListUploadsResponse
-	(*ListPartsRequest)(nil),          // 17: cpstore.ListPartsRequest
-	(*ListPartsResponse)(nil),         // 18: cpstore.ListPartsResponse
-	(*GetOutcomeRequest)(nil),         // 19: cpstore.GetOutcomeRequest
-	(*GetVerdictsRequest)(nil),        // 20: cpstore.GetVerdictsRequest
-	(*GetVerdictsResponse)(nil),       // 21: cpstore.GetVerdictsResponse
-	(*ReportFragmentsRequest)(nil),    // 22: cpstore.ReportFragmentsRequest
-	(*ProvisionalStripes)(nil),        // 23: cpstore.ProvisionalStripes
-	(*ForwardLookupsRequest)(nil),     // 24: cpstore.ForwardLookupsRequest
-	(*ForwardedLookup)(nil),           // 25: cpstore.ForwardedLookup
-	(*ForwardLookupsResponse)(nil),    // 26: cpstore.ForwardLookupsResponse
-	(*LookupResult)(nil),              // 27: cpstore.LookupResult
-	(*GetRequestRateRequest)(nil),     // 28: cpstore.GetRequestRateRequest
-	(*GetRequestRateResponse)(nil),    // 29: cpstore.GetRequestRateResponse
-	(*RoundTripProbe)(nil),            // 30: cpstore.RoundTripProbe
-	nil,                               // 31: cpstore.FetchReadSessionsRequest.ReplicaIdsEntry
-	nil,                               // 32: cpstore.FetchReadSessionsResponse.HistoryStartsUnixMsEntry
-	(*Command)(nil),                   // 33: cpstore.Command
-	(*ClockReading)(nil),              // 34: cpstore.ClockReading
-	(*Caller)(nil),                    // 35: cpstore.Caller
-	(ReadStep)(0),                     // 36: cpstore.ReadStep
-	(*Object)(nil),                    // 37: cpstore.Object
-	(*Upload)(nil),                    // 38: cpstore.Upload
-	(*Part)(nil),                      // 39: cpstore.Part
-	(*Stripe)(nil),                    // 40: cpstore.Stripe
-	(*Write)(nil),                     // 41: cpstore.Write
-	(*LookupRequest)(nil),             // 42: cpstore.LookupRequest
-	(*LookupResponse)(nil),            // 43: cpstore.LookupResponse
-	(*Error)(nil),                     // 44: cpstore.Error
+	(Verdict)(0),                   // 0: cpstore.Verdict
+	(*ProposeRequest)(nil),         // 1: cpstore.ProposeRequest
+	(*Redirect)(nil),               // 2: cpstore.Redirect
+	(*ListObjectsRequest)(nil),     // 3: cpstore.ListObjectsRequest
+	(*ListEntry)(nil),              // 4: cpstore.ListEntry
+	(*ListObjectsResponse)(nil),    // 5: cpstore.ListObjectsResponse
+	(*GetBucketUsageRequest)(nil),  // 6: cpstore.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil), // 7: cpstore.GetBucketUsageResponse
+	(*BucketUsage)(nil),            // 8: cpstore.BucketUsage
+	(*ListUploadsRequest)(nil),     // 9: cpstore.ListUploadsRequest
+	(*ListUploadsResponse)(nil),    // 10: cpstore.ListUploadsResponse
+	(*ListPartsRequest)(nil),       // 11: cpstore.ListPartsRequest
+	(*ListPartsResponse)(nil),      // 12: cpstore.ListPartsResponse
+	(*GetOutcomeRequest)(nil),      // 13: cpstore.GetOutcomeRequest
+	(*GetVerdictsRequest)(nil),     // 14: cpstore.GetVerdictsRequest
+	(*GetVerdictsResponse)(nil),    // 15: cpstore.GetVerdictsResponse
+	(*ReportFragmentsRequest)(nil), // 16: cpstore.ReportFragmentsRequest
+	(*ProvisionalStripes)(nil),     // 17: cpstore.ProvisionalStripes
+	(*ForwardLookupsRequest)(nil),  // 18: cpstore.ForwardLookupsRequest
+	(*ForwardedLookup)(nil),        // 19: cpstore.ForwardedLookup
+	(*ForwardLookupsResponse)(nil), // 20: cpstore.ForwardLookupsResponse
+	(*LookupResult)(nil),           // 21: cpstore.LookupResult
+	(*GetRequestRateRequest)(nil),  // 22: cpstore.GetRequestRateRequest
+	(*GetRequestRateResponse)(nil), // 23: cpstore.GetRequestRateResponse
+	(*RoundTripProbe)(nil),         // 24: cpstore.RoundTripProbe
+	(*Command)(nil),                // 25: cpstore.Command
+	(*ClockReading)(nil),           // 26: cpstore.ClockReading
+	(*Caller)(nil),                 // 27: cpstore.Caller
+	(*GuardedListing)(nil),         // 28: cpstore.GuardedListing
+	(*Object)(nil),                 // 29: cpstore.Object
+	(*Upload)(nil),                 // 30: cpstore.Upload
+	(*Part)(nil),                   // 31: cpstore.Part
+	(*Stripe)(nil),                 // 32: cpstore.Stripe
+	(*Write)(nil),                  // 33: cpstore.Write
+	(*LookupRequest)(nil),          // 34: cpstore.LookupRequest
+	(*LookupResponse)(nil),         // 35: cpstore.LookupResponse
+	(*Error)(nil),                  // 36: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
-	33, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
-	34, // 1: cpstore.ProposeRequest.deadline:type_name -> cpstore.ClockReading
-	35, // 2: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
-	2,  // 3: cpstore.CopyReadSessionsRequest.sessions:type_name -> cpstore.ReadSession
-	2,  // 4: cpstore.CopyReadSessionsResponse.sessions:type_name -> cpstore.ReadSession
-	31, // 5: cpstore.FetchReadSessionsRequest.replica_ids:type_name -> cpstore.FetchReadSessionsRequest.ReplicaIdsEntry
-	6,  // 6: cpstore.FetchReadSessionsRequest.cursor:type_name -> cpstore.ReadSessionCursor
-	2,  // 7: cpstore.FetchReadSessionsResponse.sessions:type_name -> cpstore.ReadSession
-	32, // 8: cpstore.FetchReadSessionsResponse.history_starts_unix_ms:type_name -> cpstore.FetchReadSessionsResponse.HistoryStartsUnixMsEntry
-	6,  // 9: cpstore.FetchReadSessionsResponse.next_cursor:type_name -> cpstore.ReadSessionCursor
-	36, // 10: cpstore.ListObjectsRequest.read_step:type_name -> cpstore.ReadStep
-	35, // 11: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
-	37, // 12: cpstore.ListEntry.object:type_name -> cpstore.Object
-	10, // 13: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
-	8,  // 14: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
-	14, // 15: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
-	8,  // 16: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
-	35, // 17: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
-	38, // 18: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
-	8,  // 19: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	38, // 20: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	39, // 21: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	40, // 22: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
-	41, // 23: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	8,  // 24: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	40, // 25: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	25, // 26: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	42, // 27: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	27, // 28: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	43, // 29: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	44, // 30: cpstore.LookupResult.error:type_name -> cpstore.Error
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	25, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
+	26, // 1: cpstore.ProposeRequest.deadline:type_name -> cpstore.ClockReading
+	27, // 2: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
+	28, // 3: cpstore.ListObjectsRequest.guard:type_name -> cpstore.GuardedListing
+	27, // 4: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
+	29, // 5: cpstore.ListEntry.object:type_name -> cpstore.Object
+	4,  // 6: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
+	2,  // 7: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
+	8,  // 8: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
+	2,  // 9: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
+	27, // 10: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
+	30, // 11: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	2,  // 12: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
+	30, // 13: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	31, // 14: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	32, // 15: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
+	33, // 16: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	2,  // 17: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	32, // 18: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	19, // 19: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	34, // 20: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	21, // 21: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	35, // 22: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	36, // 23: cpstore.LookupResult.error:type_name -> cpstore.Error
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }
@@ -2418,6 +1900,7 @@ func file_metadata_proto_init() {
 		return
 	}
 	file_object_proto_init()
+	file_range_guard_proto_init()
 	file_rpc_proto_init()
 	file_shard_proto_init()
 	type x struct{}
@@ -2426,7 +1909,7 @@ func file_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadata_proto_rawDesc), len(file_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,122 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ReopenLimit makes READ_STEP_OPEN fail with PRECONDITION_FAILED for some changes of content.
-type ReopenLimit int32
-
-const (
-	ReopenLimit_REOPEN_LIMIT_NONE ReopenLimit = 0
-	// The opened content must be small.
-	ReopenLimit_REOPEN_LIMIT_SMALL ReopenLimit = 2
-)
-
-// Enum value maps for ReopenLimit.
-var (
-	ReopenLimit_name = map[int32]string{
-		0: "REOPEN_LIMIT_NONE",
-		2: "REOPEN_LIMIT_SMALL",
-	}
-	ReopenLimit_value = map[string]int32{
-		"REOPEN_LIMIT_NONE":  0,
-		"REOPEN_LIMIT_SMALL": 2,
-	}
-)
-
-func (x ReopenLimit) Enum() *ReopenLimit {
-	p := new(ReopenLimit)
-	*p = x
-	return p
-}
-
-func (x ReopenLimit) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ReopenLimit) Descriptor() protoreflect.EnumDescriptor {
-	return file_shard_proto_enumTypes[0].Descriptor()
-}
-
-func (ReopenLimit) Type() protoreflect.EnumType {
-	return &file_shard_proto_enumTypes[0]
-}
-
-func (x ReopenLimit) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ReopenLimit.Descriptor instead.
-func (ReopenLimit) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{0}
-}
-
-// ReadStep is what a lookup does to a read session.
-type ReadStep int32
-
-const (
-	ReadStep_READ_STEP_NONE ReadStep = 0
-	// Starts the session, or moves it to the current version.
-	ReadStep_READ_STEP_OPEN ReadStep = 1
-	// Fails with PRECONDITION_FAILED if the session has another content than the current version.
-	ReadStep_READ_STEP_CONTINUE ReadStep = 2
-	// Like READ_STEP_CONTINUE, but starts the session if there is none.
-	ReadStep_READ_STEP_CONTINUE_OR_OPEN ReadStep = 3
-	// Like READ_STEP_OPEN, but later listings may move the session too.
-	ReadStep_READ_STEP_LIST ReadStep = 4
-	// From Revision3, fails with PRECONDITION_FAILED if the session has may_use_old_size. It changes no session.
-	ReadStep_READ_STEP_CHECK_SIZE ReadStep = 5
-	// From Revision3, for a request that the reader may have abandoned. It makes a session with other content ambiguous.
-	ReadStep_READ_STEP_RESTART ReadStep = 6
-)
-
-// Enum value maps for ReadStep.
-var (
-	ReadStep_name = map[int32]string{
-		0: "READ_STEP_NONE",
-		1: "READ_STEP_OPEN",
-		2: "READ_STEP_CONTINUE",
-		3: "READ_STEP_CONTINUE_OR_OPEN",
-		4: "READ_STEP_LIST",
-		5: "READ_STEP_CHECK_SIZE",
-		6: "READ_STEP_RESTART",
-	}
-	ReadStep_value = map[string]int32{
-		"READ_STEP_NONE":             0,
-		"READ_STEP_OPEN":             1,
-		"READ_STEP_CONTINUE":         2,
-		"READ_STEP_CONTINUE_OR_OPEN": 3,
-		"READ_STEP_LIST":             4,
-		"READ_STEP_CHECK_SIZE":       5,
-		"READ_STEP_RESTART":          6,
-	}
-)
-
-func (x ReadStep) Enum() *ReadStep {
-	p := new(ReadStep)
-	*p = x
-	return p
-}
-
-func (x ReadStep) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (ReadStep) Descriptor() protoreflect.EnumDescriptor {
-	return file_shard_proto_enumTypes[1].Descriptor()
-}
-
-func (ReadStep) Type() protoreflect.EnumType {
-	return &file_shard_proto_enumTypes[1]
-}
-
-func (x ReadStep) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use ReadStep.Descriptor instead.
-func (ReadStep) EnumDescriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{1}
-}
-
 // Command is one entry of a shard's log.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2683,38 +2567,19 @@ type LookupRequest struct {
 	IncludeParts bool `protobuf:"varint,7,opt,name=include_parts,json=includeParts,proto3" json:"include_parts,omitempty"`
 	// Exempts the request from Recovery.has_unchecked_runs.
 	IsRunCheck bool `protobuf:"varint,260,opt,name=is_run_check,json=isRunCheck,proto3" json:"is_run_check,omitempty"`
-	// If set, the leader applies read_step to this reader's session of the key; see package readsession.
-	ReaderId uint64   `protobuf:"fixed64,9,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	ReadStep ReadStep `protobuf:"varint,10,opt,name=read_step,json=readStep,proto3,enum=cpstore.ReadStep" json:"read_step,omitempty"`
+	// From Revision4. Set it with SetGuard.
+	Guard *GuardedLookup `protobuf:"bytes,14,opt,name=guard,proto3" json:"guard,omitempty"`
 	// If set, and wait_ms is not, a server that does not lead the shard forwards the lookup to this node.
 	LeaderNodeId NodeID `protobuf:"varint,11,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// If set, the server may send ProvisionalStripes before its reply.
 	AcceptsProvisional bool `protobuf:"varint,12,opt,name=accepts_provisional,json=acceptsProvisional,proto3" json:"accepts_provisional,omitempty"`
 	// For fault tests: the leader reads before it confirms, even if its network is fast or congested.
 	ForcesProvisional bool `protobuf:"varint,13,opt,name=forces_provisional,json=forcesProvisional,proto3" json:"forces_provisional,omitempty"`
-	// If set, READ_STEP_OPEN fails with PRECONDITION_FAILED instead of moving a download to other content.
-	// The client then repeats the lookup without it, so a request that it has abandoned reopens nothing.
-	DefersReopen bool `protobuf:"varint,20,opt,name=defers_reopen,json=defersReopen,proto3" json:"defers_reopen,omitempty"`
 	// If set, selects a current or retained version, or a delete marker. Needs Revision2.
 	VersionId uint64 `protobuf:"varint,25,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// If set, a deleted key of a write-once bucket fails with PRECONDITION_FAILED instead of NOT_FOUND.
 	// v0.2.0 ignores it.
 	DetectsTombstone bool `protobuf:"varint,130,opt,name=detects_tombstone,json=detectsTombstone,proto3" json:"detects_tombstone,omitempty"`
-	// v0.3.0 ignores the remaining fields.
-	// If set, defers_reopen sets LookupResponse.needs_reopen instead of failing.
-	AcceptsNeedsReopen bool `protobuf:"varint,210,opt,name=accepts_needs_reopen,json=acceptsNeedsReopen,proto3" json:"accepts_needs_reopen,omitempty"`
-	// If set, the step opens this version, which an earlier reply has returned, instead of the current one.
-	OpenedObject *Object `protobuf:"bytes,211,opt,name=opened_object,json=openedObject,proto3" json:"opened_object,omitempty"`
-	// If set, a continuation needs the same part boundaries too.
-	ComparesParts bool `protobuf:"varint,212,opt,name=compares_parts,json=comparesParts,proto3" json:"compares_parts,omitempty"`
-	// Selects readsession.Rule.IgnoresSize.
-	IgnoresSize bool        `protobuf:"varint,230,opt,name=ignores_size,json=ignoresSize,proto3" json:"ignores_size,omitempty"`
-	ReopenLimit ReopenLimit `protobuf:"varint,213,opt,name=reopen_limit,json=reopenLimit,proto3,enum=cpstore.ReopenLimit" json:"reopen_limit,omitempty"`
-	// If reader_id has no session, a continuation adopts that of this reader.
-	// One of the null version shares it instead, unless it holds a later version.
-	FallbackReaderId uint64 `protobuf:"fixed64,214,opt,name=fallback_reader_id,json=fallbackReaderId,proto3" json:"fallback_reader_id,omitempty"`
-	// The date of the reader's signature, or 0. An open moves no session that has seen an open with a later one.
-	SignedUnixSeconds uint32 `protobuf:"varint,215,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
 	// Set by the renewal of a read lease. An absent version is then NOT_FOUND even in a sealed bucket.
 	IsRenewal     bool `protobuf:"varint,290,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2807,18 +2672,11 @@ func (x *LookupRequest) GetIsRunCheck() bool {
 	return false
 }
 
-func (x *LookupRequest) GetReaderId() uint64 {
+func (x *LookupRequest) GetGuard() *GuardedLookup {
 	if x != nil {
-		return x.ReaderId
+		return x.Guard
 	}
-	return 0
-}
-
-func (x *LookupRequest) GetReadStep() ReadStep {
-	if x != nil {
-		return x.ReadStep
-	}
-	return ReadStep_READ_STEP_NONE
+	return nil
 }
 
 func (x *LookupRequest) GetLeaderNodeId() NodeID {
@@ -2842,13 +2700,6 @@ func (x *LookupRequest) GetForcesProvisional() bool {
 	return false
 }
 
-func (x *LookupRequest) GetDefersReopen() bool {
-	if x != nil {
-		return x.DefersReopen
-	}
-	return false
-}
-
 func (x *LookupRequest) GetVersionId() uint64 {
 	if x != nil {
 		return x.VersionId
@@ -2861,55 +2712,6 @@ func (x *LookupRequest) GetDetectsTombstone() bool {
 		return x.DetectsTombstone
 	}
 	return false
-}
-
-func (x *LookupRequest) GetAcceptsNeedsReopen() bool {
-	if x != nil {
-		return x.AcceptsNeedsReopen
-	}
-	return false
-}
-
-func (x *LookupRequest) GetOpenedObject() *Object {
-	if x != nil {
-		return x.OpenedObject
-	}
-	return nil
-}
-
-func (x *LookupRequest) GetComparesParts() bool {
-	if x != nil {
-		return x.ComparesParts
-	}
-	return false
-}
-
-func (x *LookupRequest) GetIgnoresSize() bool {
-	if x != nil {
-		return x.IgnoresSize
-	}
-	return false
-}
-
-func (x *LookupRequest) GetReopenLimit() ReopenLimit {
-	if x != nil {
-		return x.ReopenLimit
-	}
-	return ReopenLimit_REOPEN_LIMIT_NONE
-}
-
-func (x *LookupRequest) GetFallbackReaderId() uint64 {
-	if x != nil {
-		return x.FallbackReaderId
-	}
-	return 0
-}
-
-func (x *LookupRequest) GetSignedUnixSeconds() uint32 {
-	if x != nil {
-		return x.SignedUnixSeconds
-	}
-	return 0
 }
 
 func (x *LookupRequest) GetIsRenewal() bool {
@@ -3020,7 +2822,7 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xff\x10\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xff\x10\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -3218,7 +3020,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xaf\a\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xc5\x04\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3228,26 +3030,18 @@ const file_shard_proto_rawDesc = "" +
 	"\rafter_version\x18\x06 \x01(\x04R\fafterVersion\x12#\n" +
 	"\rinclude_parts\x18\a \x01(\bR\fincludeParts\x12!\n" +
 	"\fis_run_check\x18\x84\x02 \x01(\bR\n" +
-	"isRunCheck\x12\x1b\n" +
-	"\treader_id\x18\t \x01(\x06R\breaderId\x12.\n" +
-	"\tread_step\x18\n" +
-	" \x01(\x0e2\x11.cpstore.ReadStepR\breadStep\x12$\n" +
+	"isRunCheck\x12,\n" +
+	"\x05guard\x18\x0e \x01(\v2\x16.cpstore.GuardedLookupR\x05guard\x12$\n" +
 	"\x0eleader_node_id\x18\v \x01(\rR\fleaderNodeId\x12/\n" +
 	"\x13accepts_provisional\x18\f \x01(\bR\x12acceptsProvisional\x12-\n" +
-	"\x12forces_provisional\x18\r \x01(\bR\x11forcesProvisional\x12#\n" +
-	"\rdefers_reopen\x18\x14 \x01(\bR\fdefersReopen\x12\x1d\n" +
+	"\x12forces_provisional\x18\r \x01(\bR\x11forcesProvisional\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x19 \x01(\x04R\tversionId\x12,\n" +
-	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstone\x121\n" +
-	"\x14accepts_needs_reopen\x18\xd2\x01 \x01(\bR\x12acceptsNeedsReopen\x125\n" +
-	"\ropened_object\x18\xd3\x01 \x01(\v2\x0f.cpstore.ObjectR\fopenedObject\x12&\n" +
-	"\x0ecompares_parts\x18\xd4\x01 \x01(\bR\rcomparesParts\x12\"\n" +
-	"\fignores_size\x18\xe6\x01 \x01(\bR\vignoresSize\x128\n" +
-	"\freopen_limit\x18\xd5\x01 \x01(\x0e2\x14.cpstore.ReopenLimitR\vreopenLimit\x12-\n" +
-	"\x12fallback_reader_id\x18\xd6\x01 \x01(\x06R\x10fallbackReaderId\x12/\n" +
-	"\x13signed_unix_seconds\x18\xd7\x01 \x01(\rR\x11signedUnixSeconds\x12\x1e\n" +
+	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstone\x12\x1e\n" +
 	"\n" +
-	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewalJ\x04\b\b\x10\t\"\x9f\x02\n" +
+	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewalJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"J\x04\b\n" +
+	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\x9f\x02\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +
@@ -3256,18 +3050,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
 	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12*\n" +
 	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12\"\n" +
-	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopen*<\n" +
-	"\vReopenLimit\x12\x15\n" +
-	"\x11REOPEN_LIMIT_NONE\x10\x00\x12\x16\n" +
-	"\x12REOPEN_LIMIT_SMALL\x10\x02*\xaf\x01\n" +
-	"\bReadStep\x12\x12\n" +
-	"\x0eREAD_STEP_NONE\x10\x00\x12\x12\n" +
-	"\x0eREAD_STEP_OPEN\x10\x01\x12\x16\n" +
-	"\x12READ_STEP_CONTINUE\x10\x02\x12\x1e\n" +
-	"\x1aREAD_STEP_CONTINUE_OR_OPEN\x10\x03\x12\x12\n" +
-	"\x0eREAD_STEP_LIST\x10\x04\x12\x18\n" +
-	"\x14READ_STEP_CHECK_SIZE\x10\x05\x12\x15\n" +
-	"\x11READ_STEP_RESTART\x10\x06B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopenB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
@@ -3281,122 +3064,118 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_shard_proto_goTypes = []any{
-	(ReopenLimit)(0),           // 0: cpstore.ReopenLimit
-	(ReadStep)(0),              // 1: cpstore.ReadStep
-	(*Command)(nil),            // 2: cpstore.Command
-	(*OpenIntent)(nil),         // 3: cpstore.OpenIntent
-	(*RenewVersion)(nil),       // 4: cpstore.RenewVersion
-	(*FenceManifest)(nil),      // 5: cpstore.FenceManifest
-	(*FenceResult)(nil),        // 6: cpstore.FenceResult
-	(*RecordBackup)(nil),       // 7: cpstore.RecordBackup
-	(*BucketStamp)(nil),        // 8: cpstore.BucketStamp
-	(*CommandResult)(nil),      // 9: cpstore.CommandResult
-	(*Commit)(nil),             // 10: cpstore.Commit
-	(*Comparison)(nil),         // 11: cpstore.Comparison
-	(*Delete)(nil),             // 12: cpstore.Delete
-	(*ResolveWrite)(nil),       // 13: cpstore.ResolveWrite
-	(*CreateUpload)(nil),       // 14: cpstore.CreateUpload
-	(*AttachAttempt)(nil),      // 15: cpstore.AttachAttempt
-	(*FinishPart)(nil),         // 16: cpstore.FinishPart
-	(*RenewUpload)(nil),        // 17: cpstore.RenewUpload
-	(*AbortUpload)(nil),        // 18: cpstore.AbortUpload
-	(*SetTags)(nil),            // 19: cpstore.SetTags
-	(*ExtendRead)(nil),         // 20: cpstore.ExtendRead
-	(*AbortAttempts)(nil),      // 21: cpstore.AbortAttempts
-	(*ReplaceFragments)(nil),   // 22: cpstore.ReplaceFragments
-	(*SealBucket)(nil),         // 23: cpstore.SealBucket
-	(*SyncBucket)(nil),         // 24: cpstore.SyncBucket
-	(*UnsealBucket)(nil),       // 25: cpstore.UnsealBucket
-	(*Tick)(nil),               // 26: cpstore.Tick
-	(*FenceDisks)(nil),         // 27: cpstore.FenceDisks
-	(*AcknowledgeDeletes)(nil), // 28: cpstore.AcknowledgeDeletes
-	(*IndexAttempts)(nil),      // 29: cpstore.IndexAttempts
-	(*CompactIndex)(nil),       // 30: cpstore.CompactIndex
-	(*RecordAudits)(nil),       // 31: cpstore.RecordAudits
-	(*AuditedDisk)(nil),        // 32: cpstore.AuditedDisk
-	(*LookupRequest)(nil),      // 33: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 34: cpstore.LookupResponse
-	(*RetentionPolicy)(nil),    // 35: cpstore.RetentionPolicy
-	(*Caller)(nil),             // 36: cpstore.Caller
-	(*Undelete)(nil),           // 37: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 38: cpstore.DeleteVersion
-	(*DirectorySet)(nil),       // 39: cpstore.DirectorySet
-	(*Error)(nil),              // 40: cpstore.Error
-	(*Outcome)(nil),            // 41: cpstore.Outcome
-	(*Write)(nil),              // 42: cpstore.Write
-	(*Condition)(nil),          // 43: cpstore.Condition
-	(*Object)(nil),             // 44: cpstore.Object
-	(*Stripe)(nil),             // 45: cpstore.Stripe
-	(*Part)(nil),               // 46: cpstore.Part
-	(*Upload)(nil),             // 47: cpstore.Upload
-	(*LookupRoute)(nil),        // 48: cpstore.LookupRoute
+	(*Command)(nil),            // 0: cpstore.Command
+	(*OpenIntent)(nil),         // 1: cpstore.OpenIntent
+	(*RenewVersion)(nil),       // 2: cpstore.RenewVersion
+	(*FenceManifest)(nil),      // 3: cpstore.FenceManifest
+	(*FenceResult)(nil),        // 4: cpstore.FenceResult
+	(*RecordBackup)(nil),       // 5: cpstore.RecordBackup
+	(*BucketStamp)(nil),        // 6: cpstore.BucketStamp
+	(*CommandResult)(nil),      // 7: cpstore.CommandResult
+	(*Commit)(nil),             // 8: cpstore.Commit
+	(*Comparison)(nil),         // 9: cpstore.Comparison
+	(*Delete)(nil),             // 10: cpstore.Delete
+	(*ResolveWrite)(nil),       // 11: cpstore.ResolveWrite
+	(*CreateUpload)(nil),       // 12: cpstore.CreateUpload
+	(*AttachAttempt)(nil),      // 13: cpstore.AttachAttempt
+	(*FinishPart)(nil),         // 14: cpstore.FinishPart
+	(*RenewUpload)(nil),        // 15: cpstore.RenewUpload
+	(*AbortUpload)(nil),        // 16: cpstore.AbortUpload
+	(*SetTags)(nil),            // 17: cpstore.SetTags
+	(*ExtendRead)(nil),         // 18: cpstore.ExtendRead
+	(*AbortAttempts)(nil),      // 19: cpstore.AbortAttempts
+	(*ReplaceFragments)(nil),   // 20: cpstore.ReplaceFragments
+	(*SealBucket)(nil),         // 21: cpstore.SealBucket
+	(*SyncBucket)(nil),         // 22: cpstore.SyncBucket
+	(*UnsealBucket)(nil),       // 23: cpstore.UnsealBucket
+	(*Tick)(nil),               // 24: cpstore.Tick
+	(*FenceDisks)(nil),         // 25: cpstore.FenceDisks
+	(*AcknowledgeDeletes)(nil), // 26: cpstore.AcknowledgeDeletes
+	(*IndexAttempts)(nil),      // 27: cpstore.IndexAttempts
+	(*CompactIndex)(nil),       // 28: cpstore.CompactIndex
+	(*RecordAudits)(nil),       // 29: cpstore.RecordAudits
+	(*AuditedDisk)(nil),        // 30: cpstore.AuditedDisk
+	(*LookupRequest)(nil),      // 31: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 32: cpstore.LookupResponse
+	(*RetentionPolicy)(nil),    // 33: cpstore.RetentionPolicy
+	(*Caller)(nil),             // 34: cpstore.Caller
+	(*Undelete)(nil),           // 35: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 36: cpstore.DeleteVersion
+	(*DirectorySet)(nil),       // 37: cpstore.DirectorySet
+	(*Error)(nil),              // 38: cpstore.Error
+	(*Outcome)(nil),            // 39: cpstore.Outcome
+	(*Write)(nil),              // 40: cpstore.Write
+	(*Condition)(nil),          // 41: cpstore.Condition
+	(*Object)(nil),             // 42: cpstore.Object
+	(*Stripe)(nil),             // 43: cpstore.Stripe
+	(*Part)(nil),               // 44: cpstore.Part
+	(*Upload)(nil),             // 45: cpstore.Upload
+	(*GuardedLookup)(nil),      // 46: cpstore.GuardedLookup
+	(*LookupRoute)(nil),        // 47: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
-	8,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	35, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
-	36, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
-	10, // 3: cpstore.Command.commit:type_name -> cpstore.Commit
-	12, // 4: cpstore.Command.delete:type_name -> cpstore.Delete
-	13, // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	14, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	15, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	16, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	17, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	18, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	19, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	37, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	38, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
-	3,  // 14: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
-	4,  // 15: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
-	5,  // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
-	20, // 17: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	21, // 18: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	22, // 19: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	23, // 20: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	25, // 21: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	26, // 22: cpstore.Command.tick:type_name -> cpstore.Tick
-	27, // 23: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	28, // 24: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	24, // 25: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	29, // 26: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	30, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	31, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	7,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	39, // 30: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	40, // 31: cpstore.CommandResult.error:type_name -> cpstore.Error
-	41, // 32: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	34, // 33: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	6,  // 34: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	42, // 35: cpstore.Commit.write:type_name -> cpstore.Write
-	43, // 36: cpstore.Commit.condition:type_name -> cpstore.Condition
-	44, // 37: cpstore.Commit.object:type_name -> cpstore.Object
-	45, // 38: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	46, // 39: cpstore.Commit.parts:type_name -> cpstore.Part
-	11, // 40: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	42, // 41: cpstore.Delete.write:type_name -> cpstore.Write
-	43, // 42: cpstore.Delete.condition:type_name -> cpstore.Condition
-	42, // 43: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	47, // 44: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	45, // 45: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	46, // 46: cpstore.FinishPart.part:type_name -> cpstore.Part
-	42, // 47: cpstore.SetTags.write:type_name -> cpstore.Write
-	45, // 48: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	32, // 49: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	1,  // 50: cpstore.LookupRequest.read_step:type_name -> cpstore.ReadStep
-	44, // 51: cpstore.LookupRequest.opened_object:type_name -> cpstore.Object
-	0,  // 52: cpstore.LookupRequest.reopen_limit:type_name -> cpstore.ReopenLimit
-	44, // 53: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	45, // 54: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	46, // 55: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	48, // 56: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	57, // [57:57] is the sub-list for method output_type
-	57, // [57:57] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	6,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
+	33, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
+	34, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
+	8,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
+	10, // 4: cpstore.Command.delete:type_name -> cpstore.Delete
+	11, // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	12, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	13, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	14, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	15, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	16, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	17, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	35, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	36, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	1,  // 14: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
+	2,  // 15: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
+	3,  // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
+	18, // 17: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	19, // 18: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	20, // 19: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	21, // 20: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	23, // 21: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	24, // 22: cpstore.Command.tick:type_name -> cpstore.Tick
+	25, // 23: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	26, // 24: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	22, // 25: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	27, // 26: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	28, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	29, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	5,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
+	37, // 30: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	38, // 31: cpstore.CommandResult.error:type_name -> cpstore.Error
+	39, // 32: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	32, // 33: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	4,  // 34: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	40, // 35: cpstore.Commit.write:type_name -> cpstore.Write
+	41, // 36: cpstore.Commit.condition:type_name -> cpstore.Condition
+	42, // 37: cpstore.Commit.object:type_name -> cpstore.Object
+	43, // 38: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	44, // 39: cpstore.Commit.parts:type_name -> cpstore.Part
+	9,  // 40: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	40, // 41: cpstore.Delete.write:type_name -> cpstore.Write
+	41, // 42: cpstore.Delete.condition:type_name -> cpstore.Condition
+	40, // 43: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	45, // 44: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	43, // 45: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	44, // 46: cpstore.FinishPart.part:type_name -> cpstore.Part
+	40, // 47: cpstore.SetTags.write:type_name -> cpstore.Write
+	43, // 48: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	30, // 49: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	46, // 50: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	42, // 51: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	43, // 52: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	44, // 53: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	47, // 54: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3405,6 +3184,7 @@ func file_shard_proto_init() {
 		return
 	}
 	file_object_proto_init()
+	file_range_guard_proto_init()
 	file_retention_proto_init()
 	file_rpc_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{
@@ -3441,14 +3221,13 @@ func file_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      0,
 			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_shard_proto_goTypes,
 		DependencyIndexes: file_shard_proto_depIdxs,
-		EnumInfos:         file_shard_proto_enumTypes,
 		MessageInfos:      file_shard_proto_msgTypes,
 	}.Build()
 	File_shard_proto = out.File

@@ -992,21 +992,12 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.AfterVersion = m.AfterVersion
 	r.IncludeParts = m.IncludeParts
 	r.IsRunCheck = m.IsRunCheck
-	r.ReaderId = m.ReaderId
-	r.ReadStep = m.ReadStep
+	r.Guard = m.Guard.CloneVT()
 	r.LeaderNodeId = m.LeaderNodeId
 	r.AcceptsProvisional = m.AcceptsProvisional
 	r.ForcesProvisional = m.ForcesProvisional
-	r.DefersReopen = m.DefersReopen
 	r.VersionId = m.VersionId
 	r.DetectsTombstone = m.DetectsTombstone
-	r.AcceptsNeedsReopen = m.AcceptsNeedsReopen
-	r.OpenedObject = m.OpenedObject.CloneVT()
-	r.ComparesParts = m.ComparesParts
-	r.IgnoresSize = m.IgnoresSize
-	r.ReopenLimit = m.ReopenLimit
-	r.FallbackReaderId = m.FallbackReaderId
-	r.SignedUnixSeconds = m.SignedUnixSeconds
 	r.IsRenewal = m.IsRenewal
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2683,12 +2674,6 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.IncludeParts != that.IncludeParts {
 		return false
 	}
-	if this.ReaderId != that.ReaderId {
-		return false
-	}
-	if this.ReadStep != that.ReadStep {
-		return false
-	}
 	if this.LeaderNodeId != that.LeaderNodeId {
 		return false
 	}
@@ -2698,34 +2683,13 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.ForcesProvisional != that.ForcesProvisional {
 		return false
 	}
-	if this.DefersReopen != that.DefersReopen {
+	if !this.Guard.EqualVT(that.Guard) {
 		return false
 	}
 	if this.VersionId != that.VersionId {
 		return false
 	}
 	if this.DetectsTombstone != that.DetectsTombstone {
-		return false
-	}
-	if this.AcceptsNeedsReopen != that.AcceptsNeedsReopen {
-		return false
-	}
-	if !this.OpenedObject.EqualVT(that.OpenedObject) {
-		return false
-	}
-	if this.ComparesParts != that.ComparesParts {
-		return false
-	}
-	if this.ReopenLimit != that.ReopenLimit {
-		return false
-	}
-	if this.FallbackReaderId != that.FallbackReaderId {
-		return false
-	}
-	if this.SignedUnixSeconds != that.SignedUnixSeconds {
-		return false
-	}
-	if this.IgnoresSize != that.IgnoresSize {
 		return false
 	}
 	if this.IsRunCheck != that.IsRunCheck {
@@ -5393,76 +5357,6 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.IgnoresSize {
-		i--
-		if m.IgnoresSize {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xe
-		i--
-		dAtA[i] = 0xb0
-	}
-	if m.SignedUnixSeconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SignedUnixSeconds))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xb8
-	}
-	if m.FallbackReaderId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FallbackReaderId))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xb1
-	}
-	if m.ReopenLimit != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReopenLimit))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xa8
-	}
-	if m.ComparesParts {
-		i--
-		if m.ComparesParts {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0xa0
-	}
-	if m.OpenedObject != nil {
-		size, err := m.OpenedObject.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0x9a
-	}
-	if m.AcceptsNeedsReopen {
-		i--
-		if m.AcceptsNeedsReopen {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0xd
-		i--
-		dAtA[i] = 0x90
-	}
 	if m.DetectsTombstone {
 		i--
 		if m.DetectsTombstone {
@@ -5482,17 +5376,15 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
-	if m.DefersReopen {
-		i--
-		if m.DefersReopen {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
+	if m.Guard != nil {
+		size, err := m.Guard.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
 		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0x72
 	}
 	if m.ForcesProvisional {
 		i--
@@ -5518,17 +5410,6 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderNodeId))
 		i--
 		dAtA[i] = 0x58
-	}
-	if m.ReadStep != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadStep))
-		i--
-		dAtA[i] = 0x50
-	}
-	if m.ReaderId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReaderId))
-		i--
-		dAtA[i] = 0x49
 	}
 	if m.IncludeParts {
 		i--
@@ -6750,12 +6631,6 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.IncludeParts {
 		n += 2
 	}
-	if m.ReaderId != 0 {
-		n += 9
-	}
-	if m.ReadStep != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReadStep))
-	}
 	if m.LeaderNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderNodeId))
 	}
@@ -6765,35 +6640,14 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.ForcesProvisional {
 		n += 2
 	}
-	if m.DefersReopen {
-		n += 3
+	if m.Guard != nil {
+		l = m.Guard.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.VersionId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionId))
 	}
 	if m.DetectsTombstone {
-		n += 3
-	}
-	if m.AcceptsNeedsReopen {
-		n += 3
-	}
-	if m.OpenedObject != nil {
-		l = m.OpenedObject.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ComparesParts {
-		n += 3
-	}
-	if m.ReopenLimit != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReopenLimit))
-	}
-	if m.FallbackReaderId != 0 {
-		n += 10
-	}
-	if m.SignedUnixSeconds != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
-	}
-	if m.IgnoresSize {
 		n += 3
 	}
 	if m.IsRunCheck {
@@ -12916,35 +12770,6 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeParts = bool(v != 0)
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReaderId", wireType)
-			}
-			m.ReaderId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReadStep", wireType)
-			}
-			m.ReadStep = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReadStep |= ReadStep(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LeaderNodeId", wireType)
@@ -13004,11 +12829,11 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForcesProvisional = bool(v != 0)
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DefersReopen", wireType)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Guard", wireType)
 			}
-			var v int
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13018,12 +12843,28 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.DefersReopen = bool(v != 0)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Guard == nil {
+				m.Guard = &GuardedLookup{}
+			}
+			if err := m.Guard.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 25:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionId", wireType)
@@ -13063,150 +12904,6 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DetectsTombstone = bool(v != 0)
-		case 210:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsNeedsReopen", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.AcceptsNeedsReopen = bool(v != 0)
-		case 211:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OpenedObject", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.OpenedObject == nil {
-				m.OpenedObject = &Object{}
-			}
-			if err := m.OpenedObject.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 212:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ComparesParts", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ComparesParts = bool(v != 0)
-		case 213:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReopenLimit", wireType)
-			}
-			m.ReopenLimit = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReopenLimit |= ReopenLimit(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 214:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FallbackReaderId", wireType)
-			}
-			m.FallbackReaderId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FallbackReaderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 215:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SignedUnixSeconds", wireType)
-			}
-			m.SignedUnixSeconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SignedUnixSeconds |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 230:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IgnoresSize", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IgnoresSize = bool(v != 0)
 		case 260:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRunCheck", wireType)

@@ -1,4 +1,4 @@
-# A listing hides a lost read session (open)
+# A listing hid a lost read session
 
 Found by a tester of recorded histories, a model. A reader opens a key, all metadata servers restart, and the key is overwritten. If the reader lists
 the key before its next range, that range gets 206 from the new content. Without the listing, or without the restart, it gets 412.
@@ -14,7 +14,14 @@ So the servers can only refuse both or serve both.
 | The listing starts no session then | Not tried: the same readers would be refused for an hour |
 | Sessions on disk, without evictions | Tried as a prototype; see below |
 
-**Tests.** The known issue `s3/listing_hides_lost_session`.
+**Fix.** The first option, now that [a scan's first range opens a marked session](dataset-scan-refused-after-overwrite.md). If a lost session may have held other content, the listing marks the new one, as it would have marked that one.
+A range in the middle is then refused, and a range at the start or the footer is served. For the same reason, an open of such a key is deferred like a reopen: an abandoned one starts no session, and s3fs-fuse waits for its kernel.
+
+**Safety.** A listing of a recently overwritten key asks a majority for the session and the time of a loss, so [the rule for continuations](range-guard-lost-pairs.md) applies to it. The mark and the deferral only add refusals and delays.
+
+**Cost.** For keys that were overwritten within the hour, and whose session may be lost: rclone's first attempt with only a listing gets 412, an open takes a second lookup, and one of s3fs-fuse 1.1 s.
+
+**Tests.** `TestListingDoesNotHideLostSession`, `TestListingDoesNotHideVersionLostByRecovery`, `TestOpenAfterLostSessionIsDeferredLikeReopen`.
 
 ## Sessions on disk
 

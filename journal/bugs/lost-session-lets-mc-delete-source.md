@@ -12,8 +12,6 @@ A short range of s3fs had the same gap.
 If the session was lost before the GET, the GET finds none of the current version and a recent `content_changed_unix_ms`. It is signed, so it asks a majority
 for the time of the loss, and sets the mark. If it was lost after the GET, the delete finds the same, and is refused.
 
-**Limits.** A key that was [deleted and written again](lost-session-misses-recreated-key.md) shows no change of content.
-
 **Cost.** For an hour after a possible loss, mc cannot delete a key that was overwritten within the last hour, unless a session of its HEAD or listing remains. `mc rm` sends one.
 
 **Tests.** `TestMoveOfMcKeepsChangedSourceAfterLostSession`, `TestShortRangeAfterLostSessionDoesNotValidateCachedSizeOfS3fs`.

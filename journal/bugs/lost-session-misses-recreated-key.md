@@ -1,4 +1,4 @@
-# The range guard misses a recreated key after a lost session (open)
+# The range guard missed a recreated key after a lost session
 
 Found by a model that read [the guard's safety argument](range-guard-lost-pairs.md). A reader opens a key, the only metadata server restarts, and the key is deleted and
 written again. The reader's next range gets 206 from the new object.
@@ -20,7 +20,13 @@ A tester of the range guard, a model, found three regressions:
 - After a lost session, such a listing hid a later overwrite of a small key.
 - Tombstones held whole keys, so deleting empty objects with long keys did not make puts resume on a full metadata disk.
 
-Not tried: opening recreated keys only for readers that use listed sizes, and only into free slots; hashing the tombstone's key.
+**Fix.** From revision 4, a delete writes a row with a hash of the key and the removed content's checksums, for 61 to 122 minutes. A put of an absent key takes it for the replaced version,
+so the guard sees an ordinary overwrite, and has no rule for recreated keys. That avoids the three regressions: only `aws s3` opens small keys by a listing, [a listing hides no loss](listing-hides-lost-session.md), and a row has a fixed size.
 
-**Tests.** The known issue `s3/lost_session_misses_recreated_key`. For the first two regressions, `TestListingsOfSmallRecreatedKeyEvictNoSession`
+**Safety.** The rows depend only on the log, and only set fields that add refusals. A session lasts an hour of real time, and shard time is never faster. Deletes before revision 4 have no row.
+
+**Cost.** A row for each delete. In a shard with a delete in the last two periods, a put of a new key reads up to two absent rows; throughput was not measured. A recreated key gets the needless refusals of an overwritten one.
+Listed sessions of large overwritten keys now have a high priority, so that small gets do not cause those.
+
+**Tests.** `TestLostSessionIsRefusedInRecreatedKey`, `TestRemovalOutlastsReadSessionsAndThenExpires`. For the first two regressions, `TestListingsOfSmallRecreatedKeyEvictNoSession`
 and `TestListingOfSmallRecreatedKeyDoesNotHideLaterOverwrite`.

@@ -9,7 +9,6 @@
 - **Safety.** The old generation's lease ends before the recovery, so its sessions end within that hour. A session with the new ID
   holds content that the new generation has shown to the reader.
 - **Cost.** In that hour, a reader that only sends later ranges gets 412 for every key of the shard.
-- **Remains.** A recovery before revision 3 sets no time, since earlier servers would compute other IDs. A listing in mid-read opens
-  the key, as after any lost session.
+- **Remains.** A recovery before revision 3 sets no time, since earlier servers would compute other IDs.
 - **Tests.** `TestReadOfVersionLostByRecoveryIsNotContinued`, `TestSurvivorDropsSessionsFromBeforeRecovery`,
   `TestRecoveryRefusesUnknownReaderUntilListingOrTimeout`.

@@ -15,9 +15,12 @@ A first fix refused objects of any size. A tester of the range guard, a model, f
 **Second fix.** The row records that change in `shrunk_unix_ms`. The GET is refused if the change follows the latest loss, since no lost session can then hold the small
 version. That only adds refusals, and the field depends only on the log, from revision 3.
 
-**Open** if sessions are lost after the change, if [a delete precedes the small version](lost-session-misses-recreated-key.md), or if a recovery has lost the large version. The retry then looks like the first GET of a reader that has opened the small one.
+**Gap.** It missed the cases in which sessions are lost after the change, [a delete precedes the small version](lost-session-misses-recreated-key.md), or a recovery has lost the large version. The retry then looks like the first GET of a reader that has opened the small one.
 Refusing regardless of that order was built and run: `aws s3 sync` failed 20 of 20 files that had shrunk before it started, both after a restart and after evictions at its
 first GET. It fails none with the second fix. See also [sessions on disk](listing-hides-lost-session.md#sessions-on-disk).
+
+**Third fix.** A key that has shrunk within the hour counts as large, whatever the order, and so does every key after a recovery. Its sessions have a high priority, so opens of small objects no longer evict them.
+A restart of several servers between a listing and its GET still fails that download, as for a large key. Repeating the command succeeds.
 
 **Safety.** The first GET was answered after a majority held its session. The retry asks a majority, so it finds that session or a time of loss,
 and [the rule for continuations](range-guard-lost-pairs.md) applies. The check precedes `needs_reopen`, whose second lookup has no `reopen_limit`.
@@ -28,4 +31,4 @@ becomes large between its listing and its GET. Both tools get one if a large ove
 A program that gives boto3's transfer manager the size, and so sends no HEAD, is refused like any unknown reader.
 
 **Tests.** `TestRepeatedGetIsRefusedAfterLostSession`, `TestWholeGetAfterListingIsServedDespiteLostSessions`,
-`TestWholeGetOfSmallObjectIsServedAfterLostSession`, `TestRepeatedGetOfShrunkObjectIsRefusedAfterLostSession`, and for the gap `TestKnownIssueRepeatedGetReturnsSmallVersionAfterLostSession`.
+`TestWholeGetOfSmallObjectIsServedAfterLostSession`, `TestRepeatedGetOfShrunkObjectIsRefusedAfterLostSession`, `TestRepeatedGetIsRefusedIfSessionIsLostAfterObjectShrank`, `TestRepeatedGetIsRefusedIfRecoveryRestoresSmallVersion`.

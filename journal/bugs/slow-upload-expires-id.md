@@ -1,4 +1,4 @@
-# An upload that outlasts `write_id_retention` fails (open)
+# An upload that outlasts `write_id_retention` failed
 
 Found by the tester of the S3 gateway, a model. An SDK's PutObject gets 500 after its last byte, on its first try.
 
@@ -8,7 +8,7 @@ Found by the tester of the S3 gateway, a model. An SDK's PutObject gets 500 afte
 That let [a slow retry commit a second time](slow-retry-commits-twice.md), which is worse than a failed upload, so it was reverted.
 Dating the commit by the present time has the same defect.
 
-**Not tried.** Query at the start too, end the renewal for good at the first recorded outcome, and make `GetOutcome` compare with `computeOldestWriteMs`, as the commit does.
-This needs a proof that no outcome is recorded and dropped between two successful queries, whatever the clocks, and also on servers of earlier releases.
+**Fix.** The renewal starts with the request, extends any outcome that it finds, and ends for good after a gap. [That entry](slow-retry-commits-twice.md) has the argument.
+An `x-cpstore-write-id` contains its time, so its upload must still end within the period.
 
-**Test.** The scenario `s3/slow_upload_expires_id`, which is expected to fail. A fix must also pass `TestSlowRetryDoesNotCommitTwice`.
+**Test.** `TestFirstTryMayOutlastRetention`.

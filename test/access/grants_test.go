@@ -252,7 +252,7 @@ func TestMetadataServersIgnoreCallerFromAccessKey(t *testing.T) {
 			protocol.Method_PROPOSE: &protocol.ProposeRequest{
 				ShardId: f.getShardID(key), Command: command, Caller: caller},
 			protocol.Method_LOOKUP: &protocol.LookupRequest{
-				BucketId: runsBucketID, Key: key, LeaderNodeId: 1, ReaderId: 1},
+				BucketId: runsBucketID, Key: key, LeaderNodeId: 1, Guard: &protocol.GuardedLookup{ReaderId: 1}},
 			protocol.Method_LIST_OBJECTS: &protocol.ListObjectsRequest{
 				BucketId: runsBucketID, Prefix: key, Limit: 1, Caller: caller},
 			protocol.Method_LIST_UPLOADS: &protocol.ListUploadsRequest{

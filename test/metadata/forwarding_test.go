@@ -270,12 +270,11 @@ func TestForwardedLookupsKeepGrantsAndSessions(t *testing.T) {
 		_, err = f.router.Pool().Call(t.Context(), leader.Config.Address, batch)
 		testutil.RequireCode(t, protocol.Code_PERMISSION_DENIED, err)
 
-		lookup.ReaderId = 7
-		lookup.ReadStep = protocol.ReadStep_READ_STEP_OPEN
+		lookup.Guard = &protocol.GuardedLookup{ReaderId: 7, Step: protocol.ReadStep_READ_STEP_OPEN}
 		_, err = f.lookUpAt(f.router, follower, lookup)
 		require.NoError(t, err)
 		f.putObject("key", stripedSize)
-		lookup.ReadStep = protocol.ReadStep_READ_STEP_CONTINUE
+		lookup.Guard.Step = protocol.ReadStep_READ_STEP_CONTINUE
 		for _, node := range f.listMetadataNodes() {
 			_, err = f.lookUpAt(f.router, node, lookup)
 			testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, err)
@@ -293,12 +292,13 @@ func TestForwardedLookupsKeepGrantsAndSessions(t *testing.T) {
 // The client abandons its requests at unresponsive forwarders. They reach the leader after an overwrite.
 func TestAbandonedForwardedLookupReopensNoSession(t *testing.T) {
 	runWithFiveServers(t, 3, func(t *testing.T, f *fixture) {
-		reader := f.NewClient("reader")
+		reader := f.NewObjectClient("reader")
 		// Each lookup takes a random path, so the repetitions cover the forwarders.
 		requireStep := func(step protocol.ReadStep, expectedError error) {
-			ctx := objectio.WithSessionAccess(t.Context(), objectio.SessionAccess{ReaderID: 7, Step: step})
+			ctx := routing.WithRandomLookupPaths(t.Context())
+			guard := objectio.LookupGuard{Request: &protocol.GuardedLookup{ReaderId: 7, Step: step}}
 			for range 30 {
-				_, err := reader.Stat(routing.WithRandomLookupPaths(ctx), bucketName, "key")
+				_, err := reader.StatGuarded(ctx, bucketName, "key", objectio.StatOptions{}, guard)
 				require.ErrorIs(t, err, expectedError)
 			}
 		}

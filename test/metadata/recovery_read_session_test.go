@@ -6,18 +6,36 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
+	"github.com/curlew-genomics/cpstore/internal/metadata/rangeguard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
-// lookUpInSession looks up "key" as one reader of the range guard.
+// lookUpInSession looks up the first 100 bytes of "key" as one reader of the range guard.
 func (f *fixture) lookUpInSession(step protocol.ReadStep) error {
-	lookup := &protocol.LookupRequest{BucketId: f.bucketID, Key: "key", Length: 1, ReaderId: 7, ReadStep: step}
+	return f.lookUpWithGuard(&protocol.GuardedLookup{ReaderId: 7, Step: step, OpensListedContent: true})
+}
+
+func (f *fixture) lookUpWithGuard(guard *protocol.GuardedLookup) error {
+	lookup := &protocol.LookupRequest{BucketId: f.bucketID, Key: "key", Length: 100, Guard: guard}
 	return f.router.CallGroup(f.newContext(time.Minute), f.computeShardID("key"), rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: lookup, Response: &protocol.LookupResponse{},
 	})
+}
+
+// listInSession lists "key" as the reader of lookUpInSession.
+func (f *fixture) listInSession() {
+	shardID := f.computeShardID("key")
+	listing := &protocol.ListObjectsRequest{
+		BucketId: f.bucketID, Limit: 1, ShardIds: []protocol.ShardID{shardID},
+		Guard: &protocol.GuardedListing{
+			ReaderId: 7, Step: protocol.ReadStep_READ_STEP_LIST, UsesListedSizes: true,
+		},
+	}
+	require.NoError(f.t, f.router.CallGroup(f.newContext(time.Minute), shardID, rpc.Request{
+		Method: protocol.Method_LIST_OBJECTS, Message: listing, Response: &protocol.ListObjectsResponse{},
+	}))
 }
 
 func TestOverwriteIsRefusedAfterRecoveryOnSurvivorWithoutSession(t *testing.T) {
@@ -82,20 +100,9 @@ func TestSurvivorDropsSessionsFromBeforeRecovery(t *testing.T) {
 }
 
 func TestRecoveryRefusesUnknownReaderUntilListingOrTimeout(t *testing.T) {
-	remedies := map[string]func(*fixture){
-		"listing": func(f *fixture) {
-			shardID := f.computeShardID("key")
-			listing := &protocol.ListObjectsRequest{
-				BucketId: f.bucketID, Limit: 1, ShardIds: []protocol.ShardID{shardID},
-				ReaderId: 7, ReadStep: protocol.ReadStep_READ_STEP_LIST, UsesListedSizes: true,
-			}
-			require.NoError(f.t, f.router.CallGroup(f.newContext(time.Minute), shardID, rpc.Request{
-				Method: protocol.Method_LIST_OBJECTS, Message: listing, Response: &protocol.ListObjectsResponse{},
-			}))
-		},
-	}
+	remedies := map[string]func(*fixture){"listing": (*fixture).listInSession}
 	if !testing.Short() {
-		remedies["timeout"] = func(*fixture) { time.Sleep(readsession.IdleTimeout) }
+		remedies["timeout"] = func(*fixture) { time.Sleep(rangeguard.IdleTimeout) }
 	}
 	for name, applyRemedy := range remedies {
 		t.Run(name, func(t *testing.T) {
@@ -109,4 +116,34 @@ func TestRecoveryRefusesUnknownReaderUntilListingOrTimeout(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestListingDoesNotHideVersionLostByRecovery(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObject("key", 300)
+		source := f.copyMetadata()
+		f.putObject("key", 200)
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_OPEN))
+		f.restoreMetadata(source)
+		f.listInSession()
+		err := f.lookUpInSession(protocol.ReadStep_READ_STEP_CONTINUE)
+		testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, err)
+	})
+}
+
+func TestRepeatedGetIsRefusedIfRecoveryRestoresSmallVersion(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		wholeGet := &protocol.GuardedLookup{
+			ReaderId: 7, Step: protocol.ReadStep_READ_STEP_OPEN, ReopenLimit: protocol.ReopenLimit_REOPEN_LIMIT_SMALL,
+		}
+		f.putObject("key", 100)
+		source := f.copyMetadata()
+		f.putObject("key", 300<<10)
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_OPEN))
+		require.NoError(t, f.lookUpWithGuard(wholeGet))
+		f.restoreMetadata(source)
+		testutil.RequireCode(t, protocol.Code_PRECONDITION_FAILED, f.lookUpWithGuard(wholeGet))
+		require.NoError(t, f.lookUpInSession(protocol.ReadStep_READ_STEP_OPEN))
+		require.NoError(t, f.lookUpWithGuard(wholeGet))
+	})
 }

@@ -29,6 +29,8 @@ func newIncarnation(bucket *protocol.Bucket) Incarnation {
 type Target struct {
 	bucket, Key string
 	Incarnation
+	// readerID, if set, makes a commit move that reader's session of the key; see package rangeguard.
+	readerID uint64
 }
 
 func (t Target) wrapError(operation string, err error) error {
@@ -98,7 +100,7 @@ func (c *Client) resolveTarget(ctx context.Context, bucket, key string) (Target,
 		return Target{}, ConvertInvalid(err)
 	}
 	current, err := c.ResolveBucket(ctx, bucket, Incarnation{})
-	return Target{bucket, key, current}, err
+	return Target{bucket: bucket, Key: key, Incarnation: current}, err
 }
 
 // runWithBucket calls use with the name's incarnation, and again if the bucket was deleted and created again.
@@ -125,7 +127,9 @@ func (c *Client) runWithBucket(ctx context.Context, name string, use func(Incarn
 func (c *Client) RunWithKey(ctx context.Context, operation, bucket, key string, use func(Target) error) error {
 	err := ConvertInvalid(protocol.ValidateKey(key))
 	if err == nil {
-		err = c.runWithBucket(ctx, bucket, func(current Incarnation) error { return use(Target{bucket, key, current}) })
+		err = c.runWithBucket(ctx, bucket, func(current Incarnation) error {
+			return use(Target{bucket: bucket, Key: key, Incarnation: current})
+		})
 	}
 	return WrapError(operation, bucket, key, err)
 }
@@ -175,7 +179,7 @@ func (c *Client) ProposeCommand(
 	command.Key = t.Key
 	request := &protocol.ProposeRequest{ShardId: c.GetShardID(t), Command: command}
 	result := &protocol.CommandResult{}
-	request.ReaderId = GetSessionAccess(ctx).ReaderID
+	request.ReaderId = t.readerID
 	request.Caller = protocol.GetCaller(ctx)
 	request.ClientKeyId = admission.GetKeyID(ctx)
 	call := rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result}

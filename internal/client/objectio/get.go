@@ -55,6 +55,8 @@ type GetOptions struct {
 	Progress func(byteCount int64)
 	// OnStart receives the number of bytes that GetTo or GetFile will write, just before the first of them.
 	OnStart func(length int64)
+
+	guard LookupGuard
 }
 
 // Reader reads one version of an object, even if the key is overwritten or
@@ -68,6 +70,8 @@ type Reader struct {
 	cancel    context.CancelCauseFunc
 	info      ObjectInfo
 	locations locations
+	// otherContentUnixMs is as in GuardedInfo.
+	otherContentUnixMs int64
 	// inlineData is the content of an object that is stored in its metadata entry.
 	inlineData       []byte
 	isInline         bool
@@ -110,11 +114,11 @@ func (c *Client) openReader(
 		onProvisional = fetch.start
 	}
 	startTime := time.Now()
-	info, response, err := c.lookUpInfo(ctx, t, request, onProvisional)
+	info, response, err := c.lookUpInfo(ctx, t, request, options.guard, onProvisional)
 	// A reply that took a whole lease may name a reclaimed version. A late lookup must not reopen a read session.
 	hasExpired := (err == nil) && (time.Since(response.requestedAt) >= c.GetSettings().ReadLease())
-	if hasExpired && (options.IfVersion == 0) && (GetSessionAccess(ctx).ReaderID == 0) {
-		info, response, err = c.lookUpInfo(ctx, t, request, nil)
+	if hasExpired && (options.IfVersion == 0) && (options.guard.Request == nil) {
+		info, response, err = c.lookUpInfo(ctx, t, request, options.guard, nil)
 	}
 	if err != nil {
 		return nil, err
@@ -127,7 +131,7 @@ func (c *Client) openReader(
 	}
 	r := &Reader{
 		client: c, info: info, inlineData: response.InlineData, isInline: int64(len(response.InlineData)) == info.Size,
-		includeParts: options.IncludeParts,
+		includeParts: options.IncludeParts, otherContentUnixMs: response.Object.GetOtherContentUnixMs(),
 	}
 	r.locations = locations{client: c, target: t, version: info.Version, size: info.Size}
 	r.locations.versionID = options.VersionID

@@ -67,14 +67,22 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) i
 
 // ListPage returns one page of List. An unreachable shard is an error, never a shorter page.
 func (c *Client) ListPage(ctx context.Context, bucket string, options ListOptions) (page Page, err error) {
+	return c.ListGuardedPage(ctx, bucket, options, ListingGuard{})
+}
+
+// ListGuardedPage is ListPage, and starts the read sessions of the returned keys.
+func (c *Client) ListGuardedPage(
+	ctx context.Context, bucket string, options ListOptions, guard ListingGuard,
+) (page Page, err error) {
 	err = c.runWithBucket(ctx, bucket, func(current Incarnation) error {
 		request, err := newListRequest(ctx, current, options)
 		if err != nil {
 			return err
 		}
+		request.SetGuard(guard.Request, c.GetSettings().Revision)
 		entries, isTruncated, err := c.fetchListEntries(ctx, protocol.Method_LIST_OBJECTS, request)
 		if err == nil {
-			err = c.reopenListedKeys(ctx, bucket, current, entries)
+			err = c.reopenListedKeys(ctx, bucket, current, entries, guard)
 		}
 		if err != nil {
 			return err
@@ -99,14 +107,11 @@ func newListRequest(
 		return nil, fmt.Errorf("%w: prefix, delimiter and start key have %d, %d and %d bytes, the limit is %d each",
 			ErrInvalidArgument, len(options.Prefix), len(options.Delimiter), len(options.StartAfter), MaxKeyBytes)
 	}
-	access := GetSessionAccess(ctx)
 	return &protocol.ListObjectsRequest{
 		BucketId: bucket.bucketID, Prefix: options.Prefix, Delimiter: options.Delimiter,
 		Start: computeListStart(options), Limit: uint32(getPageSize(options.Limit)),
-		ReaderId: access.ReaderID, ReadStep: access.Step, UsesListedSizes: access.UsesListedSizes,
-		OpensSmallObjects: access.OpensSmallObjects, IsRunCheck: protocol.IsRunCheck(ctx),
-		Caller: protocol.GetCaller(ctx), RequiresAllKeys: options.requiresAllKeys,
-		SignedUnixSeconds: access.SignedUnixSeconds, OpensOverwrittenObjects: access.OpensOverwrittenObjects,
+		IsRunCheck: protocol.IsRunCheck(ctx),
+		Caller:     protocol.GetCaller(ctx), RequiresAllKeys: options.requiresAllKeys,
 	}, nil
 }
 

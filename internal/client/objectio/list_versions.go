@@ -84,7 +84,7 @@ func (c *Client) ListVersionsPage(
 			page, err = newVersionPage(bucket, entries, isTruncated)
 		}
 		if err == nil {
-			t := Target{bucket, options.StartAfter, current}
+			t := Target{bucket: bucket, Key: options.StartAfter, Incarnation: current}
 			page, err = c.completeVersionPage(ctx, t, cursor, page, int(request.Limit))
 		}
 		return err

@@ -67,3 +67,6 @@ func NewObservedObject(entry ListEntry) runfence.Object {
 
 // GetCommitTime returns the ModifiedAt that a version had before any undelete.
 func GetCommitTime(info ObjectInfo) time.Time { return cmp.Or(info.committedAt, info.ModifiedAt) }
+
+// SetReaderID sets the equivalent of CommitRequest.ReaderID.
+func SetReaderID(options *CompleteOptions, readerID uint64) { options.readerID = readerID }

@@ -91,7 +91,7 @@ func (c *Client) stageAndCommit(
 		isSeekable = err == nil
 	}
 	for stageCount := 1; ; stageCount++ {
-		var info ObjectInfo
+		var result CommitResult
 		staged, err := (&StagedObject{client: c, options: options, mayProbe: true}).stage(ctx, bucket, key, source)
 		if err == nil && options.BeforeCommit != nil {
 			err := options.BeforeCommit(staged)
@@ -100,11 +100,11 @@ func (c *Client) stageAndCommit(
 			}
 		}
 		if err == nil {
-			info, err = staged.commitContent(ctx, CommitOptions{})
+			result, err = staged.commitContent(ctx, CommitRequest{})
 		}
 		// An expired attempt can never commit, so the next one starts with no unknown outcome.
 		if !errors.Is(err, ErrAttemptExpired) || !isSeekable || stageCount == maxStageCount {
-			return info, err
+			return result.ObjectInfo, err
 		}
 		_, seekErr := seeker.Seek(startOffset, io.SeekStart)
 		if seekErr != nil {
@@ -312,38 +312,65 @@ func (s *StagedObject) Abandon() { s.isAbandoned.Store(true) }
 // Commit makes the content the key's current version, if the condition holds.
 // It may be repeated, and then returns the same outcome. It does not stage again after ErrAttemptExpired.
 func (s *StagedObject) Commit(ctx context.Context, options CommitOptions) (ObjectInfo, error) {
-	ctx, traced := s.client.startOperation(ctx, "commit", s.target.bucket, s.target.Key)
-	info, err := s.commitContent(ctx, options)
-	s.client.endOperation(traced, err)
-	return info, err
+	result, err := s.client.CommitStaged(ctx, s, CommitRequest{CommitOptions: options})
+	return result.ObjectInfo, err
 }
 
-func (s *StagedObject) commitContent(ctx context.Context, options CommitOptions) (ObjectInfo, error) {
-	object, err := s.buildObject(options)
+// CommitRequest is the argument of CommitStaged.
+type CommitRequest struct {
+	CommitOptions
+	// ReaderID, if set, lets that reader continue in the new version; see package rangeguard.
+	ReaderID uint64
+	// IssuedAt, if set, replaces that of an Identity with an IdempotencyKey.
+	IssuedAt time.Time
+}
+
+// CommitResult describes a committed version.
+type CommitResult struct {
+	ObjectInfo
+	// Receipt is that of the try that committed.
+	Receipt string
+}
+
+// CommitStaged is StagedObject.Commit with the arguments and results that only the gateway needs.
+func (c *Client) CommitStaged(ctx context.Context, s *StagedObject, request CommitRequest) (CommitResult, error) {
+	ctx, traced := c.startOperation(ctx, "commit", s.target.bucket, s.target.Key)
+	result, err := s.commitContent(ctx, request)
+	c.endOperation(traced, err)
+	return result, err
+}
+
+func (s *StagedObject) commitContent(ctx context.Context, request CommitRequest) (CommitResult, error) {
+	object, err := s.buildObject(request.CommitOptions)
 	if s.isAbandoned.Load() {
 		err = fmt.Errorf("%w: the staged object was abandoned", ErrInvalidArgument)
 	}
 	if err != nil {
-		return ObjectInfo{}, s.target.wrapError("put", err)
+		return CommitResult{}, s.target.wrapError("put", err)
 	}
 	commit := &protocol.Commit{
 		Write: s.write, Condition: s.options.encode(), Object: object, InlineData: s.inlineData, Stripe: s.stripe,
 		UploadId: s.uploadID,
 	}
-	commit.Receipt = []byte(options.Receipt)
+	if !request.IssuedAt.IsZero() {
+		commit.Write = &protocol.Write{Id: s.write.Id, IssuedUnixMs: request.IssuedAt.UnixMilli()}
+	}
+	commit.Receipt = []byte(request.Receipt)
 	commit.Parts = s.parts
 	commit.TagsSourceVersion = s.options.TagsSourceVersion
+	t := s.target
+	t.readerID = request.ReaderID
 	startTime := time.Now()
 	wasCommitSent := s.wasCommitSent.Swap(true)
-	info, err := s.client.commitObject(ctx, "put", s.target, commit, wasCommitSent || !s.options.isZero())
+	result, err := s.client.commitObject(ctx, "put", t, commit, wasCommitSent || !s.options.isZero())
 	switch {
 	case err == nil:
 		s.recordCommit(time.Since(startTime))
-		return info, nil
+		return result, nil
 	case errors.Is(err, ErrOutcomeUnknown):
 		s.isOutcomeUnknown.Store(true)
 	}
-	return ObjectInfo{}, s.convertError(ctx, err)
+	return CommitResult{}, s.convertError(ctx, err)
 }
 
 func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, error) {
@@ -366,14 +393,10 @@ func (s *StagedObject) buildObject(options CommitOptions) (*protocol.Object, err
 // commitObject describes the committed version. mayBeRepeated means that an earlier call may have used the write ID.
 func (c *Client) commitObject(
 	ctx context.Context, operation string, t Target, commit *protocol.Commit, mayBeRepeated bool,
-) (ObjectInfo, error) {
+) (CommitResult, error) {
 	outcome, err := c.proposeCommit(ctx, operation, t, commit)
 	if err != nil {
-		return ObjectInfo{}, err
-	}
-	onCommit := GetSessionAccess(ctx).OnCommit
-	if onCommit != nil {
-		onCommit(outcome.Receipt)
+		return CommitResult{}, err
 	}
 	object := commit.Object
 	if outcome.isReplayed && mayBeRepeated {
@@ -385,7 +408,7 @@ func (c *Client) commitObject(
 	info.WriteID = outcome.WriteID
 	info.VersionID = outcome.VersionID
 	info.IsImmutable = info.IsImmutable || outcome.isImmutable
-	return info, t.wrapError(operation, err)
+	return CommitResult{info, outcome.Receipt}, t.wrapError(operation, err)
 }
 
 // fetchCommittedObject returns the stored version of outcome or, if that is unreadable, requested without its

@@ -38,11 +38,11 @@ func (c *Client) LookUpKey(
 	return response, err
 }
 
-// lookUpInfo is LookUpKey with a decoded description. Unlike a lease renewal, it is a step of a read session.
+// lookUpInfo is lookUpGuarded with a decoded description.
 func (c *Client) lookUpInfo(
-	ctx context.Context, t Target, request *protocol.LookupRequest, onProvisional func(message []byte),
+	ctx context.Context, t Target, request *protocol.LookupRequest, guard LookupGuard, onProvisional func([]byte),
 ) (ObjectInfo, LookupResult, error) {
-	response, err := c.lookUpInSession(ctx, t, request, onProvisional)
+	response, err := c.lookUpGuarded(ctx, t, request, guard, onProvisional)
 	if (err == nil) && response.Object.GetIsDeleteMarker() {
 		err = ErrDeleteMarker
 	}
@@ -65,11 +65,20 @@ func (c *Client) Stat(ctx context.Context, bucket, key string) (ObjectInfo, erro
 func (c *Client) StatWithOptions(
 	ctx context.Context, bucket, key string, options StatOptions,
 ) (info ObjectInfo, err error) {
+	guarded, err := c.StatGuarded(ctx, bucket, key, options, LookupGuard{})
+	return guarded.ObjectInfo, err
+}
+
+// StatGuarded is StatWithOptions as a step of a read session.
+func (c *Client) StatGuarded(
+	ctx context.Context, bucket, key string, options StatOptions, guard LookupGuard,
+) (info GuardedInfo, err error) {
 	ctx, traced := c.startOperation(ctx, "stat", bucket, key)
 	defer func() { c.endOperation(traced, err) }()
 	err = c.RunWithKey(ctx, "stat", bucket, key, func(t Target) error {
 		request := &protocol.LookupRequest{IncludeParts: options.IncludeParts, VersionId: uint64(options.VersionID)}
-		info, _, err = c.lookUpInfo(ctx, t, request, nil)
+		found, response, err := c.lookUpInfo(ctx, t, request, guard, nil)
+		info = GuardedInfo{found, response.GetObject().GetOtherContentUnixMs()}
 		return err
 	})
 	return info, err
@@ -91,7 +100,7 @@ func (c *Client) waitForVersion(ctx context.Context, t Target, afterVersion uint
 	for retryIndex := 0; ctx.Err() == nil; {
 		startedAt := time.Now()
 		request := &protocol.LookupRequest{WaitMs: uint32(waitDuration.Milliseconds()), AfterVersion: afterVersion}
-		info, _, err := c.lookUpInfo(ctx, t, request, nil)
+		info, _, err := c.lookUpInfo(ctx, t, request, LookupGuard{}, nil)
 		switch {
 		case err == nil && info.Version > afterVersion:
 			return info, nil

@@ -187,6 +187,8 @@ type CompleteOptions struct {
 	// These replace those of CreateUpload. If both metadata maps, or Tags, are empty, the
 	// object keeps the upload's, which the returned ObjectInfo does not show.
 	UserMetadata, SystemMetadata, Tags map[string]string
+
+	readerID uint64
 }
 
 // CompleteUpload commits the concatenation of parts, which come from Finish or
@@ -230,7 +232,9 @@ func (c *Client) CompleteUpload(
 				Checksum: part.Checksum[:], Crc64: part.CRC64,
 			})
 		}
-		info, err = c.commitObject(ctx, operation, t, commit, !options.isZero())
+		t.readerID = options.readerID
+		result, err := c.commitObject(ctx, operation, t, commit, !options.isZero())
+		info = result.ObjectInfo
 		// Like the first result, a repeated one omits what the object has kept from the upload.
 		if len(object.Attributes) == 0 {
 			info.UserMetadata = nil

@@ -63,7 +63,7 @@ func (s *Shard) lookUpKey(
 	case !isSnapshot && version.ContentId != 0 && (request.Length > 0 || request.IncludeParts):
 		return nil, nil
 	}
-	if (request.ReaderId != 0) && mayLackSuccession(version, s.published.Load().ClockUnixMs) {
+	if (request.Guard != nil) && mayLackSuccession(version, s.published.Load().ClockUnixMs) {
 		if !isSnapshot {
 			return nil, nil
 		}

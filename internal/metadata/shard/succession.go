@@ -11,7 +11,7 @@ import (
 // MaxSmallObjectBytes is the size limit that defines Object.shrunk_unix_ms. A change needs a new revision.
 const MaxSmallObjectBytes = 256 << 10
 
-// maxSessionAgeMs is readsession.IdleTimeout plus a margin for clock skew.
+// maxSessionAgeMs is rangeguard.IdleTimeout plus a margin for clock skew.
 const maxSessionAgeMs = 61 * 60_000
 
 // recordSuccession stores in next what readers may remember of the key's earlier versions.
@@ -78,7 +78,7 @@ func (r *reader) inferSuccession(bucketID protocol.BucketID, key string, object 
 	return inferred
 }
 
-// hasEqualBytes is readsession.Session.HasSameContent for objects. A checksum also depends on the part boundaries.
+// hasEqualBytes is rangeguard.Session.HasSameContent for objects. A checksum also depends on the part boundaries.
 func hasEqualBytes(object, other *protocol.Object) bool {
 	return bytes.Equal(object.Checksum, other.Checksum) || ((object.Crc64 != 0) && (object.Crc64 == other.Crc64))
 }

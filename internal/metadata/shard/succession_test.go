@@ -9,7 +9,7 @@ import (
 )
 
 func (r *replica) lookUpAsReader(key string) *protocol.Object {
-	request := &protocol.LookupRequest{BucketId: testBucketID, Key: key, ReaderId: 1}
+	request := &protocol.LookupRequest{BucketId: testBucketID, Key: key, Guard: &protocol.GuardedLookup{ReaderId: 1}}
 	response, err := r.shard.LookupCached(request)
 	require.NoError(r.t, err)
 	if response == nil {

@@ -1,4 +1,4 @@
-package readsession
+package rangeguard
 
 import (
 	"iter"
@@ -41,7 +41,7 @@ type Session struct {
 	// has opened the session, or a refusal has ended the previous download.
 	FollowsListings bool
 	// MayUseOldSize means that the session has moved to this content, but the reader may still plan with the size
-	// of an earlier one. Once it is false for a version, it stays false.
+	// of an earlier one, or be reading one. Once it is false for a version, it stays false.
 	MayUseOldSize bool
 	// IsReplicated means that a majority of the shard's replicas has acknowledged this state.
 	IsReplicated bool

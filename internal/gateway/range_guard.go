@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 	"strings"
 
@@ -12,38 +11,46 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// This file maps S3 requests to the readers and steps of package readsession. docs/s3.md states the rule.
+// This file maps S3 requests to the readers and steps of package rangeguard. docs/s3-consistency.md states the rule.
 
 // minChunkBytes separates the ranges of a transfer manager from a program's own read of a file's header.
 const minChunkBytes = 256 << 10
 
-// newReadContext returns the context for a lookup of versionID with the given step.
-func (c *call) newReadContext(versionID objectio.VersionID, step protocol.ReadStep) context.Context {
+// newLookupGuard describes a lookup of versionID with the given step. requested may be nil.
+func (c *call) newLookupGuard(
+	versionID objectio.VersionID, step protocol.ReadStep, requested *objectio.Range,
+) objectio.LookupGuard {
 	if hasFixedContent(versionID) {
-		return c.ctx
+		return objectio.LookupGuard{}
 	}
 	reader := identifyTool(c.request.UserAgent())
 	// The partNumber of UploadPartCopy is that of the destination.
 	selectsPart := c.query.Has("partNumber") && (c.operation.name != "UploadPartCopy")
-	access := objectio.SessionAccess{
-		ReaderID: c.computeReaderID(reader.name), Step: step, ComparesParts: selectsPart,
-		IsAbandoned: c.isAbandoned, SignedUnixSeconds: c.getSignedUnixSeconds(),
+	access := &protocol.GuardedLookup{
+		ReaderId: c.computeReaderID(reader.name), Step: step, ComparesParts: selectsPart,
+		SignedUnixSeconds: c.getSignedUnixSeconds(),
 	}
-	isWholeGet := (c.operation.name == "GetObject") && (c.request.Header["Range"] == nil) && !access.ComparesParts
-	if isWholeGet && !c.hasETagCondition("If-Match") {
-		access.ContinuesLargeObject = repeatsWholeGets(c.request.UserAgent())
+	isGet := c.operation.name == "GetObject"
+	if isGet {
+		access.IgnoresSize = reader.cutsWholeGets ||
+			(reader.cachesSizes && (requested != nil) && (requested.Length != reader.chunkBytes))
+		access.OpensListedContent = !reader.cachesSizes
+	}
+	isWholeGet := isGet && (c.request.Header["Range"] == nil) && !selectsPart
+	if isWholeGet && !c.hasETagCondition("If-Match") && repeatsWholeGets(c.request.UserAgent()) {
+		access.ReopenLimit = protocol.ReopenLimit_REOPEN_LIMIT_SMALL
 	}
 	// mc names the version that its HEAD of the key has returned, and keeps the size from that HEAD.
 	usesSizeOfCurrentVersion := isWholeGet && reader.cutsWholeGets
 	if (versionID == objectio.NullVersionID) && !usesSizeOfCurrentVersion {
 		if (step == protocol.ReadStep_READ_STEP_CONTINUE) || (step == protocol.ReadStep_READ_STEP_CONTINUE_OR_OPEN) {
 			// The client may have taken the version ID from its HEAD of the key.
-			access.FallbackReaderID = access.ReaderID
+			access.FallbackReaderId = access.ReaderId
 		}
 		// The null version need not be current, so opening it must not reopen the current one.
-		access.ReaderID = xxh3.HashStringSeed(versionID.String(), access.ReaderID) | 1
+		access.ReaderId = xxh3.HashStringSeed(versionID.String(), access.ReaderId) | 1
 	}
-	return objectio.WithSessionAccess(c.ctx, access)
+	return objectio.LookupGuard{Request: access, IsAbandoned: c.isAbandoned}
 }
 
 // isAbandoned asks the kernel too, since net/http notices a disconnect only some time after it has read the request.
@@ -59,22 +66,11 @@ func (c *call) getSignedUnixSeconds() uint32 {
 	return uint32(max(c.authorization.SignedAt.Unix(), 0))
 }
 
-// newOpenContext returns the context for a request that shows the client a version's attributes.
-func (c *call) newOpenContext() context.Context {
-	ctx := c.newReadContext(c.versionID, protocol.ReadStep_READ_STEP_OPEN)
-	access := objectio.GetSessionAccess(ctx)
-	access.ReopenDelay = identifyTool(c.request.UserAgent()).attributeTimeout
-	return objectio.WithSessionAccess(ctx, access)
-}
-
-// newGetContext returns the context for a GetObject request. requested may be nil.
-func (c *call) newGetContext(step protocol.ReadStep, requested *objectio.Range) context.Context {
-	ctx := c.newReadContext(c.versionID, step)
-	access := objectio.GetSessionAccess(ctx)
-	reader := identifyTool(c.request.UserAgent())
-	access.IgnoresSize = reader.cutsWholeGets ||
-		(reader.cachesSizes && (requested != nil) && (requested.Length != reader.chunkBytes))
-	return objectio.WithSessionAccess(ctx, access)
+// newOpenGuard describes a request that shows the client a version's attributes.
+func (c *call) newOpenGuard() objectio.LookupGuard {
+	guard := c.newLookupGuard(c.versionID, protocol.ReadStep_READ_STEP_OPEN, nil)
+	guard.ReopenDelay = identifyTool(c.request.UserAgent()).attributeTimeout
+	return guard
 }
 
 // checkMoveSource refuses a delete by a tool whose latest GET of key may have been cut to the size of an earlier
@@ -84,22 +80,21 @@ func (c *call) checkMoveSource(key string) error {
 	if !reader.cutsWholeGets {
 		return nil
 	}
-	_, err := c.Client.Stat(c.newReadContext(0, protocol.ReadStep_READ_STEP_CHECK_SIZE), c.bucket, key)
+	guard := c.newLookupGuard(0, protocol.ReadStep_READ_STEP_CHECK_SIZE, nil)
+	_, err := c.Client.StatGuarded(c.ctx, c.bucket, key, objectio.StatOptions{}, guard)
 	if errors.Is(err, objectio.ErrNotFound) {
 		return nil
 	}
 	return err
 }
 
-// newListContext returns the context for a listing.
-func (c *call) newListContext() context.Context {
+func (c *call) newListingGuard() objectio.ListingGuard {
 	reader := identifyTool(c.request.UserAgent())
-	access := objectio.SessionAccess{
-		ReaderID:          c.computeReaderID(reader.name),
+	access := &protocol.GuardedListing{
+		ReaderId:          c.computeReaderID(reader.name),
 		Step:              protocol.ReadStep_READ_STEP_LIST,
 		UsesListedSizes:   reader.usesListedSizes,
 		OpensSmallObjects: reader.readsSmallRanges,
-		IsAbandoned:       c.isAbandoned,
 		SignedUnixSeconds: c.getSignedUnixSeconds(),
 	}
 	// Without a session, the tool's first GET of an overwritten key would look like a retry that has lost one.
@@ -107,14 +102,12 @@ func (c *call) newListContext() context.Context {
 	if reader.startsWithListing {
 		access.Step = protocol.ReadStep_READ_STEP_OPEN
 	}
-	return objectio.WithSessionAccess(c.ctx, access)
+	return objectio.ListingGuard{Request: access, IsAbandoned: c.isAbandoned}
 }
 
-// newCommitContext lets a program read ranges of what it has written. It omits the tool's name: a tool opens
-// each key before it reads, and its upload must not reopen the key for a download in another process.
-func (c *call) newCommitContext() context.Context {
-	return objectio.WithSessionAccess(c.ctx, objectio.SessionAccess{ReaderID: c.computeReaderID("")})
-}
+// computeWriterID returns the reader that may continue in what the request writes. It omits the tool's name: a tool
+// opens each key before it reads, and its upload must not reopen the key for a download in another process.
+func (c *call) computeWriterID() uint64 { return c.computeReaderID("") }
 
 // computeReaderID must give the same nonzero result on every gateway.
 func (c *call) computeReaderID(toolName string) uint64 {

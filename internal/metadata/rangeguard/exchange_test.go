@@ -1,4 +1,4 @@
-package metadata
+package rangeguard
 
 import (
 	"testing"
@@ -16,7 +16,7 @@ func TestAnswersWithEqualVersionMergeInAnyOrder(t *testing.T) {
 		{Id: 1, Version: 5, RemainingSeconds: 60, SignedUnixSeconds: 100},
 	}
 	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}} {
-		sessions := newReadSessions(nil, 1<<20)
+		sessions := New(t.Context(), Options{CacheBytes: 1 << 20})
 		for _, index := range order {
 			sessions.mergeAnswers(answers[index : index+1])
 		}

@@ -1,11 +1,10 @@
-package metadata
+package rangeguard
 
 import (
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -18,7 +17,7 @@ var errSessionQuorum = protocol.Errorf(protocol.Code_UNAVAILABLE,
 // sessionExchange writes sessions to a majority of a shard's replicas, and reads queriedIDs from it.
 type sessionExchange struct {
 	shardID    protocol.ShardID
-	sessions   []readsession.Session
+	sessions   []Session
 	queriedIDs []uint64
 	done       func(lostUnixMs int64, err error)
 
@@ -32,11 +31,11 @@ type sessionExchange struct {
 
 // exchangeSessions does not block. It calls done once, when a majority holds sessions and the local table has
 // that majority's sessions for queriedIDs. lostUnixMs is the latest time at which it may have lost one of those.
-func (s *Server) exchangeSessions(
-	shardID protocol.ShardID, sessions []readsession.Session, queriedIDs []uint64,
+func (g *Guard) exchangeSessions(
+	shardID protocol.ShardID, sessions []Session, queriedIDs []uint64,
 	done func(lostUnixMs int64, err error),
 ) {
-	view := s.readSessions.getView()
+	view := g.getView()
 	if (len(sessions) == 0) && (len(queriedIDs) == 0) {
 		done(0, nil)
 		return
@@ -51,17 +50,17 @@ func (s *Server) exchangeSessions(
 		shardID: shardID, sessions: sessions, queriedIDs: queriedIDs, done: done,
 		missingCount: len(nodeIDs)/2 + 1, pendingCount: len(nodeIDs),
 	}
-	localNodeID := view.NodeByName(s.options.Node.Name).GetId()
+	localNodeID := view.NodeByName(g.options.NodeName).GetId()
 	for _, nodeID := range nodeIDs {
 		if nodeID == localNodeID {
-			s.recordAnswer(exchange, 0, true)
-		} else if !s.queueExchange(nodeID, exchange) {
-			s.recordAnswer(exchange, 0, false)
+			g.recordAnswer(exchange, 0, true)
+		} else if !g.queueExchange(nodeID, exchange) {
+			g.recordAnswer(exchange, 0, false)
 		}
 	}
 }
 
-func (s *Server) recordAnswer(exchange *sessionExchange, lostUnixMs int64, hasSucceeded bool) {
+func (g *Guard) recordAnswer(exchange *sessionExchange, lostUnixMs int64, hasSucceeded bool) {
 	exchange.mutex.Lock()
 	exchange.pendingCount--
 	if hasSucceeded {
@@ -76,7 +75,7 @@ func (s *Server) recordAnswer(exchange *sessionExchange, lostUnixMs int64, hasSu
 	switch {
 	case isDecisive && hasMajority:
 		for _, session := range exchange.sessions {
-			s.readSessions.getTable().MarkReplicated(session)
+			g.getTable().MarkReplicated(session)
 		}
 		exchange.done(lostUnixMs, nil)
 	case isDecisive:
@@ -85,44 +84,42 @@ func (s *Server) recordAnswer(exchange *sessionExchange, lostUnixMs int64, hasSu
 }
 
 // queueExchange returns false if the node's queue is full. A node has an entry in queues while its sender runs.
-func (s *Server) queueExchange(nodeID protocol.NodeID, exchange *sessionExchange) bool {
-	r := s.readSessions
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	queue, isSending := r.queues[nodeID]
+func (g *Guard) queueExchange(nodeID protocol.NodeID, exchange *sessionExchange) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	queue, isSending := g.queues[nodeID]
 	if len(queue) >= maxQueuedExchanges {
-		r.failedNodeIDs[nodeID] = true
+		g.failedNodeIDs[nodeID] = true
 		return false
 	}
-	r.queues[nodeID] = append(queue, exchange)
+	g.queues[nodeID] = append(queue, exchange)
 	if !isSending {
-		go s.sendExchanges(nodeID)
+		go g.sendExchanges(nodeID)
 	}
 	return true
 }
 
 // takeExchanges returns the exchanges for one message. If there are none, the node's sender must exit.
-func (r *readSessions) takeExchanges(nodeID protocol.NodeID) []*sessionExchange {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	queue := r.queues[nodeID]
+func (g *Guard) takeExchanges(nodeID protocol.NodeID) []*sessionExchange {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	queue := g.queues[nodeID]
 	if len(queue) == 0 {
-		delete(r.queues, nodeID)
+		delete(g.queues, nodeID)
 		return nil
 	}
 	count := 0
 	for sessionCount := 0; (count < len(queue)) && (sessionCount < maxSessionsPerMessage); count++ {
 		sessionCount += len(queue[count].sessions) + len(queue[count].queriedIDs)
 	}
-	r.queues[nodeID] = queue[count:]
+	g.queues[nodeID] = queue[count:]
 	return queue[:count]
 }
 
 // sendExchanges sends one message at a time, so that the exchanges of one round trip share the next message.
-func (s *Server) sendExchanges(nodeID protocol.NodeID) {
-	r := s.readSessions
-	for exchanges := r.takeExchanges(nodeID); exchanges != nil; exchanges = r.takeExchanges(nodeID) {
-		var sessions []readsession.Session
+func (g *Guard) sendExchanges(nodeID protocol.NodeID) {
+	for exchanges := g.takeExchanges(nodeID); exchanges != nil; exchanges = g.takeExchanges(nodeID) {
+		var sessions []Session
 		query := &protocol.CopyReadSessionsRequest{}
 		for _, exchange := range exchanges {
 			sessions = append(sessions, exchange.sessions...)
@@ -131,7 +128,7 @@ func (s *Server) sendExchanges(nodeID protocol.NodeID) {
 				query.QueriedShardIds = append(query.QueriedShardIds, exchange.shardID)
 			}
 		}
-		answers, err := s.sendSessions(s.ctx, nodeID, sessions, query, false)
+		answers, err := g.sendSessions(g.ctx, nodeID, sessions, query, false)
 		lossTimes := map[uint64]int64{}
 		for _, answer := range answers {
 			lossTimes[answer.Id] = answer.LostUnixMs
@@ -141,28 +138,28 @@ func (s *Server) sendExchanges(nodeID protocol.NodeID) {
 			for _, id := range exchange.queriedIDs {
 				lostUnixMs = max(lostUnixMs, lossTimes[id])
 			}
-			s.recordAnswer(exchange, lostUnixMs, err == nil)
+			g.recordAnswer(exchange, lostUnixMs, err == nil)
 		}
 	}
 }
 
 // convertToClusterTime returns the cluster's time at localTime, which has a monotonic reading or is zero.
-func (s *Server) convertToClusterTime(localTime time.Time) int64 {
+func (g *Guard) convertToClusterTime(localTime time.Time) int64 {
 	if localTime.IsZero() {
 		return 0
 	}
-	return s.options.Clock.ReadTime().Add(-time.Since(localTime)).UnixMilli()
+	return g.options.ReadTime().Add(-time.Since(localTime)).UnixMilli()
 }
 
 // getLossUnixMs returns the time until which this server may have lost a session, by an eviction or a restart.
-func (s *Server) getLossUnixMs(shardID protocol.ShardID, sessionID uint64) int64 {
-	evictionTime := s.readSessions.getTable().GetEvictionTime(sessionID)
-	return max(s.getHistoryStartUnixMs(shardID), s.convertToClusterTime(evictionTime))
+func (g *Guard) getLossUnixMs(shardID protocol.ShardID, sessionID uint64) int64 {
+	evictionTime := g.getTable().GetEvictionTime(sessionID)
+	return max(g.getHistoryStartUnixMs(shardID), g.convertToClusterTime(evictionTime))
 }
 
 // mergeAnswers adds the queried sessions that are newer than the local ones, whose flags are more recent otherwise.
-func (r *readSessions) mergeAnswers(answers []*protocol.ReadSession) {
-	table := r.getTable()
+func (g *Guard) mergeAnswers(answers []*protocol.ReadSession) {
+	table := g.getTable()
 	for _, answer := range answers {
 		stored := table.FindSession(answer.Id)
 		clearsOldSize := (answer.Version == stored.Version) && stored.MayUseOldSize && !answer.MayUseOldSize

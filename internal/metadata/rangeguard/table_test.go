@@ -1,4 +1,4 @@
-package readsession
+package rangeguard
 
 import (
 	"slices"
@@ -9,8 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
-
-var openRule = Rule{MayCreate: true, MayChangeContent: true}
 
 func newSession(table *Table, id, version uint64) Session {
 	return Session{ID: id, Version: version, ContentHash: version, ExpirySeconds: table.GetSeconds() + 1000}

@@ -1,4 +1,4 @@
-package metadata
+package rangeguard
 
 import (
 	"context"
@@ -29,10 +29,9 @@ type sessionHistory struct {
 }
 
 // getHistoryLocked returns nil if the server has no replica of the shard.
-func (s *Server) getHistoryLocked(shardID protocol.ShardID) *sessionHistory {
-	r := s.readSessions
-	view := r.getView()
-	localNodeID := view.NodeByName(s.options.Node.Name).GetId()
+func (g *Guard) getHistoryLocked(shardID protocol.ShardID) *sessionHistory {
+	view := g.getView()
+	localNodeID := view.NodeByName(g.options.NodeName).GetId()
 	// A node has two replicas while its store is replaced. The later one has the higher ID.
 	var replicaID uint64
 	for _, replica := range view.Group(shardID).GetReplicas() {
@@ -43,24 +42,24 @@ func (s *Server) getHistoryLocked(shardID protocol.ShardID) *sessionHistory {
 	if replicaID == 0 {
 		return nil
 	}
-	if (r.histories[shardID] == nil) || (r.histories[shardID].replicaID != replicaID) {
-		r.histories[shardID] = &sessionHistory{
+	if (g.histories[shardID] == nil) || (g.histories[shardID].replicaID != replicaID) {
+		g.histories[shardID] = &sessionHistory{
 			replicaID: replicaID, startTime: time.Now(), peerStartsUnixMs: map[uint64]int64{},
 		}
 	}
-	return r.histories[shardID]
+	return g.histories[shardID]
 }
 
 // getHistoryStartUnixMs returns the time until which the local replica may have lost sessions of the shard.
 // It is math.MaxInt64 without such a replica.
-func (s *Server) getHistoryStartUnixMs(shardID protocol.ShardID) int64 {
-	s.readSessions.mutex.Lock()
-	defer s.readSessions.mutex.Unlock()
-	history := s.getHistoryLocked(shardID)
+func (g *Guard) getHistoryStartUnixMs(shardID protocol.ShardID) int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	history := g.getHistoryLocked(shardID)
 	if history == nil {
 		return math.MaxInt64
 	}
-	startUnixMs := s.convertToClusterTime(history.startTime)
+	startUnixMs := g.convertToClusterTime(history.startTime)
 	if history.recoveredStartUnixMs == 0 {
 		return startUnixMs
 	}
@@ -74,66 +73,65 @@ type sessionFetch struct {
 }
 
 // runSessionRecovery completes the histories of the local replicas until the server stops.
-func (s *Server) runSessionRecovery() {
+func (g *Guard) runSessionRecovery() {
 	for {
 		var calls sync.WaitGroup
-		for nodeID, fetches := range s.planSessionFetches() {
-			calls.Go(func() { s.fetchSessions(nodeID, fetches) })
+		for nodeID, fetches := range g.planSessionFetches() {
+			calls.Go(func() { g.fetchSessions(nodeID, fetches) })
 		}
 		calls.Wait()
-		s.completeHistories()
-		if async.Sleep(s.ctx, sessionRecoveryInterval) != nil {
+		g.completeHistories()
+		if async.Sleep(g.ctx, sessionRecoveryInterval) != nil {
 			return
 		}
 	}
 }
 
 // listUnfetchedPeers returns the other nodes' replicas of the shard that history lacks.
-func (s *Server) listUnfetchedPeers(shardID protocol.ShardID, history *sessionHistory) (peers []*protocol.Replica) {
-	view := s.readSessions.getView()
+func (g *Guard) listUnfetchedPeers(shardID protocol.ShardID, history *sessionHistory) (peers []*protocol.Replica) {
+	view := g.getView()
 	for _, replica := range view.Group(shardID).GetReplicas() {
 		_, isFetched := history.peerStartsUnixMs[replica.Id]
-		if !isFetched && (view.Node(replica.NodeID()).GetName() != s.options.Node.Name) {
+		if !isFetched && (view.Node(replica.NodeID()).GetName() != g.options.NodeName) {
 			peers = append(peers, replica)
 		}
 	}
 	return peers
 }
 
-func (s *Server) planSessionFetches() map[protocol.NodeID]map[protocol.ShardID]sessionFetch {
-	s.readSessions.mutex.Lock()
-	defer s.readSessions.mutex.Unlock()
+func (g *Guard) planSessionFetches() map[protocol.NodeID]map[protocol.ShardID]sessionFetch {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	fetchesByNode := map[protocol.NodeID]map[protocol.ShardID]sessionFetch{}
-	for _, state := range s.shards {
-		history := s.getHistoryLocked(state.id)
+	for shardID := range protocol.ShardID(g.getView().Settings().ShardCount) {
+		history := g.getHistoryLocked(shardID)
 		if (history == nil) || (history.recoveredStartUnixMs != 0) {
 			continue
 		}
-		for _, peer := range s.listUnfetchedPeers(state.id, history) {
+		for _, peer := range g.listUnfetchedPeers(shardID, history) {
 			if fetchesByNode[peer.NodeID()] == nil {
 				fetchesByNode[peer.NodeID()] = map[protocol.ShardID]sessionFetch{}
 			}
-			fetchesByNode[peer.NodeID()][state.id] = sessionFetch{history: history, peerID: peer.Id}
+			fetchesByNode[peer.NodeID()][shardID] = sessionFetch{history: history, peerID: peer.Id}
 		}
 	}
 	return fetchesByNode
 }
 
-func (s *Server) completeHistories() {
-	s.readSessions.mutex.Lock()
-	defer s.readSessions.mutex.Unlock()
-	for shardID, history := range s.readSessions.histories {
+func (g *Guard) completeHistories() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for shardID, history := range g.histories {
 		isPending := (history.recoveredStartUnixMs == 0) && (len(history.peerStartsUnixMs) != 0)
-		if isPending && (len(s.listUnfetchedPeers(shardID, history)) == 0) {
+		if isPending && (len(g.listUnfetchedPeers(shardID, history)) == 0) {
 			history.recoveredStartUnixMs = slices.Max(slices.Collect(maps.Values(history.peerStartsUnixMs)))
 		}
 	}
 }
 
 // fetchSessions merges the node's sessions into the table, and records the fetches that it has completed.
-func (s *Server) fetchSessions(nodeID protocol.NodeID, fetches map[protocol.ShardID]sessionFetch) {
-	r := s.readSessions
-	node := r.getView().Node(nodeID)
+func (g *Guard) fetchSessions(nodeID protocol.NodeID, fetches map[protocol.ShardID]sessionFetch) {
+	node := g.getView().Node(nodeID)
 	request := &protocol.FetchReadSessionsRequest{ReplicaIds: map[uint32]uint64{}}
 	startsUnixMs := map[protocol.ShardID]int64{}
 	for shardID, fetch := range fetches {
@@ -141,16 +139,16 @@ func (s *Server) fetchSessions(nodeID protocol.NodeID, fetches map[protocol.Shar
 		startsUnixMs[shardID] = 0
 	}
 	for hasMorePages := true; hasMorePages; hasMorePages = request.Cursor != nil {
-		ctx, cancel := context.WithTimeout(s.ctx, sessionMessageTimeout)
+		ctx, cancel := context.WithTimeout(g.ctx, sessionMessageTimeout)
 		response := &protocol.FetchReadSessionsResponse{}
-		_, err := s.options.Router.Pool().Call(ctx, node.GetAddress(), rpc.Request{
+		_, err := g.options.Router.Pool().Call(ctx, node.GetAddress(), rpc.Request{
 			Method: protocol.Method_FETCH_READ_SESSIONS, Message: request, Response: response, IsBulk: true,
 		})
 		cancel()
 		if err != nil {
 			return
 		}
-		r.mergeSessions(response.Sessions)
+		g.mergeSessions(response.Sessions)
 		for shardID, startUnixMs := range startsUnixMs {
 			pageStartUnixMs, isAnswered := response.HistoryStartsUnixMs[uint32(shardID)]
 			startsUnixMs[shardID] = max(startUnixMs, pageStartUnixMs)
@@ -160,37 +158,35 @@ func (s *Server) fetchSessions(nodeID protocol.NodeID, fetches map[protocol.Shar
 		}
 		request.Cursor = response.NextCursor
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	for shardID, startUnixMs := range startsUnixMs {
 		fetches[shardID].history.peerStartsUnixMs[fetches[shardID].peerID] = startUnixMs
 	}
 }
 
-func (s *Server) handleFetchSessions(call *rpc.Call, request *protocol.FetchReadSessionsRequest) {
-	r := s.readSessions
+func (g *Guard) handleFetchSessions(call *rpc.Call, request *protocol.FetchReadSessionsRequest) {
 	response := &protocol.FetchReadSessionsResponse{HistoryStartsUnixMs: map[uint32]int64{}}
 	for shardID, replicaID := range request.ReplicaIds {
 		// Until this server's map has the requester's replica, its exchanges count majorities without that replica.
-		hasRequester := slices.ContainsFunc(r.getView().Group(protocol.ShardID(shardID)).GetReplicas(),
+		hasRequester := slices.ContainsFunc(g.getView().Group(protocol.ShardID(shardID)).GetReplicas(),
 			func(replica *protocol.Replica) bool { return replica.Id == replicaID })
-		startUnixMs := s.getHistoryStartUnixMs(protocol.ShardID(shardID))
+		startUnixMs := g.getHistoryStartUnixMs(protocol.ShardID(shardID))
 		if hasRequester && (startUnixMs != math.MaxInt64) {
 			response.HistoryStartsUnixMs[shardID] = startUnixMs
 		}
 	}
-	if r.hasTable.Load() && (len(response.HistoryStartsUnixMs) != 0) {
-		s.fillSessionPage(request.Cursor, response)
+	if g.hasTable.Load() && (len(response.HistoryStartsUnixMs) != 0) {
+		g.fillSessionPage(request.Cursor, response)
 	}
 	call.Reply(response)
 }
 
 // fillSessionPage adds the sessions of the shards in response.HistoryStartsUnixMs, and raises those for evictions.
-func (s *Server) fillSessionPage(cursor *protocol.ReadSessionCursor, response *protocol.FetchReadSessionsResponse) {
-	r := s.readSessions
-	table := r.getTable()
+func (g *Guard) fillSessionPage(cursor *protocol.ReadSessionCursor, response *protocol.FetchReadSessionsResponse) {
+	table := g.getTable()
 	firstSetIndex := 0
-	if cursor.GetTableId() == r.tableID {
+	if cursor.GetTableId() == g.tableID {
 		firstSetIndex = int(cursor.GetSetIndex())
 	}
 	nowSeconds := table.GetSeconds()
@@ -201,9 +197,9 @@ func (s *Server) fillSessionPage(cursor *protocol.ReadSessionCursor, response *p
 		}
 	}
 	for shardID, startUnixMs := range response.HistoryStartsUnixMs {
-		response.HistoryStartsUnixMs[shardID] = max(startUnixMs, s.convertToClusterTime(page.EvictionTime))
+		response.HistoryStartsUnixMs[shardID] = max(startUnixMs, g.convertToClusterTime(page.EvictionTime))
 	}
 	if page.NextSetIndex != 0 {
-		response.NextCursor = &protocol.ReadSessionCursor{TableId: r.tableID, SetIndex: uint64(page.NextSetIndex)}
+		response.NextCursor = &protocol.ReadSessionCursor{TableId: g.tableID, SetIndex: uint64(page.NextSetIndex)}
 	}
 }

@@ -1,4 +1,4 @@
-package metadata
+package rangeguard
 
 import (
 	"context"
@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
-	"github.com/curlew-genomics/cpstore/internal/metadata/readsession"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -37,70 +36,81 @@ type sessionReplica struct {
 type fullCopyStamp struct{ leadershipChangeCount, replicaID, startID uint64 }
 
 // sessionBatches holds sessions by the ID of the receiving node.
-type sessionBatches map[protocol.NodeID][]readsession.Session
+type sessionBatches map[protocol.NodeID][]Session
 
-func (r *readSessions) reportLeaderChange() { async.Notify(r.hasNewLeader) }
+// ReportLeaderChange follows each start and end of the server's leadership of a shard. It does not block.
+func (g *Guard) ReportLeaderChange(shardID protocol.ShardID) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.leaderChangeCounts[shardID]++
+	async.Notify(g.hasNewLeader)
+}
+
+func (g *Guard) copyLeaderChangeCounts() map[protocol.ShardID]uint64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return maps.Clone(g.leaderChangeCounts)
+}
 
 // runSessionReplication copies sessions until the server stops.
-func (s *Server) runSessionReplication() {
+func (g *Guard) runSessionReplication() {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ticker := time.NewTicker(fullCopyInterval)
 	defer ticker.Stop()
 	stamps := map[sessionReplica]fullCopyStamp{}
-	for async.Sleep(s.ctx, minSessionRoundInterval) == nil {
+	for async.Sleep(g.ctx, minSessionRoundInterval) == nil {
 		var batches sessionBatches
 		select {
-		case <-s.readSessions.hasNewLeader:
-			batches = s.planFullCopies(stamps)
+		case <-g.hasNewLeader:
+			batches = g.planFullCopies(stamps)
 		case <-ticker.C:
-			s.readSessions.dropFailedStamps(stamps)
-			batches = s.planFullCopies(stamps)
-		case <-s.ctx.Done():
+			g.dropFailedStamps(stamps)
+			batches = g.planFullCopies(stamps)
+		case <-g.ctx.Done():
 		}
-		s.startSessionCopies(s.ctx, batches, &calls)
+		g.startSessionCopies(g.ctx, batches, &calls)
 	}
 }
 
-// handOverReadSessions copies all sessions and waits for the replies, since
+// HandOver copies all sessions and waits for the replies, since
 // the server exits before runSessionReplication would notice that it has lost its shards.
-func (s *Server) handOverReadSessions(ctx context.Context) {
+func (g *Guard) HandOver(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, sessionHandOverTimeout)
 	defer cancel()
 	var calls sync.WaitGroup
-	s.startSessionCopies(ctx, s.planFullCopies(map[sessionReplica]fullCopyStamp{}), &calls)
+	g.startSessionCopies(ctx, g.planFullCopies(map[sessionReplica]fullCopyStamp{}), &calls)
 	calls.Wait()
 }
 
-func (r *readSessions) dropFailedStamps(stamps map[sessionReplica]fullCopyStamp) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (g *Guard) dropFailedStamps(stamps map[sessionReplica]fullCopyStamp) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	maps.DeleteFunc(stamps, func(replica sessionReplica, _ fullCopyStamp) bool {
-		return r.failedNodeIDs[replica.nodeID]
+		return g.failedNodeIDs[replica.nodeID]
 	})
-	clear(r.failedNodeIDs)
+	clear(g.failedNodeIDs)
 }
 
 // planFullCopies returns the sessions for each responsive replica whose stamp is outdated, and updates that stamp.
 // It covers the shards that the server leads or has led.
-func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) sessionBatches {
-	if !s.readSessions.hasTable.Load() {
+func (g *Guard) planFullCopies(stamps map[sessionReplica]fullCopyStamp) sessionBatches {
+	if !g.hasTable.Load() {
 		return nil
 	}
-	view := s.options.Router.View()
+	view := g.getView()
 	nodeIDsByShard := map[protocol.ShardID][]protocol.NodeID{}
-	for _, state := range s.shards {
-		changeCount := state.leadershipChangeCount.Load()
-		for _, replica := range view.Group(state.id).GetReplicas() {
+	for shardID, changeCount := range g.copyLeaderChangeCounts() {
+		for _, replica := range view.Group(shardID).GetReplicas() {
 			node := view.Node(replica.NodeID())
-			if (changeCount == 0) || (node == nil) || (node.Name == s.options.Node.Name) {
+			if (node == nil) || (node.Name == g.options.NodeName) {
 				continue
 			}
-			receiver := sessionReplica{shardID: state.id, nodeID: node.Id}
+			receiver := sessionReplica{shardID: shardID, nodeID: node.Id}
 			stamp := fullCopyStamp{leadershipChangeCount: changeCount, replicaID: replica.Id, startID: node.StartId}
-			if (stamps[receiver] != stamp) && s.options.Router.Pool().IsResponsive(node.Address) {
+			if (stamps[receiver] != stamp) && g.options.Router.Pool().IsResponsive(node.Address) {
 				stamps[receiver] = stamp
-				nodeIDsByShard[state.id] = append(nodeIDsByShard[state.id], node.Id)
+				nodeIDsByShard[shardID] = append(nodeIDsByShard[shardID], node.Id)
 			}
 		}
 	}
@@ -108,7 +118,7 @@ func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) session
 		return nil
 	}
 	batches := sessionBatches{}
-	for session := range s.readSessions.getTable().ListSessions() {
+	for session := range g.getTable().ListSessions() {
 		for _, nodeID := range nodeIDsByShard[protocol.ShardID(session.ShardID)] {
 			batches[nodeID] = append(batches[nodeID], session)
 		}
@@ -117,11 +127,11 @@ func (s *Server) planFullCopies(stamps map[sessionReplica]fullCopyStamp) session
 }
 
 // startSessionCopies sends each node's batch on a goroutine of calls.
-func (s *Server) startSessionCopies(ctx context.Context, batches sessionBatches, calls *sync.WaitGroup) {
+func (g *Guard) startSessionCopies(ctx context.Context, batches sessionBatches, calls *sync.WaitGroup) {
 	for nodeID, sessions := range batches {
 		calls.Go(func() {
 			for chunk := range slices.Chunk(sessions, maxSessionsPerMessage) {
-				_, err := s.sendSessions(ctx, nodeID, chunk, &protocol.CopyReadSessionsRequest{}, true)
+				_, err := g.sendSessions(ctx, nodeID, chunk, &protocol.CopyReadSessionsRequest{}, true)
 				if err != nil {
 					return
 				}
@@ -132,13 +142,12 @@ func (s *Server) startSessionCopies(ctx context.Context, batches sessionBatches,
 
 // sendSessions adds sessions to message and sends it. It merges the node's sessions for message.QueriedIds into
 // the table, and returns them. It records a failure.
-func (s *Server) sendSessions(
-	ctx context.Context, nodeID protocol.NodeID, sessions []readsession.Session,
+func (g *Guard) sendSessions(
+	ctx context.Context, nodeID protocol.NodeID, sessions []Session,
 	message *protocol.CopyReadSessionsRequest, isBulk bool,
 ) ([]*protocol.ReadSession, error) {
-	r := s.readSessions
-	view := r.getView()
-	nowSeconds := r.getTable().GetSeconds()
+	view := g.getView()
+	nowSeconds := g.getTable().GetSeconds()
 	for _, session := range sessions {
 		message.Sessions = append(message.Sessions, encodeSession(session, nowSeconds))
 	}
@@ -148,44 +157,44 @@ func (s *Server) sendSessions(
 	request := rpc.Request{
 		Method: protocol.Method_COPY_READ_SESSIONS, Message: message, Response: response, IsBulk: isBulk,
 	}
-	_, err := s.options.Router.Pool().Call(ctx, view.Node(nodeID).GetAddress(), request)
+	_, err := g.options.Router.Pool().Call(ctx, view.Node(nodeID).GetAddress(), request)
 	if err != nil {
-		r.mutex.Lock()
-		r.failedNodeIDs[nodeID] = true
-		r.mutex.Unlock()
+		g.mutex.Lock()
+		g.failedNodeIDs[nodeID] = true
+		g.mutex.Unlock()
 		return nil, err
 	}
-	r.mergeAnswers(response.Sessions)
+	g.mergeAnswers(response.Sessions)
 	return response.Sessions, nil
 }
 
-func (s *Server) handleCopySessions(call *rpc.Call, request *protocol.CopyReadSessionsRequest) {
+func (g *Guard) handleCopySessions(call *rpc.Call, request *protocol.CopyReadSessionsRequest) {
 	if len(request.QueriedShardIds) != len(request.QueriedIds) {
 		call.Fail(protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "queried_ids and queried_shard_ids differ in length"))
 		return
 	}
-	s.readSessions.mergeSessions(request.Sessions)
+	g.mergeSessions(request.Sessions)
 	response := &protocol.CopyReadSessionsResponse{}
 	for index, id := range request.QueriedIds {
 		// A fetch lowers the time of loss after it has added the session, and an eviction raises it as it drops that.
-		lostUnixMs := s.getLossUnixMs(request.QueriedShardIds[index], id)
-		table := s.readSessions.getTable()
+		lostUnixMs := g.getLossUnixMs(request.QueriedShardIds[index], id)
+		table := g.getTable()
 		answer := encodeSession(table.FindSession(id), table.GetSeconds())
 		answer.Id = id
-		answer.LostUnixMs = max(lostUnixMs, s.convertToClusterTime(table.GetEvictionTime(id)))
+		answer.LostUnixMs = max(lostUnixMs, g.convertToClusterTime(table.GetEvictionTime(id)))
 		response.Sessions = append(response.Sessions, answer)
 	}
 	call.Reply(response)
 }
 
-func (r *readSessions) mergeSessions(sessions []*protocol.ReadSession) {
+func (g *Guard) mergeSessions(sessions []*protocol.ReadSession) {
 	for _, session := range sessions {
-		table := r.getTable()
+		table := g.getTable()
 		table.Update(decodeSession(session, table.GetSeconds()), openRule)
 	}
 }
 
-func encodeSession(session readsession.Session, nowSeconds uint32) *protocol.ReadSession {
+func encodeSession(session Session, nowSeconds uint32) *protocol.ReadSession {
 	return &protocol.ReadSession{
 		Id:                session.ID,
 		Version:           session.Version,
@@ -201,8 +210,8 @@ func encodeSession(session readsession.Session, nowSeconds uint32) *protocol.Rea
 	}
 }
 
-func decodeSession(session *protocol.ReadSession, nowSeconds uint32) readsession.Session {
-	return readsession.Session{
+func decodeSession(session *protocol.ReadSession, nowSeconds uint32) Session {
+	return Session{
 		ID:                session.Id,
 		Version:           session.Version,
 		ContentHash:       session.ContentHash,
