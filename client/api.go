@@ -534,6 +534,7 @@ type CommitOptions = objectio.CommitOptions
 //		// These replace those of CreateUpload. If both metadata maps, or Tags, are empty, the
 //		// object keeps the upload's, which the returned ObjectInfo does not show.
 //		UserMetadata, SystemMetadata, Tags map[string]string
+//		// contains filtered or unexported fields
 //	}
 type CompleteOptions = objectio.CompleteOptions
 
@@ -644,6 +645,7 @@ type Error = objectio.Error
 //		Progress func(byteCount int64)
 //		// OnStart receives the number of bytes that GetTo or GetFile will write, just before the first of them.
 //		OnStart func(length int64)
+//		// contains filtered or unexported fields
 //	}
 type GetOptions = objectio.GetOptions
 

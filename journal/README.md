@@ -91,6 +91,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [S3 clients with their default options](s3-compatibility.md)
 - [Recognizing a retried S3 write](s3-retries.md)
 - [Mixed versions through S3](read-sessions.md)
+- [The limits of the range guard, and why its rules are frozen](range-guard-limits.md)
 - [Cheap requests on a saturated gateway](gateway-scheduling.md)
 - [What a peer can hold without finishing a request](anonymous-connections.md)
 - [The S3 tail at 2,000 operations a second per gateway](s3-tail.md)

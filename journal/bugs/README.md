@@ -34,7 +34,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Two wrong clocks among 11 machines expired new objects](minority-clocks-expire-objects.md)
 - [Clock skew reversed the times of a key's versions](skewed-leader-reverses-version-times.md)
 - [Slow commits nearly stopped shard time](slow-commits-stop-shard-time.md)
-- [An upload that outlasts `write_id_retention` fails (open)](slow-upload-expires-id.md)
+- [An upload that outlasts `write_id_retention` failed](slow-upload-expires-id.md)
 
 ## Retention, versions and expiry
 
@@ -346,13 +346,14 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 ## The range guard and read sessions
 
 - [An abandoned request reopened a key in mid-read](abandoned-open-reopens-key.md)
+- [New pyarrow scans got 412 long after an overwrite](dataset-scan-refused-after-overwrite.md)
 - [A delete during an opening request let a reader mix two contents](delete-during-reopen-mixes-ranges.md)
 - [An ignored open let a download mix two versions](ignored-open-mixes-versions.md)
 - [A leader's crash lost the reopen by a reader's own put](leader-crash-loses-own-reopen.md)
 - [A leader's crash let downloads mix versions](leader-crash-mixes-ranges.md)
-- [A listing hides a lost read session (open)](listing-hides-lost-session.md)
+- [A listing hid a lost read session](listing-hides-lost-session.md)
 - [After a lost session, `mc mv` deleted a source that it had truncated](lost-session-lets-mc-delete-source.md)
-- [The range guard misses a recreated key after a lost session (open)](lost-session-misses-recreated-key.md)
+- [The range guard missed a recreated key after a lost session](lost-session-misses-recreated-key.md)
 - [Ranges with `versionId=null` mixed two versions after a plain HEAD](null-version-mixes-ranges.md)
 - [The range guard forgot readers](range-guard-lost-pairs.md)
 - [A second rclone job let the first mix versions](rclone-sends-no-if-match.md)
@@ -385,6 +386,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [s3fs-fuse read a truncated new version](s3fs-fuse-truncated-read.md)
 - [s3fs for Python mixed or truncated a download](s3fs-truncated-download.md)
 - [`aws s3 sync` misses an overwrite during its copy](sync-misses-overwrite-during-copy.md)
+- [Valid XML that differed from Amazon's broke three clients](xml-differs-from-amazon.md)
 
 ## The S3 API: copies, checksums, tags and hosts
 
