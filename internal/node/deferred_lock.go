@@ -19,7 +19,7 @@ import (
 const lockCheckInterval = time.Second
 
 // deferredLockFS is for a directory that may be read-only at the start, or replaced later. It locks lockPath before it
-// creates a file, which is how each write of the agent begins.
+// creates a file or opens one for writing, which is how each write of the agent begins.
 type deferredLockFS struct {
 	vfs.FS
 	lockPath string
@@ -39,9 +39,19 @@ func (f *deferredLockFS) Create(name string, category vfs.DiskWriteCategory) (vf
 	f.releaseReplacedLock()
 	err := f.acquireLock()
 	if err != nil {
-		return nil, fmt.Errorf("lock %s: %w", f.lockPath, err)
+		return nil, err
 	}
 	return f.FS.Create(name, category)
+}
+
+func (f *deferredLockFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
+	err := f.acquireLock()
+	if err != nil {
+		return nil, err
+	}
+	return f.FS.OpenReadWrite(name, category, options...)
 }
 
 func (f *deferredLockFS) acquireLock() error {
@@ -50,7 +60,7 @@ func (f *deferredLockFS) acquireLock() error {
 	if (f.lock.Load() == nil) && !f.isClosed.Load() {
 		lock, err := f.Lock(f.lockPath)
 		if err != nil {
-			return err
+			return fmt.Errorf("lock %s: %w", f.lockPath, err)
 		}
 		info, err := f.Stat(f.lockPath)
 		if err != nil {

@@ -292,7 +292,8 @@ func (n *Node) connect() (err error) {
 		ClusterID: n.config.ClusterID, NodeName: n.config.Name, Router: n.router, Server: n.server, Logger: logger,
 		Clock: n.clock, SysctlAdvisor: sysctlAdvisor, RestartNode: func() { n.cancel(ErrRestartRequired) },
 		Started: n.started, IsReadOnly: n.isDataReadOnly, PrepareNewDirectory: n.newDirectoryPreparer(),
-		Revision: n.environment.Revision,
+		Revision:        n.environment.Revision,
+		IsStorageServer: n.config.Role == config.RoleStorage,
 	})
 	return err
 }

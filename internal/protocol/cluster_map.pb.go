@@ -1069,7 +1069,9 @@ type Group struct {
 	// Control group only: the requests per second, by shard ID, for which the leaders are placed. It may be empty.
 	ShardRequestRates []uint32 `protobuf:"varint,10,rep,packed,name=shard_request_rates,json=shardRequestRates,proto3" json:"shard_request_rates,omitempty"`
 	// Control group only, from Revision3: a backup has read the cluster. It is never cleared.
-	HasBackup     bool `protobuf:"varint,11,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	HasBackup bool `protobuf:"varint,11,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
+	// Control group only, from Revision4. Unset until a storage server has joined.
+	WitnessGroup  *WitnessGroup `protobuf:"bytes,40,opt,name=witness_group,json=witnessGroup,proto3" json:"witness_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1153,6 +1155,94 @@ func (x *Group) GetHasBackup() bool {
 	return false
 }
 
+func (x *Group) GetWitnessGroup() *WitnessGroup {
+	if x != nil {
+		return x.WitnessGroup
+	}
+	return nil
+}
+
+// WitnessGroup lists the storage servers whose quorums safeguard the metadata. See docs/witnesses.md.
+type WitnessGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the latest change of this message. An answer counts only for a caller whose map includes it.
+	Epoch   uint64   `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	NodeIds []NodeID `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// Unless it is empty, the group is joint: its state is being transferred, and a quorum needs one of each list.
+	OutgoingNodeIds []NodeID `protobuf:"varint,3,rep,packed,name=outgoing_node_ids,json=outgoingNodeIds,proto3" json:"outgoing_node_ids,omitempty"`
+	// The group is the first one and is joint, so outgoing_node_ids lists all storage servers.
+	IsForming bool `protobuf:"varint,4,opt,name=is_forming,json=isForming,proto3" json:"is_forming,omitempty"`
+	// A transfer has found too few members that had all their term starts. It is never cleared.
+	HasLostTermStarts bool `protobuf:"varint,5,opt,name=has_lost_term_starts,json=hasLostTermStarts,proto3" json:"has_lost_term_starts,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *WitnessGroup) Reset() {
+	*x = WitnessGroup{}
+	mi := &file_cluster_map_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessGroup) ProtoMessage() {}
+
+func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
+func (*WitnessGroup) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WitnessGroup) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WitnessGroup) GetNodeIds() []NodeID {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *WitnessGroup) GetOutgoingNodeIds() []NodeID {
+	if x != nil {
+		return x.OutgoingNodeIds
+	}
+	return nil
+}
+
+func (x *WitnessGroup) GetIsForming() bool {
+	if x != nil {
+		return x.IsForming
+	}
+	return false
+}
+
+func (x *WitnessGroup) GetHasLostTermStarts() bool {
+	if x != nil {
+		return x.HasLostTermStarts
+	}
+	return false
+}
+
 // Recovery describes the latest time that a group was rebuilt from a copy, which may have lacked committed entries.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1185,7 +1275,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_cluster_map_proto_msgTypes[6]
+	mi := &file_cluster_map_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1287,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[6]
+	mi := &file_cluster_map_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1300,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{6}
+	return file_cluster_map_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Recovery) GetEpoch() uint64 {
@@ -1311,7 +1401,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_cluster_map_proto_msgTypes[7]
+	mi := &file_cluster_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1413,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[7]
+	mi := &file_cluster_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1426,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{7}
+	return file_cluster_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TermStart) GetGroupId() GroupID {
@@ -1382,7 +1472,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1484,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[8]
+	mi := &file_cluster_map_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1497,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{8}
+	return file_cluster_map_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Replica) GetId() uint64 {
@@ -1469,7 +1559,7 @@ type Bucket struct {
 
 func (x *Bucket) Reset() {
 	*x = Bucket{}
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1571,7 @@ func (x *Bucket) String() string {
 func (*Bucket) ProtoMessage() {}
 
 func (x *Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[9]
+	mi := &file_cluster_map_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1584,7 @@ func (x *Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bucket.ProtoReflect.Descriptor instead.
 func (*Bucket) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{9}
+	return file_cluster_map_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Bucket) GetEpoch() uint64 {
@@ -1635,7 +1725,7 @@ type BucketChange struct {
 
 func (x *BucketChange) Reset() {
 	*x = BucketChange{}
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1737,7 @@ func (x *BucketChange) String() string {
 func (*BucketChange) ProtoMessage() {}
 
 func (x *BucketChange) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[10]
+	mi := &file_cluster_map_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1750,7 @@ func (x *BucketChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketChange.ProtoReflect.Descriptor instead.
 func (*BucketChange) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{10}
+	return file_cluster_map_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BucketChange) GetId() uint64 {
@@ -1686,7 +1776,7 @@ type LifecycleConfiguration struct {
 
 func (x *LifecycleConfiguration) Reset() {
 	*x = LifecycleConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1788,7 @@ func (x *LifecycleConfiguration) String() string {
 func (*LifecycleConfiguration) ProtoMessage() {}
 
 func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[11]
+	mi := &file_cluster_map_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1801,7 @@ func (x *LifecycleConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleConfiguration.ProtoReflect.Descriptor instead.
 func (*LifecycleConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{11}
+	return file_cluster_map_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LifecycleConfiguration) GetRules() []*LifecycleRule {
@@ -1737,7 +1827,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +1839,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[12]
+	mi := &file_cluster_map_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +1852,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{12}
+	return file_cluster_map_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -1823,7 +1913,7 @@ type CorsConfiguration struct {
 
 func (x *CorsConfiguration) Reset() {
 	*x = CorsConfiguration{}
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1835,7 +1925,7 @@ func (x *CorsConfiguration) String() string {
 func (*CorsConfiguration) ProtoMessage() {}
 
 func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[13]
+	mi := &file_cluster_map_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1848,7 +1938,7 @@ func (x *CorsConfiguration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsConfiguration.ProtoReflect.Descriptor instead.
 func (*CorsConfiguration) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{13}
+	return file_cluster_map_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CorsConfiguration) GetRules() []*CorsRule {
@@ -1873,7 +1963,7 @@ type CorsRule struct {
 
 func (x *CorsRule) Reset() {
 	*x = CorsRule{}
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1975,7 @@ func (x *CorsRule) String() string {
 func (*CorsRule) ProtoMessage() {}
 
 func (x *CorsRule) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[14]
+	mi := &file_cluster_map_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1988,7 @@ func (x *CorsRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CorsRule.ProtoReflect.Descriptor instead.
 func (*CorsRule) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{14}
+	return file_cluster_map_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CorsRule) GetId() string {
@@ -1959,7 +2049,7 @@ type AccessKey struct {
 
 func (x *AccessKey) Reset() {
 	*x = AccessKey{}
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2061,7 @@ func (x *AccessKey) String() string {
 func (*AccessKey) ProtoMessage() {}
 
 func (x *AccessKey) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[15]
+	mi := &file_cluster_map_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2074,7 @@ func (x *AccessKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccessKey.ProtoReflect.Descriptor instead.
 func (*AccessKey) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{15}
+	return file_cluster_map_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AccessKey) GetEpoch() uint64 {
@@ -2058,7 +2148,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_cluster_map_proto_msgTypes[16]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2160,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[16]
+	mi := &file_cluster_map_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2173,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{16}
+	return file_cluster_map_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Grant) GetBucket() string {
@@ -2129,7 +2219,7 @@ type PrefixGrant struct {
 
 func (x *PrefixGrant) Reset() {
 	*x = PrefixGrant{}
-	mi := &file_cluster_map_proto_msgTypes[17]
+	mi := &file_cluster_map_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2231,7 @@ func (x *PrefixGrant) String() string {
 func (*PrefixGrant) ProtoMessage() {}
 
 func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[17]
+	mi := &file_cluster_map_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2244,7 @@ func (x *PrefixGrant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrefixGrant.ProtoReflect.Descriptor instead.
 func (*PrefixGrant) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{17}
+	return file_cluster_map_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PrefixGrant) GetPrefix() string {
@@ -2197,7 +2287,7 @@ type WatchMapRequest struct {
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[18]
+	mi := &file_cluster_map_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2299,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[18]
+	mi := &file_cluster_map_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2312,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{18}
+	return file_cluster_map_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchMapRequest) GetKnownEpoch() uint64 {
@@ -2250,7 +2340,7 @@ type GetMapRequest struct {
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[19]
+	mi := &file_cluster_map_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2262,7 +2352,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[19]
+	mi := &file_cluster_map_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2275,7 +2365,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{19}
+	return file_cluster_map_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -2401,7 +2491,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\toutage_ms\x18Z \x01(\x04R\boutageMs\x12\x1f\n" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
 	"drainEpoch\x12(\n" +
-	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\x92\x02\n" +
+	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xce\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12,\n" +
@@ -2411,7 +2501,15 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x13shard_request_rates\x18\n" +
 	" \x03(\rR\x11shardRequestRates\x12\x1d\n" +
 	"\n" +
-	"has_backup\x18\v \x01(\bR\thasBackup\"\xbf\x03\n" +
+	"has_backup\x18\v \x01(\bR\thasBackup\x12:\n" +
+	"\rwitness_group\x18( \x01(\v2\x15.cpstore.WitnessGroupR\fwitnessGroup\"\xbb\x01\n" +
+	"\fWitnessGroup\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12*\n" +
+	"\x11outgoing_node_ids\x18\x03 \x03(\rR\x0foutgoingNodeIds\x12\x1d\n" +
+	"\n" +
+	"is_forming\x18\x04 \x01(\bR\tisForming\x12/\n" +
+	"\x14has_lost_term_starts\x18\x05 \x01(\bR\x11hasLostTermStarts\"\xbf\x03\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2543,7 +2641,7 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),                      // 0: cpstore.Role
 	(State)(0),                     // 1: cpstore.State
@@ -2554,52 +2652,54 @@ var file_cluster_map_proto_goTypes = []any{
 	(*Node)(nil),                   // 6: cpstore.Node
 	(*Disk)(nil),                   // 7: cpstore.Disk
 	(*Group)(nil),                  // 8: cpstore.Group
-	(*Recovery)(nil),               // 9: cpstore.Recovery
-	(*TermStart)(nil),              // 10: cpstore.TermStart
-	(*Replica)(nil),                // 11: cpstore.Replica
-	(*Bucket)(nil),                 // 12: cpstore.Bucket
-	(*BucketChange)(nil),           // 13: cpstore.BucketChange
-	(*LifecycleConfiguration)(nil), // 14: cpstore.LifecycleConfiguration
-	(*LifecycleRule)(nil),          // 15: cpstore.LifecycleRule
-	(*CorsConfiguration)(nil),      // 16: cpstore.CorsConfiguration
-	(*CorsRule)(nil),               // 17: cpstore.CorsRule
-	(*AccessKey)(nil),              // 18: cpstore.AccessKey
-	(*Grant)(nil),                  // 19: cpstore.Grant
-	(*PrefixGrant)(nil),            // 20: cpstore.PrefixGrant
-	(*WatchMapRequest)(nil),        // 21: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),          // 22: cpstore.GetMapRequest
-	(*Caller)(nil),                 // 23: cpstore.Caller
-	(*RetentionPolicy)(nil),        // 24: cpstore.RetentionPolicy
+	(*WitnessGroup)(nil),           // 9: cpstore.WitnessGroup
+	(*Recovery)(nil),               // 10: cpstore.Recovery
+	(*TermStart)(nil),              // 11: cpstore.TermStart
+	(*Replica)(nil),                // 12: cpstore.Replica
+	(*Bucket)(nil),                 // 13: cpstore.Bucket
+	(*BucketChange)(nil),           // 14: cpstore.BucketChange
+	(*LifecycleConfiguration)(nil), // 15: cpstore.LifecycleConfiguration
+	(*LifecycleRule)(nil),          // 16: cpstore.LifecycleRule
+	(*CorsConfiguration)(nil),      // 17: cpstore.CorsConfiguration
+	(*CorsRule)(nil),               // 18: cpstore.CorsRule
+	(*AccessKey)(nil),              // 19: cpstore.AccessKey
+	(*Grant)(nil),                  // 20: cpstore.Grant
+	(*PrefixGrant)(nil),            // 21: cpstore.PrefixGrant
+	(*WatchMapRequest)(nil),        // 22: cpstore.WatchMapRequest
+	(*GetMapRequest)(nil),          // 23: cpstore.GetMapRequest
+	(*Caller)(nil),                 // 24: cpstore.Caller
+	(*RetentionPolicy)(nil),        // 25: cpstore.RetentionPolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
 	6,  // 1: cpstore.ClusterMap.nodes:type_name -> cpstore.Node
 	7,  // 2: cpstore.ClusterMap.disks:type_name -> cpstore.Disk
 	8,  // 3: cpstore.ClusterMap.groups:type_name -> cpstore.Group
-	12, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
-	18, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
+	13, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
+	19, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	4,  // 6: cpstore.ClusterMap.audited_changes:type_name -> cpstore.AuditedChange
-	23, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
+	24, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
 	0,  // 8: cpstore.Node.role:type_name -> cpstore.Role
 	1,  // 9: cpstore.Node.state:type_name -> cpstore.State
 	1,  // 10: cpstore.Disk.state:type_name -> cpstore.State
 	2,  // 11: cpstore.Disk.class:type_name -> cpstore.DiskClass
-	11, // 12: cpstore.Group.replicas:type_name -> cpstore.Replica
-	9,  // 13: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	10, // 14: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
-	16, // 15: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	24, // 16: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	14, // 17: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	13, // 18: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
-	15, // 19: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
-	17, // 20: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	19, // 21: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	20, // 22: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	12, // 12: cpstore.Group.replicas:type_name -> cpstore.Replica
+	10, // 13: cpstore.Group.recovery:type_name -> cpstore.Recovery
+	9,  // 14: cpstore.Group.witness_group:type_name -> cpstore.WitnessGroup
+	11, // 15: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
+	17, // 16: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	25, // 17: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	15, // 18: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	14, // 19: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
+	16, // 20: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
+	18, // 21: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	20, // 22: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	21, // 23: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2615,7 +2715,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -357,9 +357,11 @@ type HeartbeatRequest struct {
 	// The node refuses each key that was revoked up to this epoch, also after a restart. 0 before v0.4.0.
 	EnforcedEpoch uint64 `protobuf:"varint,90,opt,name=enforced_epoch,json=enforcedEpoch,proto3" json:"enforced_epoch,omitempty"`
 	// Metadata servers: for how long the disk has been hung, or 0.
-	DiskHangMs    uint64 `protobuf:"varint,95,opt,name=disk_hang_ms,json=diskHangMs,proto3" json:"disk_hang_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskHangMs uint64 `protobuf:"varint,95,opt,name=disk_hang_ms,json=diskHangMs,proto3" json:"disk_hang_ms,omitempty"`
+	// Storage servers: why the node cannot save the state of a witness, or empty.
+	WitnessFailure string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -495,6 +497,13 @@ func (x *HeartbeatRequest) GetDiskHangMs() uint64 {
 		return x.DiskHangMs
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetWitnessFailure() string {
+	if x != nil {
+		return x.WitnessFailure
+	}
+	return ""
 }
 
 // MetadataSpace describes the file system of a metadata server's directory.
@@ -1964,9 +1973,13 @@ type ClusterStatus struct {
 	// Groups with a replica that is down or not yet a caught-up voter.
 	UnderReplicatedShardCount uint32 `protobuf:"varint,4,opt,name=under_replicated_shard_count,json=underReplicatedShardCount,proto3" json:"under_replicated_shard_count,omitempty"`
 	// Oldest first. Held in the control leader's memory, so a new leader starts without it.
-	History       []*ActivitySample `protobuf:"bytes,5,rep,name=history,proto3" json:"history,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	History []*ActivitySample `protobuf:"bytes,5,rep,name=history,proto3" json:"history,omitempty"`
+	// The control leader is changing the members of the witness group, or is about to.
+	IsWitnessGroupChanging bool `protobuf:"varint,40,opt,name=is_witness_group_changing,json=isWitnessGroupChanging,proto3" json:"is_witness_group_changing,omitempty"`
+	// Why the latest attempt to finish that change has failed, or empty.
+	WitnessTransferFailure string `protobuf:"bytes,41,opt,name=witness_transfer_failure,json=witnessTransferFailure,proto3" json:"witness_transfer_failure,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2032,6 +2045,20 @@ func (x *ClusterStatus) GetHistory() []*ActivitySample {
 		return x.History
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetIsWitnessGroupChanging() bool {
+	if x != nil {
+		return x.IsWitnessGroupChanging
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetWitnessTransferFailure() string {
+	if x != nil {
+		return x.WitnessTransferFailure
+	}
+	return ""
 }
 
 // ActivitySample describes the cluster during one sampling interval.
@@ -2290,8 +2317,10 @@ type NodeStatus struct {
 	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
 	// As in HeartbeatRequest. 0 without a recent heartbeat.
 	EnforcedEpoch uint64 `protobuf:"varint,90,opt,name=enforced_epoch,json=enforcedEpoch,proto3" json:"enforced_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// As in HeartbeatRequest.
+	WitnessFailure string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2399,6 +2428,13 @@ func (x *NodeStatus) GetEnforcedEpoch() uint64 {
 		return x.EnforcedEpoch
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetWitnessFailure() string {
+	if x != nil {
+		return x.WitnessFailure
+	}
+	return ""
 }
 
 type GroupStatus struct {
@@ -2534,6 +2570,8 @@ type GetWitnessResponse struct {
 	ClockUnixMs int64 `protobuf:"varint,4,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
 	// The node has promised a ballot, and has not learned its result. False before revision 3.
 	HasOpenBallot bool `protobuf:"varint,5,opt,name=has_open_ballot,json=hasOpenBallot,proto3" json:"has_open_ballot,omitempty"`
+	// StoreCount.count of the store. 0 before Revision4.
+	RecordedCount uint64 `protobuf:"varint,6,opt,name=recorded_count,json=recordedCount,proto3" json:"recorded_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2601,6 +2639,13 @@ func (x *GetWitnessResponse) GetHasOpenBallot() bool {
 		return x.HasOpenBallot
 	}
 	return false
+}
+
+func (x *GetWitnessResponse) GetRecordedCount() uint64 {
+	if x != nil {
+		return x.RecordedCount
+	}
+	return 0
 }
 
 // ProbeServerRequest asks a metadata server whether it can reach a storage server.
@@ -2733,7 +2778,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\x83\x05\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xad\x05\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -2753,7 +2798,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
 	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12 \n" +
 	"\fdisk_hang_ms\x18_ \x01(\x04R\n" +
-	"diskHangMs\"\xb0\x01\n" +
+	"diskHangMs\x12(\n" +
+	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\"\xb0\x01\n" +
 	"\rMetadataSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -2896,13 +2942,15 @@ const file_control_proto_rawDesc = "" +
 	"\vmount_point\x18\x02 \x01(\tR\n" +
 	"mountPoint\"F\n" +
 	"\x15UpdateSettingsRequest\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\"\x83\x02\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\"\xf8\x02\n" +
 	"\rClusterStatus\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.cpstore.NodeStatusR\x05nodes\x12,\n" +
 	"\x06groups\x18\x03 \x03(\v2\x14.cpstore.GroupStatusR\x06groups\x12?\n" +
 	"\x1cunder_replicated_shard_count\x18\x04 \x01(\rR\x19underReplicatedShardCount\x121\n" +
-	"\ahistory\x18\x05 \x03(\v2\x17.cpstore.ActivitySampleR\ahistory\"\xa2\x04\n" +
+	"\ahistory\x18\x05 \x03(\v2\x17.cpstore.ActivitySampleR\ahistory\x129\n" +
+	"\x19is_witness_group_changing\x18( \x01(\bR\x16isWitnessGroupChanging\x128\n" +
+	"\x18witness_transfer_failure\x18) \x01(\tR\x16witnessTransferFailure\"\xa2\x04\n" +
 	"\x0eActivitySample\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12,\n" +
 	"\x12commits_per_second\x18\x02 \x01(\x01R\x10commitsPerSecond\x12,\n" +
@@ -2929,7 +2977,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"get_p50_us\x18\a \x01(\x04R\bgetP50Us\x12\x1c\n" +
 	"\n" +
-	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xce\x03\n" +
+	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xf8\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -2943,7 +2991,8 @@ const file_control_proto_rawDesc = "" +
 	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
 	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
-	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\"\xac\x01\n" +
+	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12(\n" +
+	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +
@@ -2952,13 +3001,14 @@ const file_control_proto_rawDesc = "" +
 	"\x11GetWitnessRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
-	"knownEpoch\"\xc2\x01\n" +
+	"knownEpoch\"\xe9\x01\n" +
 	"\x12GetWitnessResponse\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12-\n" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12\"\n" +
 	"\rclock_unix_ms\x18\x04 \x01(\x03R\vclockUnixMs\x12&\n" +
-	"\x0fhas_open_ballot\x18\x05 \x01(\bR\rhasOpenBallot\"G\n" +
+	"\x0fhas_open_ballot\x18\x05 \x01(\bR\rhasOpenBallot\x12%\n" +
+	"\x0erecorded_count\x18\x06 \x01(\x04R\rrecordedCount\"G\n" +
 	"\x12ProbeServerRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"|\n" +

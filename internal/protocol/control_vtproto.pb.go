@@ -127,6 +127,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.MetadataSpace = m.MetadataSpace.CloneVT()
 	r.EnforcedEpoch = m.EnforcedEpoch
 	r.DiskHangMs = m.DiskHangMs
+	r.WitnessFailure = m.WitnessFailure
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -620,6 +621,8 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r := new(ClusterStatus)
 	r.Map = m.Map.CloneVT()
 	r.UnderReplicatedShardCount = m.UnderReplicatedShardCount
+	r.IsWitnessGroupChanging = m.IsWitnessGroupChanging
+	r.WitnessTransferFailure = m.WitnessTransferFailure
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -717,6 +720,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Version = m.Version
 	r.MetadataSpace = m.MetadataSpace.CloneVT()
 	r.EnforcedEpoch = m.EnforcedEpoch
+	r.WitnessFailure = m.WitnessFailure
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -795,6 +799,7 @@ func (m *GetWitnessResponse) CloneVT() *GetWitnessResponse {
 	r.NodeName = m.NodeName
 	r.ClockUnixMs = m.ClockUnixMs
 	r.HasOpenBallot = m.HasOpenBallot
+	r.RecordedCount = m.RecordedCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1062,6 +1067,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.DiskHangMs != that.DiskHangMs {
+		return false
+	}
+	if this.WitnessFailure != that.WitnessFailure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1779,6 +1787,12 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 			}
 		}
 	}
+	if this.IsWitnessGroupChanging != that.IsWitnessGroupChanging {
+		return false
+	}
+	if this.WitnessTransferFailure != that.WitnessTransferFailure {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1954,6 +1968,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.EnforcedEpoch != that.EnforcedEpoch {
 		return false
 	}
+	if this.WitnessFailure != that.WitnessFailure {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2033,6 +2050,9 @@ func (this *GetWitnessResponse) EqualVT(that *GetWitnessResponse) bool {
 		return false
 	}
 	if this.HasOpenBallot != that.HasOpenBallot {
+		return false
+	}
+	if this.RecordedCount != that.RecordedCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2349,6 +2369,15 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WitnessFailure) > 0 {
+		i -= len(m.WitnessFailure)
+		copy(dAtA[i:], m.WitnessFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WitnessFailure)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.DiskHangMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskHangMs))
@@ -3884,6 +3913,27 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WitnessTransferFailure) > 0 {
+		i -= len(m.WitnessTransferFailure)
+		copy(dAtA[i:], m.WitnessTransferFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WitnessTransferFailure)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if m.IsWitnessGroupChanging {
+		i--
+		if m.IsWitnessGroupChanging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if len(m.History) > 0 {
 		for iNdEx := len(m.History) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.History[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4152,6 +4202,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WitnessFailure) > 0 {
+		i -= len(m.WitnessFailure)
+		copy(dAtA[i:], m.WitnessFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WitnessFailure)))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.EnforcedEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnforcedEpoch))
 		i--
@@ -4389,6 +4448,11 @@ func (m *GetWitnessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecordedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedCount))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.HasOpenBallot {
 		i--
@@ -4678,6 +4742,10 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	}
 	if m.DiskHangMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskHangMs))
+	}
+	l = len(m.WitnessFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5231,6 +5299,13 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsWitnessGroupChanging {
+		n += 3
+	}
+	l = len(m.WitnessTransferFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5367,6 +5442,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	if m.EnforcedEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EnforcedEpoch))
 	}
+	l = len(m.WitnessFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5432,6 +5511,9 @@ func (m *GetWitnessResponse) SizeVT() (n int) {
 	}
 	if m.HasOpenBallot {
 		n += 2
+	}
+	if m.RecordedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6429,6 +6511,38 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10135,6 +10249,58 @@ func (m *ClusterStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsWitnessGroupChanging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsWitnessGroupChanging = bool(v != 0)
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessTransferFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessTransferFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10924,6 +11090,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 140:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WitnessFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11326,6 +11524,25 @@ func (m *GetWitnessResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOpenBallot = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecordedCount", wireType)
+			}
+			m.RecordedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecordedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -79,6 +79,10 @@ const (
 	Method_SAVE_MAP          Method = 210
 	Method_MERGE_TERM_STARTS Method = 211 // Saves the request's TermStarts or, if it has none, returns the saved ones.
 	Method_GET_HEARTBEAT     Method = 51  // Takes Empty; returns HeartbeatRequest.
+	// Storage servers, as members of the witness group. Each takes WitnessRequest and returns WitnessResponse.
+	Method_MERGE_COUNTS        Method = 240
+	Method_READ_WITNESS_STATE  Method = 241
+	Method_MERGE_WITNESS_STATE Method = 242
 	// The control group's leader.
 	Method_GET_MAP          Method = 60 // Linearizable; returns ClusterMap.
 	Method_REGISTER_NODE    Method = 61
@@ -150,6 +154,9 @@ var (
 		210: "SAVE_MAP",
 		211: "MERGE_TERM_STARTS",
 		51:  "GET_HEARTBEAT",
+		240: "MERGE_COUNTS",
+		241: "READ_WITNESS_STATE",
+		242: "MERGE_WITNESS_STATE",
 		60:  "GET_MAP",
 		61:  "REGISTER_NODE",
 		62:  "HEARTBEAT",
@@ -217,6 +224,9 @@ var (
 		"SAVE_MAP":              210,
 		"MERGE_TERM_STARTS":     211,
 		"GET_HEARTBEAT":         51,
+		"MERGE_COUNTS":          240,
+		"READ_WITNESS_STATE":    241,
+		"MERGE_WITNESS_STATE":   242,
 		"GET_MAP":               60,
 		"REGISTER_NODE":         61,
 		"HEARTBEAT":             62,
@@ -892,7 +902,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xed\t\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xb3\n" +
+	"\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -942,7 +953,10 @@ const file_rpc_proto_rawDesc = "" +
 	"\rDECIDE_BALLOT\x10w\x12\r\n" +
 	"\bSAVE_MAP\x10\xd2\x01\x12\x16\n" +
 	"\x11MERGE_TERM_STARTS\x10\xd3\x01\x12\x11\n" +
-	"\rGET_HEARTBEAT\x103\x12\v\n" +
+	"\rGET_HEARTBEAT\x103\x12\x11\n" +
+	"\fMERGE_COUNTS\x10\xf0\x01\x12\x17\n" +
+	"\x12READ_WITNESS_STATE\x10\xf1\x01\x12\x18\n" +
+	"\x13MERGE_WITNESS_STATE\x10\xf2\x01\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +
 	"\rREGISTER_NODE\x10=\x12\r\n" +
 	"\tHEARTBEAT\x10>\x12\x11\n" +

@@ -107,6 +107,9 @@ func (c *Cluster) probeCluster(ctx context.Context, router *routing.Router) erro
 			return fmt.Errorf("node %s has not registered", node.Name)
 		}
 	}
+	if status.IsWitnessGroupChanging {
+		return errors.New("the witness group is changing")
+	}
 	if status.UnderReplicatedShardCount > 0 {
 		return fmt.Errorf("%d shards are under-replicated", status.UnderReplicatedShardCount)
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -45,7 +46,9 @@ type Options struct {
 	IsReadOnly bool
 	ClusterID  string
 	NodeName   string
-	Router     *routing.Router
+	// IsStorageServer means that the node may become a member of the witness group.
+	IsStorageServer bool
+	Router          *routing.Router
 	// Server is nil for a node without a native listener.
 	Server *rpc.Server
 	// Clock is reported and corrected by the heartbeats. It defaults to that of the operating system.
@@ -65,12 +68,16 @@ type Options struct {
 
 // Agent runs in every node.
 type Agent struct {
-	options   Options
-	ctx       context.Context
-	cancel    context.CancelFunc
-	workers   sync.WaitGroup
-	witness   witness
-	heartbeat atomic.Pointer[heartbeatSource]
+	options     Options
+	ctx         context.Context
+	cancel      context.CancelFunc
+	workers     sync.WaitGroup
+	heardCounts heardCounts
+	heartbeat   atomic.Pointer[heartbeatSource]
+	// witnessClient calls the witness group. recordedCounts belongs to this node as a member of it.
+	witnessClient  *witness.Client
+	recordedCounts *witness.CountFile
+	saveHealth     saveHealth
 	// s3Server is nil except in a gateway.
 	s3Server atomic.Pointer[ConnectionCloser]
 	// clockPolls holds the poll of the peers' clocks that is in progress.
@@ -104,7 +111,10 @@ type Agent struct {
 // It refuses a directory of another cluster.
 func Open(options Options) (*Agent, error) {
 	options.Clock = cmp.Or(options.Clock, NewClock(time.Now))
-	a := &Agent{options: options}
+	a := &Agent{options: options, witnessClient: witness.NewClient(options.Router)}
+	a.recordedCounts = witness.NewCountFile(
+		options.FS, options.FS.PathJoin(options.Directory, countFileName), a.isStoreListed,
+	)
 	a.isReadOnly.Store(options.IsReadOnly)
 	err := a.loadBallotState()
 	if err == nil {
@@ -122,6 +132,7 @@ func Open(options Options) (*Agent, error) {
 		rpc.Handle(options.Server, protocol.Method_SAVE_MAP, rpc.AccessNode, a.handleSaveMap)
 		rpc.Handle(options.Server, protocol.Method_MERGE_TERM_STARTS, rpc.AccessNode, a.handleMergeTermStarts)
 		a.registerBallotHandlers()
+		a.registerMemberHandlers()
 	}
 	a.workers.Go(func() { a.followMap(a.closeRevokedConnections) })
 	a.workers.Go(func() { a.followMap(a.saveRevocations) })
@@ -136,6 +147,9 @@ func Open(options Options) (*Agent, error) {
 			a.logSaveError(a.saveWitness())
 		}
 	})
+	if options.IsStorageServer {
+		a.workers.Go(a.runSaveChecks)
+	}
 	return a, nil
 }
 
@@ -146,7 +160,14 @@ func (a *Agent) handleGetWitness(
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"the data_directory of node %q is read-only, so its sync counts may be stale", a.options.NodeName)
 	}
-	response := &protocol.GetWitnessResponse{Count: a.witness.getCount(request.StoreId), NodeName: a.options.NodeName}
+	response := &protocol.GetWitnessResponse{Count: a.heardCounts.getCount(request.StoreId), NodeName: a.options.NodeName}
+	if (request.StoreId != 0) && a.options.IsStorageServer {
+		recorded, err := a.recordedCounts.GetStore(request.StoreId)
+		if err != nil {
+			return nil, err
+		}
+		response.RecordedCount = recorded.GetCount()
+	}
 	// The view is read afterwards, so it includes the map of a ballot that is reported as closed.
 	response.HasOpenBallot = a.HasOpenBallot()
 	response.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
@@ -157,8 +178,11 @@ func (a *Agent) handleGetWitness(
 	return response, nil
 }
 
+// GetWitnessClient returns the node's client of the witness group.
+func (a *Agent) GetWitnessClient() *witness.Client { return a.witnessClient }
+
 // AddWitnessSource adds another source of sync counts to the answers of GET_WITNESS.
-func (a *Agent) AddWitnessSource(source func(storeID uint64) uint64) { a.witness.addSource(source) }
+func (a *Agent) AddWitnessSource(source func(storeID uint64) uint64) { a.heardCounts.addSource(source) }
 
 // Close stops the heartbeats and saves what has changed.
 func (a *Agent) Close() {
@@ -194,8 +218,8 @@ func (a *Agent) loadState() error {
 		return err
 	}
 	if hasCounts {
-		a.witness.record(counts.SyncCounts)
-		_, a.savedWitnessRevision = a.witness.listCounts()
+		a.heardCounts.record(counts.SyncCounts)
+		_, a.savedWitnessRevision = a.heardCounts.listCounts()
 	}
 	hasMap, err := a.loadFile(mapFileName, clusterMap)
 	if errors.Is(err, syscall.EIO) && hasCounts && a.fetchSupersedingMap() {
@@ -242,7 +266,7 @@ func (a *Agent) fetchSupersedingMap() bool {
 	}
 	// A cluster that has formed again may have the same node names, but has none of the witnessed stores.
 	for _, server := range view.ListWitnesses() {
-		if a.witness.getCount(server.StoreId) > 0 {
+		if a.heardCounts.getCount(server.StoreId) > 0 {
 			return true
 		}
 	}
@@ -271,7 +295,7 @@ func (a *Agent) saveWitness() error {
 	}
 	a.saveMutex.Lock()
 	defer a.saveMutex.Unlock()
-	counts, revision := a.witness.listCounts()
+	counts, revision := a.heardCounts.listCounts()
 	if (revision > a.savedWitnessRevision) || a.isReadOnly.Load() {
 		err = a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts})
 		if err != nil {

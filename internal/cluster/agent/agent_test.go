@@ -170,7 +170,7 @@ func TestWitnessKeepsHighestCountAndSavesOnlyChanges(t *testing.T) {
 }
 
 func TestWitnessIsBounded(t *testing.T) {
-	var w witness
+	var w heardCounts
 	for storeID := range uint64(2 * maxWitnessedStores) {
 		w.record([]*protocol.SyncCount{{StoreId: 0, Count: storeID + 1}, {StoreId: storeID, Count: 1}})
 	}

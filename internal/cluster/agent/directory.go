@@ -46,6 +46,6 @@ func (a *Agent) restoreLostDirectory() error {
 		return err
 	}
 	a.savedWitnessRevision = 0 // The save below may fail after its rename.
-	counts, _ := a.witness.listCounts()
+	counts, _ := a.heardCounts.listCounts()
 	return a.saveFile(witnessFileName, &protocol.HeartbeatResponse{SyncCounts: counts})
 }

@@ -33,7 +33,7 @@ func restoreDirectoryWithFault(t *testing.T, failedIndex int) bool {
 	clusterMap := newTestMap(9)
 	clusterMap.GenesisId = genesisID
 	router.Install(clusterMap)
-	agent.witness.record([]*protocol.SyncCount{{StoreId: testStoreID, Count: 5}})
+	agent.heardCounts.record([]*protocol.SyncCount{{StoreId: testStoreID, Count: 5}})
 	_, err := agent.handlePrepareBallot(t.Context(), nil, &protocol.BallotRequest{GenesisId: genesisID, Ballot: 3})
 	require.NoError(t, err)
 	require.NoError(t, agent.recordFirstRegistration())
@@ -63,6 +63,6 @@ func restoreDirectoryWithFault(t *testing.T, failedIndex int) bool {
 	require.True(t, isIncomplete(restarted))
 	require.True(t, restarted.HasOpenBallot())
 	require.EqualValues(t, 9, router.View().Epoch())
-	require.EqualValues(t, 5, restarted.witness.getCount(testStoreID))
+	require.EqualValues(t, 5, restarted.heardCounts.getCount(testStoreID))
 	return operationCount > failedIndex
 }

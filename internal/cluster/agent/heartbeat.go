@@ -137,7 +137,7 @@ func (a *Agent) sendHeartbeat() error {
 	if err != nil {
 		return err
 	}
-	a.witness.record(response.SyncCounts)
+	a.heardCounts.record(response.SyncCounts)
 	a.options.Clock.recordSample(response.ClusterUnixMs, sentAt)
 	return nil
 }
@@ -164,6 +164,7 @@ func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
 	}
 	request.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
 	request.EnforcedEpoch = a.getEnforcedEpoch()
+	request.WitnessFailure = a.saveHealth.describeFailure()
 	request.Version = buildinfo.GetVersion()
 	request.RecommendedSysctls = a.recommendSysctls()
 	return request

@@ -219,7 +219,7 @@ func (d *draft) finishDrains(reports map[protocol.ShardID]*protocol.GroupReport)
 		}
 	}
 	for _, node := range d.Nodes {
-		if node.State == stateDraining && !d.holdsData(node.Id) {
+		if node.State == stateDraining && !d.holdsData(node.Id) && !d.getWitnessGroup().HasMember(node.Id) {
 			node.State = stateRemoved
 		}
 	}

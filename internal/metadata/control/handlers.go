@@ -129,6 +129,8 @@ func (s *Service) authorizeChange(keyID string) error {
 func (s *Service) registerNode(
 	ctx context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest,
 ) (rpc.Message, error) {
+	// The control group may need this server's answer, at its new address, before it can commit anything.
+	s.options.Witnesses.RecordRegistration(request.Node)
 	for _, listed := range request.Disks {
 		listed.OpenedUnixMs = s.options.WallClock().UnixMilli()
 	}

@@ -97,6 +97,7 @@ func (d *draft) plan(observed *observation) {
 	d.finishDrains(observed.groupReports)
 	d.finishRelabeling(observed.groupReports)
 	d.raiseRevision()
+	d.planWitnesses(observed)
 	d.recordReportedBackup(observed.groupReports)
 }
 

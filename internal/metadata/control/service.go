@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -25,9 +27,10 @@ const (
 
 // Options are the dependencies of a Service.
 type Options struct {
-	Host   *multiraft.Host
-	Router *routing.Router
-	Server *rpc.Server
+	Host      *multiraft.Host
+	Router    *routing.Router
+	Server    *rpc.Server
+	Witnesses *witness.Client
 	// GetStateMachine returns nil while this server hosts no replica of the control group.
 	GetStateMachine func() *StateMachine
 	WallClock       func() time.Time
@@ -54,10 +57,13 @@ type Service struct {
 	metrics   *metrics
 	// proposedBucketEpoch is the epoch of the latest delta with a bucket that this process has begun to propose.
 	proposedBucketEpoch atomic.Uint64
+	// witnessTransferFailure is nil unless the latest transfer of the witnesses' state has failed.
+	witnessTransferFailure atomic.Pointer[string]
 }
 
 // Start registers the control methods and starts the background work.
 func Start(options Options) *Service {
+	options.Witnesses = cmp.Or(options.Witnesses, witness.NewClient(options.Router))
 	s := &Service{
 		options:   options,
 		changes:   make(chan *change, maxQueuedChanges),
@@ -71,6 +77,7 @@ func Start(options Options) *Service {
 	s.workers.Go(s.runPlanner)
 	s.workers.Go(s.runDeletions)
 	s.workers.Go(s.runProber)
+	s.workers.Go(s.runWitnessTransfers)
 	s.registerHandlers()
 	return s
 }
@@ -128,9 +135,7 @@ func (s *Service) runPlanner() {
 
 // enqueuePlan returns nil if a trial of the plan changes nothing, which spares an idle cluster the quorum round.
 func (s *Service) enqueuePlan(view *clustermap.View, observed *observation) *change {
-	trial := newDraft(&protocol.ClusterMap{
-		Epoch: view.Epoch(), Settings: view.Settings(), Nodes: view.Nodes(), Disks: view.Disks(), Groups: view.Groups(),
-	})
+	trial := newTrialDraft(view)
 	trial.plan(observed)
 	if trial.computeDelta() == nil {
 		return nil
@@ -150,6 +155,13 @@ func (s *Service) enqueuePlan(view *clustermap.View, observed *observation) *cha
 		return nil
 	}
 	return queued
+}
+
+// newTrialDraft omits the buckets and keys, which no plan reads.
+func newTrialDraft(view *clustermap.View) *draft {
+	return newDraft(&protocol.ClusterMap{
+		Epoch: view.Epoch(), Settings: view.Settings(), Nodes: view.Nodes(), Disks: view.Disks(), Groups: view.Groups(),
+	})
 }
 
 func isClosed(channel <-chan struct{}) bool {

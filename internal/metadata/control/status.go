@@ -16,7 +16,9 @@ func (s *Service) getStatus(ctx context.Context, _ *rpc.Call, _ *protocol.Empty)
 	if err != nil {
 		return nil, err
 	}
-	return s.buildStatusWithHistory(view, observed), nil
+	status := s.buildStatusWithHistory(view, observed)
+	s.describeWitnessChange(status, view, observed)
+	return status, nil
 }
 
 func (s *Service) buildStatusWithHistory(view *clustermap.View, observed *observation) *protocol.ClusterStatus {

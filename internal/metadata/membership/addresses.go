@@ -58,15 +58,6 @@ func (m *Member) startAddressDiscovery(ctx context.Context) (stop func()) {
 func (m *Member) refuseRegistration(
 	_ context.Context, _ *rpc.Call, request *protocol.RegisterNodeRequest,
 ) (rpc.Message, error) {
-	if request.Node.GetRole() == protocol.Role_ROLE_STORAGE {
-		m.requestedAddresses.Store(request.Node.Name, request.Node.Address)
-	}
+	m.options.Agent.GetWitnessClient().RecordRegistration(request.Node)
 	return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "this metadata server has not joined the cluster yet")
-}
-
-// getRequestedAddress returns the address in the latest refused registration of a storage server, or "".
-func (m *Member) getRequestedAddress(nodeName string) string {
-	value, _ := m.requestedAddresses.Load(nodeName)
-	address, _ := value.(string)
-	return address
 }

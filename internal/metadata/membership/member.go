@@ -77,9 +77,6 @@ type Member struct {
 	unformedReportCount uint64
 	// isAdopting is set once a genesis is about to be saved.
 	isAdopting bool
-
-	// requestedAddresses maps node names to the addresses from refuseRegistration. It needs no mutex.
-	requestedAddresses sync.Map
 }
 
 // Open recovers the store, replacing it if it is corrupt, and starts to answer

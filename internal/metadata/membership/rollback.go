@@ -101,7 +101,7 @@ func (m *Member) collectAnswers(ctx context.Context, answers map[protocol.NodeID
 func (m *Member) queryWitness(ctx context.Context, view *clustermap.View, node *protocol.Node) (witnessAnswer, bool) {
 	address := m.options.Router.GetAddress(node)
 	answer, hasAnswered := m.queryWitnessAt(ctx, view, node, address)
-	requestedAddress := m.getRequestedAddress(node.Name)
+	requestedAddress := m.options.Agent.GetWitnessClient().GetRequestedAddress(node)
 	if hasAnswered || (requestedAddress == "") || (requestedAddress == address) {
 		return answer, hasAnswered
 	}

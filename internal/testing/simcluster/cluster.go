@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"flag"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -266,6 +267,9 @@ func (c *Cluster) WaitUntilReady() {
 		status, err := c.GetStatus()
 		if err == nil && status.UnderReplicatedShardCount > 0 {
 			err = fmt.Errorf("%d groups are under-replicated", status.UnderReplicatedShardCount)
+		}
+		if (err == nil) && status.Details.IsWitnessGroupChanging {
+			err = errors.New("the witness group is changing")
 		}
 		return err
 	})

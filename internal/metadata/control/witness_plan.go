@@ -1,0 +1,154 @@
+package control
+
+// This file chooses the members of the witness group. See docs/witnesses.md.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// minWitnessCount lets two quorums share two members while two others are down.
+const minWitnessCount = 6
+
+func (d *draft) getWitnessGroup() *protocol.WitnessGroup {
+	return d.findGroup(protocol.ControlGroupID).GetWitnessGroup()
+}
+
+// planWitnesses makes the group joint if other members would be better, and the transfer can succeed.
+func (d *draft) planWitnesses(observed *observation) {
+	if d.Settings.Revision < protocol.Revision4 {
+		return
+	}
+	group := d.getWitnessGroup()
+	nodeIDs := d.chooseWitnesses(group, observed)
+	isUsable := func(nodeID protocol.NodeID) bool {
+		heartbeat := observed.nodes[nodeID].heartbeat
+		return (heartbeat.GetRevision() >= protocol.Revision4) && (heartbeat.WitnessFailure == "")
+	}
+	hasUsableMajority := func(nodeIDs []protocol.NodeID) bool {
+		set := clustermap.NewWitnessSet(nodeIDs, d.Settings.ParityFragmentCount)
+		return (len(nodeIDs) > 0) && set.IsQuorum(clustermap.MajorityQuorum, isUsable)
+	}
+	if slices.Equal(nodeIDs, group.GetNodeIds()) || !hasUsableMajority(nodeIDs) {
+		return
+	}
+	next := &protocol.WitnessGroup{Epoch: d.Epoch, NodeIds: nodeIDs, HasLostTermStarts: group.GetHasLostTermStarts()}
+	switch {
+	case group == nil:
+		next.OutgoingNodeIds = d.listUpgradedStorageServers(isUsable)
+		next.IsForming = true
+	case group.IsJoint() && !hasUsableMajority(group.NodeIds):
+		// Every operation of the joint group has reached the outgoing members, so the others can be exchanged.
+		next.OutgoingNodeIds = group.OutgoingNodeIds
+		next.IsForming = group.IsForming
+	case !group.IsJoint() && hasUsableMajority(group.NodeIds):
+		next.OutgoingNodeIds = group.NodeIds
+	}
+	if next.IsJoint() {
+		d.findGroup(protocol.ControlGroupID).WitnessGroup = next
+	}
+}
+
+// listUpgradedStorageServers returns all storage servers, unless one of an earlier release is up or most are unusable.
+func (d *draft) listUpgradedStorageServers(isUsable func(protocol.NodeID) bool) []protocol.NodeID {
+	all := clustermap.New(d.CloneVT()).ListWitnessSets()[0]
+	isOutdated := func(nodeID protocol.NodeID) bool {
+		node := getRecord(d.Nodes, nodeID)
+		return !node.IsDown && (node.Revision < protocol.Revision4)
+	}
+	if (all.CountMembers(isOutdated) > 0) || !all.IsQuorum(clustermap.MajorityQuorum, isUsable) {
+		return nil
+	}
+	return all.NodeIDs
+}
+
+// witnessCandidate is a storage server, with its disadvantages in the order of their weight.
+type witnessCandidate struct {
+	node *protocol.Node
+	// isUnusable marks a member that stays only if nothing can replace it.
+	isUnusable bool
+	// The number of chosen members in the rack ranks here.
+	lacksFlash, sharesMetadataMachine, isNew bool
+}
+
+// chooseWitnesses returns the sorted IDs of up to 2m+2 storage servers on distinct machines.
+func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observation) []protocol.NodeID {
+	candidates := d.listWitnessCandidates(group, observed)
+	rackCounts := map[string]int{}
+	compare := func(a, b witnessCandidate) int {
+		return cmp.Or(
+			compareFlags(a.isUnusable, b.isUnusable), cmp.Compare(rackCounts[a.node.Rack], rackCounts[b.node.Rack]),
+			compareFlags(a.lacksFlash, b.lacksFlash), compareFlags(a.sharesMetadataMachine, b.sharesMetadataMachine),
+			compareFlags(a.isNew, b.isNew),
+		)
+	}
+	var nodeIDs []protocol.NodeID
+	for (len(candidates) > 0) && (len(nodeIDs) < max(2*int(d.Settings.ParityFragmentCount)+2, minWitnessCount)) {
+		node := slices.MinFunc(candidates, compare).node
+		nodeIDs = append(nodeIDs, node.Id)
+		rackCounts[node.Rack]++
+		candidates = slices.DeleteFunc(candidates, func(other witnessCandidate) bool {
+			return other.node.GetMachineOrName() == node.GetMachineOrName()
+		})
+	}
+	slices.Sort(nodeIDs)
+	return nodeIDs
+}
+
+func (d *draft) listWitnessCandidates(
+	group *protocol.WitnessGroup, observed *observation,
+) (candidates []witnessCandidate) {
+	hasFlash := map[protocol.NodeID]bool{}
+	for _, disk := range d.Disks {
+		if (disk.State == stateActive) && (disk.Class == protocol.DiskClass_DISK_CLASS_FLASH) {
+			hasFlash[disk.NodeId] = true
+		}
+	}
+	hasMetadataServer := map[string]bool{}
+	for _, node := range d.Nodes {
+		if (node.Role == protocol.Role_ROLE_METADATA) && (node.State != stateRemoved) {
+			hasMetadataServer[node.GetMachineOrName()] = true
+		}
+	}
+	for _, node := range d.Nodes {
+		if (node.Role != protocol.Role_ROLE_STORAGE) || (node.State != stateActive) {
+			continue
+		}
+		heartbeat := observed.nodes[node.Id].heartbeat
+		candidate := witnessCandidate{
+			node: node, lacksFlash: !hasFlash[node.Id], isNew: !slices.Contains(group.GetNodeIds(), node.Id),
+			sharesMetadataMachine: hasMetadataServer[node.GetMachineOrName()],
+			isUnusable: node.IsDown || node.IsInMaintenance() || (node.Revision < protocol.Revision4) ||
+				(heartbeat.GetWitnessFailure() != ""),
+		}
+		// A new leader lacks heartbeats, which is no reason to replace a member.
+		if !candidate.isNew || (!candidate.isUnusable && (heartbeat != nil)) {
+			candidates = append(candidates, candidate)
+		}
+	}
+	return candidates
+}
+
+// compareFlags orders false before true.
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}
+
+// finishWitnessChange drops the outgoing members, unless the group has changed since the transfer began.
+func (d *draft) finishWitnessChange(transferredEpoch uint64) {
+	group := d.getWitnessGroup()
+	if group.GetEpoch() == transferredEpoch {
+		d.findGroup(protocol.ControlGroupID).WitnessGroup = &protocol.WitnessGroup{
+			Epoch: d.Epoch, NodeIds: group.NodeIds, HasLostTermStarts: group.HasLostTermStarts,
+		}
+	}
+}

@@ -1,0 +1,202 @@
+package metadata_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+// fencedStoreID belongs to no server. fencedCount has start number 1.
+const (
+	fencedStoreID = 77
+	fencedCount   = 1<<40 + 5
+)
+
+func useTwelveStorageServers(options *simcluster.Options) { options.StorageCount = 12 }
+
+// listWitnessNodes returns the members of the witness group, outgoing ones included.
+func (f *fixture) listWitnessNodes() (nodes []*simcluster.Node) {
+	for _, node := range f.refreshView().ListWitnessMembers() {
+		nodes = append(nodes, f.GetNode(node.Name))
+	}
+	return nodes
+}
+
+// newWitnessClient returns a client that has the present map, and cannot reach a metadata server for a later one.
+func (f *fixture) newWitnessClient(host string) *witness.Client {
+	for _, node := range f.listMetadataNodes() {
+		f.Network.Block(host, node.Config.Name)
+	}
+	router := f.NewNodeRouter(host)
+	_, err := router.Refresh(f.newContext(time.Second))
+	require.Error(f.t, err)
+	router.Install(f.refreshView().Delta(0))
+	return witness.NewClient(router)
+}
+
+func (f *fixture) recordCount(witnesses *witness.Client, count uint64) (isRefused bool) {
+	f.t.Helper()
+	refusedIDs, err := witnesses.RecordCounts(f.t.Context(), map[uint64]uint64{fencedStoreID: count})
+	require.NoError(f.t, err)
+	return slices.Contains(refusedIDs, fencedStoreID)
+}
+
+// requireFence requires that fencedCount is recorded, and that its start number is the latest.
+func (f *fixture) requireFence(witnesses *witness.Client) {
+	f.t.Helper()
+	startNumber, recordedCount, err := witnesses.FenceStore(f.t.Context(), fencedStoreID, 0)
+	require.NoError(f.t, err)
+	require.EqualValues(f.t, 2, startNumber)
+	require.EqualValues(f.t, fencedCount, recordedCount)
+}
+
+func (f *fixture) waitForReplacement(removed ...*simcluster.Node) {
+	f.t.Helper()
+	f.WaitUntil(20*time.Second, func() error {
+		isRemoved := func(node *simcluster.Node) bool { return slices.Contains(removed, node) }
+		if slices.ContainsFunc(f.listWitnessNodes(), isRemoved) {
+			return errors.New("the node is still a witness")
+		}
+		return nil
+	})
+}
+
+func TestFenceReturnsRecordedCountAndRefusesEarlierStarts(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		witnesses := f.newWitnessClient("caller")
+		members := f.listWitnessNodes()
+		powerOffNodes(f.listMetadataNodes())
+		powerOffNodes(members[:2])
+		startTime := time.Now()
+		require.False(t, f.recordCount(witnesses, fencedCount))
+		require.Less(t, time.Since(startTime), time.Second, "the call has waited for a silent member")
+
+		// Only member 3 is in both quorums and remembers the count.
+		powerOffNodes(members[2:])
+		members[2].ReplaceDisk(filesystem.NewMemory())
+		f.startNodes(members[:4]...)
+		time.Sleep(10 * time.Second)
+		f.requireFence(witnesses)
+		require.True(t, f.recordCount(witnesses, fencedCount+1))
+		require.False(t, f.recordCount(witnesses, 2<<40))
+
+		members[0].Kill()
+		_, err := witnesses.RecordCounts(t.Context(), map[uint64]uint64{fencedStoreID: 2<<40 + 1})
+		require.ErrorContains(t, err, members[0].Config.Name)
+	})
+}
+
+func TestConcurrentFencesGetDistinctStartNumbers(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.Network.SetDefaultDelay(time.Millisecond)
+		var callers []*witness.Client
+		for index := range 5 {
+			callers = append(callers, f.newWitnessClient(fmt.Sprint("caller-", index)))
+		}
+		startNumbers := make([]uint64, len(callers))
+		var calls sync.WaitGroup
+		for index, witnesses := range callers {
+			calls.Go(func() {
+				var err error
+				startNumbers[index], _, err = witnesses.FenceStore(t.Context(), fencedStoreID, 10)
+				assert.NoError(t, err)
+			})
+		}
+		calls.Wait()
+		slices.Sort(startNumbers)
+		require.GreaterOrEqual(t, startNumbers[0], uint64(10))
+		require.Len(t, slices.Compact(startNumbers), len(callers))
+	})
+}
+
+func TestWitnessStateSurvivesReplacementOfAllMembers(t *testing.T) {
+	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+		members := f.listWitnessNodes()
+		require.Len(t, members, 6)
+		require.False(t, f.recordCount(f.newWitnessClient("caller"), fencedCount))
+		for pair := range slices.Chunk(members, 2) {
+			powerOffNodes(pair)
+			f.waitForReplacement(pair...)
+		}
+		require.Len(t, f.listWitnessNodes(), 6)
+		f.requireFence(f.newWitnessClient("successor"))
+	})
+}
+
+// The former members have lost power, and cannot fetch the map again.
+func TestFormerWitnessesRedirectAStaleCaller(t *testing.T) {
+	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+		members := f.listWitnessNodes()
+		staleCaller := f.newWitnessClient("caller")
+		require.False(t, f.recordCount(staleCaller, fencedCount))
+		for _, member := range members {
+			require.NoError(t, admin.DrainNode(t.Context(), f.router, member.Config.Name))
+		}
+		f.waitForReplacement(members...)
+		powerOffNodes(members)
+		f.requireFence(f.newWitnessClient("successor"))
+		powerOffNodes(f.listMetadataNodes())
+		f.startNodes(members...)
+		require.True(t, f.recordCount(staleCaller, fencedCount+1))
+	})
+}
+
+func TestWitnessesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		require.False(t, f.recordCount(f.newWitnessClient("caller"), fencedCount))
+		for _, member := range f.listWitnessNodes() {
+			member.ReplaceDisk(filesystem.NewMemory())
+			f.startNodes(member)
+			time.Sleep(15 * time.Second)
+		}
+		f.requireFence(f.newWitnessClient("successor"))
+	})
+}
+
+func TestWitnessWithAHungDiskIsReplaced(t *testing.T) {
+	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+		member := f.listWitnessNodes()[0]
+		resumed := make(chan struct{})
+		defer close(resumed)
+		member.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+			if (operation == filesystem.OperationSync) && (path == "/data/agent/recorded-counts") {
+				<-resumed
+			}
+			return nil
+		})
+		require.False(t, f.recordCount(f.newWitnessClient("caller"), fencedCount))
+		f.waitForReplacement(member)
+	})
+}
+
+func TestWitnessesAreSpreadOverRacks(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.StorageCount = 12
+		storageCount := 0
+		options.ConfigureServer = func(server *config.Server) {
+			if server.Role == config.RoleStorage {
+				server.Rack = fmt.Sprint("rack-", storageCount/4)
+				storageCount++
+			}
+		}
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		rackCounts := map[string]int{}
+		for _, member := range f.listWitnessNodes() {
+			rackCounts[member.Config.Rack]++
+		}
+		require.Equal(t, map[string]int{"rack-0": 2, "rack-1": 2, "rack-2": 2}, rackCounts)
+	})
+}
