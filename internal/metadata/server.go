@@ -214,8 +214,8 @@ func (s *Server) run() error {
 	s.controlService = control.Start(control.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
 		ReadRecentTime: s.options.Clock.ReadRecentTime, RefreshExpiredClock: s.options.Agent.RefreshExpiredClock,
-		CheckGenerationLease: s.checkGenerationLease,
-		WallClock:            s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
+		CheckGenerationLease: s.checkGenerationLease, Witnesses: s.options.Agent.GetWitnessClient(),
+		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer s.controlService.Close()
 	s.repair = repair.Start(repair.Options{

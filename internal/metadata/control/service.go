@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -63,7 +62,6 @@ type Service struct {
 
 // Start registers the control methods and starts the background work.
 func Start(options Options) *Service {
-	options.Witnesses = cmp.Or(options.Witnesses, witness.NewClient(options.Router))
 	s := &Service{
 		options:   options,
 		changes:   make(chan *change, maxQueuedChanges),
