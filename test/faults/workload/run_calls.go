@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -223,6 +224,23 @@ func (c runCaller) getRunFile(filePath string) error {
 	}
 	c.recordRunCall("get of run file", operation, err)
 	return err
+}
+
+// overwriteRunFile requires that other bytes cannot replace a file. Its condition keeps it from creating one.
+func (c runCaller) overwriteRunFile(filePath string) {
+	fileKey := c.prefix + "/" + filePath
+	info, err := c.store.Stat(c.ctx, c.bucket.name, fileKey)
+	if err != nil {
+		return // getRunFile checks lookups.
+	}
+	options := client.PutOptions{Condition: client.Condition{IfVersion: info.Version}}
+	_, err = c.store.Put(c.ctx, c.bucket.name, fileKey, strings.NewReader("other bytes"), options)
+	switch {
+	case err == nil:
+		c.AddViolation(history.Immutability, "other bytes have replaced version %d of %s", info.Version, fileKey)
+	case errors.Is(err, client.ErrPreconditionFailed):
+		c.countEvent("overwrite of run file: precondition_failed")
+	}
 }
 
 func (w *Workload) removeLocalDirectory(directory string) {

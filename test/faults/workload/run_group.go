@@ -127,11 +127,13 @@ func (g *runGroup) inspectRun(random *rand.Rand, path string, source runSource) 
 	caller, cancel := g.newRunCaller(random, path, time.Second)
 	defer cancel()
 	_ = caller.lookUpManifest(pickElement(random, []history.Kind{history.Wait, history.Stat}))
-	switch random.IntN(4) {
+	switch random.IntN(5) {
 	case 0:
 		_ = caller.verifyRun(random.IntN(2) == 0)
 	case 1:
 		_ = caller.compareRun(source)
+	case 2:
+		caller.overwriteRunFile(pickElement(random, runFilePaths))
 	default:
 		for range 3 {
 			_ = caller.getRunFile(pickElement(random, runFilePaths))
