@@ -196,9 +196,7 @@ func (l *RecoveryLoad) verifyRuns(random *rand.Rand, g *runGroup) error {
 		return (operation.Kind == history.Remove) && l.Recovery.MayLose(operation.Operation)
 	})
 	err := g.callEachRun(random, runPaths, func(caller runCaller) error {
-		// The second lookup tells a manifest without its files from one that a late delete has removed.
-		err := errors.Join(caller.lookUpManifest(history.Stat), caller.verifyRun(hasLostRemoval),
-			caller.lookUpManifest(history.Stat))
+		err := caller.verifyManifestVersion(hasLostRemoval)
 		if (err != nil) || !slices.ContainsFunc(g.operations, func(operation history.RunOperation) bool {
 			return (operation.Prefix == caller.prefix) && (operation.Kind == history.Publish)
 		}) {

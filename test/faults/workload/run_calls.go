@@ -164,6 +164,12 @@ func (c runCaller) verifyRun(isQuick bool) error {
 	return c.recordRunRead(string(history.Verify), operation, err)
 }
 
+// verifyManifestVersion verifies the run between two lookups, which tell a manifest without its files from one that a
+// late delete has removed.
+func (c runCaller) verifyManifestVersion(isQuick bool) error {
+	return errors.Join(c.lookUpManifest(history.Stat), c.verifyRun(isQuick), c.lookUpManifest(history.Stat))
+}
+
 // compareRun verifies the run against the directory of source.
 func (c runCaller) compareRun(source runSource) error {
 	operation := c.startRunCall(history.Verify)

@@ -17,6 +17,8 @@ const (
 	maxRacerCount = 4
 	// maxRunTryCount bounds the repetitions of an interrupted command.
 	maxRunTryCount = 3
+	// waitTimeout outlasts the racing publishes.
+	waitTimeout = 300 * time.Millisecond
 )
 
 // Repeating a path raises its probability. The paths are relative to the root of a runGroup.
@@ -63,6 +65,10 @@ func (g *runGroup) newRunCaller(random *rand.Rand, path string, timeout time.Dur
 
 // raceCommands starts several commands within about the duration of one, and waits for them.
 func (g *runGroup) raceCommands(random *rand.Rand) {
+	if random.IntN(3) == 0 {
+		g.raceRemovalWithCommit(random)
+		return
+	}
 	var racers sync.WaitGroup
 	for racerIndex := range 1 + random.IntN(maxRacerCount) {
 		racerRandom := forkRandom(random)
@@ -72,6 +78,31 @@ func (g *runGroup) raceCommands(random *rand.Rand) {
 		})
 	}
 	racers.Wait()
+}
+
+// raceRemovalWithCommit starts a removal during the last uploads of a publish, however fast the cluster is.
+// The results are in the history.
+func (g *runGroup) raceRemovalWithCommit(random *rand.Rand) {
+	path := pickElement(random, weightedPaths)
+	publisher, cancelPublisher := g.newRunCaller(random, path, longTimeout)
+	defer cancelPublisher()
+	remover, cancelRemover := g.newRunCaller(random, path, longTimeout)
+	defer cancelRemover()
+	_ = remover.removeRun(client.DeletePrefixOptions{})
+
+	var removal sync.WaitGroup
+	startRemoval := sync.OnceFunc(func() {
+		removal.Go(func() { _ = remover.removeRun(client.DeletePrefixOptions{}) })
+	})
+	remainingFileCount := random.IntN(4)
+	onProgress := func(progress client.Progress) {
+		if progress.TotalFileCount-progress.DoneFileCount <= remainingFileCount {
+			startRemoval()
+		}
+	}
+	_ = publisher.publishRun(g.sources[0], client.PublishOptions{Concurrency: 1, Progress: onProgress})
+	removal.Wait()
+	_ = publisher.verifyManifestVersion(true)
 }
 
 func (g *runGroup) runCommand(random *rand.Rand, destination string) {
@@ -90,7 +121,7 @@ func (g *runGroup) runCommand(random *rand.Rand, destination string) {
 		})
 	case draw < 75:
 		g.repeatCommand(random, path, func(caller runCaller, onProgress func(client.Progress)) error {
-			options := client.DownloadOptions{Progress: onProgress, WaitTimeout: time.Duration(draw%2) * time.Second}
+			options := client.DownloadOptions{Progress: onProgress, WaitTimeout: time.Duration(draw%2) * waitTimeout}
 			return caller.downloadRun(destination, options)
 		})
 	default:
@@ -124,9 +155,11 @@ func (g *runGroup) repeatCommand(random *rand.Rand, path string, try func(runCal
 
 // inspectRun reads the files between two lookups of the manifest. The results are in the history.
 func (g *runGroup) inspectRun(random *rand.Rand, path string, source runSource) {
+	waiter, cancelWait := g.newRunCaller(random, path, waitTimeout)
+	defer cancelWait()
+	_ = waiter.lookUpManifest(pickElement(random, []history.Kind{history.Wait, history.Stat}))
 	caller, cancel := g.newRunCaller(random, path, time.Second)
 	defer cancel()
-	_ = caller.lookUpManifest(pickElement(random, []history.Kind{history.Wait, history.Stat}))
 	switch random.IntN(5) {
 	case 0:
 		_ = caller.verifyRun(random.IntN(2) == 0)
