@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -132,5 +133,26 @@ func TestWriteDirectlyAfterClockStepUsesClusterTime(t *testing.T) {
 			offset.Store(int64(step))
 			f.requirePutWithTrueTime()
 		}
+	})
+}
+
+// A caller that waited on a mutex for the other one's request would stop the simulated time.
+func TestConcurrentCallsAfterClockStepUseClusterTime(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		time.Sleep(10 * time.Second)
+		var offset atomic.Int64
+		f.restartClient(func() time.Duration { return time.Duration(offset.Load()) })
+		f.requirePutWithTrueTime()
+		f.Network.SetDefaultDelay(time.Millisecond)
+		offset.Store(int64(2 * time.Hour))
+		var callers sync.WaitGroup
+		for range 2 {
+			callers.Go(func() {
+				writeID := f.store.NewWriteID()
+				issuedUnixMs, _ := protocol.ParseUUIDv7Time(writeID[:])
+				assert.WithinDuration(t, time.Now(), time.UnixMilli(issuedUnixMs), time.Minute)
+			})
+		}
+		callers.Wait()
 	})
 }

@@ -2,9 +2,10 @@ package routing
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -21,8 +22,9 @@ type clockSample struct {
 	// receivedAt is used for its monotonic reading only.
 	receivedAt time.Time
 	// skew is how far Options.WallClock was then ahead of clusterTime.
-	skew        time.Duration
-	refreshOnce sync.Once
+	skew time.Duration
+	// refresh requests the next sample, on its first call.
+	refresh func() (*clustermap.View, error)
 }
 
 func (s *clockSample) readTime() time.Time { return s.clusterTime.Add(time.Since(s.receivedAt)) }
@@ -39,7 +41,7 @@ func (r *Router) ReadTime() time.Time {
 	}
 	jump := now.Sub(sample.readTime()) - sample.skew
 	if jump.Abs() > clockTolerance {
-		sample.refreshOnce.Do(r.refreshClockSample)
+		_, _ = sample.refresh() // Without a reply, the earlier sample stays.
 		now = r.options.WallClock()
 		sample = r.clockSample.Load()
 	}
@@ -49,10 +51,10 @@ func (r *Router) ReadTime() time.Time {
 	return now
 }
 
-func (r *Router) refreshClockSample() {
+func (r *Router) refreshClockSample() (*clustermap.View, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, clockRefreshTimeout)
 	defer cancel()
-	_, _ = r.Refresh(ctx) // Without a reply, the earlier sample stays.
+	return r.Refresh(ctx)
 }
 
 // recordClusterTime takes the reply to a request that was sent at sentAt or later. It must precede Install, which
@@ -63,5 +65,7 @@ func (r *Router) recordClusterTime(reply *protocol.ClusterMap, sentAt time.Time)
 	}
 	clusterTime := time.UnixMilli(reply.ClusterUnixMs)
 	skew := r.options.WallClock().Sub(clusterTime)
-	r.clockSample.Store(&clockSample{clusterTime: clusterTime, receivedAt: time.Now(), skew: skew})
+	r.clockSample.Store(&clockSample{
+		clusterTime: clusterTime, receivedAt: time.Now(), skew: skew, refresh: async.OnceValues(r.refreshClockSample),
+	})
 }
