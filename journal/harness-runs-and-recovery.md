@@ -16,7 +16,12 @@ A call in doubt may take effect at any later time, except that a failed removal 
 It is a step only where it changes the register, which keeps the search small.
 
 A concurrent removal and publish excuse almost any missing file in that model. So a second rule needs no order: nothing is missing between
-two replies with one manifest version. That rule found each of the mutants below that was found.
+two replies with one manifest version. 
+| Mutants of the protocol of commit and removal, up to 6 seeds each | Result |
+|---|---|
+| Nine, in simulation, with commands at random delays of 1 to 100 ms | Four were found. The three of renewals, `version-condition` and `intent-directories` were missed; `TestRunsSurviveRacingCommands`, which holds single requests back, covers them. |
+| `intent-abort` on real processes, likewise | Missed by all six seeds. |
+| The same, with a removal that starts from the publisher's progress | Found by the first seed after 9 s, and in simulation after 636 calls instead of 6,254. |
 
 ## Recovery
 
@@ -29,4 +34,6 @@ two replies with one manifest version. That rule found each of the mutants below
 To say which writes the source has, the harness could read the survivor's log index. It instead stops a minority and commits once in each shard.
 That needs every remaining replica, so the survivors then have all earlier writes.
 
-A wrong guess: `Publish` seemed unable to rewrite an unreadable file under a deadline. It waits 30 s for the fragments first, and the harness had given it 10 s.
+Two wrong guesses. The rule of one manifest version does not hold across a recovery: a manifest on a surviving shard was read before the assignment,
+its lost file after it, and a concurrent publish restored that file before the check of the runs. The rule now starts when `recover` returns.
+And `Publish` seemed unable to rewrite an unreadable file under a deadline. It waits 30 s for the fragments first, and the harness had given it 10 s.

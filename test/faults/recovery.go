@@ -156,6 +156,7 @@ func (m *majorityLoss) recoverMajority() {
 		cancel()
 	}
 	m.waitUntil(history.Progress, recoverTimeout, m.runRecover)
+	m.load.Recovery.EndClock = m.load.ReadClock()
 	m.sleepRandomly(maxLagTime / 4)
 	if m.random.IntN(2) == 0 {
 		m.replaceLostServers()

@@ -11,6 +11,8 @@ import (
 type Recovery struct {
 	// Each copy has the writes that had returned at CopyClock. The lost servers had stopped at LossClock.
 	CopyClock, LossClock int64
+	// EndClock follows the check of the runs.
+	EndClock int64
 	// AcceptsUnverifiedWrites means that the operator has allowed aborted writes to commit.
 	AcceptsUnverifiedWrites bool
 }
@@ -38,6 +40,9 @@ func (r Recovery) ConvertRunHistory(operations []RunOperation) (converted []RunO
 			continue
 		case (operation.Result == Committed) || (operation.Result == Unknown):
 			operation.Result = Unknown
+		}
+		if operation.Call < r.EndClock {
+			// A publish may restore a lost file of a manifest that the recovery has only hidden so far.
 			operation.Version = 0
 		}
 		converted = append(converted, operation)

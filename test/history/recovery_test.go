@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var testRecovery = Recovery{CopyClock: 10, LossClock: 20}
+var testRecovery = Recovery{CopyClock: 10, LossClock: 20, EndClock: 24}
 
 func TestRecoveryLosesOnlyWritesAfterTheCopy(t *testing.T) {
 	copied := newOperation(Put, Committed, 1, 100, 1, 2)
@@ -81,8 +81,15 @@ func TestRecoveryLosesOnlyRunsAfterTheCopy(t *testing.T) {
 		expected   Promise
 		operations operations
 	}{
-		"lost publish":           {"", operations{lost, newDownload(Found, "a", 7, 13), absent}},
-		"renamed manifest":       {"", operations{lost, found, absent}},
+		"lost publish":     {"", operations{lost, newDownload(Found, "a", 7, 13), absent}},
+		"renamed manifest": {"", operations{lost, found, absent}},
+		"restored file": {
+			"",
+			operations{
+				lost, newDownload(Found, "a", 7, 21), newDownload(Incomplete, Unpublished, 0, 23),
+				newPublish("a", Committed, 21, 24), found,
+			},
+		},
 		"lost removal":           {"", operations{copied, newRemoval(testPrefix, Committed, 11, 12), found}},
 		"copied publish is lost": {Runs, operations{copied, absent}},
 		"later publish is lost":  {Runs, operations{lost, newPublish("a", Committed, 21, 22), absent}},
