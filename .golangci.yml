@@ -6,8 +6,10 @@ run:
     - clients
     - devices
     - known
+    - model
     - release
     - upgrade
+    - wine
 
 linters:
   default: standard
