@@ -117,6 +117,7 @@ Start with [the commit protocol](commit-protocol.md).
 
 ## Testing
 
+- [The schedule of CI](ci-schedule.md)
 - [Fault testing](fault-testing.md)
 - [How strict the recovery tests are](recovery-tests.md)
 - [What the workload of the fault harness missed](fault-workload.md)

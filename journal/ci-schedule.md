@@ -1,0 +1,40 @@
+# The schedule of CI
+
+**Problem.** `.ci/run` took about 30 minutes on 32 cores. Its suites ran in five stages, one after another. Only three race packages had a process per test,
+each with its own limit of 16, and the others used one core each. The target is 15 minutes, with the same tests.
+
+## Measurements
+
+One run of the new schedule in a clean clone, with a warm cache of the dependencies. **All figures were taken under load:** other work kept the load average of the 32 cores
+between 85 and 120, and the run got 12 cores on average. So the wall times are upper bounds, and the processor times are probably high too. No run was made on an idle machine.
+
+| Step | Cores | Wall, s | Processor, s |
+|---|---|---|---|
+| The race variant's build; until the other builds and the installation have ended | all | 76; 127 | not separated |
+| `test` | first half | 495 | 2,880 |
+| `race-other`, 1,579 tests | first half, after `test` | 447 | 2,937 |
+| `known`, then `clients` | second half | 208; 142 | 156; 343 |
+| `upgrade`, then `devices`, then `release` | second half | 334; 117; 44 | 454; 121; 96 |
+| `race-faults`, one simulation | one | 1,141 | 818 |
+| `race-simulated`, 385 tests | idle time | 1,357 | 7,783 |
+| `lint`; `model` | low priority | 262; 51 | 411; 65 |
+| The whole run | | 1,437 | 17,090 |
+
+The processor time fills 32 cores for 9 minutes. So on an idle machine, the longest step should be `race-faults`: about a minute of building and 11 to 13.5 minutes
+of one core (670 and 803 s in two runs). **That gives an estimate of 12 to 15 minutes.** Only a shorter simulation, or a race detector that works with `testing/synctest` on several cores, can lower it.
+On two cores the steps run one at a time, and the same processor time takes over two hours.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Start everything at once | Rejected without a run. `make test` and the race tests each fill every core, and one late heartbeat can fail a rolling upgrade. |
+| Separate stages for the suites that wait and those that compute | Rejected. The waiting suites use under 3 cores for 8 minutes. |
+| Two halves of the cores by `taskset`, and `SCHED_IDLE` for the tests in simulated time | Chosen. A waking server preempts such a test at once, and starvation cannot fail it before its timeout of 45 minutes. Go and `nproc` follow the affinity, so each half limits its own parallelism. |
+| Background jobs of the shell | Rejected. They inherit an ignored SIGINT, which the tests of Ctrl-C need. `make` has the dependencies, the output and the signals already. |
+| A limit of processes per race package | Replaced by one queue, which bounds the total. A process per test adds the race detector's second of sleep at exit. |
+| A list of the slowest tests, to start them first | Not kept. Replaying the measured times on 20 cores, `race-simulated` takes 535 s in source order, and 508 s with its three slowest tests first. Both are below `race-faults`. |
+| `GOGC=400` for the race tests | No gain: 18.0 to 19.5 s against 16.7 to 18.3 s for one test, in three runs each. |
+
+Concurrent `go` commands each compile a package that is not cached yet, so the three shared variants are built first. The test clusters' binary now has `-trimpath`,
+which makes it the variant of the Linux archive and of the earlier releases' builds.
