@@ -253,11 +253,11 @@ type ReadBackupLogResponse struct {
 	// The entries up to last_index, as in docs/formats/backup.md. Empty if there are none.
 	Entries   []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	// Of the entries at after.index and at last_index. A server of v0.3.0 sets neither.
+	// Of the entries at after.index and at last_index.
 	// previous_entry is also set if needs_snapshot is due to a truncation.
 	PreviousEntry *EntryFingerprint `protobuf:"bytes,5,opt,name=previous_entry,json=previousEntry,proto3" json:"previous_entry,omitempty"`
 	LastEntry     *EntryFingerprint `protobuf:"bytes,6,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
-	// The group's replicas, except those that are in the minority or have been down for a minute. Empty from a server of v0.3.0.
+	// The group's replicas, except those that are in the minority or have been down for a minute.
 	TrustedReplicaIds []uint64 `protobuf:"varint,7,rep,packed,name=trusted_replica_ids,json=trustedReplicaIds,proto3" json:"trusted_replica_ids,omitempty"`
 	// The present ReadBackupSnapshotResponse.installation_id by replica ID, where the leader knows it.
 	InstallationIds map[uint64]uint64 `protobuf:"bytes,8,rep,name=installation_ids,json=installationIds,proto3" json:"installation_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
@@ -424,7 +424,7 @@ type ReadBackupSnapshotResponse struct {
 	// As in docs/formats/backup.md.
 	Rows   []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
 	IsLast bool   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	// Of the entry at point.index. A server of v0.3.0 sets neither this nor replica_id.
+	// Of the entry at point.index.
 	LastEntry *EntryFingerprint `protobuf:"bytes,7,opt,name=last_entry,json=lastEntry,proto3" json:"last_entry,omitempty"`
 	// The replica whose rows are read.
 	ReplicaId uint64 `protobuf:"varint,8,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`

@@ -645,7 +645,7 @@ type Node struct {
 	MaintenanceEpoch uint64 `protobuf:"varint,71,opt,name=maintenance_epoch,json=maintenanceEpoch,proto3" json:"maintenance_epoch,omitempty"`
 	// As Disk.drain_epoch.
 	DrainEpoch uint64 `protobuf:"varint,72,opt,name=drain_epoch,json=drainEpoch,proto3" json:"drain_epoch,omitempty"`
-	// Gateways: the endpoint for presigned URLs. A control leader of v0.2.0 drops it from a registration.
+	// Gateways: the endpoint for presigned URLs.
 	PublicUrl string `protobuf:"bytes,85,opt,name=public_url,json=publicUrl,proto3" json:"public_url,omitempty"`
 	// From Revision3: a lower bound on how long control leaders have observed its present silence.
 	OutageMs      uint64 `protobuf:"varint,90,opt,name=outage_ms,json=outageMs,proto3" json:"outage_ms,omitempty"`
@@ -2140,7 +2140,7 @@ type Grant struct {
 	// These two cover the whole bucket.
 	CanRead  bool `protobuf:"varint,2,opt,name=can_read,json=canRead,proto3" json:"can_read,omitempty"`
 	CanWrite bool `protobuf:"varint,3,opt,name=can_write,json=canWrite,proto3" json:"can_write,omitempty"`
-	// Excludes can_read and can_write, so a node of v0.2.0 takes the grant for an empty one. Needs Revision2.
+	// Excludes can_read and can_write. Needs Revision2.
 	PrefixGrant   *PrefixGrant `protobuf:"bytes,4,opt,name=prefix_grant,json=prefixGrant,proto3" json:"prefix_grant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

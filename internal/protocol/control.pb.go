@@ -340,9 +340,9 @@ type HeartbeatRequest struct {
 	Groups    []*GroupReport `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	SyncCount *SyncCount     `protobuf:"bytes,4,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
 	Activity  *Activity      `protobuf:"bytes,5,opt,name=activity,proto3" json:"activity,omitempty"`
-	// Repeats Node.revision, which a control leader of revision 0 drops from a registration.
+	// Repeats Node.revision.
 	Revision uint32 `protobuf:"varint,6,opt,name=revision,proto3" json:"revision,omitempty"`
-	// The machine's own wall clock. v0.1.0 sends 0.
+	// The machine's own wall clock.
 	ClockUnixMs int64 `protobuf:"varint,10,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
 	// NAME=VALUE for each kernel setting that should change.
 	RecommendedSysctls []string      `protobuf:"bytes,25,rep,name=recommended_sysctls,json=recommendedSysctls,proto3" json:"recommended_sysctls,omitempty"`
@@ -351,7 +351,7 @@ type HeartbeatRequest struct {
 	ReplicationDelayUs uint64 `protobuf:"varint,20,opt,name=replication_delay_us,json=replicationDelayUs,proto3" json:"replication_delay_us,omitempty"`
 	// Repeats Node.mount_point, for the same reason as revision.
 	MountPoint string `protobuf:"bytes,30,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
-	// Of the node's binary. v0.1.0 sends none.
+	// Of the node's binary.
 	Version       string         `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
 	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
 	// The node refuses each key that was revoked up to this epoch, also after a restart. 0 before v0.4.0.

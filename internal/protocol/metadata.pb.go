@@ -242,7 +242,7 @@ type ListObjectsRequest struct {
 	EndSequence uint64 `protobuf:"varint,25,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// LIST_VERSIONS only. If set, only the key that equals prefix is listed.
 	IsExactKey bool `protobuf:"varint,26,opt,name=is_exact_key,json=isExactKey,proto3" json:"is_exact_key,omitempty"`
-	// If set, the listing fails with PERMISSION_DENIED instead of omitting keys. v0.3.0 ignores it.
+	// If set, the listing fails with PERMISSION_DENIED instead of omitting keys.
 	RequiresAllKeys bool    `protobuf:"varint,150,opt,name=requires_all_keys,json=requiresAllKeys,proto3" json:"requires_all_keys,omitempty"`
 	Caller          *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -721,7 +721,7 @@ type ListUploadsRequest struct {
 	AfterKey      string `protobuf:"bytes,4,opt,name=after_key,json=afterKey,proto3" json:"after_key,omitempty"`
 	AfterUploadId []byte `protobuf:"bytes,5,opt,name=after_upload_id,json=afterUploadId,proto3" json:"after_upload_id,omitempty"`
 	Limit         uint32 `protobuf:"varint,6,opt,name=limit,proto3" json:"limit,omitempty"`
-	// Adds the uploads without is_multipart. A server of v0.2.0 ignores it.
+	// Adds the uploads without is_multipart.
 	IncludesPuts  bool    `protobuf:"varint,7,opt,name=includes_puts,json=includesPuts,proto3" json:"includes_puts,omitempty"`
 	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1627,7 +1627,7 @@ func (x *GetRequestRateResponse) GetRequestsPerSecond() uint32 {
 	return 0
 }
 
-// RoundTripProbe accompanies a few of the Raft batches. It is empty on the others, and on all those of v0.1.0.
+// RoundTripProbe accompanies a few of the Raft batches. It is empty on the others.
 type RoundTripProbe struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender's monotonic clock.

@@ -90,7 +90,7 @@ type CheckShardResponse struct {
 	UnreadableObjectCount uint64                 `protobuf:"varint,3,opt,name=unreadable_object_count,json=unreadableObjectCount,proto3" json:"unreadable_object_count,omitempty"`
 	// BUCKET/KEY of some of the unreadable objects.
 	UnreadableObjects []string `protobuf:"bytes,4,rep,name=unreadable_objects,json=unreadableObjects,proto3" json:"unreadable_objects,omitempty"`
-	// All of them. v0.2.0 sends none.
+	// All of them.
 	UnreadableVersions []*UnreadableVersion `protobuf:"bytes,60,rep,name=unreadable_versions,json=unreadableVersions,proto3" json:"unreadable_versions,omitempty"`
 	// Empty after the last page.
 	Cursor []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -279,7 +279,7 @@ type RepairReport struct {
 	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	// The epoch of the map that drained_disk_ids is based on.
 	CountEpoch uint64 `protobuf:"varint,10,opt,name=count_epoch,json=countEpoch,proto3" json:"count_epoch,omitempty"`
-	// The fragments that have yet to leave each draining disk, by disk ID. v0.2.0 sends no entry.
+	// The fragments that have yet to leave each draining disk, by disk ID.
 	UnmovedCountsByDiskId map[DiskID]uint64 `protobuf:"bytes,11,rep,name=unmoved_counts_by_disk_id,json=unmovedCountsByDiskId,proto3" json:"unmoved_counts_by_disk_id,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The disks that may lack fragments although the map has them as reachable or removed.
 	SuspectDiskIds []DiskID `protobuf:"varint,12,rep,packed,name=suspect_disk_ids,json=suspectDiskIds,proto3" json:"suspect_disk_ids,omitempty"`

@@ -303,7 +303,7 @@ type DeleteFragmentsRequest struct {
 	DiskId DiskID                 `protobuf:"varint,1,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Concatenated fragment IDs.
 	FragmentIds []byte `protobuf:"bytes,2,opt,name=fragment_ids,json=fragmentIds,proto3" json:"fragment_ids,omitempty"`
-	// The epoch of the sender's map. v0.2.0 sends 0.
+	// The epoch of the sender's map.
 	MapEpoch      uint64 `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -115,7 +115,7 @@ type WatchObjectsRequest struct {
 	// Each continues from the positions of the previous one, and restarts wait_ms.
 	PartialReplyCount uint32 `protobuf:"varint,10,opt,name=partial_reply_count,json=partialReplyCount,proto3" json:"partial_reply_count,omitempty"`
 	// With skips_existing: how long ago the watch started. Each position then stays before the commits that the server
-	// has applied since, or the request fails with PRECONDITION_FAILED. v0.3.0 ignores it.
+	// has applied since, or the request fails with PRECONDITION_FAILED.
 	WatchAgeNs    int64 `protobuf:"varint,11,opt,name=watch_age_ns,json=watchAgeNs,proto3" json:"watch_age_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
