@@ -54,6 +54,8 @@ type Options struct {
 	CacheBytes int64
 	// MaxCachedFileCount is multiraft.Sizes.MaxOpenTableCount.
 	MaxCachedFileCount int
+	// RefusesTunnels is for tests; see node.Environment.
+	RefusesTunnels bool
 	// AuditLogDirectory defaults to one inside Directory. AuditLogBytes is auditlog.Options.MaxStreamBytes.
 	AuditLogDirectory string
 	AuditLogBytes     int64
@@ -252,6 +254,9 @@ func (s *Server) run() error {
 
 func (s *Server) registerHandlers() {
 	server := s.options.Server
+	if !s.options.RefusesTunnels {
+		server.AllowTunnels(s.transport.pool, s.transport.isMetadataAddress)
+	}
 	rpc.HandleAsync(server, protocol.Method_RAFT_MESSAGES, rpc.AccessNode, s.handleRaftMessages)
 	rpc.HandleAsync(server, protocol.Method_PROPOSE, rpc.AccessKey, s.handlePropose)
 	rpc.HandleAsync(server, protocol.Method_LOOKUP, rpc.AccessKey, s.handleLookup)

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
@@ -36,6 +37,14 @@ func (t raftTransport) SendSnapshotChunk(ctx context.Context, nodeID protocol.No
 	payload, err := t.pool.Call(ctx, t.router.GetAddress(node), request)
 	payload.Release()
 	return err
+}
+
+// isMetadataAddress reports whether the map has a metadata server at address that is not removed.
+func (t raftTransport) isMetadataAddress(address string) bool {
+	return slices.ContainsFunc(t.router.View().Nodes(), func(node *protocol.Node) bool {
+		isRemoved := node.State == protocol.State_STATE_REMOVED
+		return (node.Role == protocol.Role_ROLE_METADATA) && !isRemoved && (node.Address == address)
+	})
 }
 
 // isStoreListed prompts a refresh for an unknown store, which may have registered after the cached map.

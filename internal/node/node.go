@@ -45,6 +45,8 @@ type Environment struct {
 	// Revision, unless 0, replaces protocol.LatestRevision as the one that the node announces. Tests set it to keep a
 	// cluster in the state of a rolling upgrade.
 	Revision uint32
+	// RefusesTunnels keeps a metadata server from forwarding, so that a test can cut a client off from one leader.
+	RefusesTunnels bool
 	// Reloads, which may be nil, delivers the configurations that Run passes to Node.Reload.
 	Reloads <-chan config.Node
 }

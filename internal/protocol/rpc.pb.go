@@ -710,9 +710,15 @@ type Handshake struct {
 	// The client accepts answers that carry the server's queue and service time.
 	AcceptsTiming bool `protobuf:"varint,8,opt,name=accepts_timing,json=acceptsTiming,proto3" json:"accepts_timing,omitempty"`
 	// ClusterMap.genesis_id of the sender's map, or 0 if it has none. Releases before v0.4.0 omit it.
-	GenesisId     *uint64 `protobuf:"fixed64,9,opt,name=genesis_id,json=genesisId,proto3,oneof" json:"genesis_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GenesisId *uint64 `protobuf:"fixed64,9,opt,name=genesis_id,json=genesisId,proto3,oneof" json:"genesis_id,omitempty"`
+	// The client asks the server to forward the rest of the connection to this address.
+	TunnelTarget string `protobuf:"bytes,10,opt,name=tunnel_target,json=tunnelTarget,proto3" json:"tunnel_target,omitempty"`
+	// A node forwards the rest of the connection for a client on this host.
+	TunnelOrigin string `protobuf:"bytes,11,opt,name=tunnel_origin,json=tunnelOrigin,proto3" json:"tunnel_origin,omitempty"`
+	// The server has accepted tunnel_target or tunnel_origin, which v0.4.0 ignores.
+	IsTunnelAccepted bool `protobuf:"varint,12,opt,name=is_tunnel_accepted,json=isTunnelAccepted,proto3" json:"is_tunnel_accepted,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Handshake) Reset() {
@@ -808,6 +814,27 @@ func (x *Handshake) GetGenesisId() uint64 {
 	return 0
 }
 
+func (x *Handshake) GetTunnelTarget() string {
+	if x != nil {
+		return x.TunnelTarget
+	}
+	return ""
+}
+
+func (x *Handshake) GetTunnelOrigin() string {
+	if x != nil {
+		return x.TunnelOrigin
+	}
+	return ""
+}
+
+func (x *Handshake) GetIsTunnelAccepted() bool {
+	if x != nil {
+		return x.IsTunnelAccepted
+	}
+	return false
+}
+
 // Caller is the origin of a request. In a request, it names the S3 client on whose behalf a gateway sends it,
 // and is ignored unless the sender is a node.
 type Caller struct {
@@ -886,7 +913,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +
 	"\fAnnouncement\x12\"\n" +
 	"\rled_group_ids\x18\x01 \x03(\rR\vledGroupIds\"\a\n" +
-	"\x05Empty\"\xaf\x02\n" +
+	"\x05Empty\"\xa7\x03\n" +
 	"\tHandshake\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x15\n" +
@@ -898,7 +925,11 @@ const file_rpc_proto_rawDesc = "" +
 	"\acall_id\x18\a \x01(\x04R\x06callId\x12%\n" +
 	"\x0eaccepts_timing\x18\b \x01(\bR\racceptsTiming\x12\"\n" +
 	"\n" +
-	"genesis_id\x18\t \x01(\x06H\x00R\tgenesisId\x88\x01\x01B\r\n" +
+	"genesis_id\x18\t \x01(\x06H\x00R\tgenesisId\x88\x01\x01\x12#\n" +
+	"\rtunnel_target\x18\n" +
+	" \x01(\tR\ftunnelTarget\x12#\n" +
+	"\rtunnel_origin\x18\v \x01(\tR\ftunnelOrigin\x12,\n" +
+	"\x12is_tunnel_accepted\x18\f \x01(\bR\x10isTunnelAcceptedB\r\n" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +

@@ -132,6 +132,9 @@ func (m *Handshake) CloneVT() *Handshake {
 	r.Method = m.Method
 	r.CallId = m.CallId
 	r.AcceptsTiming = m.AcceptsTiming
+	r.TunnelTarget = m.TunnelTarget
+	r.TunnelOrigin = m.TunnelOrigin
+	r.IsTunnelAccepted = m.IsTunnelAccepted
 	if rhs := m.Nonce; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -337,6 +340,15 @@ func (this *Handshake) EqualVT(that *Handshake) bool {
 		return false
 	}
 	if p, q := this.GenesisId, that.GenesisId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.TunnelTarget != that.TunnelTarget {
+		return false
+	}
+	if this.TunnelOrigin != that.TunnelOrigin {
+		return false
+	}
+	if this.IsTunnelAccepted != that.IsTunnelAccepted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -686,6 +698,30 @@ func (m *Handshake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsTunnelAccepted {
+		i--
+		if m.IsTunnelAccepted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if len(m.TunnelOrigin) > 0 {
+		i -= len(m.TunnelOrigin)
+		copy(dAtA[i:], m.TunnelOrigin)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TunnelOrigin)))
+		i--
+		dAtA[i] = 0x5a
+	}
+	if len(m.TunnelTarget) > 0 {
+		i -= len(m.TunnelTarget)
+		copy(dAtA[i:], m.TunnelTarget)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TunnelTarget)))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.GenesisId != nil {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.GenesisId))
@@ -937,6 +973,17 @@ func (m *Handshake) SizeVT() (n int) {
 	}
 	if m.GenesisId != nil {
 		n += 9
+	}
+	l = len(m.TunnelTarget)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.TunnelOrigin)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsTunnelAccepted {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1882,6 +1929,90 @@ func (m *Handshake) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.GenesisId = &v
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TunnelTarget", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TunnelTarget = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TunnelOrigin", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TunnelOrigin = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTunnelAccepted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTunnelAccepted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,6 +16,7 @@ type clientHandshake struct {
 	// embedCall, if set, may add a call to the first message of a short handshake.
 	embedCall     func(hello *protocol.Handshake)
 	acceptsTiming bool
+	tunnel        tunnelRequest
 
 	// stream carries the frames. stageProof sets it and transcript.
 	stream     io.ReadWriter
@@ -24,6 +25,8 @@ type clientHandshake struct {
 	lacksGenesisID bool
 	// serverGenesisID is set by verifyServer.
 	serverGenesisID *uint64
+	// isTunnelAccepted is set by verifyServer.
+	isTunnelAccepted bool
 }
 
 func newClientHandshake(socket *socket, pool *Pool) *clientHandshake {
@@ -48,6 +51,8 @@ func (h *clientHandshake) stageProof(address string) (err error) {
 	}
 	hello := &protocol.Handshake{ClusterId: h.options.ClusterID, KeyId: credential.KeyID, Nonce: newNonce()}
 	hello.AcceptsTiming = h.acceptsTiming
+	hello.TunnelTarget = h.tunnel.target
+	hello.TunnelOrigin = h.tunnel.origin
 	hello.GenesisId = new(readGenesisID(h.options.GetGenesisID))
 	h.lacksGenesisID = (h.options.GetGenesisID != nil) && (hello.GetGenesisId() == 0)
 	response := hello
@@ -92,6 +97,7 @@ func (h *clientHandshake) verifyServer() error {
 		return err
 	}
 	h.serverGenesisID = acceptance.GenesisId
+	h.isTunnelAccepted = acceptance.IsTunnelAccepted
 	h.tickets.shareSession()
 	return nil
 }

@@ -10,6 +10,7 @@
 //	crypto/tls (optional) > socket                buffered reads and non-blocking writes
 //
 // A peer has one regular connection and up to maxBulkConnections for large payloads, all dialed on first use.
+// Its address may name a tunnel through another server; see tunnel.go.
 //
 // # Goroutines
 //

@@ -32,6 +32,8 @@ type peer struct {
 	// isDown means that the last dial failed or the last connection timed out.
 	isDown     atomic.Bool
 	roundTrips roundTripMeter
+	// outageStartTime is the first of the consecutive times at which isResponsive was false, or nil.
+	outageStartTime atomic.Pointer[time.Time]
 
 	mutex            sync.Mutex
 	dialError        error
@@ -158,6 +160,17 @@ func (p *peer) recordFailure(err error) {
 }
 
 func (p *peer) isResponsive() bool {
+	isResponsive := p.checkConnections()
+	startTime := p.outageStartTime.Load()
+	if isResponsive && (startTime != nil) {
+		p.outageStartTime.Store(nil)
+	} else if !isResponsive && (startTime == nil) {
+		p.outageStartTime.CompareAndSwap(nil, new(time.Now()))
+	}
+	return isResponsive
+}
+
+func (p *peer) checkConnections() (isResponsive bool) {
 	if p.isDown.Load() {
 		// Callers avoid this peer, so nothing else would notice its return.
 		c, _ := p.getConnection(0)

@@ -62,6 +62,8 @@ type Server struct {
 	handlers [methodCount]atomic.Pointer[handler]
 	// methodFilter is nil unless SetMethodFilter has set one.
 	methodFilter atomic.Pointer[func(protocol.Method) error]
+	// tunnelPolicy is nil until AllowTunnels.
+	tunnelPolicy atomic.Pointer[tunnelPolicy]
 
 	// AccessNode requests have their own budget, so that client load cannot starve Raft.
 	requestBytes     atomic.Int64
@@ -183,6 +185,11 @@ func (s *Server) startConnection(conn net.Conn, handshakeDone chan<- struct{}) {
 			s.removeConnection(c)
 			return
 		}
+		if c.tunnel.target != "" {
+			c.runTunnel()
+			s.removeConnection(c)
+			return
+		}
 		c.startServing()
 	})
 }
@@ -194,7 +201,11 @@ func (s *Server) admitConnection(c *serverConnection) error {
 	if c.isNode() {
 		budget = s.nodeConnections
 	}
-	reservation, isAcquired := budget.TryAcquire(c.keyID, 1)
+	var descriptorCount int64 = 1
+	if c.tunnel.target != "" {
+		descriptorCount++
+	}
+	reservation, isAcquired := budget.TryAcquire(c.keyID, descriptorCount)
 	if !isAcquired {
 		return protocol.Errorf(protocol.Code_OVERLOADED,
 			"the server has reached its limit of %d connections; see its descriptor limit (ulimit -n)",

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -52,6 +53,8 @@ type serverConnection struct {
 	acceptsTiming   bool
 	clientGenesisID uint64
 	omitsGenesisID  bool
+	// tunnel has a target if this server is the connection's forwarder, and an origin if it is the target.
+	tunnel tunnelRequest
 
 	requestBytes  atomic.Int64
 	longPollBytes atomic.Int64
@@ -90,17 +93,42 @@ func (c *serverConnection) close() {
 	c.sender.close()
 }
 
+// runHandshake prepares the connection for startServing or, if it has a tunnel target, for runTunnel.
 func (c *serverConnection) runHandshake() error {
 	ctx, cancel := context.WithTimeout(c.ctx, handshakeTimeout)
 	defer cancel()
 	_ = c.socket.SetDeadline(time.Now().Add(handshakeTimeout))
+	stream, err := c.acceptClient(ctx)
+	if (err == nil) && (c.tunnel.origin != "") {
+		// That was the forwarder. The handshake of its client follows.
+		stream, err = c.acceptClient(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	err = c.socket.SetDeadline(time.Time{})
+	if c.tunnel.target != "" {
+		return err
+	}
+	c.reader = frameReader{stream: stream, onProgress: c.sendKeepAlive}
+	c.socket.beforeReceive = func() {
+		c.uncork()
+		c.renewDeadline()
+	}
+	c.sender.start(c.socket, stream)
+	return err
+}
+
+// acceptClient runs one handshake, and returns its stream.
+func (c *serverConnection) acceptClient(ctx context.Context) (io.ReadWriter, error) {
 	options := &c.server.options
 	stream, err := startServerTLS(c.socket, options.TLS)
 	var acceptance *protocol.Handshake
 	if err == nil {
 		acceptance, err = c.authenticateClient(ctx, stream)
 	}
-	if err == nil {
+	isFromForwarder := acceptance.GetIsTunnelAccepted() && (c.tunnel.origin != "")
+	if (err == nil) && !isFromForwarder {
 		err = c.server.admitConnection(c)
 	}
 	if err != nil {
@@ -111,21 +139,10 @@ func (c *serverConnection) runHandshake() error {
 				c.discardInput()
 			}
 		}
-		return err
+		return nil, err
 	}
 	acceptance.GenesisId = new(readGenesisID(options.GetGenesisID))
-	err = writeHandshake(stream, acceptance)
-	if err != nil {
-		return err
-	}
-	c.reader = frameReader{stream: stream, onProgress: c.sendKeepAlive}
-	c.socket.beforeReceive = func() {
-		c.uncork()
-		c.renewDeadline()
-	}
-	err = c.socket.SetDeadline(time.Time{})
-	c.sender.start(c.socket, stream)
-	return err
+	return stream, writeHandshake(stream, acceptance)
 }
 
 // authenticateClient returns the last message of the handshake.
@@ -150,7 +167,14 @@ func (c *serverConnection) authenticateClient(ctx context.Context, stream io.Rea
 		// A method has 16 bits, as in a frame.
 		c.embeddedCall = &prefix{kind: kindRequest, method: protocol.Method(uint16(hello.Method)), callID: hello.CallId}
 	}
-	return verifyClient(ctx, stream, hello, c.getSecrets)
+	acceptance, err := verifyClient(ctx, stream, hello, c.getSecrets)
+	request := tunnelRequest{target: hello.TunnelTarget, origin: hello.TunnelOrigin}
+	if (err != nil) || (request == tunnelRequest{}) {
+		return acceptance, err
+	}
+	c.embeddedCall = nil
+	acceptance.IsTunnelAccepted = true
+	return acceptance, c.acceptTunnel(request)
 }
 
 // readPrefix returns the prefix of the handshake's call, if any, and then those of the frames.
@@ -168,6 +192,7 @@ func (c *serverConnection) getSecrets(ctx context.Context, keyID string) ([]stri
 	c.server.mutex.Lock()
 	c.keyID = keyID
 	c.caller = newCaller(keyID, c.socket.RemoteAddr())
+	c.caller.Address = cmp.Or(c.tunnel.origin, c.caller.Address)
 	c.server.mutex.Unlock()
 	return c.server.options.GetSecrets(ctx, keyID)
 }

@@ -148,8 +148,10 @@ func (s *socket) releaseReadBuffer() {
 	s.unread = nil
 }
 
-func (s *socket) writeBlocking(data []byte) error {
-	_ = s.SetWriteDeadline(time.Now().Add(writeTimeout))
+func (s *socket) writeBlocking(data []byte) error { return s.writeWithTimeout(data, writeTimeout) }
+
+func (s *socket) writeWithTimeout(data []byte, timeout time.Duration) error {
+	_ = s.SetWriteDeadline(time.Now().Add(timeout))
 	defer s.SetWriteDeadline(time.Time{}) //nolint:errcheck // See waitUntilWritable.
 	_, err := s.Conn.Write(data)
 	return err

@@ -156,3 +156,13 @@ func TestServerWithoutGenerationLeaseLeadsNoShard(t *testing.T) {
 		require.Positive(t, f.readMetric(isolated, metricName))
 	})
 }
+
+func TestHeartbeatsReachControlLeaderThroughReplica(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.AllowsTunnels = true }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		leaderName := f.getStableControlLeader()
+		f.Network.Partition([]string{leaderName}, []string{"storage-1", "storage-2"})
+		f.requireStorageServersUp()
+		require.Equal(t, leaderName, f.GetLeader(protocol.ControlGroupID).Config.Name)
+	})
+}

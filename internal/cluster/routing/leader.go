@@ -11,6 +11,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const (
@@ -142,7 +143,7 @@ func (r *Router) handleAnnouncement(address string, message []byte) {
 		cache, err := r.getLeaderCache(r.ctx, groupID)
 		if (err == nil) && !r.mayBeReplacedLeader(groupID, address) {
 			cache.announcementCount.Add(1)
-			cache.setAddress(address)
+			cache.setAddress(r.preferDirectAddress(address))
 			cache.lookupRoute.Store(nil)
 		}
 	}
@@ -151,21 +152,26 @@ func (r *Router) handleAnnouncement(address string, message []byte) {
 
 // getUsableLeader returns the cached leader's address, or "" if there is none or it is unresponsive.
 func (r *Router) getUsableLeader(cache *leaderCache) string {
-	address := cache.getAddress()
+	cachedAddress := cache.getAddress()
+	address := r.preferDirectAddress(cachedAddress)
+	if address != cachedAddress {
+		cache.setAddress(address)
+	}
 	if address != "" && r.pool.IsResponsive(address) {
 		return address
 	}
 	return ""
 }
 
-// isNodeAt reports whether the cached map has the node at address.
+// isNodeAt reports whether the cached map has the node at address, or at the target of that tunnel.
 func (r *Router) isNodeAt(nodeID protocol.NodeID, address string) bool {
 	view := r.View()
-	return (view != nil) && (view.Node(nodeID).GetAddress() == address)
+	target, _, _ := rpc.SplitTunnelAddress(address)
+	return (view != nil) && (view.Node(nodeID).GetAddress() == target)
 }
 
 // recordRedirect notes that the server at address does not lead. Its hint is followed unless a usable
-// leader is known or the hint names an unresponsive server, as followers do until the next election.
+// leader is known. An unresponsive leader has either just failed, or needs a tunnel.
 func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID protocol.NodeID) {
 	cache.forget(address)
 	view := r.View()
@@ -173,8 +179,12 @@ func (r *Router) recordRedirect(cache *leaderCache, address string, leaderNodeID
 		return
 	}
 	node := view.Node(leaderNodeID)
-	if node != nil && node.Address != address && r.pool.IsResponsive(node.Address) {
+	switch {
+	case (node == nil) || r.isNodeAt(leaderNodeID, address):
+	case r.pool.IsResponsive(node.Address):
 		cache.setAddress(node.Address)
+	default:
+		r.startTunnel(cache, node.Address, address)
 	}
 }
 

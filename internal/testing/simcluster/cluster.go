@@ -5,8 +5,8 @@ package simcluster
 import (
 	"cmp"
 	"context"
-	"flag"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -41,6 +41,9 @@ type Options struct {
 	MetadataCount, StorageCount, GatewayCount int
 	Settings                                  config.Settings
 	TLS                                       bool
+	// AllowsTunnels lets metadata servers forward, as real ones do. It is off so that a fault on the link between a
+	// client and a leader holds that client's requests back, which is how tests arrange a race.
+	AllowsTunnels bool
 	// ConfigureServer, if set, may change each server, for example its rack or its disks.
 	ConfigureServer func(*config.Server)
 	// ConfigureSecrets, if set, may change the cluster's identity.

@@ -38,10 +38,11 @@ func (n *Node) Start() error {
 
 func (n *Node) startProcess() error {
 	environment := node.Environment{
-		FS:        n.GetFileSystem(),
-		Network:   n.cluster.Network.Host(n.Config.Name),
-		WallClock: func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
-		Logger:    n.cluster.newLogger(),
+		FS:             n.GetFileSystem(),
+		Network:        n.cluster.Network.Host(n.Config.Name),
+		WallClock:      func() time.Time { return time.Now().Add(time.Duration(n.clockOffset.Load())) },
+		Logger:         n.cluster.newLogger(),
+		RefusesTunnels: !n.cluster.options.AllowsTunnels,
 	}
 	configure := n.cluster.options.ConfigureEnvironment
 	if configure != nil {
