@@ -188,6 +188,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Generations and their leases
 
+- [A leader without the generation lease kept its shards](leader-without-lease-keeps-shards.md)
 - [A gateway read from and wrote to an empty cluster](gateway-uses-empty-cluster.md)
 - [A replaced generation served after a partition healed](healed-partition-serves-old-generation.md)
 - [A replaced generation deleted fragments behind a partition](isolated-generation-deletes-fragments.md)
@@ -273,6 +274,8 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Health, maintenance and repair
 
+- [The control leader's own faults marked healthy servers as lost](one-view-marks-servers-down.md)
+- [Repair retried a full disk for ever](repair-retries-full-disk.md)
 - [The health check passed before a restored disk was audited](check-passes-on-old-disk.md)
 - [The health check passed while puts were refused](check-passes-while-puts-are-refused.md)
 - [Control failovers postponed repair](control-failovers-postpone-repair.md)
