@@ -19,10 +19,10 @@ const (
 	retryHeader    = "Amz-Sdk-Request: attempt=2; max=3"
 )
 
-func runWithShortRetention(t *testing.T, test func(*fixture)) {
+func runWithRetention(t *testing.T, retention time.Duration, test func(*fixture)) {
 	runWithOptions(t, "http", func(options *simcluster.Options) {
-		options.Settings.WriteIDRetention.Duration = shortRetention
-		options.Settings.StageTimeout.Duration = shortRetention / 2
+		options.Settings.WriteIDRetention.Duration = retention
+		options.Settings.StageTimeout.Duration = retention / 2
 	}, test)
 }
 
@@ -42,12 +42,13 @@ func (c *rawConnection) finishSlowPut(duration time.Duration) reply {
 }
 
 func TestSlowRetryDoesNotCommitTwice(t *testing.T) {
-	for name, times := range map[string]struct{ delay, upload time.Duration }{
-		"outlasts the retention":   {2 * time.Second, 4 * shortRetention},
-		"ends after the retention": {shortRetention - time.Second, shortRetention * 3 / 4},
+	for name, times := range map[string]struct{ retention, delay, upload time.Duration }{
+		"outlasts the retention": {shortRetention, 2 * time.Second, 4 * shortRetention},
+		// The outcome is dropped up to a minute late, and the first periodic renewal follows after two.
+		"ends after the retention": {16 * time.Minute, 16*time.Minute - time.Second, 3 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runWithShortRetention(t, func(f *fixture) {
+			runWithRetention(t, times.retention, func(f *fixture) {
 				first := f.startSlowPut(firstTryHeader).finishSlowPut(0).requireOK()
 				f.put("/runs/reads", []byte("later"))
 				time.Sleep(times.delay)
@@ -60,14 +61,14 @@ func TestSlowRetryDoesNotCommitTwice(t *testing.T) {
 }
 
 func TestFirstTryMayOutlastRetention(t *testing.T) {
-	runWithShortRetention(t, func(f *fixture) {
+	runWithRetention(t, shortRetention, func(f *fixture) {
 		f.startSlowPut(firstTryHeader).finishSlowPut(4 * shortRetention).requireOK()
 		f.requireContent("/runs/reads", []byte(slowContent))
 	})
 }
 
 func TestSlowTryDoesNotRepeatConcurrentTry(t *testing.T) {
-	runWithShortRetention(t, func(f *fixture) {
+	runWithRetention(t, shortRetention, func(f *fixture) {
 		slow := f.startSlowPut(firstTryHeader)
 		time.Sleep(shortRetention)
 		retry := f.viaGateway(1).startSlowPut(retryHeader).finishSlowPut(0).requireOK()
@@ -77,21 +78,21 @@ func TestSlowTryDoesNotRepeatConcurrentTry(t *testing.T) {
 	})
 }
 
-// The other try's outcome is recorded and dropped while the gateway of the slow one cannot query it.
+// The other try's outcome is recorded and dropped while the gateway of the slow one cannot query it. It has the time of
+// the shard's last tick, which precedes the last renewal, so the horizon stops below the slow try's issue time.
 func TestSlowTryFailsAfterGapInRenewals(t *testing.T) {
-	runWithShortRetention(t, func(f *fixture) {
+	runWithRetention(t, shortRetention, func(f *fixture) {
 		slow := f.startSlowPut(firstTryHeader)
 		time.Sleep(time.Second)
+		other := f.viaGateway(1).startSlowPut(retryHeader)
+		time.Sleep(shortRetention/8 - time.Second + 10*time.Millisecond)
+		version := other.finishSlowPut(0).requireOK().getVersion()
 		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
 			f.cluster.Network.Block(f.cluster.ListNodes(config.RoleGateway)[0].Config.Name, node.Config.Name)
 		}
-		other := f.viaGateway(1)
-		time.Sleep(shortRetention / 4)
-		other.startSlowPut(retryHeader).finishSlowPut(0).requireOK()
-		other.put("/runs/reads", []byte("later"))
 		time.Sleep(2 * shortRetention)
 		f.cluster.Network.Heal()
 		slow.finishSlowPut(2 * shortRetention).requireStatus(http.StatusInternalServerError)
-		f.requireContent("/runs/reads", []byte("later"))
+		require.Equal(f, version, f.requireContent("/runs/reads", []byte(slowContent)).getVersion())
 	})
 }
