@@ -13,7 +13,7 @@ last request, and in the second the request is correct and Amazon S3 serves it. 
 
 All requests of a row have one access key, address and `User-Agent`. `W` is another client's acknowledged overwrite, and R0, R1 are ranges. Connections separate nothing:
 tools open new ones in mid-download, and load balancers pool them. Invocation IDs name one request, not a download. "Traced" means that both situations were run
-with the real tool, and their requests compared. Otherwise the first was run, and the second is constructed from the tool's interface.
+with the real tool, and their requests compared. Otherwise the first was run or replayed, and the second is constructed from the tool's interface.
 
 ## Two situations with the same requests
 

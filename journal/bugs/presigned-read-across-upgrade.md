@@ -10,4 +10,4 @@ Found by the tester of operations, a model. A read that opened through a gateway
 header, so a URL's first request can be refused if it is a later range, and the same tool on the same host has opened older content with the signer's key.
 Gateways of v0.3.0 still differ from those of v0.2.0.
 
-**Tests.** `TestPresignedReadContinuesSessionOfPreviousRelease`.
+The fix and its test were removed in v0.5.0, which runs beside no gateway of v0.2.0.

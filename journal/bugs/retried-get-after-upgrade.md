@@ -14,4 +14,4 @@ large object. An empty object is recorded with a size of 1, so that 0 means unkn
 
 **Cost.** For up to an hour after the upgrade, a whole GET without a HEAD can get 412 for an overwritten small object that its reader had read in ranges.
 
-**Tests.** `TestUpgradeRefusesRetriedGetOfOverwrittenKey`, `TestSessionWithoutSizeTakesThatOfItsVersion`.
+**Tests.** `TestUpgradeRefusesRetriedGetOfOverwrittenKey`. The fix was removed in v0.5.0, which runs beside no server before v0.4.0.
