@@ -37,6 +37,18 @@ needed changes to the saved hard state, to snapshots and to the commit position 
 - **A machine that resumes from an old memory image as a leader is not covered.** It appends other entries in its own term before it can notice anything. The model has
   only the original that resumes after a copy has run.
 
+## What the review changed
+
+A reviewer, a model that wrote none of the code, showed four defects with tests.
+
+- **A sole voter was unanimous by itself.** A group has one voter for a moment after each recovery. That voter's old disk then served a second history beside the other two.
+  The model has a fixed configuration, so it could not show this. A sole voter now always needs the witnesses, and so does a joint configuration that leaves one: the disk
+  may hold that change without its commit index. With `replica_count = 1` every commit therefore takes the extra round trip.
+- A leader that lost the witnesses before its first commit found no healthy successor, because Raft had not received their acknowledgements.
+- A stalled leader appended without a limit: 140 MiB in 3 minutes. It now refuses proposals after 10 s.
+- With one voter dead, the voter with the longest log may be cut off from the witnesses, and nobody is elected. That takes two faults, and stays. Relaying the
+  request through the other voter would end it.
+
 ## Starting without the witnesses
 
 Requiring the witnesses at each start would have been simplest. But the control group then could not start before the storage servers, could not register moved ones,
@@ -48,8 +60,6 @@ loses a commit, since the store's own writes carry it past the recorded count.
 `lost_commits.go`, `history_conflict.go` and `history_id.go` are not unreachable. A cluster is at revision 3 during its upgrade, a majority or the witnesses can be
 rolled back together (as by restoring every virtual machine from snapshots), and backups compare history IDs. Their tests now roll the witnesses back too. The three
 known issues of that detection needed a single old disk to vote, which no longer happens, so their tests are gone.
-
-A group with one voter is always unanimous. Its witnesses get its count every 2 s, so a longer rollback is detected, and a shorter one is not. The data is lost in both cases.
 
 ## Cost at 1,000 servers with one metadata server down
 

@@ -46,12 +46,12 @@ func (l *eventLoop) rejectForeignVote(m *incomingMessage) {
 // detectForgottenEntries ends the leadership if m rejects an entry that its sender acknowledged before a restart. Raft
 // never lowers a replica's progress within a term, so it could not repair that log.
 func (l *eventLoop) detectForgottenEntries(g *group, m *incomingMessage) {
-	if (g.leadership == nil) || !g.isTallyCurrent() || (m.messageType != raftpb.MsgAppResp) || (m.term != g.tally.term) {
+	if (m.messageType != raftpb.MsgAppResp) || !g.expectsResponse(m.messageType, m.term) || !g.isTallyCurrent() {
 		return
 	}
 	r := g.tally.findResponse(m.from)
 	if (r != nil) && (m.index <= r.releasedIndex) && ((m.incarnation != r.incarnation) || (m.index > r.index)) {
-		l.host.options.Logger.Warn("a peer has returned without entries that it had acknowledged; a new term restores them",
+		l.host.options.Logger.Warn("a peer has lost entries that it had acknowledged; a new term restores them",
 			"group_id", g.GroupID, "peer_node_id", getNodeID(m.from))
 		l.stepDown(g)
 	}

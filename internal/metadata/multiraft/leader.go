@@ -38,6 +38,8 @@ type leadership struct {
 	noQuorumTicks               int
 	// progressTick is the last tick at which the dispatched index had advanced.
 	progressTick int64
+	// stalledTicks counts the consecutive ticks with entries in progress, and none dispatched.
+	stalledTicks int
 	// appendCommitIndex is the commit index that appends have carried since appendCommitTime.
 	appendCommitIndex uint64
 	appendCommitTime  time.Time
@@ -92,6 +94,10 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 		(needsAnnouncement || g.dispatchedIndex < g.log.GetLastIndex())
 	if g.dispatchedIndex > leader.tickedIndex {
 		leader.progressTick = l.tickCount
+	}
+	leader.stalledTicks++
+	if (g.dispatchedIndex > leader.tickedIndex) || (g.dispatchedIndex == g.log.GetLastIndex()) {
+		leader.stalledTicks = 0
 	}
 	leader.tickedIndex = g.dispatchedIndex
 	if havePeersChanged {
@@ -149,8 +155,8 @@ func (l *eventLoop) isReplicaResponsive(g *group, replicaID uint64) bool {
 // listHealthyReplicas returns the leader and the replicas that respond and have caught up.
 func (l *eventLoop) listHealthyReplicas(g *group) (replicaIDs []uint64) {
 	g.node.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if replicaID == g.ReplicaID ||
-			(l.isReplicaResponsive(g, replicaID) && progress.Match >= g.leadership.caughtUpIndex) {
+		hasCaughtUp := max(progress.Match, g.getAcknowledgedIndex(replicaID)) >= g.leadership.caughtUpIndex
+		if (replicaID == g.ReplicaID) || (l.isReplicaResponsive(g, replicaID) && hasCaughtUp) {
 			replicaIDs = append(replicaIDs, replicaID)
 		}
 	})

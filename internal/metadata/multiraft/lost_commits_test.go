@@ -11,8 +11,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// loseCommit has nodes 2 and 3 and the witnesses forget one entry, and commit laterCount others. It returns the history of node 1, which
-// has that entry and is down.
+// loseCommit has nodes 2 and 3 and the witnesses forget one entry, and commit laterCount others. It returns the
+// history of node 1, which has that entry and is down.
 func (c *testCluster) loseCommit(leaderID protocol.NodeID, laterCount int) []string {
 	c.moveLeaders(leaderID)
 	c.commitEntries(3, 10)

@@ -47,9 +47,14 @@ func (c *configuration) hasQuorum(isCounted func(replicaID uint64) bool) bool {
 	return hasMajority(c.voters, isCounted) && (len(c.outgoingVoters) == 0 || hasMajority(c.outgoingVoters, isCounted))
 }
 
-// isUnanimous reports whether every voter is counted.
+// allowsUnanimity is false if the voters or the outgoing voters are one replica. Its old copy would be their quorum.
+func (c *configuration) allowsUnanimity() bool {
+	return (len(c.voters) > 1) && (len(c.outgoingVoters) != 1)
+}
+
+// isUnanimous reports whether every voter is counted, and that suffices for a decision.
 func (c *configuration) isUnanimous(isCounted func(replicaID uint64) bool) bool {
-	return !slices.ContainsFunc(c.replicaIDs, func(replicaID uint64) bool {
+	return c.allowsUnanimity() && !slices.ContainsFunc(c.replicaIDs, func(replicaID uint64) bool {
 		return c.isVoter(replicaID) && !isCounted(replicaID)
 	})
 }

@@ -18,13 +18,13 @@ import (
 
 func isAnyNode(protocol.NodeID) bool { return true }
 
-// copyDiskAfterRecord copies a node's disk just after its periodic record, so that the next one is seconds away.
-func (c *testCluster) copyDiskAfterRecord(nodeID protocol.NodeID) *vfs.MemFS {
-	host := c.getHost(nodeID)
+// copySecondDisk copies the disk of node 2 just after its periodic record, so that the next one is seconds away.
+func (c *testCluster) copySecondDisk() *vfs.MemFS {
+	host := c.getHost(2)
 	host.RequireVerification()
 	c.waitUntil("the store is verified", host.IsVerified)
 	time.Sleep(10 * networkDelay)
-	return cloneAfterCrash(c.nodes[nodeID-1].memory)
+	return cloneAfterCrash(c.nodes[1].memory)
 }
 
 func (c *testCluster) restartFromCopy(nodeID protocol.NodeID, disk *vfs.MemFS) *Host {
@@ -54,7 +54,7 @@ func TestOldDiskWithWitnessedCommitIsDetected(t *testing.T) {
 				c := startCluster(t, 3, 3, 1)
 				c.moveLeaders(leaderID)
 				c.crash(3)
-				oldDisk := c.copyDiskAfterRecord(2)
+				oldDisk := c.copySecondDisk()
 				c.commitEntries(1, 10)
 				c.crash(1, 2)
 				c.restart(3)
@@ -71,7 +71,7 @@ func TestOldDiskWithWitnessedVoteIsDetected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)
 		c.moveLeaders(3)
-		oldDisk := c.copyDiskAfterRecord(2)
+		oldDisk := c.copySecondDisk()
 		// Node 1 is elected, but none of its entries arrives.
 		c.faults.Store(&networkFaults{isBlocked: func(_, _ protocol.NodeID, batch []byte) bool {
 			return hasMessage(batch, raftpb.MsgApp)
@@ -111,7 +111,7 @@ func TestOldDiskLosesNoUnanimousCommit(t *testing.T) {
 				c.moveLeaders(testCase.leaderID)
 				c.commitEntries(3, 10)
 				time.Sleep(time.Second)
-				oldDisk := c.copyDiskAfterRecord(2)
+				oldDisk := c.copySecondDisk()
 				c.commitEntries(5, 10)
 				time.Sleep(2 * tickInterval) // No append is in flight afterwards.
 				c.crash(append(testCase.downIDs, 2)...)
@@ -163,7 +163,7 @@ func TestUnverifiedOldDiskIsDetectedLater(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)
 		c.crash(3)
 		c.waitForLeaders()
-		oldDisk := c.copyDiskAfterRecord(2)
+		oldDisk := c.copySecondDisk()
 		c.commitEntries(1, 10)
 		c.crash(1, 2)
 		c.witnesses.cutOff(func(nodeID protocol.NodeID) bool { return nodeID == 2 })
@@ -204,7 +204,7 @@ func TestAcknowledgementOfEarlierStartIsRefused(t *testing.T) {
 		c.moveLeaders(1)
 		c.crash(3)
 		time.Sleep(time.Second)
-		oldDisk := c.copyDiskAfterRecord(2)
+		oldDisk := c.copySecondDisk()
 		c.witnesses.extraRecordDelay.Store(int64(200 * time.Millisecond))
 		result := make(chan error)
 		go func() { result <- c.propose(c.getHost(1), 0, 10) }()
@@ -224,7 +224,7 @@ func TestVoteIsNotRepeatedForOldDisk(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)
 		c.moveLeaders(1)
 		time.Sleep(time.Second)
-		oldDisk := c.copyDiskAfterRecord(2)
+		oldDisk := c.copySecondDisk()
 		c.faults.Store(&networkFaults{isBlocked: func(fromID, _ protocol.NodeID, batch []byte) bool {
 			return (fromID == 2) && hasMessage(batch, raftpb.MsgApp)
 		}})
@@ -249,7 +249,7 @@ func TestResumedStoreIsDetectedAfterItsCopyHasRun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)
 		c.moveLeaders(1)
-		disk := c.copyDiskAfterRecord(2)
+		disk := c.copySecondDisk()
 		original := c.nodes[1].host.Swap(nil)
 		c.witnesses.cutOff(func(protocol.NodeID) bool { return c.getHost(2) == nil })
 		resumed := make(chan struct{})
@@ -288,6 +288,87 @@ func TestLeaderWithoutWitnessesHandsOver(t *testing.T) {
 		c.getHost(1).HandOverAll(t.Context())
 		require.Error(t, <-result)
 		c.waitForLeaders(1)
+		c.requireConvergence(1, 2)
+	})
+}
+
+// Node 1 is the only voter, as after a recovery. Its old disk is from before the growth has ended.
+func TestOldDiskOfFormerSoleVoterServesNothing(t *testing.T) {
+	for name, isCopied := range map[string]func(*group) bool{
+		"sole voter": func(*group) bool { return true },
+		"joint configuration in the log": func(g *group) bool {
+			hasChange := len(g.listConfigurationChanges(g.log.GetLastIndex())) > 0
+			return (len(g.configuration.learners) == 2) && hasChange
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t, 3, 1, 1)
+				voters := makeReplicaIDs(1, 2, 3)
+				c.joinGroups(voters[1])
+				c.joinGroups(voters[2])
+				c.announceMembership(1, voters)
+				for isDue := false; !isDue; time.Sleep(networkDelay / 4) {
+					require.NoError(t, c.getHost(1).runInLoop(func() error {
+						isDue = isCopied(c.getHost(1).getGroup(0))
+						return nil
+					}))
+				}
+				oldDisk := cloneAfterCrash(c.nodes[0].memory)
+				c.setMembership(1, voters)
+				c.commitEntries(3, 10)
+				c.crash(1)
+				c.commitEntries(3, 10)
+				c.isolate(1)
+				c.witnesses.cutOff(func(nodeID protocol.NodeID) bool { return nodeID == 1 })
+				host := c.restartFromCopy(1, oldDisk)
+				time.Sleep(time.Second)
+				require.Error(t, c.read(host, 0))
+				c.witnesses.isCutOff.Store(nil)
+				time.Sleep(time.Second)
+				require.Error(t, c.read(host, 0))
+				c.requireRollbackDetected(1)
+			})
+		})
+	}
+}
+
+// A node is elected, and loses the witnesses before the first entry of its term commits. The other reaches them.
+func TestUnestablishedLeaderWithoutWitnessesHandsOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(3)
+		time.Sleep(time.Second)
+		c.faults.Store(&networkFaults{isBlocked: func(_, _ protocol.NodeID, batch []byte) bool {
+			return hasMessage(batch, raftpb.MsgApp)
+		}})
+		c.crash(3)
+		var leaderID protocol.NodeID
+		c.waitUntil("a node is elected", func() bool {
+			for _, nodeID := range []protocol.NodeID{1, 2} {
+				if c.getHost(nodeID).getElectedGroup(0) != nil {
+					leaderID = nodeID
+				}
+			}
+			return leaderID != 0
+		})
+		c.witnesses.cutOff(func(nodeID protocol.NodeID) bool { return nodeID == leaderID })
+		c.nodes[leaderID-1].lacksLease.Store(true)
+		c.heal()
+		c.waitForLeaders(leaderID)
+	})
+}
+
+func TestStalledLeaderRefusesProposals(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(1)
+		c.crash(3)
+		c.witnesses.cutOff(isAnyNode)
+		require.Equal(t, protocol.Code_OUTCOME_UNKNOWN, protocol.GetCode(c.propose(c.getHost(1), 0, 10)))
+		time.Sleep(time.Second)
+		require.ErrorIs(t, c.propose(c.getHost(1), 0, 10), errCommitsStalled)
+		c.witnesses.isCutOff.Store(nil)
 		c.requireConvergence(1, 2)
 	})
 }

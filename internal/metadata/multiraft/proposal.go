@@ -24,6 +24,10 @@ const maxLeaderApplyBacklog = 1 << 13
 var errApplyBacklog = protocol.Errorf(protocol.Code_OVERLOADED,
 	"more than %d committed entries of the group wait to be applied", maxLeaderApplyBacklog)
 
+var errCommitsStalled = protocol.Errorf(protocol.Code_UNAVAILABLE,
+	"the leader has committed nothing for %s; it needs all voters, or a quorum of them and of the witnesses",
+	requestTimeoutTicks*tickInterval)
+
 var errDeadlinePassed = protocol.Errorf(protocol.Code_OVERLOADED, "the proposal's deadline passed while it was queued")
 
 type proposal struct {
@@ -130,6 +134,11 @@ func (l *eventLoop) proposeQueued(g *group) bool {
 	}
 	if g.log.HardState().Commit > g.appliedIndex.Load()+maxLeaderApplyBacklog {
 		l.rejectQueuedProposals(g, errApplyBacklog)
+		return false
+	}
+	// Proposals that time out stay in the log, which would otherwise grow for as long as the witnesses are silent.
+	if (g.leadership != nil) && (g.leadership.stalledTicks > requestTimeoutTicks) {
+		l.rejectQueuedProposals(g, errCommitsStalled)
 		return false
 	}
 	storage := make([]raftpb.Entry, len(g.queuedProposals))

@@ -3,7 +3,7 @@ package multiraft
 // Raft assumes that a voter never forgets a response, but a store can return as an old copy. So Raft receives a vote or
 // an acknowledgement only once a rollback can no longer undo the decision unnoticed:
 //
-//   - All voters have given it. Any later quorum then has a voter that remembers.
+//   - All voters have given it, and they are several. Any later quorum then has a voter that remembers.
 //   - Or the witnesses have recorded a sync count of its store that covers it. An older copy then fails its
 //     verification.
 //
@@ -78,8 +78,11 @@ func (t *tally) addResponse(m *incomingMessage, index uint64) *response {
 	return r
 }
 
-// computeUnanimousIndex returns the highest index that every voter has.
+// computeUnanimousIndex returns the highest index that every voter has, or 0 if that does not suffice.
 func (t *tally) computeUnanimousIndex(members *configuration) uint64 {
+	if !members.allowsUnanimity() {
+		return 0
+	}
 	index := uint64(math.MaxUint64)
 	for _, replicaID := range members.replicaIDs {
 		if members.isVoter(replicaID) {
@@ -120,6 +123,14 @@ func (t *tally) hasReleasedQuorum(members *configuration, index uint64) bool {
 		r := t.findResponse(replicaID)
 		return (r != nil) && (r.releasedIndex >= index)
 	})
+}
+
+// getAcknowledgedIndex returns a replica's last acknowledgement to this leader, whether or not Raft has received it.
+func (g *group) getAcknowledgedIndex(replicaID uint64) uint64 {
+	if !g.isTallyCurrent() || (g.leadership == nil) {
+		return 0
+	}
+	return g.tally.getIndex(replicaID)
 }
 
 // getDecidedIndex returns the index up to which no response can affect a decision.

@@ -63,11 +63,12 @@ func (h *Host) runVerifications() {
 	for failureCount := 0; h.ctx.Err() == nil; {
 		var err error
 		delay := countRecordInterval
-		if !h.IsVerified() {
+		switch {
+		case !h.IsVerified():
 			err = h.verifyStore(computeWitnessTimeout(failureCount))
-		} else if h.options.Witnesses.Exist() {
+		case h.options.Witnesses.Exist():
 			_, _ = h.recordCounts(map[uint64]uint64{h.storeID: h.SyncCount()}, minWitnessTimeout) // It is repeated.
-		} else {
+		default:
 			delay = tickInterval
 		}
 		switch {
@@ -75,7 +76,8 @@ func (h *Host) runVerifications() {
 			h.fail(err)
 		case err != nil:
 			if failureCount == 0 {
-				h.options.Logger.Warn("the store counts only in unanimous decisions until the witnesses answer", "error", err)
+				h.options.Logger.Warn("the store counts only in unanimous decisions until the witnesses answer",
+					"error", err)
 			}
 			failureCount++
 			delay = 2 * tickInterval

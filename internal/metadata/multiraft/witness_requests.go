@@ -71,14 +71,13 @@ func (l *eventLoop) awaitWitnesses(g *group) {
 		g.awaitsWitnesses = true
 		w.groups = append(w.groups, g)
 	}
-	w.isDue = w.isDue || !w.isTimerArmed || l.hasLateVoter(g)
+	w.isDue = w.isDue || !w.isTimerArmed || l.isUnanimityUnlikely(g)
 }
 
-// hasLateVoter reports whether a voter is down, or lacks what the others have already decided.
-func (l *eventLoop) hasLateVoter(g *group) bool {
-	return slices.ContainsFunc(g.configuration.replicaIDs, func(replicaID uint64) bool {
-		return g.configuration.isVoter(replicaID) &&
-			(!l.isReplicaLive(g, replicaID) || (g.tally.getIndex(replicaID) < g.getDecidedIndex()))
+// isUnanimityUnlikely is true if a voter is down, or lacks what the others have already decided.
+func (l *eventLoop) isUnanimityUnlikely(g *group) bool {
+	return !g.configuration.isUnanimous(func(replicaID uint64) bool {
+		return l.isReplicaLive(g, replicaID) && (g.tally.getIndex(replicaID) >= g.getDecidedIndex())
 	})
 }
 
@@ -101,7 +100,7 @@ func (l *eventLoop) startWitnessRequest() {
 	for _, g := range w.groups {
 		remainingDelay = min(remainingDelay, delay-l.wakeTime.Sub(g.tally.quorumTime))
 	}
-	if (remainingDelay <= 0) || slices.ContainsFunc(w.groups, l.hasLateVoter) {
+	if (remainingDelay <= 0) || slices.ContainsFunc(w.groups, l.isUnanimityUnlikely) {
 		l.sendWitnessRequest()
 	} else if !w.isTimerArmed {
 		w.isTimerArmed = true

@@ -14,7 +14,8 @@ var unanimityRemoval = substitution{
 
 func TestEachRuleForOldDisksHasAFailingTest(t *testing.T) {
 	makeRule := func(fileName, original, replacement, testName string) testedRule {
-		return testedRule{substitution{multiraftDirectory + fileName, original, replacement}, multiraftPackage, testName}
+		removal := substitution{multiraftDirectory + fileName, original, replacement}
+		return testedRule{removal, multiraftPackage, testName}
 	}
 	requireFailingTests(t, map[string]testedRule{
 		"witnessed-commit": {unanimityRemoval, multiraftPackage, "TestOldDiskWithWitnessedCommitIsDetected"},
@@ -34,6 +35,10 @@ func TestEachRuleForOldDisksHasAFailingTest(t *testing.T) {
 			"TestUnverifiedStoreCompletesNoQuorumOfRead"),
 		"vote-incarnation": makeRule("forgotten_responses.go", "m.isRejection = true", "",
 			"TestVoteIsNotRepeatedForOldDisk"),
+		"sole-voter": makeRule("membership.go", "return (len(c.voters) > 1) &&", "return true ||",
+			"TestOldDiskOfFormerSoleVoterServesNothing"),
+		"sole-outgoing-voter": makeRule("membership.go", " && (len(c.outgoingVoters) != 1)", "",
+			"TestOldDiskOfFormerSoleVoterServesNothing"),
 		"heartbeat-commit": makeRule("loop.go", "g.limitHeartbeatCommit(m)", "", "TestOldDiskLosesNoUnanimousCommit"),
 		"forgotten-entries": makeRule("forgotten_responses.go", "l.stepDown(g)", "",
 			"TestOldDiskLosesNoUnanimousCommit"),
