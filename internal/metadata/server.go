@@ -192,6 +192,7 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID != protocol.ControlGroupID },
 		OnLeaderChange:    s.handleLeaderChange,
 		IsStoreListed:     s.isStoreListed,
+		Witnesses:         raftWitnesses{s.options.Agent.GetWitnessClient(), s.options.Router},
 		HasLease:          func() bool { return s.checkGenerationLease() == nil },
 		GetRevision:       func() uint32 { return s.options.Router.View().Settings().GetEffectiveRevision() },
 		Logger:            s.options.Logger, Registerer: s.options.Registerer,

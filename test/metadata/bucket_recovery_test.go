@@ -214,7 +214,7 @@ func TestRecoveryKeepsMapChangeThatIsOnlyInTheLog(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		f.waitForPreferredLeaders()
 		survivor := f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))[0]
-		f.separateHosts(listHostNames(f.listMetadataNodes()...), listHostNames(f.ListNodes(config.RoleStorage)...))
+		rollBackStorageServers := f.prepareRollback(f.ListNodes(config.RoleStorage)...)
 		// The survivor loses power before it receives the commit index.
 		for _, sender := range f.listOtherMetadataNodes(survivor) {
 			f.Network.SetDelay(sender.Config.Name, survivor.Config.Name, 20*time.Millisecond)
@@ -222,6 +222,7 @@ func TestRecoveryKeepsMapChangeThatIsOnlyInTheLog(t *testing.T) {
 		f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))[1].PowerOff()
 		require.NoError(t, f.store.CreateBucket(t.Context(), "last", client.BucketOptions{}))
 		powerOffNodes(f.listMetadataNodes())
+		rollBackStorageServers()
 
 		f.Network.Heal()
 		f.startNodes(survivor)

@@ -164,6 +164,7 @@ func TestFiveReplicasSurviveTwoDamagedServers(t *testing.T) {
 		nodes := f.listMetadataNodes()
 		emptiedStoreID := f.getStoreID(nodes[0])
 		oldStoreID := f.getStoreID(nodes[1])
+		time.Sleep(time.Second) // An unverified store announces no sync count.
 		oldDisk := nodes[1].GetFileSystem().Clone()
 		f.putObjects()
 		nodes[0].ReplaceDisk(filesystem.NewMemory())

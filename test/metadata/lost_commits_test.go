@@ -7,16 +7,31 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
-// loseCommit rolls two puts back where no running node has witnessed them, and then starts the server that has them.
-// That server has recorded only the first as committed.
+// loseCommit rolls two puts back on one metadata server and on all witnesses, and then starts the server that has
+// them. That server has recorded only the first as committed.
 func (f *fixture) loseCommit(key string) (holder *simcluster.Node) {
 	f.putObjects()
 	return f.loseCommitBetween(key, func() {}, func() {})
+}
+
+// prepareRollback copies the disks of running nodes. rollBack restarts the nodes from those copies.
+func (f *fixture) prepareRollback(nodes ...*simcluster.Node) (rollBack func()) {
+	var oldDisks []*filesystem.Memory
+	for _, node := range nodes {
+		oldDisks = append(oldDisks, node.GetFileSystem().Clone())
+	}
+	return func() {
+		for index, node := range nodes {
+			node.ReplaceDisk(oldDisks[index])
+		}
+		f.startNodes(nodes...)
+	}
 }
 
 // loseCommitBetween also rolls back the changes of beforeRollback, and calls afterRollback while the holder is down.
@@ -25,17 +40,14 @@ func (f *fixture) loseCommitBetween(key string, beforeRollback, afterRollback fu
 	others := f.listOtherMetadataNodes(holder)
 	others[1].PowerOff()
 	time.Sleep(time.Minute)
-	// The storage servers learn no later sync count.
-	f.separateHosts(listHostNames(holder, others[0]), listHostNames(f.ListNodes("storage")...))
-	oldDisk := others[0].GetFileSystem().Clone()
+	rollBack := f.prepareRollback(append(f.ListNodes("storage"), others[0])...)
 	beforeRollback()
 	f.putObject(key, 100)
 	time.Sleep(200 * time.Millisecond)
 	f.putObject(key, 200)
 	holder.PowerOff()
-	others[0].ReplaceDisk(oldDisk)
-	f.Network.Heal()
-	f.startNodes(others...)
+	rollBack()
+	f.startNodes(others[1])
 	time.Sleep(20 * time.Second)
 	_, err := f.readObject(f.newContext(time.Minute), key)
 	require.ErrorIs(f.t, err, client.ErrNotFound, "the rollback was detected at the start")
@@ -111,21 +123,19 @@ func TestRecoveryRefusesToDeleteLostCommitsWithTheirBucket(t *testing.T) {
 	})
 }
 
-// loseFailover rolls one server back to before a failover and a put of key. Unlike loseTermBetween, it loses no change
-// of the cluster map. It returns the server that holds key, which is stopped.
+// loseFailover rolls one server and the witnesses back to before a failover and a put of key.
+// It returns the server that holds key, which is stopped.
 func (f *fixture) loseFailover(key string) (holder *simcluster.Node) {
 	time.Sleep(time.Minute)
 	formerLeader := f.GetLeader(f.computeShardID(key))
 	others := f.listOtherMetadataNodes(formerLeader)
-	f.separateHosts(listHostNames(others...), listHostNames(f.ListNodes("storage")...))
 	formerLeader.PowerOff()
-	oldDisk := others[1].GetFileSystem().Clone()
+	rollBack := f.prepareRollback(append(f.ListNodes("storage"), others[1])...)
 	f.putObject(key, 100)
 	time.Sleep(time.Second)
 	others[0].PowerOff()
-	others[1].ReplaceDisk(oldDisk)
-	f.Network.Heal()
-	f.startNodes(formerLeader, others[1])
+	rollBack()
+	f.startNodes(formerLeader)
 	return others[0]
 }
 

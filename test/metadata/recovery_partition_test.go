@@ -29,11 +29,12 @@ func TestIsolatedGenerationDeletesNothingOnItsOwnStorageServers(t *testing.T) {
 		metadataNames := listHostNames(f.listMetadataNodes()...)
 		storageNames := listHostNames(f.ListNodes(config.RoleStorage)...)
 		staleStore := f.NewClient("stale")
+		f.separateHosts(slices.Concat(metadataNames[:2], []string{"stale"}), metadataNames[2:])
+		f.deleteContentsConcurrently(staleStore)
 		f.separateHosts(
 			slices.Concat(metadataNames[:2], storageNames[:3], []string{"stale"}),
 			slices.Concat(metadataNames[2:], storageNames[3:], []string{operatorHost, "client"}),
 		)
-		f.deleteContentsConcurrently(staleStore)
 		require.NoError(t, f.recoverGroups(nil))
 		time.Sleep(time.Minute)
 		// The audit of a restarted storage server asks for verdicts.
@@ -96,17 +97,18 @@ func TestGenerationLeaseEndsDuringSuspension(t *testing.T) {
 			return err
 		}
 		require.NoError(t, putKey())
-		metadataNames := listHostNames(f.listMetadataNodes()...)
+		leader := f.GetLeader(f.computeShardID("key"))
+		followers := f.listOtherMetadataNodes(leader)
 		f.separateHosts(
-			slices.Concat(metadataNames[:2], []string{"stale"}),
-			slices.Concat(metadataNames[2:], listHostNames(f.ListNodes(config.RoleStorage)...)),
+			append(listHostNames(leader, followers[0]), "stale"),
+			listHostNames(append(f.ListNodes(config.RoleStorage), followers[1])...),
 		)
-		require.NoError(t, putKey())
-		for _, node := range f.listMetadataNodes()[:2] {
-			node.SetClockOffset(time.Minute)
-		}
-		require.Error(t, putKey())
 		_, err := staleStore.Stat(f.newContext(time.Second), bucketName, "key")
+		require.NoError(t, err)
+		leader.SetClockOffset(time.Minute)
+		followers[0].SetClockOffset(time.Minute)
+		require.Error(t, putKey())
+		_, err = staleStore.Stat(f.newContext(time.Second), bucketName, "key")
 		require.ErrorIs(t, err, client.ErrUnavailable)
 
 		f.Network.Heal()
@@ -134,7 +136,7 @@ func TestRecoveryRefusesWhileAllMetadataServersMayRun(t *testing.T) {
 	})
 }
 
-func TestMetadataServersServeWithEitherAllPeersOrHalfOfTheStorageServers(t *testing.T) {
+func TestMetadataServersServeWithEitherAllPeersOrAQuorumOfWitnesses(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		requireListings := func() {
 			for range 15 {
@@ -146,13 +148,13 @@ func TestMetadataServersServeWithEitherAllPeersOrHalfOfTheStorageServers(t *test
 		storageNodes := f.ListNodes(config.RoleStorage)
 		powerOffNodes(storageNodes)
 		requireListings()
-		f.startNodes(storageNodes[:3]...)
+		f.startNodes(storageNodes[:4]...)
 		f.listMetadataNodes()[0].PowerOff()
 		requireListings()
 	})
 }
 
-// deleteContentsConcurrently deletes every key before the generation lease of an isolated majority ends.
+// deleteContentsConcurrently deletes every key before the read lease of the first one ends.
 func (f *fixture) deleteContentsConcurrently(store *client.Client) {
 	var deletes errgroup.Group
 	for key := range f.contents {

@@ -101,8 +101,9 @@ func TestPartitionedMajorityDeletesNothingAfterRecovery(t *testing.T) {
 		staleStore := f.NewClient("stale")
 		staleHosts := append(listHostNames(nodes[:2]...), "stale")
 		currentHosts := []string{nodes[2].Config.Name, operatorHost, "client"}
-		f.separateHosts(staleHosts, slices.Concat(currentHosts, listHostNames(f.ListNodes(config.RoleStorage)...)))
+		f.separateHosts(staleHosts, currentHosts)
 		f.deleteContentsConcurrently(staleStore)
+		f.separateHosts(staleHosts, listHostNames(f.ListNodes(config.RoleStorage)...))
 		require.NoError(t, f.recoverGroups(nil))
 		time.Sleep(30 * time.Second)
 
@@ -193,14 +194,14 @@ func (f *fixture) chooseShardWithoutControlMajority() (protocol.ShardID, []*simc
 	return 0, nil, nil
 }
 
-// The lost control replicas register a server and create a bucket, of which no other node learns.
+// The lost control replicas register a server and create a bucket, which all other nodes forget.
 func TestRecoveryReusesNoIDOfTheLostControlState(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		nodes := f.listMetadataNodes()
 		added := f.AddStoppedNode(config.RoleStorage)
 		staleHosts := append(listHostNames(nodes[0], nodes[1], added), "stale")
-		currentHosts := append(listHostNames(f.ListNodes(config.RoleStorage)[:6]...), nodes[2].Config.Name, "client")
-		f.separateHosts(staleHosts, currentHosts)
+		f.separateHosts(staleHosts, []string{"client"})
+		rollBack := f.prepareRollback(append(f.ListNodes(config.RoleStorage)[:6:6], nodes[2])...)
 		f.startNodes(added)
 		staleStore := f.NewClient("stale")
 		require.NoError(t, staleStore.CreateBucket(t.Context(), "lost", client.BucketOptions{}))
@@ -209,6 +210,7 @@ func TestRecoveryReusesNoIDOfTheLostControlState(t *testing.T) {
 		require.NoError(t, err)
 		require.NotNil(t, lostView.NodeByName(added.Config.Name))
 		powerOffNodes([]*simcluster.Node{nodes[0], nodes[1], added})
+		rollBack()
 		f.Network.Heal()
 
 		require.NoError(t, f.recoverGroups(nil))

@@ -58,10 +58,14 @@ func TestUnreadableCachedMapIsReplacedOnlyByConfirmedMap(t *testing.T) {
 func TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		time.Sleep(5 * time.Second)
-		metadataNames := listHostNames(f.listMetadataNodes()...)
+		leader := f.GetLeader(protocol.ControlGroupID)
+		metadataNames := append(listHostNames(leader), listHostNames(f.listOtherMetadataNodes(leader)...)...)
 		storageNames := listHostNames(f.ListNodes(config.RoleStorage)...)
 		replacedNames := slices.Concat(metadataNames[:2], []string{"stale"})
 		recoveredNames := slices.Concat(metadataNames[2:], storageNames[1:], []string{operatorHost, "client"})
+		// The follower's lease ends first, since a transfer to it would leave no leader without the witnesses.
+		f.separateHosts(metadataNames[1:2], slices.Concat(recoveredNames, storageNames[:1]))
+		time.Sleep(10 * time.Second)
 		f.separateHosts(replacedNames, slices.Concat(recoveredNames, storageNames[:1]))
 		// The node misses the recovery's ballot, because it would accept no map with a ballot file.
 		node := f.GetNode(storageNames[0])

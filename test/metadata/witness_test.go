@@ -14,7 +14,6 @@ import (
 )
 
 // The leader's disk loses its last 5 s, and the only other holder of those entries starts 10 s later.
-// A rollback that is too recent for the storage servers to have witnessed is the blind spot of P1.
 func TestRolledBackDiskDoesNotVoteWhileCoVoterStartsLate(t *testing.T) {
 	rollBackLeaderDisk(t, func(*fixture) {})
 }
@@ -50,8 +49,8 @@ func rollBackLeaderDisk(t *testing.T, injectFault func(*fixture)) {
 	})
 }
 
-// Seven nodes witness the store, so three others must answer. Only two are up, but the map lists one of them
-// at two nodes' addresses.
+// Three of the four witnesses must answer. Only two are up, both on old disks, but the map lists one of them at two
+// nodes' addresses.
 func TestWitnessIsCountedOnceAfterAddressReuse(t *testing.T) {
 	configure := func(options *simcluster.Options) {
 		options.StorageCount = 4
@@ -73,17 +72,16 @@ func TestWitnessIsCountedOnceAfterAddressReuse(t *testing.T) {
 				f.startNodes(moved)
 				time.Sleep(30 * time.Second)
 				require.Equal(t, moved.Config.Address, f.refreshView().NodeByName("storage-1").Address)
-				moved.Kill()
 				f.GetNode("metadata-3").Kill()
 				time.Sleep(5 * time.Second)
-				snapshot := f.GetNode("metadata-1").GetFileSystem().Clone()
+				rollBack := f.prepareRollback(f.GetNode("metadata-1"), moved, f.GetNode("storage-3"))
 				f.putObject("latest", 200)
 				time.Sleep(3 * time.Minute)
-				for _, name := range []string{"metadata-2", "storage-3", "storage-4"} {
+				for _, name := range []string{"metadata-2", "storage-4"} {
 					f.GetNode(name).Kill()
 				}
-				f.GetNode("metadata-1").ReplaceDisk(snapshot)
-				f.startNodes(f.GetNode("metadata-1"), f.GetNode("metadata-3"), moved)
+				rollBack()
+				f.startNodes(f.GetNode("metadata-3"))
 				time.Sleep(time.Minute)
 				_, err := f.NewClient("reader").Stat(t.Context(), bucketName, "latest")
 				require.ErrorIs(t, err, client.ErrUnavailable, "no running server holds the latest version")

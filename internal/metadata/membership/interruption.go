@@ -68,6 +68,8 @@ func (m *Member) checkAfterInterruptions(ctx context.Context) error {
 		g.mutex.Lock()
 		interruptionCount := g.interruptionCount
 		g.mutex.Unlock()
+		// The co-voters alone can pass the check below, although they may have forgotten the copy.
+		m.host.RequireVerification()
 		err := m.checkRunningStore(ctx)
 		if err != nil {
 			return err

@@ -142,7 +142,8 @@ func (m *Member) Close(cause error) error {
 }
 
 func isUnusable(err error) bool {
-	return errors.Is(err, errUnusableStore) || errors.Is(err, multiraft.ErrCorrupt)
+	return errors.Is(err, errUnusableStore) || errors.Is(err, multiraft.ErrCorrupt) ||
+		errors.Is(err, multiraft.ErrRolledBack)
 }
 
 // admitStore gives the store a node ID, checks it for a rollback, and applies the latest known map.

@@ -15,7 +15,7 @@ import (
 )
 
 // ErrRolledBack reports that the store lacks log writes on which a decision may rest. It must never vote again.
-var ErrRolledBack = errors.New("the store is an old copy")
+var ErrRolledBack = errors.New("the store was rolled back")
 
 const (
 	// unverifiedCount is the sync count in the batches of an unverified store.
