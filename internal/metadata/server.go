@@ -310,9 +310,10 @@ func sendReply(call *rpc.Call, response rpc.Message, err error) {
 	}
 }
 
-// IsReady reports whether the server serves, and each of its replicas is a voter that knows a leader.
+// IsReady reports whether the server serves, and its store is verified, and each of its replicas is a voter that knows a
+// leader.
 func (s *Server) IsReady() bool {
-	return s.isServing.Load() && !s.isHandingOver.Load() && s.member.HasReadyReplicas()
+	return s.isServing.Load() && !s.isHandingOver.Load() && s.host.IsVerified() && s.member.HasReadyReplicas()
 }
 
 // IsShardLeader reports whether the server leads a shard, without confirming that with a quorum.

@@ -308,7 +308,9 @@ func TestOldDiskOfFormerSoleVoterServesNothing(t *testing.T) {
 				c.joinGroups(voters[1])
 				c.joinGroups(voters[2])
 				c.announceMembership(1, voters)
+				startTime := time.Now()
 				for isDue := false; !isDue; time.Sleep(networkDelay / 4) {
+					require.Less(t, time.Since(startTime), 10*time.Second)
 					require.NoError(t, c.getHost(1).runInLoop(func() error {
 						isDue = isCopied(c.getHost(1).getGroup(0))
 						return nil

@@ -261,11 +261,9 @@ func (c *Cluster) GetLeader(groupID protocol.GroupID) *Node {
 func (c *Cluster) WaitUntilReady() {
 	c.t.Helper()
 	c.WaitUntil(readinessTimeout, func() error {
-		for _, simulated := range c.ListNodes("") {
-			running := simulated.GetRunning()
-			if running != nil && !running.IsReady() {
-				return fmt.Errorf("node %s is not ready", simulated.Config.Name)
-			}
+		err := c.checkNodesAreReady()
+		if err != nil {
+			return err
 		}
 		status, err := c.GetStatus()
 		if err == nil && status.UnderReplicatedShardCount > 0 {
@@ -274,8 +272,19 @@ func (c *Cluster) WaitUntilReady() {
 		if (err == nil) && status.Details.IsWitnessGroupChanging {
 			err = errors.New("the witness group is changing")
 		}
-		return err
+		// The first witness group makes the metadata servers verify their stores.
+		return cmp.Or(err, c.checkNodesAreReady())
 	})
+}
+
+func (c *Cluster) checkNodesAreReady() error {
+	for _, simulated := range c.ListNodes("") {
+		running := simulated.GetRunning()
+		if running != nil && !running.IsReady() {
+			return fmt.Errorf("node %s is not ready", simulated.Config.Name)
+		}
+	}
+	return nil
 }
 
 // WaitUntil calls check at growing intervals until it returns nil, and fails the test after timeout.
