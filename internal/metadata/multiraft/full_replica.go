@@ -39,9 +39,6 @@ func (l *eventLoop) getSpaceFlags() (flags byte) {
 		return 0
 	}
 	flags = flagIsFull
-	if l.host.options.GetRevision() < protocol.Revision3 {
-		return flags
-	}
 	if space.isExhausted {
 		flags |= flagIsExhausted
 	}
@@ -61,10 +58,9 @@ func (l *eventLoop) isBelowSpaceLevel(replicaID uint64, level spaceLevel) bool {
 
 // hasQuorumBelow reports whether other replicas with a lower level can commit without g.
 // The control group is small, and the remedies for a full disk need it, so it always follows.
-// So does any group below Revision3, whose leader may not report that it needs g.
 func (l *eventLoop) hasQuorumBelow(g *group, level spaceLevel) bool {
 	isNeeded := g.isNeededByLeader && (g.leadership == nil)
-	if isNeeded || (g.GroupID == protocol.ControlGroupID) || (l.host.options.GetRevision() < protocol.Revision3) {
+	if isNeeded || (g.GroupID == protocol.ControlGroupID) {
 		return false
 	}
 	return g.configuration.hasQuorum(func(replicaID uint64) bool {

@@ -155,7 +155,7 @@ func (l *eventLoop) checkSnapshotHistory(g *group, snapshot *incomingSnapshot) e
 // recordLostCommits is called when another replica has committed an entry at position that contradicts g's commits.
 func (l *eventLoop) recordLostCommits(g *group, position logPosition) {
 	h := l.host
-	if g.hasLostCommits.Load() || (h.options.GetRevision() < protocol.Revision3) {
+	if g.hasLostCommits.Load() {
 		return
 	}
 	g.hasLostCommits.Store(true)

@@ -26,7 +26,6 @@ const (
 var ErrDamagedTable = fmt.Errorf("%w: a table is damaged", ErrCorrupt)
 
 // ScheduleSalvage makes the next Open of a closed store replace its database by a copy of the readable replicas.
-// The peers must have Revision3, because they restore the other replicas.
 func ScheduleSalvage(fileSystem vfs.FS, directory string) error {
 	statePath := fileSystem.PathJoin(directory, stateDirectoryName)
 	damagedPath := fileSystem.PathJoin(directory, damagedDirectoryName)

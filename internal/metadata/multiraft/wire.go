@@ -36,7 +36,7 @@ const (
 	flagIsCatchingUp
 	// flagIsFull: only the reserve is left of the sender's disk.
 	flagIsFull
-	// flagIsExhausted and flagNeedsCompaction are those fields of the sender's Space. They need Revision3.
+	// flagIsExhausted and flagNeedsCompaction are those fields of the sender's Space.
 	flagIsExhausted
 	flagNeedsCompaction
 	// flagLacksLease: the sender's Options.HasLease is false. It needs Revision4.
@@ -92,7 +92,7 @@ func GetSenderID(batch []byte) protocol.NodeID {
 	return protocol.NodeID(binary.LittleEndian.Uint32(batch[7:]))
 }
 
-// messageFlagHasClaim is added to the type and reject bit of a message with a historyClaim. It needs Revision3.
+// messageFlagHasClaim is added to the type and reject bit of a message with a historyClaim.
 const messageFlagHasClaim = 1 << 8
 
 // appendMessage encodes message with commitIndex in place of its own.
