@@ -29,6 +29,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Membership changes](raft-membership.md)
 - [A metadata server's packets](raft-packets.md)
 - [Which shortcuts around the library stay](raft-shortcuts.md)
+- [Old metadata disks](old-disks.md)
 - [Comparing the replicas' state](raft-comparison.md)
 - [Detecting an old metadata disk](rollback-check.md)
 - [Recovery after a failed sync](failed-sync.md)

@@ -18,3 +18,5 @@ is down, that server needs a majority of all metadata and storage servers, as at
 between the copying and the check, a pause that neither clock shows unless no batch arrives for a second afterwards, and a group with one replica.
 
 Test: `TestOriginalDoesNotVoteAfterItsCopyHasRun`.
+
+The limits above ended with [start numbers](../old-disks.md): a copy takes a new one, so the original fails its verification whatever their frame counts.

@@ -55,3 +55,5 @@ One message type, two kinds of row, and one field each in the heartbeat and the 
 A suspended group is unavailable until an operator acts.
 
 Tests: `TestReplicaWithLostCommitsSuspendsItsGroup`, `TestDeposedLeaderMarksNoOtherReplicaAsHolder`, `TestLostCommitsAreReportedAndRecovered`, `TestLostCommitsCanBeGivenUp`.
+
+**Ended** by [unanimous or witnessed responses](../old-disks.md). `TestShortRollbackLosesNoCommit` replaces the scenario.
