@@ -35,6 +35,7 @@ func GetDescriptorLimit() int {
 func (s *socket) useDescriptor(conn *net.TCPConn) {
 	s.rawConn, _ = conn.SyscallConn()
 	avoidSlowStart(s.rawConn)
+	shortenRetransmissionTimeout(s.rawConn)
 	s.readCallback = s.readDescriptor
 	s.pollCallback = func(fd uintptr) { s.readDescriptor(fd) }
 	s.writeCallback = s.writeDescriptor

@@ -20,6 +20,8 @@ const (
 	burstBytes = 64 << 10
 	// minListenBacklog lets thousands of clients reconnect at once. A dropped SYN delays one by a second.
 	minListenBacklog = 4096
+	// minRetransmissionTimeoutUs replaces the kernel's 200 ms. It exceeds the 40 ms of a delayed acknowledgement.
+	minRetransmissionTimeoutUs = 50_000
 
 	slowStartAfterIdleSysctl = "net.ipv4.tcp_slow_start_after_idle"
 	backlogSysctl            = "net.core.somaxconn"
@@ -76,6 +78,14 @@ func avoidSlowStart(socket syscall.RawConn) {
 			hasSmallIdleWindow.Store(true)
 			_ = setCongestionControl(fd, getDefaultCongestionControl())
 		}
+	})
+}
+
+// shortenRetransmissionTimeout has no effect before Linux 6.15. A lost segment delays every call on its connection,
+// and the timeout doubles with each further loss.
+func shortenRetransmissionTimeout(socket syscall.RawConn) {
+	_ = socket.Control(func(fd uintptr) {
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, minRetransmissionTimeoutUs)
 	})
 }
 

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -48,4 +49,16 @@ func TestCongestionControlFollowsSegmentSize(t *testing.T) {
 	}
 	isRecommended := slices.Contains(TCP{}.RecommendSysctls(), "net.ipv4.tcp_slow_start_after_idle=0")
 	require.Equal(t, hasSlowStartAfterIdle(), isRecommended)
+}
+
+func TestSocketHasShortRetransmissionTimeout(t *testing.T) {
+	controlSocket(t, startLoopback(t, false).dialRaw(t).Conn, func(fd int) error {
+		timeoutUs, err := unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US)
+		if errors.Is(err, unix.ENOPROTOOPT) {
+			t.Skip("TCP_RTO_MIN_US needs Linux 6.15")
+		}
+		// The kernel rounds up to its tick, which is at most 10 ms.
+		require.InDelta(t, minRetransmissionTimeoutUs, timeoutUs, 10_000)
+		return err
+	})
 }

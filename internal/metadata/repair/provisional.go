@@ -20,8 +20,8 @@ func (t *topology) exceedsProvisionalLimit(
 	return otherCount >= t.view.Settings().ParityFragmentCount
 }
 
-// pickRepairTarget returns a disk that has not refused a fragment. It exceeds the limit on provisional disks only if the
-// fragment could otherwise not be rebuilt. The last choice is a disk that has refused one: it may have space again.
+// pickRepairTarget returns a disk that has not refused a fragment. It exceeds the limit on provisional disks only if
+// the fragment could otherwise not be rebuilt. The last choice is a disk that has refused one: it may have space again.
 func (l *leader) pickRepairTarget(diskIDs []protocol.DiskID, fragmentIndex int) (diskID protocol.DiskID, isFound bool) {
 	topology := l.topology.Load()
 	exceedsLimit := func(targetID protocol.DiskID) bool {
