@@ -34,7 +34,7 @@ type WriteFragmentRequest struct {
 	IsBackground bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// The access key on whose behalf a gateway sends the request. It selects a queue, and grants nothing.
 	ClientKeyId string `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
-	// The client limits a stripe's fragments on provisional and returned disks. Unset before v0.4.0.
+	// The client limits a stripe's fragments on provisional and returned disks. Only servers of v0.4.0 read this.
 	LimitsHideableDisks bool `protobuf:"varint,71,opt,name=limits_hideable_disks,json=limitsHideableDisks,proto3" json:"limits_hideable_disks,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

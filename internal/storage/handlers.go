@@ -8,7 +8,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
-	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/storage/segment"
@@ -49,11 +48,7 @@ func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRe
 		call.Fail(err)
 		return
 	}
-	view := s.options.Router.View()
-	d, err := s.findDisk(view, request.DiskId)
-	if (err == nil) && !request.LimitsHideableDisks && !request.IsBackground {
-		err = placement.CheckOldClientWrite(view, request.DiskId)
-	}
+	d, err := s.findDisk(s.options.Router.View(), request.DiskId)
 	if err != nil {
 		call.Fail(err)
 		return

@@ -67,21 +67,3 @@ func TestPickLeavesTheLimitToServersWithoutAnotherDisk(t *testing.T) {
 		require.NoError(t, CheckReturned(view, diskIDs))
 	}
 }
-
-func TestProvisionalDisksOfMServersAcceptOldClients(t *testing.T) {
-	listRefusingDisks := func(clusterMap *protocol.ClusterMap) (diskIDs []protocol.DiskID) {
-		view := clustermap.New(clusterMap)
-		for _, disk := range view.Disks() {
-			if CheckOldClientWrite(view, disk.Id) != nil {
-				diskIDs = append(diskIDs, disk.Id)
-			}
-		}
-		return diskIDs
-	}
-	require.Equal(t, []protocol.DiskID{6}, listRefusingDisks(newSwappedMap(7)))
-	require.Equal(t, []protocol.DiskID{2}, listRefusingDisks(newMixedMap()))
-
-	clusterMap := newSwappedMap(7)
-	clusterMap.Nodes[0].IsDown = true
-	require.Empty(t, listRefusingDisks(clusterMap))
-}
