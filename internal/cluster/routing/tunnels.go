@@ -9,8 +9,8 @@ import (
 // A replica that names a leader has a working link to it. A router that has none uses a tunnel through that replica,
 // and caches the tunnel's address as the leader's. So every kind of request follows it.
 
-// tunnelDelay is how long a leader must have been unresponsive before a tunnel is opened. The followers of a dead leader
-// stop naming it earlier, so that a failover opens no connections.
+// tunnelDelay is how long a leader must have been unresponsive before a tunnel is opened. The followers of a dead
+// leader stop naming it earlier, so that a failover opens no connections.
 const tunnelDelay = 250 * time.Millisecond
 
 // startTunnel makes the cached leader a tunnel from the replica at forwarder to the unresponsive leader that it names.
