@@ -143,6 +143,18 @@ func TestRollbackIsWitnessed(t *testing.T) {
 	})
 }
 
+func TestPanicOfRaftStopsOnlyTheHost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(1)
+		host := c.nodes[2].host.Swap(nil)
+		host.postToGroup(0, func(g *group) { host.loop.raiseCommitIndex(g, g.log.GetLastIndex()+100) })
+		<-host.Done()
+		require.ErrorContains(t, host.Err(), "out of range")
+		require.NoError(t, host.Close())
+	})
+}
+
 func TestOpenRefusesDamagedStore(t *testing.T) {
 	remove := func(name string) func(vfs.FS) error {
 		return func(fs vfs.FS) error { return fs.RemoveAll("data/raft/" + name) }
