@@ -22,8 +22,30 @@ compactions. A refused replica stays assigned to its server, and `drain` does no
 
 ## Tests
 
-`TestSnapshotsLeaveTheReserveFree` and `TestSmallestMetadataDiskRecoversAfterDeletes`. The delay of deletes has no test of its own:
-a simulation with a `cache_size` of 512 KiB deleted all objects, but left one server full after 3 minutes in 3 of 19 runs. That is unexplained.
+`TestSnapshotsLeaveTheReserveFree` and `TestSmallestMetadataDiskRecoversAfterDeletes`.
+
+## A burst of deletes (open for a small `cache_size`)
+
+A simulation with a `cache_size` of 512 KiB once left a server full 3 minutes after all deletes, in 3 of 19 runs. It was repeated with objects of 4,000 bytes and
+64 or more concurrent deletes. On disks of 4 to 24 MiB, every server had space within 2 minutes. On disks of 40 MiB, whose store is much larger than its reserve,
+6 of 6 runs did not finish: flushes waited for space, and Pebble stalled all writes.
+
+**Cause.** Deletes are delayed only while the free space is in a window of 32 memtables, above what the largest compaction needs. Below it no compaction starts, and
+deletes are accepted, since another program may have taken the space. The space was measured every 100 ms and as the log grew, but a delete writes a garbage row
+of the object's size for a log entry of about 100 bytes. So a burst crossed the window between two measurements.
+
+| Simulation | Runs that filled a disk |
+|---|---|
+| 512 KiB, 40 MiB, one delete per millisecond | 0 of 4 |
+| 256 KiB, 20 MiB, 64 concurrent deletes | 3 of 3 |
+| The same, with a measurement after each flush (kept) | 2 of 24 |
+| The same, with all deletes at once | 9 of 9 |
+
+**What remains.** The deletes that are already accepted when the delay starts, including the 500 ms by which a follower may lag, can exceed the window.
+It is 4 times `cache_size`, and at most 32 default memtables. Delaying deletes below the window too would stop the filling but start no compaction, and
+would block the remedy when another program has taken the space. A complete fix admits a delete only against a budget of bytes that every voter has granted. It was not built.
+
+`TestSpaceIsMeasuredAfterEachFlush` covers the fix, and `TestKnownIssueBurstOfDeletesFillsDisksWithSmallCache` the remainder.
 
 ## What failed
 

@@ -52,8 +52,8 @@ type Host struct {
 	pendingProposalCount, pendingProposalBytes atomic.Int64
 	heldRedirectCount                          atomic.Int64
 
-	space     atomic.Pointer[Space]
-	logGrowth chan struct{} // wakes watchSpace
+	space       atomic.Pointer[Space]
+	spaceChecks chan struct{} // wakes watchSpace
 	// compactionRequests wakes compactWhileFull.
 	compactionRequests chan struct{}
 	// spaceFlags holds the spaceFlagMask bits of each node. It is nil unless this host or a peer is full.
@@ -95,7 +95,7 @@ func Open(options Options) (*Host, error) {
 	h.inbox.wake = make(chan struct{}, 1)
 	h.groups.Store(&map[protocol.GroupID]*group{})
 	h.space.Store(&Space{})
-	h.logGrowth = make(chan struct{}, 1)
+	h.spaceChecks = make(chan struct{}, 1)
 	h.compactionRequests = make(chan struct{}, 1)
 	h.verification.requiredCount.Store(1)
 	h.verification.required = make(chan struct{}, 1)

@@ -10,7 +10,8 @@ import (
 
 const (
 	spaceCheckInterval = time.Second
-	// The space is also measured each time that the log has grown by the capacity / spaceCheckDivisor.
+	// The space is also measured each time that the log has grown by the capacity / spaceCheckDivisor, and after
+	// each flush, since a delete of an inline object writes far more than its log entry.
 	spaceCheckDivisor = 256
 	// The slack is for the log and for the writes in flight: slackMemTableCount memtables, or an eighth of a small
 	// disk.
@@ -195,7 +196,7 @@ func (h *Host) watchSpace() {
 		}
 		select {
 		case <-time.After(interval):
-		case <-h.logGrowth:
+		case <-h.spaceChecks:
 		case <-h.ctx.Done():
 		}
 	}
@@ -206,6 +207,6 @@ func (l *eventLoop) reportLogGrowth() {
 	stepBytes := int64(l.host.GetSpace().CapacityBytes / spaceCheckDivisor)
 	if (stepBytes > 0) && (l.log.AppendedBytes()-l.reportedLogBytes > stepBytes) {
 		l.reportedLogBytes = l.log.AppendedBytes()
-		async.Notify(l.host.logGrowth)
+		async.Notify(l.host.spaceChecks)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/raftlog"
 )
@@ -123,6 +124,7 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.NumCPU()/2, 1), 4) },
 		Logger:                      databaseLogger{h.options.Logger, guard},
 		EventListener: &pebble.EventListener{
+			FlushEnd: func(pebble.FlushInfo) { async.Notify(h.spaceChecks) },
 			BackgroundError: func(err error) {
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
 					h.fail(fmt.Errorf("database: %w", err))
