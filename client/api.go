@@ -357,7 +357,7 @@ func (c *Client) ListUploads(
 }
 
 // ListVersions is List for current versions, retained versions and delete markers. A key's newest entry comes first.
-// A version that is undeleted during the listing comes out of order, and twice only if it has been undeleted before.
+// While a metadata server runs v0.4.0, a version that is undeleted during the listing comes out of order, or twice.
 func (c *Client) ListVersions(
 	ctx context.Context, bucket string, options ListVersionsOptions,
 ) iter.Seq2[VersionEntry, error] {
@@ -725,7 +725,7 @@ type ListUploadsOptions = objectio.ListUploadsOptions
 //	type ListVersionsOptions struct {
 //		ListOptions
 //		// StartAfterSequence, if set, starts the listing within the key StartAfter, at the entries with a lower Sequence.
-//		// A listing that continues so omits a version that is undeleted between two pages.
+//		// While a metadata server runs v0.4.0, a listing that continues so omits a version that is undeleted meanwhile.
 //		StartAfterSequence uint64
 //		// Cursor replaces StartAfterSequence. The last entry's Key and VersionPage.Cursor continue a listing.
 //		Cursor string
@@ -1121,7 +1121,7 @@ type Usage = objectio.Usage
 //		IsDeleteMarker bool
 //		// IsLatest is set for a current version, and for the newest delete marker of an absent key.
 //		IsLatest bool
-//		// Sequence orders the entries of a key. It equals VersionID, unless that is null or the version was undeleted.
+//		// Sequence orders the entries of a key. It equals VersionID, unless that is null or v0.4.0 has undeleted it.
 //		Sequence uint64
 //		// RetiredAt is when the version ceased to be current, or the marker was added. It is zero for a current version.
 //		RetiredAt time.Time

@@ -36,7 +36,7 @@ The ID is not in the signed transcript: both clusters hold every secret, and ear
 ## Cost and limits
 
 Nine bytes in two handshake messages, and one atomic load per request. An earlier release neither sends nor compares the ID, so the claim
-needs v0.4.0 at both ends. A new client has no map, and still joins an empty cluster if all metadata servers have lost their state.
+needs v0.4.0 at both ends. A new client has no map, and still joins an empty cluster if all metadata servers have lost their state, but [does not use it](leftover-server-serves-empty-map.md).
 
 A check at the handshake alone was rejected: clients dial all seeds before their first map arrives.
 

@@ -12,7 +12,15 @@ a majority. A refresh that returns a foreign map fails. `recover --backup` disso
 
 **Cost.** A restart in a cluster without disks waits up to 1 s for silent peers.
 
-**Limit.** A majority of the empty cluster that keeps running, or restarts while no restored server answers, serves its map to new clients until
-`recover` is repeated. Nothing that those servers or clients hold distinguishes it from a new cluster.
+**The remainder.** A majority of the empty cluster that keeps running, or restarts while no restored server answers, still serves its map to new clients.
+Its servers cannot distinguish it from a new cluster. But the original storage servers never join it, and a new cluster is of no use without one either.
+So a client uses no map that has neither a disk nor a bucket: it waits until its timeout, and then reports the cluster as unavailable. That also keeps
+a script from creating its bucket there, which would block the dissolution and collect inline objects.
 
-Test: `TestRemainderOfEmptyClusterServesNoMap`.
+A periodic search for foreign peers was rejected, since it does not help while the restored servers are down. Refusing in the servers would also cover clients of
+v0.4.0, but `status` and `recover` need that map.
+
+**Limit.** A storage server with an empty directory can join the empty cluster, and a client of v0.4.0 can create a bucket in it.
+It is then a new cluster in every respect. Refusing it despite a bucket was tried, and blocked the deletion of that bucket, which `recover` requires.
+
+Tests: `TestRemainderOfEmptyClusterServesNoMap`, `TestNewClientGetsNoAnswerFromEmptyCluster`, `TestClientWaitsForTheFirstStorageServer`.

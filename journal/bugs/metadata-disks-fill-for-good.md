@@ -42,7 +42,7 @@ of the object's size for a log entry of about 100 bytes. So a burst crossed the 
 | The same, with all deletes at once | 9 of 9 |
 
 **What remains.** The deletes that are already accepted when the delay starts, including the 500 ms by which a follower may lag, can exceed the window.
-It is 4 times `cache_size`, and at most 32 default memtables. Delaying deletes below the window too would stop the filling but start no compaction, and
+It is 4 times `cache_size`, and at most 1 GiB, which is about 260,000 such objects. Delaying deletes below the window too would stop the filling but start no compaction, and
 would block the remedy when another program has taken the space. A complete fix admits a delete only against a budget of bytes that every voter has granted. It was not built.
 
 `TestSpaceIsMeasuredAfterEachFlush` covers the fix, and `TestKnownIssueBurstOfDeletesFillsDisksWithSmallCache` the remainder.

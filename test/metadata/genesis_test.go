@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -20,6 +23,16 @@ func (f *fixture) formEmptyCluster() (originals []*filesystem.Memory) {
 	f.startNodes(nodes...)
 	time.Sleep(10 * time.Second)
 	return originals
+}
+
+// createBucketInEmptyCluster acts like a client of v0.4.0, which does not wait for a disk.
+func (f *fixture) createBucketInEmptyCluster(name string) {
+	router := f.NewRouter("new-client")
+	view, err := router.Refresh(f.t.Context())
+	require.NoError(f.t, err)
+	creation := &protocol.CreateBucketRequest{Name: name, RequestId: []byte(name), KnownEpoch: view.Epoch()}
+	request := rpc.Request{Method: protocol.Method_CREATE_BUCKET, Message: creation}
+	require.NoError(f.t, router.CallGroup(f.t.Context(), protocol.ControlGroupID, request))
 }
 
 // removeDisks kills nodes, gives them empty disks, and returns their previous ones.
@@ -54,7 +67,7 @@ func TestClientWithOriginalMapIsRefusedByEmptyCluster(t *testing.T) {
 		f.putObjects()
 		originals := f.formEmptyCluster()
 		// This bucket gets the ID that bucketName has in the original map.
-		require.NoError(t, f.NewClient("new-client").CreateBucket(t.Context(), "scratch", client.BucketOptions{}))
+		f.createBucketInEmptyCluster("scratch")
 
 		_, err := f.store.Stat(f.newContext(time.Minute), bucketName, "key-0")
 		require.ErrorIs(t, err, client.ErrUnavailable)
@@ -141,5 +154,36 @@ func TestServersAtInitialAddressesFormNoSecondCluster(t *testing.T) {
 		f.WaitUntilReady()
 		f.requireNewClientsFindObject()
 		require.Equal(t, genesisID, f.refreshView().GenesisID())
+	})
+}
+
+func TestNewClientGetsNoAnswerFromEmptyCluster(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		f.formEmptyCluster()
+		store := f.NewClient("new-client")
+		_, statErr := store.Stat(t.Context(), bucketName, "key-0")
+		_, getErr := store.GetBucket(t.Context(), bucketName)
+		_, listErr := store.ListBuckets(t.Context())
+		createErr := store.CreateBucket(t.Context(), bucketName, client.BucketOptions{})
+		for _, err := range []error{statErr, getErr, listErr, createErr} {
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			require.ErrorContains(t, err, "no storage server has joined")
+		}
+	})
+}
+
+func TestClientWaitsForTheFirstStorageServer(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.formEmptyCluster()
+		var creation errgroup.Group
+		creation.Go(func() error {
+			return f.NewClient("new-client").CreateBucket(t.Context(), bucketName, client.BucketOptions{})
+		})
+		time.Sleep(5 * time.Second)
+		storage := f.ListNodes(config.RoleStorage)[:1]
+		removeDisks(storage)
+		f.startNodes(storage...)
+		require.NoError(t, creation.Wait())
 	})
 }

@@ -163,7 +163,7 @@ func TestRestoreRefusesANewClusterWithBuckets(t *testing.T) {
 		source := f.copyMetadata()
 		f.emptyNodes(f.listMetadataNodes()...)
 		newStore := f.NewClient("new-client")
-		require.NoError(t, newStore.CreateBucket(t.Context(), "new", client.BucketOptions{}))
+		f.createBucketInEmptyCluster("new")
 		require.ErrorContains(t, f.recoverGroups(source), "has buckets")
 		require.NoError(t, newStore.DeleteBucket(t.Context(), "new"))
 		time.Sleep(time.Second)
@@ -221,6 +221,7 @@ func TestClusterThatFormedAgainReclaimsNothing(t *testing.T) {
 		}
 		oldEpoch := f.router.View().Epoch()
 		f.startNodes(nodes...)
+		f.createBucketInEmptyCluster("first")
 		// The new cluster's epoch passes that of the storage servers' cached maps.
 		newStore := f.NewClient("new-client")
 		for index := range oldEpoch + 10 {

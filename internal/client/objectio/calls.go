@@ -41,15 +41,33 @@ func (c *Client) newAttemptID(t Target) protocol.AttemptID {
 	return protocol.NewAttemptID(t.bucketID, protocol.HashKey(t.bucketID, t.Key), c.wallClock())
 }
 
-// RefreshView returns a map that reflects every change made before the call.
+// errNoDisks replaces every answer of a cluster that is not in use. Metadata servers without their data may have formed
+// it beside the original one, whose storage servers never join it.
+var errNoDisks = protocol.Errorf(protocol.Code_UNAVAILABLE, "no storage server has joined the cluster; "+
+	"unless it is new, its metadata servers have started without their data")
+
+// isInUse also accepts a cluster without disks if it has had a bucket, which a client of v0.4.0 can create there.
+func isInUse(view *clustermap.View) bool { return (len(view.Disks()) > 0) || (len(view.Buckets()) > 0) }
+
+// RefreshView returns a map that reflects every change made before the call. It waits until the cluster is in use.
 func (c *Client) RefreshView(ctx context.Context) (*clustermap.View, error) {
 	if c.isClosed.Load() {
 		return nil, ErrClosed
 	}
 	ctx, cancel := c.LimitStep(ctx)
 	defer cancel()
-	view, err := c.router.RefreshConfirmed(ctx)
-	return view, ConvertError(ctx, err, ErrUnavailable)
+	for retryIndex := 0; ; retryIndex++ {
+		view, err := c.router.RefreshConfirmed(ctx)
+		if (err != nil) && (retryIndex == 0) {
+			return nil, ConvertError(ctx, err, ErrUnavailable)
+		}
+		if (err == nil) && isInUse(view) {
+			return view, nil
+		}
+		if (err != nil) || !SleepBeforeRetry(ctx, retryIndex) {
+			return nil, ConvertError(ctx, errors.Join(err, errNoDisks), ErrUnavailable)
+		}
+	}
 }
 
 // WaitForView returns the cached map, which does not need the control group.
@@ -58,12 +76,15 @@ func (c *Client) WaitForView(ctx context.Context) (*clustermap.View, error) {
 		return nil, ErrClosed
 	}
 	view := c.router.View()
-	if view != nil {
+	if (view != nil) && isInUse(view) {
 		return view, nil
 	}
 	ctx, cancel := c.LimitStep(ctx)
 	defer cancel()
 	view, err := c.router.WaitForView(ctx, 1)
+	if (err == nil) && !isInUse(view) {
+		return c.RefreshView(ctx)
+	}
 	return view, ConvertError(ctx, err, ErrUnavailable)
 }
 
