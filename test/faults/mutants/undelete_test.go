@@ -12,14 +12,15 @@ func TestEachRuleOfUndeleteHasAFailingTest(t *testing.T) {
 		"undelete-reference": {
 			substitution{
 				undeletePath,
-				"t.shareVersion(retained.Version)\n\tt.refreshStripe(restored)\n\trestored.Object.Origin",
-				"retained.Version.CloneVT()\n\tt.refreshStripe(restored)\n\trestored.Object.Origin",
+				"t.shareVersion(retained.Version)\n\tt.refreshStripe",
+				"retained.Version.CloneVT()\n\tt.refreshStripe",
 			},
 			"./internal/metadata/shard", "TestUndeletedVersionAndItsSourceEachKeepTheFragments",
 		},
 		"undeleted-manifest-is-selected": {
 			substitution{
-				"internal/client/objectio/versions.go", " || (a.resolveOriginVersion() == b.resolveOriginVersion())", "",
+				"internal/client/objectio/versions.go",
+				" || (a.resolveOriginVersion() == b.resolveOriginVersion())", "",
 			},
 			"./client", "TestUndeletePrefixTakesUndeletedManifestForTheSelectedOne",
 		},
