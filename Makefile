@@ -97,7 +97,7 @@ test-known: install-clients
 		MYPYPATH=test/known/testdata/processes .tools/boto3/bin/mypy --ignore-missing-imports --cache-dir .tools/mypy-cache $$directory || exit 1; \
 	done
 	go test -tags known -count 1 -timeout 60m -parallel $$(($$(nproc) / 3 + 1)) -v ./test/known
-	go test -tags known,assertions -count 1 -v -run '^TestKnownIssue' ./client ./internal/gateway ./test/metadata ./internal/metadata/multiraft
+	go test -tags known,assertions -count 1 -v -run '^TestKnownIssue' ./internal/gateway ./test/metadata ./internal/metadata/multiraft
 
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:

@@ -1251,7 +1251,7 @@ func (c *Client) HasListedKey(
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
-// In a write-once bucket, it first waits for a Publish of another directory to the same or an overlapping prefix.
+// It first waits for a Publish of other files to the same or an overlapping prefix.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.

@@ -35,13 +35,15 @@ func TestPublishAbortsIntentsBeforeAdvisingDelete(t *testing.T) {
 		f.putData("year/run/logs/report", []byte("preliminary"))
 		directory := writeRun(t, fstest.MapFS{"logs/report": {Data: []byte("final")}})
 		openIntent := func(key string) uint64 {
-			operation := &protocol.Command_OpenIntent{OpenIntent: &protocol.OpenIntent{}}
+			operation := &protocol.Command_OpenIntent{OpenIntent: &protocol.OpenIntent{ClaimTimeoutMs: 1000}}
 			return f.proposeCommand(key, &protocol.Command{Operation: operation}).IntentIndex
 		}
 		indexesByKey := map[string]uint64{}
 		for _, key := range []string{"year/manifest.json", "year/run/manifest.json", "year/run/logs/manifest.json"} {
 			indexesByKey[key] = openIntent(key)
 		}
+		// Their claims time out, but they still admit a commit.
+		time.Sleep(5 * time.Second)
 		newCreator := func(prefix string) *client.Client {
 			grants := []admin.Grant{{Bucket: bucket, Prefix: prefix, CanRead: true, CanCreate: true}}
 			key, err := admin.CreateKey(f.ctx, f.NewRouter("operator"), "creator", false, grants)

@@ -3,6 +3,8 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"sync"
 	"testing"
 	"testing/fstest"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 const writeOnceBucket = "archive"
@@ -253,5 +256,102 @@ func TestPublisherThatConfirmsAnotherManifestLeavesNoClaim(t *testing.T) {
 		for index := range 30 {
 			publishRun(enclosing, fmt.Sprint(index))
 		}
+	})
+}
+
+func TestOneOfRacingPublishersWins(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		// A publisher starts with its largest file, so the first stores a, and the second b.
+		first := writeRun(t, newRunFiles("a", "larger", "b", "first"))
+		second := writeRun(t, newRunFiles("a", "other", "b", "larger"))
+		var secondErr error
+		var publishers sync.WaitGroup
+		startSecond := sync.OnceFunc(func() {
+			publishers.Go(func() {
+				_, secondErr = f.store.Publish(f.ctx, second, bucket, "run", client.PublishOptions{Concurrency: 1})
+			})
+			time.Sleep(time.Minute)
+		})
+		options := client.PublishOptions{Concurrency: 1, Progress: func(progress client.Progress) {
+			if progress.DoneFileCount == 1 {
+				startSecond()
+			}
+		}}
+		_, firstErr := f.store.Publish(f.ctx, first, bucket, "run", options)
+		publishers.Wait()
+		require.NoError(t, firstErr)
+		require.ErrorIs(t, secondErr, client.ErrPreconditionFailed)
+	})
+}
+
+func TestLoopOfConflictingPublishersDoesNotInterruptRunningOne(t *testing.T) {
+	for prefix, path := range map[string]string{"run": "lane/reads", "run/lane": "reads"} {
+		t.Run(prefix, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				conflicting := writeRun(t, newRunFiles(path, "other"))
+				commitCount := 0
+				publishConflicting := func() {
+					commitCount++
+					_, err := f.store.Publish(
+						f.newContext(200*time.Millisecond), conflicting, bucket, prefix, client.PublishOptions{},
+					)
+					assert.ErrorIs(t, err, context.DeadlineExceeded)
+				}
+				files := newRunFiles("lane/reads", "first")
+				_, err := f.publishWithInterception(
+					t, files, protocol.Method_PROPOSE, "format_version", publishConflicting,
+				)
+				require.NoError(t, err)
+				require.Equal(t, 1, commitCount)
+			})
+		})
+	}
+}
+
+func (f *fixture) newContext(timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(f.ctx, timeout)
+	f.t.Cleanup(cancel)
+	return ctx
+}
+
+// abandonClaim interrupts a publish, which leaves a claim, and no object.
+func (f *fixture) abandonClaim(directory, bucketName, prefix string) {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	options := client.PublishOptions{Progress: func(client.Progress) { cancel() }}
+	_, err := f.store.Publish(ctx, directory, bucketName, prefix, options)
+	require.ErrorIs(f.t, err, context.Canceled)
+}
+
+func TestInterruptedPublisherDelaysOtherFilesOnlyBriefly(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		for interruptedPrefix, prefix := range map[string]string{"a": "a", "b": "b/lane", "c/lane": "c"} {
+			f.abandonClaim(writeRun(t, newRunFiles("lane/reads", "first")), bucket, interruptedPrefix)
+			other := writeRun(t, newRunFiles("lane/reads", "other"))
+			_, err := f.store.Publish(f.newContext(20*time.Second), other, bucket, prefix, client.PublishOptions{})
+			require.NoError(t, err, prefix)
+		}
+	})
+}
+
+// The directory has one host, path and inode for both publishers, as on cloned machines.
+func TestClaimBelongsToTheFiles(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		publishRun := func(directory, prefix string) error {
+			ctx := f.newContext(time.Minute)
+			_, err := f.store.Publish(ctx, directory, writeOnceBucket, prefix, client.PublishOptions{})
+			return err
+		}
+		directory := writeRun(t, newRunFiles("reads", "first"))
+		f.abandonClaim(directory, writeOnceBucket, "moved")
+		f.abandonClaim(directory, writeOnceBucket, "cloned")
+		movedDirectory := filepath.Join(t.TempDir(), "mount")
+		require.NoError(t, os.Rename(directory, movedDirectory))
+		require.NoError(t, publishRun(movedDirectory, "moved"))
+
+		require.NoError(t, os.Rename(movedDirectory, directory))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "reads"), []byte("other"), 0o600))
+		require.ErrorIs(t, publishRun(directory, "cloned"), context.DeadlineExceeded)
 	})
 }

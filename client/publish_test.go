@@ -139,12 +139,14 @@ func TestPublishAdvisesNoHarmfulDelete(t *testing.T) {
 		require.NoError(t, err)
 		_, writeOnceErr := f.store.Publish(f.ctx, directory, "archive", "run", client.PublishOptions{})
 
-		// The first report of progress follows the lookup of the manifest.
-		publishOtherRun := sync.OnceFunc(func() {
-			_, err := f.publishRun(writeRun(t, generateSmallRun()), "run")
-			assert.NoError(t, err)
+		// The first report of progress follows the lookup of the manifest. A copy does not wait for the claim.
+		f.publishSmallRun("source")
+		copyOtherRun := sync.OnceFunc(func() {
+			for _, path := range []string{"lane/reads", "log", client.ManifestName} {
+				f.copyObject("source/"+path, "run/"+path)
+			}
 		})
-		options := client.PublishOptions{Progress: func(client.Progress) { publishOtherRun() }}
+		options := client.PublishOptions{Progress: func(client.Progress) { copyOtherRun() }}
 		_, raceErr := f.store.Publish(f.ctx, directory, bucket, "run", options)
 
 		for expectedMessage, err := range map[string]error{"write-once": writeOnceErr, "already published": raceErr} {

@@ -15,6 +15,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [S3 versioning and expiry](lifecycle-expiry.md)
 - [Ordering a manifest's commit against the deletes of its files](run-fence.md)
 - [One format for small files, encryption and re-coding](object-format.md): a design, not yet built
+- [Claims of publishers](publish-claims.md)
+- [Splitting the client](client-packages.md)
 - [Deleting a bucket and creating it again](bucket-deletion.md)
 - [Driving ticks and deletes](ticks-and-deletes.md)
 - [Where the collector keeps its unconfirmed fragments](unconfirmed-fragments.md)

@@ -643,9 +643,11 @@ type OpenIntent struct {
 	// If not 0, it claims the intent. The command fails with PRECONDITION_FAILED if another source has claimed it.
 	SourceId uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	// If not 0, it identifies one try of the sender, for FenceManifest.holder_id.
-	HolderId      uint64 `protobuf:"fixed64,3,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HolderId uint64 `protobuf:"fixed64,3,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
+	// From Revision4, if not 0: once the intent has been idle for this much shard time, another source may claim it.
+	ClaimTimeoutMs uint64 `protobuf:"varint,4,opt,name=claim_timeout_ms,json=claimTimeoutMs,proto3" json:"claim_timeout_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OpenIntent) Reset() {
@@ -695,6 +697,13 @@ func (x *OpenIntent) GetSourceId() uint64 {
 func (x *OpenIntent) GetHolderId() uint64 {
 	if x != nil {
 		return x.HolderId
+	}
+	return 0
+}
+
+func (x *OpenIntent) GetClaimTimeoutMs() uint64 {
+	if x != nil {
+		return x.ClaimTimeoutMs
 	}
 	return 0
 }
@@ -826,8 +835,10 @@ type FenceResult struct {
 	Version        uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	RenewalIndex   uint64 `protobuf:"varint,3,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
 	ModifiedUnixMs int64  `protobuf:"varint,4,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The intent has been idle for its OpenIntent.claim_timeout_ms. It still admits a commit.
+	IsClaimIdle   bool `protobuf:"varint,5,opt,name=is_claim_idle,json=isClaimIdle,proto3" json:"is_claim_idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FenceResult) Reset() {
@@ -886,6 +897,13 @@ func (x *FenceResult) GetModifiedUnixMs() int64 {
 		return x.ModifiedUnixMs
 	}
 	return 0
+}
+
+func (x *FenceResult) GetIsClaimIdle() bool {
+	if x != nil {
+		return x.IsClaimIdle
+	}
+	return false
 }
 
 // RecordBackup records a ReportBackupRequest. It needs Revision2.
@@ -2873,25 +2891,27 @@ const file_shard_proto_rawDesc = "" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
 	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackupB\v\n" +
-	"\toperation\"\x7f\n" +
+	"\toperation\"\xa9\x01\n" +
 	"\n" +
 	"OpenIntent\x127\n" +
 	"\vdirectories\x18\x01 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12\x1b\n" +
-	"\tholder_id\x18\x03 \x01(\x06R\bholderId\"Q\n" +
+	"\tholder_id\x18\x03 \x01(\x06R\bholderId\x12(\n" +
+	"\x10claim_timeout_ms\x18\x04 \x01(\x04R\x0eclaimTimeoutMs\"Q\n" +
 	"\fRenewVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"s\n" +
 	"\rFenceManifest\x12!\n" +
 	"\fkeeps_intent\x18\x01 \x01(\bR\vkeepsIntent\x12\"\n" +
 	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\x12\x1b\n" +
-	"\tholder_id\x18\x03 \x01(\x06R\bholderId\"\x95\x01\n" +
+	"\tholder_id\x18\x03 \x01(\x06R\bholderId\"\xb9\x01\n" +
 	"\vFenceResult\x12\x1d\n" +
 	"\n" +
 	"has_intent\x18\x01 \x01(\bR\thasIntent\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
 	"\rrenewal_index\x18\x03 \x01(\x04R\frenewalIndex\x12(\n" +
-	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\"n\n" +
+	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12\"\n" +
+	"\ris_claim_idle\x18\x05 \x01(\bR\visClaimIdle\"n\n" +
 	"\fRecordBackup\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12!\n" +
 	"\fis_following\x18\x02 \x01(\bR\visFollowing\x12\"\n" +

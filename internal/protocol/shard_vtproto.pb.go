@@ -304,6 +304,7 @@ func (m *OpenIntent) CloneVT() *OpenIntent {
 	r.Directories = m.Directories.CloneVT()
 	r.SourceId = m.SourceId
 	r.HolderId = m.HolderId
+	r.ClaimTimeoutMs = m.ClaimTimeoutMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -361,6 +362,7 @@ func (m *FenceResult) CloneVT() *FenceResult {
 	r.Version = m.Version
 	r.RenewalIndex = m.RenewalIndex
 	r.ModifiedUnixMs = m.ModifiedUnixMs
+	r.IsClaimIdle = m.IsClaimIdle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1809,6 +1811,9 @@ func (this *OpenIntent) EqualVT(that *OpenIntent) bool {
 	if this.HolderId != that.HolderId {
 		return false
 	}
+	if this.ClaimTimeoutMs != that.ClaimTimeoutMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1882,6 +1887,9 @@ func (this *FenceResult) EqualVT(that *FenceResult) bool {
 		return false
 	}
 	if this.ModifiedUnixMs != that.ModifiedUnixMs {
+		return false
+	}
+	if this.IsClaimIdle != that.IsClaimIdle {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3516,6 +3524,11 @@ func (m *OpenIntent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClaimTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimTimeoutMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.HolderId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HolderId))
@@ -3674,6 +3687,16 @@ func (m *FenceResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsClaimIdle {
+		i--
+		if m.IsClaimIdle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ModifiedUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedUnixMs))
@@ -5957,6 +5980,9 @@ func (m *OpenIntent) SizeVT() (n int) {
 	if m.HolderId != 0 {
 		n += 9
 	}
+	if m.ClaimTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimTimeoutMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6014,6 +6040,9 @@ func (m *FenceResult) SizeVT() (n int) {
 	}
 	if m.ModifiedUnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModifiedUnixMs))
+	}
+	if m.IsClaimIdle {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8289,6 +8318,25 @@ func (m *OpenIntent) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HolderId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimTimeoutMs", wireType)
+			}
+			m.ClaimTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimTimeoutMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8620,6 +8668,26 @@ func (m *FenceResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClaimIdle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClaimIdle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

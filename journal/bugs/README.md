@@ -104,7 +104,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Publish stored the remains of an unfinished download below the top level](publish-stores-unfinished-download.md)
 - [`publish` timed out on a link of 7 MB/s](publish-times-out-on-slow-link.md)
 - [Two racing publishers left a write-once prefix unusable](racing-publishers-block-prefix.md)
-- [A repeated, refused `publish` makes the running one exit with 6 (open)](refused-publisher-fails-running-publisher.md)
+- [A repeated, refused `publish` makes the running one exit with 6](refused-publisher-fails-running-publisher.md)
 - [A repeated `publish` advised deleting a file of another run](repeated-publish-advises-harmful-delete.md)
 - [A repeated `publish` succeeded without a manifest](repeated-publish-succeeds-without-manifest.md)
 - [`publish` still timed out at 6 MB/s, and with a high concurrency](run-window-never-shrinks.md)

@@ -18,8 +18,7 @@ Other buckets have no claim: there, the advised deletes free the prefix.
 
 **Tests.** `TestOneOfRacingPublishersWinsWriteOncePrefix`, `TestConflictingPublisherLeavesWriteOncePrefixResumable`, `TestClaimOfInterruptedPublisherTimesOut`.
 
-## Other buckets (open)
+## Other buckets
 
-`TestKnownIssueRacingPublishersBothFail` lets each publisher store one of two keys. Neither may replace the other's object, which a manifest
-may be about to list. A claim in every bucket was rejected: each resumption from another host or path would wait for `stage_timeout`,
-to prevent an error that names its remedy and loses nothing.
+A claim in every bucket was first rejected, since each resumption from another host or path would wait for `stage_timeout`.
+[A later design](../publish-claims.md) identifies the source by its files, and gives the claim a shorter timeout.

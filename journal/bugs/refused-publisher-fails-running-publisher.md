@@ -1,4 +1,4 @@
-# A repeated, refused `publish` makes the running one exit with 6 (open)
+# A repeated, refused `publish` makes the running one exit with 6
 
 Found by the tester of the command line, a model. A conflicting `publish` was repeated every 0.5 s beside one of 30,000 files.
 That one failed with "objects of the run were being deleted", although none was.
@@ -6,7 +6,7 @@ That one failed with "objects of the run were being deleted", although none was.
 **Cause.** Before it advises a delete, the refused publisher aborts the manifest's intent, so that no delayed commit follows the delete.
 It cannot tell a running publisher from an interrupted one. Each abort costs the running one a try, of 4.
 
-**Changed.** The error names both causes. The failure remains; it loses nothing, and the command succeeds once the loop has ended.
+**Changed.** The error names both causes. That did not end the failure.
 
 **Rejected, without a trial.**
 
@@ -14,4 +14,6 @@ It cannot tell a running publisher from an interrupted one. Each abort costs the
 - Keeping the intent and giving the advice: a delayed manifest could commit without the deleted file.
 - Giving no advice while an intent is open: the usual case, a repetition after `ErrFileChanged`, would lack it for `stage_timeout`.
 
-**Test.** `TestKnownIssueRefusedPublisherFailsRunningPublisher`.
+**Fix.** The conflicting publisher [waits for the claim](../publish-claims.md) of the running one, and so sends no fence.
+
+**Test.** `TestLoopOfConflictingPublishersDoesNotInterruptRunningOne` fails without the fix.

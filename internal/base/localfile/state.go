@@ -2,6 +2,7 @@ package localfile
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
@@ -78,6 +79,14 @@ func (s State) IsModifiedSince(earlier State) bool {
 // holds too, only the content shows whether the file was written.
 func (s State) IsInodeChangedSince(earlier State) bool {
 	return s.changedUnixNs != earlier.changedUnixNs
+}
+
+// AppendFingerprint appends the attributes that IsModifiedSince and IsInodeChangedSince compare.
+func (s State) AppendFingerprint(encoded []byte) []byte {
+	for _, value := range []int64{s.Size, s.ModifiedAt.UnixNano(), s.changedUnixNs} {
+		encoded = binary.AppendVarint(encoded, value)
+	}
+	return encoded
 }
 
 // GetConclusiveTime returns the local time from which a write gets another timestamp than the observed one.

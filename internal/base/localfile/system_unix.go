@@ -4,7 +4,6 @@ package localfile
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"syscall"
@@ -26,11 +25,8 @@ func lockDirectory(path string) (*os.File, error) {
 	return directory, nil
 }
 
-// GetFileID returns the device and inode numbers, which identify a file on one host in every mount namespace.
-func GetFileID(info fs.FileInfo) string {
-	status := info.Sys().(*syscall.Stat_t)
-	return fmt.Sprintf("%d:%d", status.Dev, status.Ino)
-}
+// GetInodeNumber returns a number that is the same on all hosts that mount a file system.
+func GetInodeNumber(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
 func isOwnedByUser(info fs.FileInfo) bool {
 	return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()

@@ -27,8 +27,8 @@ func lockDirectory(path string) (*os.File, error) {
 	return os.NewFile(uintptr(handle), path), nil
 }
 
-// GetFileID returns "", since fs.FileInfo exposes no file index on Windows.
-func GetFileID(fs.FileInfo) string { return "" }
+// GetInodeNumber returns 0, since fs.FileInfo exposes no file index on Windows.
+func GetInodeNumber(fs.FileInfo) uint64 { return 0 }
 
 // isOwnedByUser leaves the decision to the ACL, which lockDirectory is subject to.
 func isOwnedByUser(fs.FileInfo) bool { return true }

@@ -42,6 +42,8 @@ type publication struct {
 	// scan is the latest one. manifest has the same entries, with the stored content.
 	scan     *directoryScan
 	manifest Manifest
+	// sourceID is the result of computeSourceID for the first scan.
+	sourceID uint64
 	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
 	hasLostRace bool
 	// isStored is set once the files of manifest have been uploaded or found.
@@ -65,7 +67,7 @@ type publication struct {
 // Repeating it resumes an interrupted call, and restores deleted objects. A create grant suffices.
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
-// In a write-once bucket, it first waits for a Publish of another directory to the same or an overlapping prefix.
+// It first waits for a Publish of other files to the same or an overlapping prefix.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
@@ -98,6 +100,10 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 	if err != nil {
 		return RunInfo{}, err
 	}
+	p.sourceID, err = p.computeSourceID()
+	if err != nil {
+		return RunInfo{}, err
+	}
 	p.scan.waitUntilConclusive()
 	var run RunInfo
 	err = p.client.retryCommit(ctx, func() (err error) {
@@ -110,6 +116,8 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 // commitRun is one try to create the run, or to confirm the published one.
 func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	p.writtenVersions.Clear()
+	p.conflicts = nil
+	p.hasLostRace = false
 	run, err := p.readPublishedRun(ctx)
 	switch {
 	case err == nil:
@@ -129,11 +137,7 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	sourceID, err := p.computeSourceID()
-	if err != nil {
-		return RunInfo{}, err
-	}
-	if p.isWriteOnce() && !p.isStored {
+	if !p.isStored {
 		// An enclosing publisher waits for the intent of the prefix, so a try must not open or prolong that.
 		err = p.checkEnclosingIntents(ctx)
 		if err != nil {
@@ -146,13 +150,12 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	}
 	key := joinKey(p.prefix, ManifestName)
 	holderID := rand.Uint64() | 1
-	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, sourceID, holderID, create)
+	err = p.client.runWithClaimedIntent(ctx, p.bucket, key, p.scan.manifest.Files, p.sourceID, holderID, create)
 	switch {
-	case errors.Is(err, errEnclosingPrefixClaimed):
-		p.releaseClaim(ctx, holderID)
-	case (sourceID != 0) && p.hasConflicts():
+	case p.hasConflicts():
+		// Every holder has the same files.
 		p.releaseClaim(ctx, 0)
-	case (sourceID != 0) && p.hasLostRace:
+	case p.hasLostRace, errors.Is(err, errEnclosingPrefixClaimed), errors.Is(err, objectio.ErrFileChanged):
 		p.releaseClaim(ctx, holderID)
 	}
 	return run, err
@@ -170,7 +173,6 @@ func (p *publication) readPublishedRun(ctx context.Context) (RunInfo, error) {
 
 // createRun requires the open intent of condition.
 func (p *publication) createRun(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
-	p.conflicts = nil
 	if !p.isStored {
 		err := p.storeFiles(ctx)
 		if err != nil {
@@ -190,6 +192,10 @@ func (p *publication) createRun(ctx context.Context, condition objectio.Conditio
 
 // storeFiles completes p.manifest, or finds conflicts.
 func (p *publication) storeFiles(ctx context.Context) error {
+	err := p.waitForOverlappingRuns(ctx)
+	if err != nil {
+		return err
+	}
 	p.manifest = p.scan.manifest
 	p.manifest.Files = slices.Clone(p.manifest.Files)
 	if p.isWriteOnce() {

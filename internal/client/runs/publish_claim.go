@@ -2,11 +2,11 @@ package runs
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -19,16 +19,20 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// In a write-once bucket, two publishers that each stored one of the other's keys could never finish. So the
-// manifest's intent is claimed for one source directory at a time, and its holder stores nothing after a conflict.
+// Two publishers that each stored one of the other's keys would both fail. So the manifest's intent is claimed for the
+// files of one source at a time, until its holders have released it or are idle for getClaimTimeout.
 // Overlapping runs have different intents. Each publisher opens its own before it looks for the other's, so at least
 // one of them finds the other. The enclosing one waits with its claim. The nested one removes only its holder ID,
-// since a running publisher of the same directory may share its claim.
+// since a running publisher of the same files may share its claim.
 // No safety property depends on the claim.
 
-const claimPollInterval = time.Second
+const (
+	claimPollInterval = time.Second
+	// shortClaimTimeout bounds the wait for an interrupted publisher.
+	shortClaimTimeout = 15 * time.Second
+)
 
-var errPrefixClaimed = fmt.Errorf("%w: another directory is being published to the prefix", objectio.ErrUnavailable)
+var errPrefixClaimed = fmt.Errorf("%w: other files are being published to the prefix", objectio.ErrUnavailable)
 
 var errEnclosingPrefixClaimed = fmt.Errorf("%w, as a part of an enclosing run", errPrefixClaimed)
 
@@ -37,20 +41,33 @@ func (p *publication) isWriteOnce() bool {
 	return p.client.objects.GetRouter().View().BucketByName(p.bucket).GetIsWriteOnce()
 }
 
-// computeSourceID returns OpenIntent.source_id. A repeated call has the same one, so it resumes without waiting.
-func (p *publication) computeSourceID() (uint64, error) {
-	if !p.isWriteOnce() {
-		return 0, nil
+// getClaimTimeout requires that the bucket has been resolved. In a write-once bucket, a conflict is final,
+// so there a paused publisher keeps its claim for as long as its intent.
+func (c *Client) getClaimTimeout(bucket string) time.Duration {
+	view := c.objects.GetRouter().View()
+	if view.BucketByName(bucket).GetIsWriteOnce() {
+		return view.Settings().StageTimeout()
 	}
-	hostname, hostnameErr := os.Hostname()
-	directory, pathErr := filepath.Abs(p.scan.directory)
-	info, statErr := os.Stat(p.scan.directory)
-	err := errors.Join(hostnameErr, pathErr, statErr)
+	return min(shortClaimTimeout, view.Settings().StageTimeout())
+}
+
+// computeSourceID returns OpenIntent.source_id. It identifies the content of the files by their state, without a read.
+// A repeated call resumes without waiting, also on another host that mounts the directory.
+func (p *publication) computeSourceID() (uint64, error) {
+	info, err := os.Stat(p.scan.directory)
 	if err != nil {
 		return 0, err
 	}
-	// Containers with one host name may mount different directories at one path.
-	return xxh3.HashString(hostname+"\n"+directory+"\n"+localfile.GetFileID(info)) | 1, nil
+	// The inode number distinguishes directories that were written within one tick of the file system's clock.
+	record := binary.BigEndian.AppendUint64(nil, localfile.GetInodeNumber(info))
+	hasher := xxh3.New()
+	for _, file := range p.scan.manifest.Files {
+		record = p.scan.getState(file.GetLocalPath()).AppendFingerprint(record)
+		record = append(append(record, file.Path...), 0)
+		_, _ = hasher.Write(record) // It never fails.
+		record = record[:0]
+	}
+	return hasher.Sum64() | 1, nil
 }
 
 // commitRunWhenUnclaimed is commitRun, but waits until another source's intent has been committed or aborted.
@@ -72,8 +89,8 @@ func (p *publication) commitRunWhenUnclaimed(ctx context.Context) (RunInfo, erro
 
 func (p *publication) logWait(prefix string) {
 	p.client.objects.GetLogger().Warn(
-		"waiting until the publish of another directory ends, or is idle for stage_timeout",
-		"bucket", p.bucket, "prefix", prefix)
+		"waiting until the publish of other files ends, or is idle for the timeout",
+		"bucket", p.bucket, "prefix", prefix, "timeout", p.client.getClaimTimeout(p.bucket))
 }
 
 // checkEnclosingIntents fails with errEnclosingPrefixClaimed if an enclosing intent has files below the prefix.
@@ -103,7 +120,7 @@ func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 	}
 	prefix := joinKey(p.prefix, "")
 	nestedDirectories := map[string]ManifestFile{}
-	for _, file := range p.manifest.Files {
+	for _, file := range p.scan.manifest.Files {
 		for directory := range runfence.ListDirectories(prefix + file.Path) {
 			if len(directory) > len(prefix) {
 				nestedDirectories[directory] = ManifestFile{Path: directory}
@@ -114,7 +131,7 @@ func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 	return forEachFile(ctx, slices.Collect(maps.Values(nestedDirectories)), p.options.Concurrency, waitForEntry)
 }
 
-// waitForIntent returns once the manifest of directory has no open intent.
+// waitForIntent returns once the manifest of directory has no active intent.
 func (p *publication) waitForIntent(ctx context.Context, directory string) error {
 	for tryIndex := 0; ; tryIndex++ {
 		hasIntent, err := p.hasIntent(ctx, directory, "")
@@ -131,14 +148,14 @@ func (p *publication) waitForIntent(ctx context.Context, directory string) error
 	}
 }
 
-// hasIntent reports whether the manifest of directory has an open intent with files below subdirectory.
+// hasIntent reports whether the manifest of directory has an active intent with files below subdirectory.
 func (p *publication) hasIntent(ctx context.Context, directory, subdirectory string) (bool, error) {
 	request := &protocol.FenceManifest{KeepsIntent: true, Subdirectory: subdirectory}
 	fence, err := p.client.proposeFence(ctx, p.bucket, directory+ManifestName, request)
-	return fence.GetHasIntent(), err
+	return fence.GetHasIntent() && !fence.GetIsClaimIdle(), err
 }
 
-// releaseClaim spares another source a wait. After a failure, the intent times out instead.
+// releaseClaim spares another source a wait. After an interruption, the claim times out instead.
 // holderID is FenceManifest.holder_id.
 func (p *publication) releaseClaim(ctx context.Context, holderID uint64) {
 	request := &protocol.FenceManifest{HolderId: holderID}

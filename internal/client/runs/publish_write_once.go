@@ -14,10 +14,6 @@ import (
 // that a publisher with a conflict makes none. A deleted key accepts only its former content, and only a put compares
 // that, so the uploads to such keys precede them.
 func (p *publication) storeWriteOnceFiles(ctx context.Context) error {
-	err := p.waitForOverlappingRuns(ctx)
-	if err != nil {
-		return err
-	}
 	deletedFiles, otherFiles, err := p.partitionFiles(ctx)
 	if (err != nil) || p.hasConflicts() {
 		return err

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
@@ -81,8 +80,10 @@ func (c *Client) runWithClaimedIntent(
 	for index, file := range files {
 		paths[index] = file.Path
 	}
+	claimTimeout := c.getClaimTimeout(bucket)
 	request := &protocol.OpenIntent{
 		Directories: protocol.NewDirectorySet(paths), SourceId: sourceID, HolderId: holderID,
+		ClaimTimeoutMs: uint64(claimTimeout.Milliseconds()),
 	}
 	command := &protocol.Command{Operation: &protocol.Command_OpenIntent{OpenIntent: request}}
 	result, err := c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
@@ -97,8 +98,7 @@ func (c *Client) runWithClaimedIntent(
 	defer refresher.Wait()
 	defer cancel()
 	refresher.Go(func() {
-		interval := time.Duration(c.objects.GetSettings().StageTimeoutMs) * time.Millisecond / intentRefreshesPerAge
-		for async.Sleep(ctx, interval) == nil {
+		for async.Sleep(ctx, claimTimeout/intentRefreshesPerAge) == nil {
 			// If the intent is lost, the commit fails.
 			_, _ = c.proposeRunCommand(ctx, "prepare the commit of", bucket, key, command)
 		}

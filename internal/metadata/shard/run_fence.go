@@ -56,6 +56,9 @@ func (t *transaction) applyOpenIntent() *protocol.Error {
 	sourceID := t.command.GetOpenIntent().GetSourceId()
 	intent := t.getIntent()
 	claimedID := cmp.Or(intent.GetSourceId(), sourceID)
+	if t.isClaimIdle(intent) {
+		claimedID = sourceID
+	}
 	if (sourceID != 0) && (sourceID != claimedID) {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"source %x has claimed the intent, and the command has source_id %x", claimedID, sourceID)
@@ -67,11 +70,20 @@ func (t *transaction) applyOpenIntent() *protocol.Error {
 	}
 	intent.Directories = protocol.MergeDirectorySets(intent.Directories, directories)
 	intent.SourceId = claimedID
+	if (t.getRevision() >= protocol.Revision4) && (sourceID == claimedID) {
+		intent.ClaimTimeoutMs = t.command.GetOpenIntent().GetClaimTimeoutMs()
+	}
 	addIntentHolder(intent, t.command.GetOpenIntent().GetHolderId())
 	intent.LastActiveMs = t.state.ShardTimeMs
 	t.setRow(t.makeIntentKey(t.command.BucketId, t.command.Key), intent)
 	t.result.IntentIndex = intent.Index
 	return nil
+}
+
+// isClaimIdle reports whether the claim of intent, which may be nil, has timed out. The intent stays open.
+func (t *transaction) isClaimIdle(intent *row.Intent) bool {
+	timeoutMs := intent.GetClaimTimeoutMs()
+	return (timeoutMs != 0) && (t.state.ShardTimeMs-intent.LastActiveMs > timeoutMs)
 }
 
 func addIntentHolder(intent *row.Intent, holderID uint64) {
@@ -119,8 +131,8 @@ func (t *transaction) applyFenceManifest(request *protocol.FenceManifest) *proto
 	}
 	current := t.getVersion(t.command.BucketId, t.command.Key).GetObject()
 	t.result.Fence = &protocol.FenceResult{
-		HasIntent: hasIntent && request.KeepsIntent,
-		Version:   current.GetVersion(), RenewalIndex: current.GetRenewalIndex(),
+		HasIntent: hasIntent && request.KeepsIntent, IsClaimIdle: t.isClaimIdle(intent),
+		Version: current.GetVersion(), RenewalIndex: current.GetRenewalIndex(),
 		ModifiedUnixMs: current.GetModifiedUnixMs(),
 	}
 	return nil

@@ -109,3 +109,26 @@ func TestOnlyACommitUnderAnIntentIsMarked(t *testing.T) {
 	r.requireOutcome(kindCommitted, put)
 	require.False(t, r.lookUpRange(manifestKey, 0, 0).Object.IsRunCommit)
 }
+
+func TestIdleClaimPassesToAnotherSource(t *testing.T) {
+	const timeoutMs = testStageTimeoutMs / 4
+	newClaim := func(sourceID uint64) *protocol.Command {
+		return newCommand(manifestKey, &protocol.OpenIntent{SourceId: sourceID, ClaimTimeoutMs: timeoutMs})
+	}
+	r := newReplica(t)
+	index := r.requireSuccess(newClaim(1)).IntentIndex
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(2))
+	require.False(t, r.fenceManifest(true).IsClaimIdle)
+	r.advanceTime(2 * timeoutMs)
+	fence := r.fenceManifest(true)
+	require.True(t, fence.IsClaimIdle)
+	require.True(t, fence.HasIntent, "an expiry must still keep the files")
+	r.requireSuccess(newClaim(2))
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(1))
+	r.requireOutcome(kindCommitted, r.newManifestPut(index))
+
+	r = newReplicaAtRevision(t, protocol.Revision3)
+	r.requireSuccess(newClaim(1))
+	r.advanceTime(2 * timeoutMs)
+	r.requireRefusal(protocol.Code_PRECONDITION_FAILED, newClaim(2))
+}

@@ -9,6 +9,14 @@ func TestEachRuleOfRunsHasAFailingTest(t *testing.T) {
 			substitution{shardFencePath, "object.IsRunCommit = t.requiresIntent()", "object.IsRunCommit = true"},
 			"./client", "TestWatchOfRunsTrustsNoVersionNumberOfACopy",
 		},
+		"claim-follows-content": {
+			substitution{runsDirectory + "publish_claim.go", "_, _ = hasher.Write(record)", ""},
+			"./client", "TestClaimBelongsToTheFiles",
+		},
+		"claim-timeout": {
+			substitution{shardFencePath, "if t.isClaimIdle(intent) {", "if false {"},
+			"./client", "TestInterruptedPublisherDelaysOtherFilesOnlyBriefly",
+		},
 		"multipart-content": {
 			substitution{completenessPath, "if !haveSameBytes(stored, file) {", "if false {"},
 			"./client", "TestWatchOfRunsComparesTheContentOfMultipartFiles",

@@ -1450,12 +1450,14 @@ type Intent struct {
 	LastActiveMs uint64 `protobuf:"varint,2,opt,name=last_active_ms,json=lastActiveMs,proto3" json:"last_active_ms,omitempty"`
 	// The union of OpenIntent.directories.
 	Directories *protocol.DirectorySet `protobuf:"bytes,3,opt,name=directories,proto3" json:"directories,omitempty"`
-	// The first OpenIntent.source_id that was not 0.
+	// The OpenIntent.source_id that has claimed it, or 0.
 	SourceId uint64 `protobuf:"fixed64,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	// The set of OpenIntent.holder_id. The element 0 cannot be removed, and also replaces the IDs beyond a limit.
-	HolderIds     []uint64 `protobuf:"fixed64,5,rep,packed,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HolderIds []uint64 `protobuf:"fixed64,5,rep,packed,name=holder_ids,json=holderIds,proto3" json:"holder_ids,omitempty"`
+	// From Revision4, that of the latest OpenIntent with source_id.
+	ClaimTimeoutMs uint64 `protobuf:"varint,6,opt,name=claim_timeout_ms,json=claimTimeoutMs,proto3" json:"claim_timeout_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Intent) Reset() {
@@ -1521,6 +1523,13 @@ func (x *Intent) GetHolderIds() []uint64 {
 		return x.HolderIds
 	}
 	return nil
+}
+
+func (x *Intent) GetClaimTimeoutMs() uint64 {
+	if x != nil {
+		return x.ClaimTimeoutMs
+	}
+	return 0
 }
 
 // Timer names an upload, one of its parts, an intent or, without upload_id and intent_index, a bucket.
@@ -1787,14 +1796,15 @@ const file_row_proto_rawDesc = "" +
 	"\x0eattached_bytes\x18\x02 \x01(\x04R\rattachedBytes\x12\x1d\n" +
 	"\n" +
 	"end_offset\x18\x03 \x01(\x04R\tendOffset\x12$\n" +
-	"\x0elast_active_ms\x18\x04 \x01(\x04R\flastActiveMs\"\xb9\x01\n" +
+	"\x0elast_active_ms\x18\x04 \x01(\x04R\flastActiveMs\"\xe3\x01\n" +
 	"\x06Intent\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12$\n" +
 	"\x0elast_active_ms\x18\x02 \x01(\x04R\flastActiveMs\x127\n" +
 	"\vdirectories\x18\x03 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\x12\x1b\n" +
 	"\tsource_id\x18\x04 \x01(\x06R\bsourceId\x12\x1d\n" +
 	"\n" +
-	"holder_ids\x18\x05 \x03(\x06R\tholderIds\"\xb9\x01\n" +
+	"holder_ids\x18\x05 \x03(\x06R\tholderIds\x12(\n" +
+	"\x10claim_timeout_ms\x18\x06 \x01(\x04R\x0eclaimTimeoutMs\"\xb9\x01\n" +
 	"\x05Timer\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +

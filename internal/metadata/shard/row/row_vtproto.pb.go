@@ -502,6 +502,7 @@ func (m *Intent) CloneVT() *Intent {
 	r.Index = m.Index
 	r.LastActiveMs = m.LastActiveMs
 	r.SourceId = m.SourceId
+	r.ClaimTimeoutMs = m.ClaimTimeoutMs
 	if rhs := m.Directories; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.DirectorySet }); ok {
 			r.Directories = vtpb.CloneVT()
@@ -1237,6 +1238,9 @@ func (this *Intent) EqualVT(that *Intent) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.ClaimTimeoutMs != that.ClaimTimeoutMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2603,6 +2607,11 @@ func (m *Intent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClaimTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClaimTimeoutMs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.HolderIds) > 0 {
 		for iNdEx := len(m.HolderIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3312,6 +3321,9 @@ func (m *Intent) SizeVT() (n int) {
 	}
 	if len(m.HolderIds) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.HolderIds)*8)) + len(m.HolderIds)*8
+	}
+	if m.ClaimTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClaimTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6598,6 +6610,25 @@ func (m *Intent) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HolderIds", wireType)
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClaimTimeoutMs", wireType)
+			}
+			m.ClaimTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClaimTimeoutMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
