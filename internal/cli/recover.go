@@ -40,7 +40,7 @@ type recoverFlags struct {
 func (a *application) newRecoverCommand() *cobra.Command {
 	var flags recoverFlags
 	command := &cobra.Command{
-		Use:   "recover --config NODE_FILE [--backup DIR] --dry-run|--accept-data-loss",
+		Use:   "recover --config NODE_FILE --backup DIR|--ignore-backup --dry-run|--accept-data-loss",
 		Short: "Recover the metadata groups that have lost their majority, while the others serve",
 		Long: "Recover each group that lacks a majority among the running metadata servers, from its latest replica\n" +
 			"or from the backup. Any node's configuration file will do. The command is safe to interrupt and " +
@@ -51,7 +51,7 @@ func (a *application) newRecoverCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&flags.backupDirectory, "backup", "", "`DIR` that 'cpstore backup' has written")
 	command.Flags().BoolVar(&flags.ignoresBackup, "ignore-backup", false,
-		"give up the writes that only the cluster's backup has, if that is unavailable")
+		"confirm that there is no backup, or give up the writes that only it has")
 	command.Flags().BoolVar(&flags.isDryRun, "dry-run", false, "print the plan and change nothing")
 	command.Flags().BoolVar(&flags.isLossAccepted, "accept-data-loss", false,
 		"confirm that the newest acknowledged writes may be lost")
@@ -62,7 +62,7 @@ func (a *application) newRecoverCommand() *cobra.Command {
 	command.Flags().BoolVar(&flags.acceptsUnverifiedWrites, "accept-unverified-writes", false,
 		"commit a survivor's last writes even if a later leader may have aborted them")
 	command.Flags().BoolVar(&flags.areLostServersStopped, "lost-servers-are-stopped", false,
-		"confirm that the lost metadata servers do not run, if all their replacements have new addresses")
+		"confirm that the lost metadata servers do not run; needed only if one of them ran v0.4.0")
 	command.Flags().BoolVar(&flags.skipsRunCheck, "skip-run-check", false,
 		"keep the manifests of runs that lack files, instead of renaming them")
 	command.Flags().StringArrayVar(&flags.nodeAddresses, "node", nil,

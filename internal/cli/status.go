@@ -154,6 +154,7 @@ func formatStatus(status *admin.Status) string {
 	for _, divergence := range status.Divergences {
 		fmt.Fprintf(&text, "              %s\n", divergence)
 	}
+	fmt.Fprintf(&text, "witnesses:    %s\n", quoteText(status.Witnesses.String()))
 	fmt.Fprintf(&text, "stripes:      %s degraded, %s unreadable\n",
 		status.FormatStripeCount(status.DegradedStripeCount), status.FormatStripeCount(status.UnreadableStripeCount))
 	if status.UncountedShardCount > 0 {

@@ -92,13 +92,6 @@ func (s *Server) confirmBackupPoint(
 	if err != nil {
 		return nil, err
 	}
-	if groupID == protocol.ControlGroupID {
-		// A backup must remain possible while the map cannot be changed or saved.
-		recordErr := s.controlService.RecordBackup(ctx)
-		if recordErr != nil {
-			s.options.Logger.Warn("cannot record the backup in the cluster map", "error", recordErr)
-		}
-	}
 	group := s.options.Router.View().Group(groupID)
 	point.RecoveryEpoch = group.GetRecovery().GetEpoch()
 	point.HasUnconfirmedRecovery = group.HasUnconfirmedRecovery()

@@ -198,7 +198,7 @@ func (s *Server) sendDeletes(address string, request *protocol.DeleteFragmentsRe
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, deleteTimeout)
 	defer cancel()
-	err := s.deletionGuard.checkGeneration(ctx, request.MapEpoch)
+	err := s.authorizeDeletions(ctx, request.MapEpoch)
 	if err != nil {
 		return err
 	}

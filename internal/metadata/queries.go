@@ -151,7 +151,7 @@ func (s *Server) handleGetVerdicts(
 		return nil, err
 	}
 	s.saveTermStartsOrHoldVerdicts(indexesByShard, response.Verdicts)
-	s.deletionGuard.holdUnconfirmedVerdicts(ctx, response)
+	s.holdUnconfirmedVerdicts(ctx, response)
 	return response, nil
 }
 

@@ -115,7 +115,7 @@ type Server struct {
 	changeLog       *changelog.Log
 	waiterCount     atomic.Int64
 	deleteSlots     *semaphore.Weighted
-	deletionGuard   *deletionGuard
+	guardPolls      *sharedRounds
 	generationLease generationLease
 	abortTerms      abortTerms
 	deletingDiskIDs sync.Map
@@ -164,7 +164,6 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 		s.auditLog.Close()
 		return nil, err
 	}
-	s.deletionGuard = &deletionGuard{router: options.Router, startWorker: s.workers.Go, ctx: s.ctx}
 	s.isOpen.Store(true)
 	go func() {
 		defer close(s.done)
@@ -227,6 +226,8 @@ func (s *Server) run() error {
 	})
 	defer s.repair.Close()
 
+	s.guardPolls = s.startSharedRounds(s.pollForDeletions)
+	s.abortTerms.saves = s.startSharedRounds(s.saveAllTermStarts)
 	for range maxLookupWorkers {
 		s.workers.Go(s.runLookupWorker)
 	}
@@ -235,7 +236,7 @@ func (s *Server) run() error {
 	s.workers.Go(s.runListingCompactions)
 	s.workers.Go(s.rangeGuard.Run)
 	s.startLookupForwarding()
-	s.startLeaseRenewals(nodeID)
+	s.workers.Go(s.runLeaseRenewals)
 	s.registerHandlers()
 	s.registerBackupHandlers(nodeID)
 	s.workers.Go(func() { s.announcer.runAnnouncements(s.ctx, s.options.Server) })

@@ -1,66 +1,43 @@
 package metadata
 
 import (
-	"context"
-	"fmt"
-	"hash/maphash"
+	"cmp"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"golang.org/x/sync/singleflight"
-
-	"github.com/curlew-genomics/cpstore/internal/cluster/ballot"
-	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
+
+const (
+	minTermStartsRetryDelay = 50 * time.Millisecond
+	maxTermStartsRetryDelay = 2 * time.Second
+)
+
+var errLeadershipChanged = errors.New("the leadership has changed")
 
 // abortTerms keeps a recovery from committing a write that a leader has reported as not committed, or whose fragments
 // it has reclaimed. The write may be in the log of a replica that has missed that leader. So once in each term, before
-// such a reply, a DEAD verdict or a delete, the leader saves the term starts of its log on the storage servers.
-// It saves them again when those servers change. See docs/recovery.md.
+// such a reply, a DEAD verdict or a delete, the leader saves the term starts of its log on the witnesses.
+// See docs/recovery.md.
 type abortTerms struct {
 	// savedTerms maps a shard ID to the termStartsSave that this server has completed last.
 	savedTerms sync.Map
-	saves      singleflight.Group
-	hashedView atomic.Pointer[hashedView]
-}
-
-type hashedView struct {
-	view        *clustermap.View
-	serversHash uint64
+	saves      *sharedRounds
+	// failureCount counts the consecutive failed saves. It belongs to saveAllTermStarts.
+	failureCount int
+	hashedView   atomic.Pointer[hashedView]
 }
 
 // termStartsSave identifies a save. A term of 0 records only that serversHash has required none.
 type termStartsSave struct {
 	term        uint64
 	serversHash uint64
-}
-
-var storageServersSeed = maphash.MakeSeed()
-
-// hashStorageServers changes when a storage server joins, restarts, is upgraded, begins to leave or is removed.
-func hashStorageServers(view *clustermap.View) uint64 {
-	var hash maphash.Hash
-	hash.SetSeed(storageServersSeed)
-	stayingIDs := findStayingNodeIDs(view)
-	for _, node := range ballot.ListWitnessesByRole(view, protocol.Role_ROLE_STORAGE) {
-		maphash.WriteComparable(&hash, [...]uint64{uint64(node.Id), uint64(node.Revision), node.StartId})
-		maphash.WriteComparable(&hash, stayingIDs[node.Id])
-	}
-	return hash.Sum64()
-}
-
-// findStayingNodeIDs returns the nodes with a disk in service. Their removal needs a later report from every shard.
-func findStayingNodeIDs(view *clustermap.View) map[protocol.NodeID]bool {
-	nodeIDs := map[protocol.NodeID]bool{}
-	for _, disk := range view.Disks() {
-		if (disk.State == protocol.State_STATE_ACTIVE) || (disk.State == protocol.State_STATE_LOST) {
-			nodeIDs[disk.NodeId] = true
-		}
-	}
-	return nodeIDs
 }
 
 // needsTermStarts reports whether saveTermStarts must precede a reply with outcome, which may be nil. It never blocks.
@@ -73,49 +50,20 @@ func (s *Server) needsTermStarts(shardID protocol.ShardID, outcome *protocol.Out
 	return s.hasUnsavedTermStarts(shardID)
 }
 
+// hasOnlyHealthyReplicas reports whether each replica has an entry of the leader's term, and so none that it lacks.
+func hasOnlyHealthyReplicas(status multiraft.GroupStatus) bool {
+	return status.IsLeader && (len(status.HealthyVoterIDs) == len(status.ReplicaIDs))
+}
+
 // hasUnsavedTermStarts reports whether a recovery could commit an entry that the shard's log has overwritten.
 func (s *Server) hasUnsavedTermStarts(shardID protocol.ShardID) bool {
 	status, _ := s.host.GetStatus(shardID)
-	// A healthy voter has an entry of the leader's term, and so none that the leader lacks.
-	if status.IsLeader && (len(status.HealthyVoterIDs) == len(status.ReplicaIDs)) {
+	if hasOnlyHealthyReplicas(status) {
 		return false
 	}
 	saved, _ := s.abortTerms.savedTerms.Load(shardID)
-	return saved != termStartsSave{term: status.Term, serversHash: s.getStorageServersHash(s.options.Router.View())}
-}
-
-// getStorageServersHash caches hashStorageServers.
-func (s *Server) getStorageServersHash(view *clustermap.View) uint64 {
-	cached := s.abortTerms.hashedView.Load()
-	if (cached == nil) || (cached.view != view) {
-		cached = &hashedView{view: view, serversHash: hashStorageServers(view)}
-		s.abortTerms.hashedView.Store(cached)
-	}
-	return cached.serversHash
-}
-
-// renewTermStarts starts a save if the storage servers have changed, or report would end a drain, since this leader or
-// an earlier one may have relied on them. It removes the drained disks from report until then. It never blocks.
-func (s *Server) renewTermStarts(report *protocol.GroupReport) {
-	shardID := report.GroupId
-	current := termStartsSave{serversHash: s.getStorageServersHash(s.options.Router.View())}
-	previous, _ := s.abortTerms.savedTerms.LoadOrStore(shardID, current)
-	saved, _ := previous.(termStartsSave)
-	haveServersChanged := saved.serversHash != current.serversHash
-	if !s.hasUnsavedTermStarts(shardID) {
-		if haveServersChanged {
-			s.abortTerms.savedTerms.CompareAndSwap(shardID, saved, current)
-		}
-		return
-	}
-	hasDrainedDisks := len(report.Repair.GetDrainedDiskIds()) > 0
-	if hasDrainedDisks {
-		report.Repair = report.Repair.CloneVT()
-		report.Repair.DrainedDiskIds = nil
-	}
-	if haveServersChanged || hasDrainedDisks {
-		go func() { _ = s.saveTermStarts(shardID) }() // The next heartbeat repeats a failed save.
-	}
+	serversHash := s.abortTerms.hashStorageServers(s.options.Router.View())
+	return saved != termStartsSave{term: status.Term, serversHash: serversHash}
 }
 
 // saveTermStartsOrHoldVerdicts saves the term starts of each shard with a DEAD verdict, or else replaces those by HELD.
@@ -138,57 +86,45 @@ func (s *Server) saveTermStartsOrHoldVerdicts(indexesByShard map[protocol.ShardI
 	saves.Wait()
 }
 
-// saveTermStarts saves the term starts of a shard that the server leads on half of the storage servers.
-// Those remain half, whichever of the current drains finish.
+// saveTermStarts returns once the witnesses have the term starts of a shard that the server leads.
 func (s *Server) saveTermStarts(shardID protocol.ShardID) error {
-	status, _ := s.host.GetStatus(shardID)
-	view := s.options.Router.View()
-	save := termStartsSave{term: status.Term, serversHash: s.getStorageServersHash(view)}
-	_, err, _ := s.abortTerms.saves.Do(fmt.Sprint(shardID, "/", save), func() (any, error) {
-		starts, err := s.host.ListTermStarts(shardID, status.Term)
-		if err != nil {
-			return nil, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "list the term starts: %v", err)
-		}
-		ctx, cancel := context.WithTimeout(s.ctx, guardPollTimeout)
-		defer cancel()
-		router := s.options.Router
-		message := &protocol.TermStarts{GroupId: shardID, Starts: starts, GenesisId: view.GenesisID()}
-		isSaved := pollStayingServers(ctx, view, func(ctx context.Context, node *protocol.Node) bool {
-			// The guarantee begins once the storage servers are upgraded.
-			if node.Revision < protocol.Revision3 {
-				return true
-			}
-			request := rpc.Request{Method: protocol.Method_MERGE_TERM_STARTS, Message: message}
-			payload, err := router.Pool().Call(ctx, router.GetAddress(node), request)
-			payload.Release()
-			return err == nil
-		})
-		if !isSaved {
-			return nil, protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "a replica of shard %d and most storage "+
-				"servers do not answer, so a recovery could still commit the write", shardID)
-		}
-		s.abortTerms.savedTerms.Store(shardID, save)
-		return nil, nil
-	})
-	return err
+	err := s.abortTerms.saves.waitForRound(s.ctx)
+	if !s.hasUnsavedTermStarts(shardID) {
+		return nil
+	}
+	return protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "a replica of shard %d is behind and the term starts are "+
+		"not saved, so a recovery could still commit the write: %v", shardID, cmp.Or(err, errLeadershipChanged))
 }
 
-// pollStayingServers is ballot.PollStorageServers, but the staying servers for which query succeeds must be at least as
-// many as all those for which it does not.
-func pollStayingServers(
-	ctx context.Context, view *clustermap.View, query func(context.Context, *protocol.Node) bool,
-) bool {
-	nodes := ballot.ListWitnessesByRole(view, protocol.Role_ROLE_STORAGE)
-	stayingIDs := findStayingNodeIDs(view)
-	var totalWeight atomic.Int64
-	return ballot.PollNodes(ctx, nodes, min(len(nodes), 1), func(ctx context.Context, node *protocol.Node) bool {
-		weight := int64(1)
-		if stayingIDs[node.Id] {
-			weight = 2
+// saveAllTermStarts is a round of abortTerms.saves. It sends one batch for all shards that need a save.
+func (s *Server) saveAllTermStarts() (time.Duration, error) {
+	serversHash := s.abortTerms.hashStorageServers(s.options.Router.View())
+	batch := witness.TermStartSet{}
+	terms := map[protocol.ShardID]uint64{}
+	for _, state := range s.shards {
+		status, _ := s.host.GetStatus(state.id)
+		if !status.IsLeader || !s.hasUnsavedTermStarts(state.id) {
+			continue
 		}
-		if !query(ctx, node) {
-			return false
+		// After an error the shard stays unsaved, which its callers report.
+		starts, err := s.host.ListTermStarts(state.id, status.Term)
+		if err == nil {
+			batch[state.id] = starts
+			terms[state.id] = status.Term
 		}
-		return totalWeight.Add(weight) >= int64(len(nodes))
-	})
+	}
+	if len(batch) == 0 {
+		return 0, nil
+	}
+	err := s.options.Agent.GetWitnessClient().SaveTermStarts(s.ctx, batch)
+	if err != nil {
+		delay := async.ComputeBackoff(s.abortTerms.failureCount, minTermStartsRetryDelay, maxTermStartsRetryDelay)
+		s.abortTerms.failureCount++
+		return delay, err
+	}
+	s.abortTerms.failureCount = 0
+	for shardID, term := range terms {
+		s.abortTerms.savedTerms.Store(shardID, termStartsSave{term: term, serversHash: serversHash})
+	}
+	return 0, nil
 }

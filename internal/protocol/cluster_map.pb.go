@@ -1068,8 +1068,6 @@ type Group struct {
 	Recovery *Recovery `protobuf:"bytes,5,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	// Control group only: the requests per second, by shard ID, for which the leaders are placed. It may be empty.
 	ShardRequestRates []uint32 `protobuf:"varint,10,rep,packed,name=shard_request_rates,json=shardRequestRates,proto3" json:"shard_request_rates,omitempty"`
-	// Control group only, from Revision3: a backup has read the cluster. It is never cleared.
-	HasBackup bool `protobuf:"varint,11,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
 	// Control group only, from Revision4. Unset until a storage server has joined.
 	WitnessGroup  *WitnessGroup `protobuf:"bytes,40,opt,name=witness_group,json=witnessGroup,proto3" json:"witness_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1148,13 +1146,6 @@ func (x *Group) GetShardRequestRates() []uint32 {
 	return nil
 }
 
-func (x *Group) GetHasBackup() bool {
-	if x != nil {
-		return x.HasBackup
-	}
-	return false
-}
-
 func (x *Group) GetWitnessGroup() *WitnessGroup {
 	if x != nil {
 		return x.WitnessGroup
@@ -1172,7 +1163,7 @@ type WitnessGroup struct {
 	OutgoingNodeIds []NodeID `protobuf:"varint,3,rep,packed,name=outgoing_node_ids,json=outgoingNodeIds,proto3" json:"outgoing_node_ids,omitempty"`
 	// The group is the first one and is joint, so outgoing_node_ids lists all storage servers.
 	IsForming bool `protobuf:"varint,4,opt,name=is_forming,json=isForming,proto3" json:"is_forming,omitempty"`
-	// A transfer has found too few members that had all their term starts. It is never cleared.
+	// The members may lack term starts from before epoch. It is cleared once no replica can need those.
 	HasLostTermStarts bool `protobuf:"varint,5,opt,name=has_lost_term_starts,json=hasLostTermStarts,proto3" json:"has_lost_term_starts,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -2491,7 +2482,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\toutage_ms\x18Z \x01(\x04R\boutageMs\x12\x1f\n" +
 	"\vdrain_epoch\x18H \x01(\x04R\n" +
 	"drainEpoch\x12(\n" +
-	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xce\x02\n" +
+	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\"\xb5\x02\n" +
 	"\x05Group\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12,\n" +
@@ -2499,10 +2490,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x18preferred_leader_node_id\x18\x04 \x01(\rR\x15preferredLeaderNodeId\x12-\n" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
-	" \x03(\rR\x11shardRequestRates\x12\x1d\n" +
-	"\n" +
-	"has_backup\x18\v \x01(\bR\thasBackup\x12:\n" +
-	"\rwitness_group\x18( \x01(\v2\x15.cpstore.WitnessGroupR\fwitnessGroup\"\xbb\x01\n" +
+	" \x03(\rR\x11shardRequestRates\x12:\n" +
+	"\rwitness_group\x18( \x01(\v2\x15.cpstore.WitnessGroupR\fwitnessGroupJ\x04\b\v\x10\f\"\xbb\x01\n" +
 	"\fWitnessGroup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12*\n" +

@@ -229,7 +229,6 @@ func (m *Group) CloneVT() *Group {
 	r.Id = m.Id
 	r.PreferredLeaderNodeId = m.PreferredLeaderNodeId
 	r.Recovery = m.Recovery.CloneVT()
-	r.HasBackup = m.HasBackup
 	r.WitnessGroup = m.WitnessGroup.CloneVT()
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*Replica, len(rhs))
@@ -1078,9 +1077,6 @@ func (this *Group) EqualVT(that *Group) bool {
 		if vx != vy {
 			return false
 		}
-	}
-	if this.HasBackup != that.HasBackup {
-		return false
 	}
 	if !this.WitnessGroup.EqualVT(that.WitnessGroup) {
 		return false
@@ -2458,16 +2454,6 @@ func (m *Group) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
-	}
-	if m.HasBackup {
-		i--
-		if m.HasBackup {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
 	}
 	if len(m.ShardRequestRates) > 0 {
 		var pksize2 int
@@ -4018,9 +4004,6 @@ func (m *Group) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
-	}
-	if m.HasBackup {
-		n += 2
 	}
 	if m.WitnessGroup != nil {
 		l = m.WitnessGroup.SizeVT()
@@ -6718,26 +6701,6 @@ func (m *Group) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ShardRequestRates", wireType)
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasBackup", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasBackup = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WitnessGroup", wireType)

@@ -360,8 +360,10 @@ type HeartbeatRequest struct {
 	DiskHangMs uint64 `protobuf:"varint,95,opt,name=disk_hang_ms,json=diskHangMs,proto3" json:"disk_hang_ms,omitempty"`
 	// Storage servers: why the node cannot save the state of a witness, or empty.
 	WitnessFailure string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node had this map before it built its reports. 0 before Revision4.
+	MapEpoch      uint64 `protobuf:"varint,141,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -504,6 +506,13 @@ func (x *HeartbeatRequest) GetWitnessFailure() string {
 		return x.WitnessFailure
 	}
 	return ""
+}
+
+func (x *HeartbeatRequest) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
 }
 
 // MetadataSpace describes the file system of a metadata server's directory.
@@ -2778,7 +2787,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xad\x05\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xcb\x05\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -2799,7 +2808,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12 \n" +
 	"\fdisk_hang_ms\x18_ \x01(\x04R\n" +
 	"diskHangMs\x12(\n" +
-	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\"\xb0\x01\n" +
+	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\x12\x1c\n" +
+	"\tmap_epoch\x18\x8d\x01 \x01(\x04R\bmapEpoch\"\xb0\x01\n" +
 	"\rMetadataSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +

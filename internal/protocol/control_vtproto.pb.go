@@ -128,6 +128,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.EnforcedEpoch = m.EnforcedEpoch
 	r.DiskHangMs = m.DiskHangMs
 	r.WitnessFailure = m.WitnessFailure
+	r.MapEpoch = m.MapEpoch
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -1070,6 +1071,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 		return false
 	}
 	if this.WitnessFailure != that.WitnessFailure {
+		return false
+	}
+	if this.MapEpoch != that.MapEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2369,6 +2373,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.WitnessFailure) > 0 {
 		i -= len(m.WitnessFailure)
@@ -4747,6 +4758,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MapEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6543,6 +6557,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 141:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapEpoch", wireType)
+			}
+			m.MapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

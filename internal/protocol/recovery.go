@@ -20,12 +20,12 @@ func (v *UnreadableVersion) FormatName() string {
 	return name
 }
 
-// CheckCallerRevision refuses the recover of v0.3.0, which would fence groups that it cannot activate on this release.
+// CheckCallerRevision refuses the recover of an earlier release, whose quorums need not include the witness group.
 // That command changes nothing while a node refuses GET_CACHED_MAP, or a metadata server GET_REPLICAS.
 func (r *SurveyRequest) CheckCallerRevision(nodeName string) error {
-	if r.Revision < Revision3 {
+	if r.Revision < Revision4 {
 		return Errorf(Code_PRECONDITION_FAILED,
-			"node %q is newer than this command: keep it running, and run recover of v0.4.0 or later", nodeName)
+			"node %q is newer than this command: keep it running, and run recover of v0.5.0 or later", nodeName)
 	}
 	return nil
 }

@@ -212,7 +212,9 @@ type BallotRequest struct {
 	GenesisId uint64                 `protobuf:"fixed64,1,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
 	Ballot    uint64                 `protobuf:"varint,2,opt,name=ballot,proto3" json:"ballot,omitempty"`
 	// As BallotState.accepted_map. Unset in PREPARE_BALLOT.
-	Map           *ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	Map *ClusterMap `protobuf:"bytes,3,opt,name=map,proto3" json:"map,omitempty"`
+	// Of the proposer's map. PREPARE_BALLOT fails with STALE_MAP if the witness group has changed later.
+	MapEpoch      uint64 `protobuf:"varint,4,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,6 +268,13 @@ func (x *BallotRequest) GetMap() *ClusterMap {
 		return x.Map
 	}
 	return nil
+}
+
+func (x *BallotRequest) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
+	}
+	return 0
 }
 
 type BallotResponse struct {
@@ -340,10 +349,12 @@ func (x *BallotResponse) GetAcceptedMap() *ClusterMap {
 
 // TermStarts describes the logs of a shard's leaders that have reported a write as not committed.
 type TermStarts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Starts        []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
-	GenesisId     uint64                 `protobuf:"fixed64,2,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
-	GroupId       GroupID                `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Starts    []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
+	GenesisId uint64                 `protobuf:"fixed64,2,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	GroupId   GroupID                `protobuf:"varint,3,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// In a MERGE_TERM_STARTS request with starts: as in WitnessRequest. v0.4.0 sends 0.
+	MapEpoch      uint64 `protobuf:"varint,4,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +406,13 @@ func (x *TermStarts) GetGenesisId() uint64 {
 func (x *TermStarts) GetGroupId() GroupID {
 	if x != nil {
 		return x.GroupId
+	}
+	return 0
+}
+
+func (x *TermStarts) GetMapEpoch() uint64 {
+	if x != nil {
+		return x.MapEpoch
 	}
 	return 0
 }
@@ -643,10 +661,8 @@ type ReplicaReport struct {
 	AppliedIndex       uint64   `protobuf:"varint,11,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// Its fence has applied commands that a later leader may have overwritten, because the term starts have a gap.
 	HasUnverifiedWrites bool `protobuf:"varint,12,opt,name=has_unverified_writes,json=hasUnverifiedWrites,proto3" json:"has_unverified_writes,omitempty"`
-	// Shards only: its rows record that a backup has copied the shard.
-	HasBackup     bool `protobuf:"varint,15,opt,name=has_backup,json=hasBackup,proto3" json:"has_backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -759,13 +775,6 @@ func (x *ReplicaReport) GetAppliedIndex() uint64 {
 func (x *ReplicaReport) GetHasUnverifiedWrites() bool {
 	if x != nil {
 		return x.HasUnverifiedWrites
-	}
-	return false
-}
-
-func (x *ReplicaReport) GetHasBackup() bool {
-	if x != nil {
-		return x.HasBackup
 	}
 	return false
 }
@@ -1113,23 +1122,25 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0fpromised_ballot\x18\x02 \x01(\x04R\x0epromisedBallot\x12'\n" +
 	"\x0faccepted_ballot\x18\x03 \x01(\x04R\x0eacceptedBallot\x126\n" +
 	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\x12%\n" +
-	"\x0edecided_ballot\x18\x05 \x01(\x04R\rdecidedBallot\"m\n" +
+	"\x0edecided_ballot\x18\x05 \x01(\x04R\rdecidedBallot\"\x8a\x01\n" +
 	"\rBallotRequest\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12\x16\n" +
 	"\x06ballot\x18\x02 \x01(\x04R\x06ballot\x12%\n" +
-	"\x03map\x18\x03 \x01(\v2\x13.cpstore.ClusterMapR\x03map\"\xbd\x01\n" +
+	"\x03map\x18\x03 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12\x1b\n" +
+	"\tmap_epoch\x18\x04 \x01(\x04R\bmapEpoch\"\xbd\x01\n" +
 	"\x0eBallotResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12-\n" +
 	"\x12conflicting_ballot\x18\x02 \x01(\x04R\x11conflictingBallot\x12'\n" +
 	"\x0faccepted_ballot\x18\x03 \x01(\x04R\x0eacceptedBallot\x126\n" +
-	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\"r\n" +
+	"\faccepted_map\x18\x04 \x01(\v2\x13.cpstore.ClusterMapR\vacceptedMap\"\x8f\x01\n" +
 	"\n" +
 	"TermStarts\x12*\n" +
 	"\x06starts\x18\x01 \x03(\v2\x12.cpstore.TermStartR\x06starts\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x02 \x01(\x06R\tgenesisId\x12\x19\n" +
-	"\bgroup_id\x18\x03 \x01(\rR\agroupId\"e\n" +
+	"\bgroup_id\x18\x03 \x01(\rR\agroupId\x12\x1b\n" +
+	"\tmap_epoch\x18\x04 \x01(\x04R\bmapEpoch\"e\n" +
 	"\x11InstallMapRequest\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
 	"\x10replaces_genesis\x18\x02 \x01(\bR\x0freplacesGenesis\"\xff\x02\n" +
@@ -1147,7 +1158,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x03 \x01(\x06R\tgenesisId\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xe9\x03\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\xd0\x03\n" +
 	"\rReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1d\n" +
 	"\n" +
@@ -1164,9 +1175,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x14deleted_bucket_names\x18\n" +
 	" \x03(\tR\x12deletedBucketNames\x12#\n" +
 	"\rapplied_index\x18\v \x01(\x04R\fappliedIndex\x122\n" +
-	"\x15has_unverified_writes\x18\f \x01(\bR\x13hasUnverifiedWrites\x12\x1d\n" +
-	"\n" +
-	"has_backup\x18\x0f \x01(\bR\thasBackup\"\xc9\x01\n" +
+	"\x15has_unverified_writes\x18\f \x01(\bR\x13hasUnverifiedWritesJ\x04\b\x0f\x10\x10\"\xc9\x01\n" +
 	"\x14RecoverGroupsRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12:\n" +

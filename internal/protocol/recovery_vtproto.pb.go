@@ -85,6 +85,7 @@ func (m *BallotRequest) CloneVT() *BallotRequest {
 	r.GenesisId = m.GenesisId
 	r.Ballot = m.Ballot
 	r.Map = m.Map.CloneVT()
+	r.MapEpoch = m.MapEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -123,6 +124,7 @@ func (m *TermStarts) CloneVT() *TermStarts {
 	r := new(TermStarts)
 	r.GenesisId = m.GenesisId
 	r.GroupId = m.GroupId
+	r.MapEpoch = m.MapEpoch
 	if rhs := m.Starts; rhs != nil {
 		tmpContainer := make([]*TermStart, len(rhs))
 		for k, v := range rhs {
@@ -240,7 +242,6 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.HasLostCommits = m.HasLostCommits
 	r.AppliedIndex = m.AppliedIndex
 	r.HasUnverifiedWrites = m.HasUnverifiedWrites
-	r.HasBackup = m.HasBackup
 	if rhs := m.VoterIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -474,6 +475,9 @@ func (this *BallotRequest) EqualVT(that *BallotRequest) bool {
 	if !this.Map.EqualVT(that.Map) {
 		return false
 	}
+	if this.MapEpoch != that.MapEpoch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -539,6 +543,9 @@ func (this *TermStarts) EqualVT(that *TermStarts) bool {
 		return false
 	}
 	if this.GroupId != that.GroupId {
+		return false
+	}
+	if this.MapEpoch != that.MapEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -752,9 +759,6 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.HasUnverifiedWrites != that.HasUnverifiedWrites {
-		return false
-	}
-	if this.HasBackup != that.HasBackup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1125,6 +1129,11 @@ func (m *BallotRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Map != nil {
 		size, err := m.Map.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1238,6 +1247,11 @@ func (m *TermStarts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MapEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.GroupId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GroupId))
@@ -1510,16 +1524,6 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HasBackup {
-		i--
-		if m.HasBackup {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x78
 	}
 	if m.HasUnverifiedWrites {
 		i--
@@ -2023,6 +2027,9 @@ func (m *BallotRequest) SizeVT() (n int) {
 		l = m.Map.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MapEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2068,6 +2075,9 @@ func (m *TermStarts) SizeVT() (n int) {
 	}
 	if m.GroupId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GroupId))
+	}
+	if m.MapEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2208,9 +2218,6 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
 	if m.HasUnverifiedWrites {
-		n += 2
-	}
-	if m.HasBackup {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2788,6 +2795,25 @@ func (m *BallotRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapEpoch", wireType)
+			}
+			m.MapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3055,6 +3081,25 @@ func (m *TermStarts) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GroupId |= GroupID(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MapEpoch", wireType)
+			}
+			m.MapEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MapEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3960,26 +4005,6 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasUnverifiedWrites = bool(v != 0)
-		case 15:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasBackup", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

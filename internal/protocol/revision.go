@@ -29,10 +29,3 @@ const UpgradeAdvice = "upgrade every node to v0.4.0 first, or stop all nodes and
 // GetEffectiveRevision returns the revision of new log entries and replica messages. It exceeds s.Revision only in a
 // map of a release before v0.4.0, which the control group updates with its first change.
 func (s *Settings) GetEffectiveRevision() uint32 { return max(s.GetRevision(), MinRevision) }
-
-// NewRevision0Error refuses to run beside a node of v0.1.0, which cannot apply this release's log entries,
-// and sends neither digests nor read sessions.
-func NewRevision0Error(nodeName string) error {
-	return Errorf(Code_PRECONDITION_FAILED, "node %q runs v0.1.0, which cannot run beside a release after v0.2.0; "+
-		"upgrade every node to v0.2.0 first, or stop all nodes and start them on the new release", nodeName)
-}

@@ -83,6 +83,7 @@ const (
 	Method_MERGE_COUNTS        Method = 240
 	Method_READ_WITNESS_STATE  Method = 241
 	Method_MERGE_WITNESS_STATE Method = 242
+	Method_SAVE_TERM_STARTS    Method = 243
 	// The control group's leader.
 	Method_GET_MAP          Method = 60 // Linearizable; returns ClusterMap.
 	Method_REGISTER_NODE    Method = 61
@@ -157,6 +158,7 @@ var (
 		240: "MERGE_COUNTS",
 		241: "READ_WITNESS_STATE",
 		242: "MERGE_WITNESS_STATE",
+		243: "SAVE_TERM_STARTS",
 		60:  "GET_MAP",
 		61:  "REGISTER_NODE",
 		62:  "HEARTBEAT",
@@ -227,6 +229,7 @@ var (
 		"MERGE_COUNTS":          240,
 		"READ_WITNESS_STATE":    241,
 		"MERGE_WITNESS_STATE":   242,
+		"SAVE_TERM_STARTS":      243,
 		"GET_MAP":               60,
 		"REGISTER_NODE":         61,
 		"HEARTBEAT":             62,
@@ -933,7 +936,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xb3\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xca\n" +
 	"\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
@@ -987,7 +990,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\rGET_HEARTBEAT\x103\x12\x11\n" +
 	"\fMERGE_COUNTS\x10\xf0\x01\x12\x17\n" +
 	"\x12READ_WITNESS_STATE\x10\xf1\x01\x12\x18\n" +
-	"\x13MERGE_WITNESS_STATE\x10\xf2\x01\x12\v\n" +
+	"\x13MERGE_WITNESS_STATE\x10\xf2\x01\x12\x15\n" +
+	"\x10SAVE_TERM_STARTS\x10\xf3\x01\x12\v\n" +
 	"\aGET_MAP\x10<\x12\x11\n" +
 	"\rREGISTER_NODE\x10=\x12\r\n" +
 	"\tHEARTBEAT\x10>\x12\x11\n" +

@@ -21,12 +21,15 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// SavedTermStarts answers a MERGE_TERM_STARTS request without starts.
+// SavedTermStarts answers MERGE_TERM_STARTS. Only a request without starts gets the first two fields.
 type SavedTermStarts struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Starts []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
 	// The server may have lost starts whose save it has acknowledged.
-	IsIncomplete  bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	IsIncomplete bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// As in WitnessResponse. v0.4.0 sends neither.
+	NodeName      string      `protobuf:"bytes,5,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	Changes       *ClusterMap `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -75,7 +78,21 @@ func (x *SavedTermStarts) GetIsIncomplete() bool {
 	return false
 }
 
-// TermStartIndex is the state file that distinguishes a lost file of term starts from one that was never written.
+func (x *SavedTermStarts) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
+func (x *SavedTermStarts) GetChanges() *ClusterMap {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// TermStartIndex is the state file of v0.4.0 that distinguishes a lost file of term starts from one that was never written.
 type TermStartIndex struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The genesis in which the node has had no other directory, or 0.
@@ -142,10 +159,12 @@ var File_term_starts_proto protoreflect.FileDescriptor
 
 const file_term_starts_proto_rawDesc = "" +
 	"\n" +
-	"\x11term_starts.proto\x12\acpstore\x1a\x11cluster_map.proto\"b\n" +
+	"\x11term_starts.proto\x12\acpstore\x1a\x11cluster_map.proto\"\xae\x01\n" +
 	"\x0fSavedTermStarts\x12*\n" +
 	"\x06starts\x18\x01 \x03(\v2\x12.cpstore.TermStartR\x06starts\x12#\n" +
-	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\"\x89\x01\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\x12\x1b\n" +
+	"\tnode_name\x18\x05 \x01(\tR\bnodeName\x12-\n" +
+	"\achanges\x18\x06 \x01(\v2\x13.cpstore.ClusterMapR\achanges\"\x89\x01\n" +
 	"\x0eTermStartIndex\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12&\n" +
@@ -169,14 +188,16 @@ var file_term_starts_proto_goTypes = []any{
 	(*SavedTermStarts)(nil), // 0: cpstore.SavedTermStarts
 	(*TermStartIndex)(nil),  // 1: cpstore.TermStartIndex
 	(*TermStart)(nil),       // 2: cpstore.TermStart
+	(*ClusterMap)(nil),      // 3: cpstore.ClusterMap
 }
 var file_term_starts_proto_depIdxs = []int32{
 	2, // 0: cpstore.SavedTermStarts.starts:type_name -> cpstore.TermStart
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: cpstore.SavedTermStarts.changes:type_name -> cpstore.ClusterMap
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_term_starts_proto_init() }

@@ -98,9 +98,17 @@ type WitnessRequest struct {
 	// Of the caller's map.
 	MapEpoch uint64 `protobuf:"varint,1,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
 	// To be merged into the member's state.
-	Counts        []*StoreCount `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counts     []*StoreCount `protobuf:"bytes,2,rep,name=counts,proto3" json:"counts,omitempty"`
+	TermStarts []*TermStarts `protobuf:"bytes,3,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	GenesisId  uint64        `protobuf:"fixed64,4,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	// READ_WITNESS_STATE: where the page of term starts begins.
+	FirstShardId ShardID `protobuf:"varint,5,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
+	// MERGE_WITNESS_STATE: a ballot that is closed, like all lower ones.
+	DecidedBallot uint64 `protobuf:"varint,6,opt,name=decided_ballot,json=decidedBallot,proto3" json:"decided_ballot,omitempty"`
+	// MERGE_WITNESS_STATE: the members that have all term starts of the group after this request.
+	CompletedNodeNames []string `protobuf:"bytes,7,rep,name=completed_node_names,json=completedNodeNames,proto3" json:"completed_node_names,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WitnessRequest) Reset() {
@@ -147,6 +155,41 @@ func (x *WitnessRequest) GetCounts() []*StoreCount {
 	return nil
 }
 
+func (x *WitnessRequest) GetTermStarts() []*TermStarts {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+func (x *WitnessRequest) GetGenesisId() uint64 {
+	if x != nil {
+		return x.GenesisId
+	}
+	return 0
+}
+
+func (x *WitnessRequest) GetFirstShardId() ShardID {
+	if x != nil {
+		return x.FirstShardId
+	}
+	return 0
+}
+
+func (x *WitnessRequest) GetDecidedBallot() uint64 {
+	if x != nil {
+		return x.DecidedBallot
+	}
+	return 0
+}
+
+func (x *WitnessRequest) GetCompletedNodeNames() []string {
+	if x != nil {
+		return x.CompletedNodeNames
+	}
+	return nil
+}
+
 type WitnessResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The answering node, which may have taken over another node's address.
@@ -154,9 +197,18 @@ type WitnessResponse struct {
 	// Set if the witness group has changed after map_epoch. The answer then does not count.
 	Changes *ClusterMap `protobuf:"bytes,2,opt,name=changes,proto3" json:"changes,omitempty"`
 	// MERGE_COUNTS: the request's stores before the merge, in its order. READ_WITNESS_STATE: all stores.
-	Counts        []*StoreCount `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Counts []*StoreCount `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty"`
+	// The other fields are for READ_WITNESS_STATE only.
+	TermStarts []*TermStarts `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// Where the next page of term starts begins, or 0.
+	NextShardId ShardID `protobuf:"varint,5,opt,name=next_shard_id,json=nextShardId,proto3" json:"next_shard_id,omitempty"`
+	// As TermStartFile.is_complete.
+	HasAllTermStarts bool `protobuf:"varint,6,opt,name=has_all_term_starts,json=hasAllTermStarts,proto3" json:"has_all_term_starts,omitempty"`
+	// As in BallotState.
+	PromisedBallot uint64 `protobuf:"varint,7,opt,name=promised_ballot,json=promisedBallot,proto3" json:"promised_ballot,omitempty"`
+	DecidedBallot  uint64 `protobuf:"varint,8,opt,name=decided_ballot,json=decidedBallot,proto3" json:"decided_ballot,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WitnessResponse) Reset() {
@@ -210,24 +262,140 @@ func (x *WitnessResponse) GetCounts() []*StoreCount {
 	return nil
 }
 
+func (x *WitnessResponse) GetTermStarts() []*TermStarts {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+func (x *WitnessResponse) GetNextShardId() ShardID {
+	if x != nil {
+		return x.NextShardId
+	}
+	return 0
+}
+
+func (x *WitnessResponse) GetHasAllTermStarts() bool {
+	if x != nil {
+		return x.HasAllTermStarts
+	}
+	return false
+}
+
+func (x *WitnessResponse) GetPromisedBallot() uint64 {
+	if x != nil {
+		return x.PromisedBallot
+	}
+	return 0
+}
+
+func (x *WitnessResponse) GetDecidedBallot() uint64 {
+	if x != nil {
+		return x.DecidedBallot
+	}
+	return 0
+}
+
+// TermStartFile is a storage server's state file with the term starts of all shards.
+type TermStartFile struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GenesisId uint64                 `protobuf:"fixed64,1,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`
+	Shards    []*TermStarts          `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The node has every start whose save it has acknowledged.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStartFile) Reset() {
+	*x = TermStartFile{}
+	mi := &file_witness_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStartFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStartFile) ProtoMessage() {}
+
+func (x *TermStartFile) ProtoReflect() protoreflect.Message {
+	mi := &file_witness_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStartFile.ProtoReflect.Descriptor instead.
+func (*TermStartFile) Descriptor() ([]byte, []int) {
+	return file_witness_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *TermStartFile) GetGenesisId() uint64 {
+	if x != nil {
+		return x.GenesisId
+	}
+	return 0
+}
+
+func (x *TermStartFile) GetShards() []*TermStarts {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *TermStartFile) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_witness_proto protoreflect.FileDescriptor
 
 const file_witness_proto_rawDesc = "" +
 	"\n" +
-	"\rwitness.proto\x12\acpstore\x1a\x11cluster_map.proto\"\x87\x01\n" +
+	"\rwitness.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\x0erecovery.proto\"\x87\x01\n" +
 	"\n" +
 	"StoreCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x122\n" +
-	"\x15reserved_start_number\x18\x04 \x01(\x04R\x13reservedStartNumber\"Z\n" +
+	"\x15reserved_start_number\x18\x04 \x01(\x04R\x13reservedStartNumber\"\xae\x02\n" +
 	"\x0eWitnessRequest\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12+\n" +
-	"\x06counts\x18\x02 \x03(\v2\x13.cpstore.StoreCountR\x06counts\"\x8a\x01\n" +
+	"\x06counts\x18\x02 \x03(\v2\x13.cpstore.StoreCountR\x06counts\x124\n" +
+	"\vterm_starts\x18\x03 \x03(\v2\x13.cpstore.TermStartsR\n" +
+	"termStarts\x12\x1d\n" +
+	"\n" +
+	"genesis_id\x18\x04 \x01(\x06R\tgenesisId\x12$\n" +
+	"\x0efirst_shard_id\x18\x05 \x01(\rR\ffirstShardId\x12%\n" +
+	"\x0edecided_ballot\x18\x06 \x01(\x04R\rdecidedBallot\x120\n" +
+	"\x14completed_node_names\x18\a \x03(\tR\x12completedNodeNames\"\xe3\x02\n" +
 	"\x0fWitnessResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12-\n" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12+\n" +
-	"\x06counts\x18\x03 \x03(\v2\x13.cpstore.StoreCountR\x06countsB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x06counts\x18\x03 \x03(\v2\x13.cpstore.StoreCountR\x06counts\x124\n" +
+	"\vterm_starts\x18\x04 \x03(\v2\x13.cpstore.TermStartsR\n" +
+	"termStarts\x12\"\n" +
+	"\rnext_shard_id\x18\x05 \x01(\rR\vnextShardId\x12-\n" +
+	"\x13has_all_term_starts\x18\x06 \x01(\bR\x10hasAllTermStarts\x12'\n" +
+	"\x0fpromised_ballot\x18\a \x01(\x04R\x0epromisedBallot\x12%\n" +
+	"\x0edecided_ballot\x18\b \x01(\x04R\rdecidedBallot\"|\n" +
+	"\rTermStartFile\x12\x1d\n" +
+	"\n" +
+	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12+\n" +
+	"\x06shards\x18\x02 \x03(\v2\x13.cpstore.TermStartsR\x06shards\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isCompleteB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_witness_proto_rawDescOnce sync.Once
@@ -241,22 +409,27 @@ func file_witness_proto_rawDescGZIP() []byte {
 	return file_witness_proto_rawDescData
 }
 
-var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_witness_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_witness_proto_goTypes = []any{
 	(*StoreCount)(nil),      // 0: cpstore.StoreCount
 	(*WitnessRequest)(nil),  // 1: cpstore.WitnessRequest
 	(*WitnessResponse)(nil), // 2: cpstore.WitnessResponse
-	(*ClusterMap)(nil),      // 3: cpstore.ClusterMap
+	(*TermStartFile)(nil),   // 3: cpstore.TermStartFile
+	(*TermStarts)(nil),      // 4: cpstore.TermStarts
+	(*ClusterMap)(nil),      // 5: cpstore.ClusterMap
 }
 var file_witness_proto_depIdxs = []int32{
 	0, // 0: cpstore.WitnessRequest.counts:type_name -> cpstore.StoreCount
-	3, // 1: cpstore.WitnessResponse.changes:type_name -> cpstore.ClusterMap
-	0, // 2: cpstore.WitnessResponse.counts:type_name -> cpstore.StoreCount
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: cpstore.WitnessRequest.term_starts:type_name -> cpstore.TermStarts
+	5, // 2: cpstore.WitnessResponse.changes:type_name -> cpstore.ClusterMap
+	0, // 3: cpstore.WitnessResponse.counts:type_name -> cpstore.StoreCount
+	4, // 4: cpstore.WitnessResponse.term_starts:type_name -> cpstore.TermStarts
+	4, // 5: cpstore.TermStartFile.shards:type_name -> cpstore.TermStarts
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_witness_proto_init() }
@@ -265,13 +438,14 @@ func file_witness_proto_init() {
 		return
 	}
 	file_cluster_map_proto_init()
+	file_recovery_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_witness_proto_rawDesc), len(file_witness_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

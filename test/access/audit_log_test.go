@@ -154,6 +154,7 @@ func TestRecoveryOfControlGroupIsLogged(t *testing.T) {
 		}
 		options := recovery.Options{
 			Router: f.cluster.NewNodeRouter("operator"), Addresses: slices.Clone(nodes[0].Config.MetadataAddresses),
+			IgnoresBackup: true,
 		}
 		require.NoError(f, recovery.RecoverGroups(f.Context(), options))
 		require.Subset(f, formatAuditLines(f.readAuditLog(nodes[0])), []string{

@@ -71,7 +71,7 @@ func TestRecoveryAdoptsFragmentsOnServersAddedSinceTheCopy(t *testing.T) {
 		f.retireStorageNodes(1, 2, 3, 4, 5)
 		f.retireStorageNodes(7)
 		lateNodes := added[1:4]
-		powerOffNodes(lateNodes)
+		f.powerOffNodesInTurn(lateNodes)
 
 		f.restoreMetadata(backup)
 		time.Sleep(time.Minute)
@@ -94,7 +94,7 @@ func TestRecoveryCopiesMovedFragmentsFromDrainingDisks(t *testing.T) {
 		backup := f.copyMetadata()
 		f.retireStorageNodes(1, 2, 3)
 		f.addStorageNodes(3)
-		powerOffNodes(holders)
+		f.powerOffNodesInTurn(holders)
 
 		f.restoreMetadata(backup)
 		for _, holder := range holders {

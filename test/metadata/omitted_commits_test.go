@@ -151,3 +151,29 @@ func TestRestoreOfSavedCommitsKeepsOtherShards(t *testing.T) {
 		})
 	}
 }
+
+// restoreWithoutLeader returns the stopped leader of shard 0, which has unflushed puts that the restore omits.
+func (f *fixture) restoreWithoutLeader() *simcluster.Node {
+	source := f.copyMetadata()
+	for range 100 {
+		require.NoError(f.t, f.putInlineObject())
+	}
+	leader := f.GetLeader(0)
+	leader.PowerOff()
+	f.emptyNodes(f.listOtherMetadataNodes(leader)...)
+	require.NoError(f.t, f.recoverGroups(source))
+	return leader
+}
+
+func TestOmittedCommitsOfSingleReplicaAreSaved(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.Settings.ShardCount = 1
+		options.Settings.ReplicaCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		leader := f.restoreWithoutLeader()
+		f.startNodes(leader)
+		time.Sleep(time.Minute)
+		require.NotEmpty(t, f.listOmittedCommits(leader))
+	})
+}

@@ -26,6 +26,7 @@ func (f *fixture) newRecoveryOptions(source *backup.Reader) recovery.Options {
 	addresses := slices.Clone(f.listMetadataNodes()[0].Config.MetadataAddresses)
 	return recovery.Options{
 		Router: f.NewNodeRouter(operatorHost), Addresses: addresses, Backup: source, CheckRuns: f.checkRecoveredRuns,
+		IgnoresBackup: source == nil,
 	}
 }
 

@@ -95,9 +95,11 @@ func (f *fixture) loseMajorityAfterBackup(backupDisk *filesystem.Memory) *backup
 func TestRecoveryRefusesToOmitTheBackup(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		source := f.loseMajorityAfterBackup(filesystem.NewMemory())
-		_, err := recovery.PlanRecovery(t.Context(), f.newRecoveryOptions(nil))
+		options := f.newRecoveryOptions(nil)
+		options.IgnoresBackup = false
+		_, err := recovery.PlanRecovery(t.Context(), options)
 		require.ErrorContains(t, err, "--ignore-backup")
-		require.ErrorContains(t, f.recoverGroups(nil), "--ignore-backup")
+		f.requireRefusalWithoutBackupOption(f.newRecoveryOptions(nil))
 
 		require.NoError(t, f.recoverGroups(source))
 		require.NoError(t, f.recoverGroups(source))

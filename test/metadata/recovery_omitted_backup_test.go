@@ -23,7 +23,7 @@ func TestRecoveryRefusesToOmitBackupThatItsSurvivorHasMissed(t *testing.T) {
 				source := f.copyMetadata()
 				f.emptyNodes(f.listOtherMetadataNodes(survivor)...)
 				f.startNodes(survivor)
-				require.ErrorContains(t, f.recoverGroups(nil), "--ignore-backup")
+				f.requireRefusalWithoutBackupOption(f.newRecoveryOptions(nil))
 
 				require.NoError(t, f.recoverGroups(source))
 				f.requireContents()
@@ -38,6 +38,19 @@ func TestRecoveryRefusesToEmptyShardThatHasBackup(t *testing.T) {
 		f.emptyNodes(f.listReplicaNodes(0)...)
 		options := f.newRecoveryOptions(nil)
 		options.AllowsEmptyShards = true
-		require.ErrorContains(t, recovery.RecoverGroups(f.newContext(10*time.Minute), options), "--ignore-backup")
+		f.requireRefusalWithoutBackupOption(options)
 	})
+}
+
+// No server can know that there is none.
+func TestRecoveryRequiresAChoiceAboutTheBackup(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		f.emptyNodes(f.listMetadataNodes()[1:]...)
+		f.requireRefusalWithoutBackupOption(f.newRecoveryOptions(nil))
+	})
+}
+
+func (f *fixture) requireRefusalWithoutBackupOption(options recovery.Options) {
+	options.IgnoresBackup = false
+	require.ErrorContains(f.t, recovery.RecoverGroups(f.newContext(10*time.Minute), options), "--ignore-backup")
 }

@@ -117,40 +117,20 @@ func TestGenerationLeaseEndsDuringSuspension(t *testing.T) {
 	})
 }
 
-func TestRecoveryRefusesWhileAllMetadataServersMayRun(t *testing.T) {
+func TestRecoveryOutlastsLeaseOfMetadataServersThatAreCutOffTogether(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		f.putFullStripes("key-", 1)
+		f.putObject("key", 100)
 		source := f.copyMetadata()
 		oldNodes := f.listMetadataNodes()
-		for _, node := range oldNodes {
-			f.Network.Isolate(node.Config.Name)
-		}
 		options := f.newRecoveryOptions(source)
-		options.Addresses = append(options.Addresses, f.AddNode(config.RoleMetadata).Config.Address)
-		require.ErrorContains(t, recovery.RecoverGroups(t.Context(), options), "--lost-servers-are-stopped")
-
-		powerOffNodes(oldNodes)
-		options.Router = f.NewNodeRouter(operatorHost)
-		options.AreLostServersStopped = true
+		replacement := f.AddStoppedNode(config.RoleMetadata)
+		options.Addresses = append(options.Addresses, replacement.Config.Address)
+		otherHosts := append(listHostNames(f.ListNodes(config.RoleStorage)...), replacement.Config.Name, operatorHost)
+		f.separateHosts(append(listHostNames(oldNodes...), "client"), otherHosts)
+		f.startNodes(replacement)
 		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
-	})
-}
-
-func TestMetadataServersServeWithEitherAllPeersOrAQuorumOfWitnesses(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		requireListings := func() {
-			for range 15 {
-				time.Sleep(time.Second)
-				_, err := f.store.ListPage(f.newContext(3*time.Second), bucketName, client.ListOptions{})
-				require.NoError(t, err)
-			}
-		}
-		storageNodes := f.ListNodes(config.RoleStorage)
-		powerOffNodes(storageNodes)
-		requireListings()
-		f.startNodes(storageNodes[:4]...)
-		f.listMetadataNodes()[0].PowerOff()
-		requireListings()
+		_, err := f.store.Stat(t.Context(), bucketName, "key")
+		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }
 

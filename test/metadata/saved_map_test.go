@@ -1,6 +1,8 @@
 package metadata_test
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
@@ -31,19 +34,24 @@ func TestRemovedLifecycleRuleSurvivesPowerLossAndRestore(t *testing.T) {
 	})
 }
 
-func TestBucketUpdateIsNotAcknowledgedWhileMostStorageServersAreDown(t *testing.T) {
+func TestBucketUpdateIsNotAcknowledgedWhileTooFewWitnessesSaveIt(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		rule := client.LifecycleRule{ID: "old", ObjectAge: 24 * time.Hour}
 		storageNodes := f.ListNodes(config.RoleStorage)
-		powerOffNodes(storageNodes[:3])
+		powerOffNodes(storageNodes[:2])
 		require.NoError(t, f.updateLifecycleRules(rule))
-		storageNodes[3].PowerOff()
+		storageNodes[2].GetFileSystem().SetFaultHook(func(_ filesystem.Operation, path string) error {
+			if strings.HasPrefix(path, cachedMapPath) {
+				return syscall.EIO
+			}
+			return nil
+		})
 		for range 2 {
 			err := f.updateLifecycleRules()
 			require.ErrorIs(t, err, client.ErrOutcomeUnknown)
-			require.ErrorContains(t, err, "most storage servers have not saved it")
+			require.ErrorContains(t, err, "until the witnesses have saved it")
 		}
-		f.startNodes(storageNodes[3])
+		f.clearStorageFaults()
 		require.NoError(t, f.updateLifecycleRules())
 	})
 }

@@ -3,18 +3,23 @@ package metadata_test
 import (
 	"fmt"
 	"path"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -23,7 +28,7 @@ import (
 func failTermStartSaves(nodes []*simcluster.Node) {
 	for _, node := range nodes {
 		node.GetFileSystem().SetFaultHook(func(_ filesystem.Operation, path string) error {
-			if strings.Contains(path, "term-starts-") {
+			if strings.Contains(path, "term-starts") {
 				return syscall.EIO
 			}
 			return nil
@@ -37,18 +42,55 @@ func (f *fixture) clearStorageFaults() {
 	}
 }
 
-// abortWriteWithHalfOfStorage aborts a put that only the stopped survivor has logged. Only holders save the starts.
-func (f *fixture) abortWriteWithHalfOfStorage() (survivor *simcluster.Node, holders []*simcluster.Node) {
+// grouplessFS cannot create the file of recorded counts, so its node cannot be a member of the witness group.
+type grouplessFS struct {
+	filesystem.FS
+	allowsGroup *atomic.Bool
+}
+
+func (g grouplessFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.Contains(name, "recorded-counts") && !g.allowsGroup.Load() {
+		return nil, syscall.EIO
+	}
+	return g.FS.Create(name, category)
+}
+
+// delayWitnessGroup keeps the cluster as it is during an upgrade from v0.4.0, until allowsGroup is set.
+func delayWitnessGroup(allowsGroup *atomic.Bool) func(*simcluster.Options) {
+	return func(options *simcluster.Options) {
+		options.ConfigureEnvironment = func(_ string, environment *node.Environment) {
+			environment.FS = grouplessFS{environment.FS, allowsGroup}
+		}
+	}
+}
+
+// runWithAndWithoutGroup runs test once with a witness group, and once before that has formed.
+func runWithAndWithoutGroup(t *testing.T, test func(*testing.T, *fixture)) {
+	for _, hasGroup := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasGroup=", hasGroup), func(t *testing.T) {
+			var allowsGroup atomic.Bool
+			allowsGroup.Store(hasGroup)
+			runSimulation(t, delayWitnessGroup(&allowsGroup), func(t *testing.T, f *fixture) {
+				require.Equal(t, hasGroup, f.refreshView().HasWitnessGroup())
+				test(t, f)
+			})
+		})
+	}
+}
+
+// abortWriteWithBareQuorum aborts a put that only the stopped survivor has logged. Only holders save the starts.
+func (f *fixture) abortWriteWithBareQuorum() (survivor *simcluster.Node, holders []*simcluster.Node) {
+	holders = f.listWitnessNodes()[:f.router.View().ListWitnessSets()[0].GetQuorumSize(clustermap.BasicQuorum)]
 	survivor, others := f.stopFollowers()
 	writeID := f.putWithoutQuorum()
 	survivor.PowerOff()
-	nodes := f.ListNodes(config.RoleStorage)
-	failTermStartSaves(nodes[len(nodes)/2:])
+	isHolder := func(node *simcluster.Node) bool { return slices.Contains(holders, node) }
+	failTermStartSaves(slices.DeleteFunc(f.ListNodes(config.RoleStorage), isHolder))
 	f.runElections(others, 1)
 	outcome, err := f.store.Resolve(f.t.Context(), bucketName, abortedKey, writeID)
 	require.NoError(f.t, err)
 	require.Equal(f.t, client.OutcomeAborted, outcome.Kind)
-	return survivor, nodes[:len(nodes)/2]
+	return survivor, holders
 }
 
 func (f *fixture) loseAllMetadataExcept(survivor *simcluster.Node) {
@@ -74,13 +116,12 @@ func (f *fixture) drainAndStopNodes(nodes []*simcluster.Node) {
 }
 
 func (f *fixture) getTermStartsPath(node *simcluster.Node) string {
-	return path.Join(node.Config.DataDirectory, "agent", fmt.Sprint("term-starts-", f.computeShardID(abortedKey)))
+	return path.Join(node.Config.DataDirectory, "agent", "term-starts")
 }
 
 func TestRecoveryCommitsNoAbortedWriteAfterStorageDrain(t *testing.T) {
-	configure := func(options *simcluster.Options) { options.StorageCount = 12 }
-	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
-		survivor, holders := f.abortWriteWithHalfOfStorage()
+	runSimulation(t, useTwelveStorageServers, func(_ *testing.T, f *fixture) {
+		survivor, holders := f.abortWriteWithBareQuorum()
 		// The next leader has no record of the save. The drains must outlast the faults of the remaining servers.
 		f.runElections(f.listOtherMetadataNodes(survivor), 1)
 		timer := time.AfterFunc(5*time.Minute, f.clearStorageFaults)
@@ -92,9 +133,45 @@ func TestRecoveryCommitsNoAbortedWriteAfterStorageDrain(t *testing.T) {
 	})
 }
 
+// No drain finishes before the group has formed and has the term starts.
+func TestWitnessGroupInheritsEarlierTermStarts(t *testing.T) {
+	var allowsGroup atomic.Bool
+	configure := func(options *simcluster.Options) {
+		useTwelveStorageServers(options)
+		delayWitnessGroup(&allowsGroup)(options)
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		survivor, holders := f.abortWriteWithBareQuorum()
+		f.runElections(f.listOtherMetadataNodes(survivor), 1)
+		f.clearStorageFaults()
+		timer := time.AfterFunc(5*time.Minute, func() { allowsGroup.Store(true) })
+		defer timer.Stop()
+		f.drainAndStopNodes(holders)
+		require.True(t, f.refreshView().HasWitnessGroup())
+		f.loseAllMetadataExcept(survivor)
+		f.requireRecoveryWithoutAbortedKey()
+	})
+}
+
+// The group forms while the survivor is down, and finds no term starts, as after an abort under v0.3.0.
+func TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed(t *testing.T) {
+	var allowsGroup atomic.Bool
+	runSimulation(t, delayWitnessGroup(&allowsGroup), func(t *testing.T, f *fixture) {
+		survivor, others := f.stopFollowers()
+		f.putWithoutQuorum()
+		survivor.PowerOff()
+		f.runElections(others, 1)
+		allowsGroup.Store(true)
+		time.Sleep(10 * time.Second)
+		require.True(t, f.refreshView().HasWitnessGroup())
+		f.loseAllMetadataExcept(survivor)
+		require.ErrorContains(t, f.recoverGroups(nil), "--accept-unverified-writes")
+	})
+}
+
 func TestRecoveryCommitsNoAbortedWriteAfterStorageExpansion(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		survivor, holders := f.abortWriteWithHalfOfStorage()
+	runSimulation(t, delayWitnessGroup(new(atomic.Bool)), func(t *testing.T, f *fixture) {
+		survivor, holders := f.abortWriteWithBareQuorum()
 		f.clearStorageFaults()
 		for range 3 {
 			f.AddNode(config.RoleStorage)
@@ -108,50 +185,40 @@ func TestRecoveryCommitsNoAbortedWriteAfterStorageExpansion(t *testing.T) {
 	})
 }
 
-// The holders restart without the file, as after an upgrade from a release that saves none.
-func TestRecoveryCommitsNoAbortedWriteAfterStorageRestartWithoutTermStarts(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		survivor, holders := f.abortWriteWithHalfOfStorage()
+func TestRecoveryCommitsNoAbortedWriteAfterStorageRestartsWithoutTermStarts(t *testing.T) {
+	runWithAndWithoutGroup(t, func(t *testing.T, f *fixture) {
+		survivor, holders := f.abortWriteWithBareQuorum()
 		f.clearStorageFaults()
-		powerOffNodes(holders)
 		for _, holder := range holders {
+			holder.PowerOff()
 			require.NoError(t, holder.GetFileSystem().Remove(f.getTermStartsPath(holder)))
+			f.startNodes(holder)
+			time.Sleep(15 * time.Second)
 		}
-		f.startNodes(holders...)
-		time.Sleep(5 * time.Second)
 		f.loseAllMetadataExcept(survivor)
 		f.requireRecoveryWithoutAbortedKey()
 	})
 }
 
-func TestRecoveryCountsNoCorruptTermStartsTowardQuorum(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		survivor, holders := f.abortWriteWithHalfOfStorage()
-		f.loseAllMetadataExcept(survivor)
-		f.clearStorageFaults()
-		powerOffNodes(holders[1:])
-		filePath := f.getTermStartsPath(holders[0])
-		require.NoError(t, filesystem.ReplaceFile(holders[0].GetFileSystem(), filePath, []byte("corrupt")))
-		require.ErrorContains(t, f.recoverGroups(nil), filePath)
-
-		f.startNodes(holders...)
-		f.requireRecoveryWithoutAbortedKey()
-	})
-}
-
+// Only one damaged holder answers. The quorum of a group needs another, which is an old copy.
 func TestRecoveryCountsNoLostTermStartsTowardQuorum(t *testing.T) {
-	for name, loseTermStarts := range map[string]func(*fixture, *simcluster.Node){
+	corruptFile := func(f *fixture, holder *simcluster.Node) {
+		err := filesystem.ReplaceFile(holder.GetFileSystem(), f.getTermStartsPath(holder), []byte("corrupt"))
+		require.NoError(f.t, err)
+		f.startNodes(holder)
+	}
+	for name, restartWithoutTermStarts := range map[string]func(*fixture, *simcluster.Node){
+		"corrupt file": corruptFile,
 		"missing file": func(f *fixture, holder *simcluster.Node) {
 			require.NoError(f.t, holder.GetFileSystem().Remove(f.getTermStartsPath(holder)))
+			f.startNodes(holder)
 		},
 		"missing directory": func(f *fixture, holder *simcluster.Node) {
-			holder.PowerOff()
 			require.NoError(f.t, holder.GetFileSystem().RemoveAll(path.Dir(f.getTermStartsPath(holder))))
 			f.startNodes(holder)
 		},
 		"corrupt file that a deposed leader replaces": func(f *fixture, holder *simcluster.Node) {
-			err := filesystem.ReplaceFile(holder.GetFileSystem(), f.getTermStartsPath(holder), []byte("corrupt"))
-			require.NoError(f.t, err)
+			corruptFile(f, holder)
 			shardID := f.computeShardID(abortedKey)
 			request := rpc.Request{Method: protocol.Method_MERGE_TERM_STARTS, Message: &protocol.TermStarts{
 				GenesisId: f.router.View().GenesisID(), GroupId: shardID,
@@ -163,15 +230,54 @@ func TestRecoveryCountsNoLostTermStartsTowardQuorum(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSimulation(t, nil, func(t *testing.T, f *fixture) {
-				survivor, holders := f.abortWriteWithHalfOfStorage()
+			runWithAndWithoutGroup(t, func(t *testing.T, f *fixture) {
+				oldDisk := f.listWitnessNodes()[1].GetFileSystem().Clone()
+				hasGroup := f.router.View().HasWitnessGroup()
+				survivor, holders := f.abortWriteWithBareQuorum()
 				f.loseAllMetadataExcept(survivor)
 				f.clearStorageFaults()
-				powerOffNodes(holders[1:])
-				loseTermStarts(f, holders[0])
+				powerOffNodes(holders)
+				restartWithoutTermStarts(f, holders[0])
+				if hasGroup {
+					f.restoreTermStarts(holders[1], oldDisk)
+				}
 				require.ErrorContains(t, f.recoverGroups(nil), "have lost term starts")
 
-				f.startNodes(holders[1:]...)
+				f.startNodes(holders...)
+				f.requireRecoveryWithoutAbortedKey()
+			})
+		})
+	}
+}
+
+// restoreTermStarts starts a stopped server with the file from oldDisk.
+func (f *fixture) restoreTermStarts(holder *simcluster.Node, oldDisk *filesystem.Memory) {
+	contents, err := filesystem.ReadFile(oldDisk, f.getTermStartsPath(holder))
+	require.NoError(f.t, err)
+	require.NoError(f.t, filesystem.ReplaceFile(holder.GetFileSystem(), f.getTermStartsPath(holder), contents))
+	f.startNodes(holder)
+}
+
+// As few holders answer as a recovery allows, and one of them is an old copy. With four servers that is the only one.
+func TestOldCopyOfWitnessLetsNoAbortedWriteCommit(t *testing.T) {
+	for _, storageCount := range []int{4, 6} {
+		t.Run(fmt.Sprint("storageCount=", storageCount), func(t *testing.T) {
+			configure := func(options *simcluster.Options) {
+				options.StorageCount = storageCount
+				options.Settings.DataFragments = uint32(storageCount - 2)
+			}
+			runSimulation(t, configure, func(t *testing.T, f *fixture) {
+				oldDisk := f.listWitnessNodes()[0].GetFileSystem().Clone()
+				survivor, holders := f.abortWriteWithBareQuorum()
+				f.loseAllMetadataExcept(survivor)
+				f.clearStorageFaults()
+				holders[0].PowerOff()
+				f.restoreTermStarts(holders[0], oldDisk)
+				powerOffNodes(holders[len(holders)/2:])
+				if storageCount == 4 {
+					require.ErrorContains(t, f.recoverGroups(nil), "--accept-unverified-writes")
+					f.startNodes(holders...)
+				}
 				f.requireRecoveryWithoutAbortedKey()
 			})
 		})
@@ -179,12 +285,12 @@ func TestRecoveryCountsNoLostTermStartsTowardQuorum(t *testing.T) {
 }
 
 func TestRecoveryRefusesWithoutAnyHolderOfTermStarts(t *testing.T) {
-	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		survivor, holders := f.abortWriteWithHalfOfStorage()
+	runWithAndWithoutGroup(t, func(t *testing.T, f *fixture) {
+		survivor, holders := f.abortWriteWithBareQuorum()
 		f.loseAllMetadataExcept(survivor)
 		f.clearStorageFaults()
 		powerOffNodes(holders)
-		require.ErrorContains(t, f.recoverGroups(nil), "a recovery needs a majority")
+		require.ErrorContains(t, f.recoverGroups(nil), "a recovery needs a ")
 
 		for _, holder := range holders {
 			require.NoError(t, holder.GetFileSystem().Remove(f.getTermStartsPath(holder)))
@@ -197,5 +303,32 @@ func TestRecoveryRefusesWithoutAnyHolderOfTermStarts(t *testing.T) {
 		require.NoError(t, recovery.RecoverGroups(f.newContext(10*time.Minute), options))
 		f.contents[abortedKey] = []byte("aborted")
 		f.requireContents()
+	})
+}
+
+func TestTermStartsOfAllShardsShareOneSave(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		useTwelveStorageServers(options)
+		options.Settings.ShardCount = 16
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))[0].Kill()
+		time.Sleep(10 * time.Second)
+		var saveCount atomic.Int64
+		for _, storageNode := range f.ListNodes(config.RoleStorage) {
+			storageNode.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+				if (operation == filesystem.OperationCreate) && strings.Contains(path, "term-starts") {
+					saveCount.Add(1)
+				}
+				return nil
+			})
+		}
+		for key := range f.contents {
+			_, err := f.putContent(key, []byte("other"), client.PutOptions{Condition: client.Condition{IfAbsent: true}})
+			require.ErrorIs(t, err, client.ErrPreconditionFailed)
+		}
+		require.Positive(t, saveCount.Load())
+		require.LessOrEqual(t, saveCount.Load(), int64(2*6), "each of two servers saves once on each witness")
 	})
 }

@@ -74,6 +74,8 @@ func TestUnreadableCachedMapIsNotReplacedByMapOfReplacedGeneration(t *testing.T)
 		f.startNodes(node)
 		time.Sleep(10 * time.Second)
 		require.NoError(t, node.Shutdown())
+		// A transfer between the witnesses has told it of the ballot.
+		require.NoError(t, node.GetFileSystem().RemoveAll(simcluster.DataDirectory+"/agent/ballot"))
 		require.NoError(t, node.GetFileSystem().DamageSector(cachedMapPath, 0))
 
 		// The node changes sides. The stall keeps the recovered map from reaching the replaced servers meanwhile.

@@ -11,8 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/ballot"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -73,6 +76,15 @@ func (f *fixture) waitForReplacement(removed ...*simcluster.Node) {
 	})
 }
 
+// powerOffNodesInTurn stops more than m storage servers without the loss of the witnesses' quorum.
+func (f *fixture) powerOffNodesInTurn(nodes []*simcluster.Node) {
+	f.t.Helper()
+	for pair := range slices.Chunk(nodes, 2) {
+		powerOffNodes(pair)
+		f.waitForReplacement(pair...)
+	}
+}
+
 func TestFenceReturnsRecordedCountAndRefusesEarlierStarts(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
 		witnesses := f.newWitnessClient("caller")
@@ -126,10 +138,7 @@ func TestWitnessStateSurvivesReplacementOfAllMembers(t *testing.T) {
 		members := f.listWitnessNodes()
 		require.Len(t, members, 6)
 		require.False(t, f.recordCount(f.newWitnessClient("caller"), fencedCount))
-		for pair := range slices.Chunk(members, 2) {
-			powerOffNodes(pair)
-			f.waitForReplacement(pair...)
-		}
+		f.powerOffNodesInTurn(members)
 		require.Len(t, f.listWitnessNodes(), 6)
 		f.requireFence(f.newWitnessClient("successor"))
 	})
@@ -198,5 +207,74 @@ func TestWitnessesAreSpreadOverRacks(t *testing.T) {
 			rackCounts[member.Config.Rack]++
 		}
 		require.Equal(t, map[string]int{"rack-0": 2, "rack-1": 2, "rack-2": 2}, rackCounts)
+	})
+}
+
+func TestClusterServesWhileMostStorageServersAndAMetadataServerAreDown(t *testing.T) {
+	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+		f.putObject("inline", 100)
+		members := f.listWitnessNodes()
+		isRemaining := func(node *simcluster.Node) bool { return slices.Contains(members[:4], node) }
+		powerOffNodes(slices.DeleteFunc(f.ListNodes(config.RoleStorage), isRemaining))
+		f.listMetadataNodes()[0].PowerOff()
+		time.Sleep(time.Minute)
+		f.requireContents()
+	})
+}
+
+// Replacements may have taken over the addresses outside the partition, where a recovery cannot notice it.
+func TestMetadataServersThatReachOnlyEachOtherLoseTheLease(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObject("inline", 100)
+		f.separateHosts(listHostNames(f.listMetadataNodes()...), listHostNames(f.listWitnessNodes()[:3]...))
+		time.Sleep(clustermap.GenerationLease)
+		_, err := f.store.Stat(t.Context(), bucketName, "inline")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
+}
+
+// The control group cannot commit the registration of the empty server until that has answered as a witness.
+func TestEmptyServerAtNewAddressRestoresLostWitnessQuorum(t *testing.T) {
+	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+		f.putObject("inline", 100)
+		lost := f.listWitnessNodes()[:3]
+		powerOffNodes(lost)
+		time.Sleep(time.Minute)
+		status, err := f.GetStatus()
+		require.NoError(t, err)
+		require.Equal(t, admin.LevelOutage, status.Verdict.Level)
+		require.Contains(t, status.Witnesses.Outage, lost[0].Config.Name)
+
+		f.listMetadataNodes()[0].PowerOff()
+		lost[0].Config.Address = lost[0].Config.Name + ":9999"
+		lost[0].Config.ListenAddress = lost[0].Config.Address
+		f.emptyNodes(lost[0])
+		time.Sleep(time.Minute)
+		f.requireContents()
+		f.waitForReplacement(lost[1:]...)
+	})
+}
+
+func TestBallotAndChangeOfWitnessesExcludeEachOther(t *testing.T) {
+	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+		members := f.listWitnessNodes()
+		var addresses []string
+		for _, member := range members {
+			addresses = append(addresses, member.Config.Address)
+		}
+		router := f.NewNodeRouter(operatorHost)
+		view, err := router.Refresh(t.Context())
+		require.NoError(t, err)
+		_, err = ballot.PrepareRound(t.Context(), router.Pool(), view, addresses)
+		require.NoError(t, err)
+		_, err = witness.NewClient(router).TransferState(t.Context(), view)
+		require.ErrorContains(t, err, "open ballot")
+
+		// The metadata servers close the ballot.
+		require.NoError(t, admin.DrainNode(t.Context(), f.router, members[0].Config.Name))
+		time.Sleep(time.Minute)
+		f.waitForReplacement(members[0])
+		_, err = ballot.PrepareRound(t.Context(), router.Pool(), view, addresses)
+		require.ErrorIs(t, err, ballot.ErrPreempted)
 	})
 }

@@ -86,10 +86,10 @@ func TestOtherShardsFailNoOperationDuringRecovery(t *testing.T) {
 	d.destroyNodes(lostNames...)
 	d.launchNodes(lostNames...)
 	require.Contains(t, d.run("recover", "--config", d.getNodePath("metadata-1")).Stderr, "LOST")
-	require.Contains(t, d.runRecover("--dry-run"), "control group: on ")
+	require.Contains(t, d.runRecover("--ignore-backup", "--dry-run"), "control group: on ")
 	unservedPath := bucketName + "/" + formatKey(unservedIndexes[0])
 	require.Equal(t, exitUnavailable, d.run("stat", unservedPath, "--request-timeout", "1s").ExitCode)
-	require.Contains(t, d.runRecover("--accept-data-loss"), "LOST")
+	require.Contains(t, d.runRecover("--ignore-backup", "--accept-data-loss"), "LOST")
 	require.Contains(t, d.runRecover("--accept-data-loss"), "every group has a majority")
 	// Steps 5 to 7. The survivors had caught up, so nothing is lost.
 	load.stop()

@@ -105,6 +105,9 @@ func (s *Status) ListProblems() (problems []string) {
 		}
 	}
 	problems = append(problems, s.DescribeSwappedDisks()...)
+	if s.Details.GetIsWitnessGroupChanging() {
+		problems = append(problems, "the witness group is changing")
+	}
 	// A lost disk matters only until its stripes are rebuilt, and those count as degraded.
 	addCount("offline disks", uint64(s.Capacity.OfflineDiskCount-s.lostOfflineDiskCount))
 	if awaitsDrains {

@@ -148,6 +148,7 @@ func ConvertHeartbeat(nodeID protocol.NodeID, heartbeat *protocol.HeartbeatReque
 		Version:            heartbeat.GetVersion(),
 		MetadataSpace:      heartbeat.GetMetadataSpace(),
 		EnforcedEpoch:      heartbeat.GetEnforcedEpoch(),
+		WitnessFailure:     heartbeat.GetWitnessFailure(),
 	}
 }
 

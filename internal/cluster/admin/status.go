@@ -61,6 +61,7 @@ type Status struct {
 	Repair      Repair      `json:"repair"`
 	Reclamation Reclamation `json:"reclamation"`
 	Backup      Backup      `json:"backup"`
+	Witnesses   Witnesses   `json:"witnesses"`
 	// Clients is nil if no client has reported recently.
 	Clients *ClientActivity `json:"clients,omitempty"`
 	Drains  []DrainProgress `json:"drains,omitempty"`
@@ -262,6 +263,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		status.Reclamation.BytesPerSecond = latest.ReclaimedBytesPerSecond
 	}
 	status.Clients = summarizeClients(details.History)
+	status.Witnesses = summarizeWitnesses(view, details)
 	status.Drains = status.listDrains(view)
 	status.Verdict = status.computeVerdict()
 	return status

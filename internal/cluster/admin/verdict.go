@@ -96,6 +96,9 @@ func (s *Status) listOutages() (outages []string) {
 		outages = append(outages, fmt.Sprintf("Reads and writes fail in %d of %d shards, which have no leader: %s",
 			len(s.LeaderlessShardIDs), s.ShardCount, formatList(s.LeaderlessShardIDs)))
 	}
+	if s.Witnesses.Outage != "" {
+		outages = append(outages, s.Witnesses.Outage)
+	}
 	refusal := s.DescribePutRefusal()
 	if refusal != "" {
 		outages = append(outages, "Writes fail; "+refusal)
@@ -191,6 +194,7 @@ func (s *Status) listWarnings() (warnings []string) {
 		s.UncountedShardCount, s.ShardCount)
 	addWarningIf(s.UnconfirmedRecoveryShardCount > 0, "%s", s.DescribeRecovery())
 	warnings = append(warnings, s.listPlacementProblems()...)
+	warnings = append(warnings, s.Witnesses.Problems...)
 	for _, divergence := range s.Divergences {
 		warnings = append(warnings, divergence.String())
 	}

@@ -98,8 +98,9 @@ type Agent struct {
 	// isReadOnly is Options.IsReadOnly until saveWitness succeeds.
 	isReadOnly atomic.Bool
 
-	// termStartsMutex guards the files of the term starts.
+	// termStartsMutex guards termStarts, which is nil until its first use, and the files of the term starts.
 	termStartsMutex sync.Mutex
+	termStarts      *savedTermStarts
 
 	// saveMutex serializes the file writes and guards the fields below.
 	saveMutex            sync.Mutex
@@ -237,13 +238,6 @@ func (a *Agent) loadState() error {
 	if hasCounts {
 		return nil
 	}
-	// The directory may replace a lost one, unless recordFirstRegistration follows.
-	if a.isFileAbsent(termStartIndexFileName) {
-		err = a.saveFile(termStartIndexFileName, new(protocol.TermStartIndex))
-		if err != nil {
-			return err
-		}
-	}
 	// This marks the directory with the cluster ID before any map or data is stored in it.
 	return a.saveFile(witnessFileName, new(protocol.HeartbeatResponse))
 }
@@ -265,7 +259,7 @@ func (a *Agent) fetchSupersedingMap() bool {
 		return false
 	}
 	// A cluster that has formed again may have the same node names, but has none of the witnessed stores.
-	for _, server := range view.ListWitnesses() {
+	for _, server := range view.ListServers() {
 		if a.heardCounts.getCount(server.StoreId) > 0 {
 			return true
 		}

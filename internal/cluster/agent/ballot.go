@@ -86,6 +86,30 @@ func (a *Agent) updateBallotState(
 func (a *Agent) handlePrepareBallot(
 	_ context.Context, _ *rpc.Call, request *protocol.BallotRequest,
 ) (rpc.Message, error) {
+	// This check only spares the node a ballot that cannot succeed.
+	err := a.checkWitnessGroup(request.MapEpoch)
+	if err != nil {
+		return nil, err
+	}
+	promise, err := a.promiseBallot(request)
+	if err != nil {
+		return nil, err
+	}
+	// A seal installs its map before it reads the promise. So it sees an open ballot, or this line sees that map.
+	return promise, a.checkWitnessGroup(request.MapEpoch)
+}
+
+func (a *Agent) checkWitnessGroup(proposerEpoch uint64) error {
+	groupEpoch := a.options.Router.View().GetWitnessGroup().GetEpoch()
+	if groupEpoch > proposerEpoch {
+		return protocol.Errorf(protocol.Code_STALE_MAP,
+			"node %q has the witness group of epoch %d, but the proposer has epoch %d",
+			a.options.NodeName, groupEpoch, proposerEpoch)
+	}
+	return nil
+}
+
+func (a *Agent) promiseBallot(request *protocol.BallotRequest) (rpc.Message, error) {
 	return a.updateBallotState(request, func(state *protocol.BallotState, response *protocol.BallotResponse) error {
 		if request.Ballot <= state.PromisedBallot {
 			response.ConflictingBallot = state.PromisedBallot
@@ -126,4 +150,19 @@ func (a *Agent) handleDecideBallot(
 		a.options.Router.Install(request.Map)
 		return a.saveMap()
 	})
+}
+
+// mergeDecidedBallot closes a ballot and supersedes the maps of lower ones. The node's map must include its result.
+func (a *Agent) mergeDecidedBallot(genesisID, ballot uint64) error {
+	request := &protocol.BallotRequest{GenesisId: genesisID}
+	_, err := a.updateBallotState(request, func(state *protocol.BallotState, _ *protocol.BallotResponse) error {
+		state.PromisedBallot = max(state.PromisedBallot, ballot)
+		state.DecidedBallot = max(state.DecidedBallot, ballot)
+		if state.AcceptedBallot < ballot {
+			state.AcceptedBallot = ballot
+			state.AcceptedMap = nil
+		}
+		return nil
+	})
+	return err
 }

@@ -29,10 +29,8 @@ func (a *Agent) restoreLostDirectory() error {
 	if err == nil {
 		err = filesystem.CreateDirectory(a.options.FS, a.options.Directory)
 	}
-	if err == nil {
-		// The term starts were only on disk. An index of no genesis makes those of every shard incomplete.
-		err = a.saveFile(termStartIndexFileName, new(protocol.TermStartIndex))
-	}
+	// The next use finds no file, so the term starts count as incomplete until a transfer.
+	a.termStarts = nil
 	ballotState := a.ballotState.Load()
 	if (err == nil) && (ballotState != nil) {
 		err = a.saveFile(ballotFileName, ballotState)

@@ -159,6 +159,7 @@ func (a *Agent) GetRevision() uint32 { return cmp.Or(a.options.Revision, protoco
 func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
 	source := a.heartbeat.Load()
 	request := &protocol.HeartbeatRequest{NodeId: source.nodeID, Revision: a.GetRevision()}
+	request.MapEpoch = a.options.Router.View().Epoch()
 	if source.fill != nil {
 		source.fill(request)
 	}

@@ -30,6 +30,7 @@ func (a *Agent) registerMemberHandlers() {
 	a.handleMemberMethod(protocol.Method_MERGE_COUNTS, a.mergeCounts)
 	a.handleMemberMethod(protocol.Method_READ_WITNESS_STATE, a.readWitnessState)
 	a.handleMemberMethod(protocol.Method_MERGE_WITNESS_STATE, a.mergeWitnessState)
+	a.handleMemberMethod(protocol.Method_SAVE_TERM_STARTS, a.saveTermStarts)
 }
 
 func (a *Agent) handleMemberMethod(
@@ -72,7 +73,29 @@ func (a *Agent) readWitnessState(
 		return err
 	}
 	response.Counts, err = a.recordedCounts.ListStores()
-	return err
+	if err != nil {
+		return err
+	}
+	ballotState := a.ballotState.Load()
+	if ballotState.GetGenesisId() == request.GenesisId {
+		response.PromisedBallot = ballotState.GetPromisedBallot()
+		response.DecidedBallot = ballotState.GetDecidedBallot()
+	}
+	return a.useTermStarts(ctx, request.GenesisId, func(saved *savedTermStarts) error {
+		pages := saved.shards.ListPages(request.FirstShardId)
+		response.TermStarts = pages[0]
+		if len(pages) > 1 {
+			response.NextShardId = pages[1][0].GroupId
+		}
+		response.HasAllTermStarts = saved.isComplete
+		return nil
+	})
+}
+
+func (a *Agent) saveTermStarts(
+	ctx context.Context, request *protocol.WitnessRequest, _ *protocol.WitnessResponse,
+) error {
+	return a.mergeTermStarts(ctx, request.GenesisId, request.TermStarts, false)
 }
 
 func (a *Agent) mergeWitnessState(
@@ -82,7 +105,12 @@ func (a *Agent) mergeWitnessState(
 	if err != nil {
 		return err
 	}
-	return a.recordedCounts.MergeStores(ctx, request.Counts)
+	isCompleted := slices.Contains(request.CompletedNodeNames, a.options.NodeName)
+	return errors.Join(
+		a.recordedCounts.MergeStores(ctx, request.Counts),
+		a.mergeTermStarts(ctx, request.GenesisId, request.TermStarts, isCompleted),
+		a.mergeDecidedBallot(request.GenesisId, request.DecidedBallot),
+	)
 }
 
 // seal makes a map durable that has the witness group of mapEpoch. No answer counts for an earlier group afterwards.
@@ -123,7 +151,7 @@ type saveHealth struct {
 func (a *Agent) runSaveChecks() {
 	for isOpen := true; isOpen; isOpen = a.sleepWithJitter(saveCheckInterval) {
 		a.saveHealth.runCheck(func() error {
-			return errors.Join(a.recordedCounts.EnsureSaved(a.ctx), a.saveWitnessGroup())
+			return errors.Join(a.recordedCounts.EnsureSaved(a.ctx), a.saveWitnessGroup(), a.checkTermStartFile())
 		})
 	}
 }

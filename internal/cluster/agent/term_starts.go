@@ -3,67 +3,117 @@ package agent
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-const (
-	termStartsFilePrefix   = "term-starts-"
-	termStartIndexFileName = "term-start-index"
-)
+const termStartsFileName = "term-starts"
 
-// handleMergeTermStarts durably adds the request's term starts, if it has any, and otherwise returns the saved ones.
-// A corrupt file fails a read. A save replaces a corrupt or lost file, but that stays incomplete, because the sender
-// may be a deposed leader.
-func (a *Agent) handleMergeTermStarts(
-	ctx context.Context, _ *rpc.Call, request *protocol.TermStarts,
-) (rpc.Message, error) {
+// savedTermStarts is the content of the file.
+type savedTermStarts struct {
+	genesisID uint64
+	shards    witness.TermStartSet
+	// isComplete means that the node has every start whose save it has acknowledged.
+	isComplete bool
+	// isDurable is false until this process has written the present content.
+	isDurable     bool
+	hasFailedSave bool
+}
+
+// useTermStarts calls use with the term starts of a genesis, and with the mutex held.
+func (a *Agent) useTermStarts(ctx context.Context, genesisID uint64, use func(*savedTermStarts) error) error {
 	a.termStartsMutex.Lock()
 	defer a.termStartsMutex.Unlock()
 	if ctx.Err() != nil {
-		return nil, ctx.Err()
+		return ctx.Err()
 	}
-	fileName := fmt.Sprint(termStartsFilePrefix, request.GroupId)
-	saved := &protocol.TermStarts{}
-	isIntact, err := a.loadFile(fileName, saved)
-	if err != nil {
-		return nil, err
-	}
-	if !isIntact && (len(request.Starts) == 0) && !a.isFileAbsent(fileName) {
-		return nil, protocol.Errorf(protocol.Code_CORRUPT, "%s is corrupt; start the other storage servers, or "+
-			"remove the file", a.options.FS.PathJoin(a.options.Directory, fileName))
-	}
-	if !isIntact || (saved.GenesisId != request.GenesisId) {
-		saved = &protocol.TermStarts{GenesisId: request.GenesisId}
-	}
-	index, err := a.loadTermStartIndex(request.GenesisId)
-	if err != nil {
-		return nil, err
-	}
-	isListed := slices.Contains(index.SavedGroupIds, request.GroupId)
-	isLost := isListed && !isIntact
-	isIncomplete := (index.GenesisId != request.GenesisId) || slices.Contains(index.IncompleteGroupIds, request.GroupId)
-	if len(request.Starts) == 0 {
-		return &protocol.SavedTermStarts{Starts: saved.Starts, IsIncomplete: isLost || isIncomplete}, nil
-	}
-	if isLost && !isIncomplete {
-		index.IncompleteGroupIds = append(index.IncompleteGroupIds, request.GroupId)
-		err = a.saveFile(termStartIndexFileName, index)
+	isLost := (a.termStarts != nil) && a.termStarts.isDurable && a.isFileAbsent(termStartsFileName)
+	if (a.termStarts == nil) || (a.termStarts.genesisID != genesisID) || isLost {
+		loaded, err := a.loadTermStarts(genesisID)
 		if err != nil {
-			return nil, err
+			return err
 		}
+		a.termStarts = loaded
 	}
-	saved.Starts = protocol.MergeTermStarts(saved.Starts, request.Starts)
-	err = a.saveFile(fileName, saved)
-	if (err == nil) && !isListed {
-		index.SavedGroupIds = append(index.SavedGroupIds, request.GroupId)
-		err = a.saveFile(termStartIndexFileName, index)
+	return use(a.termStarts)
+}
+
+// loadTermStarts returns an empty and incomplete result for a file that is lost, corrupt or of another genesis.
+func (a *Agent) loadTermStarts(genesisID uint64) (*savedTermStarts, error) {
+	saved := &savedTermStarts{genesisID: genesisID, shards: witness.TermStartSet{}}
+	if a.isFileAbsent(termStartsFileName) {
+		return saved, a.importRevision3TermStarts(saved)
 	}
-	return &protocol.TermStarts{}, err
+	file := new(protocol.TermStartFile)
+	isIntact, err := a.loadFile(termStartsFileName, file)
+	if isIntact && (file.GenesisId == genesisID) {
+		saved.shards.Merge(file.Shards...)
+		saved.isComplete = file.IsComplete
+	}
+	return saved, err
+}
+
+// mergeTermStarts durably adds shards. isCompleted means that nothing that the node has lost is missing afterwards.
+// An ordinary save cannot claim that, because its sender may be a deposed leader.
+func (a *Agent) mergeTermStarts(
+	ctx context.Context, genesisID uint64, shards []*protocol.TermStarts, isCompleted bool,
+) error {
+	return a.useTermStarts(ctx, genesisID, func(saved *savedTermStarts) error {
+		merged := maps.Clone(saved.shards)
+		isChanged := merged.Merge(shards...)
+		isComplete := saved.isComplete || isCompleted
+		if saved.isDurable && !isChanged && (isComplete == saved.isComplete) {
+			return nil
+		}
+		err := a.saveFile(termStartsFileName, &protocol.TermStartFile{
+			GenesisId: genesisID, Shards: slices.Concat(merged.ListPages(0)...), IsComplete: isComplete,
+		})
+		if err == nil {
+			saved.shards = merged
+			saved.isComplete = isComplete
+			err = a.removeRevision3TermStarts()
+		}
+		saved.isDurable = err == nil
+		saved.hasFailedSave = err != nil
+		return err
+	})
+}
+
+// checkTermStartFile writes the file again if the latest save has failed.
+func (a *Agent) checkTermStartFile() error {
+	a.termStartsMutex.Lock()
+	saved := a.termStarts
+	hasFailedSave := (saved != nil) && saved.hasFailedSave
+	a.termStartsMutex.Unlock()
+	if !hasFailedSave {
+		return nil
+	}
+	return a.mergeTermStarts(a.ctx, saved.genesisID, nil, false)
+}
+
+// handleMergeTermStarts durably adds the request's term starts, if it has any, and otherwise returns the saved ones.
+func (a *Agent) handleMergeTermStarts(
+	ctx context.Context, _ *rpc.Call, request *protocol.TermStarts,
+) (rpc.Message, error) {
+	response := &protocol.SavedTermStarts{NodeName: a.options.NodeName}
+	if len(request.Starts) == 0 {
+		return response, a.useTermStarts(ctx, request.GenesisId, func(saved *savedTermStarts) error {
+			response.Starts = saved.shards[request.GroupId]
+			response.IsIncomplete = !saved.isComplete
+			return nil
+		})
+	}
+	err := a.mergeTermStarts(ctx, request.GenesisId, []*protocol.TermStarts{request}, false)
+	// A caller of v0.4.0 sends no epoch, and reads no changes.
+	if request.MapEpoch != 0 {
+		response.Changes = a.getWitnessGroupChanges(request.MapEpoch)
+	}
+	return response, err
 }
 
 func (a *Agent) isFileAbsent(name string) bool {
@@ -71,30 +121,7 @@ func (a *Agent) isFileAbsent(name string) bool {
 	return errors.Is(err, fs.ErrNotExist)
 }
 
-// loadTermStartIndex returns an index of no genesis if the file is corrupt or the directory is lost. An earlier
-// release, which has acknowledged no save, leaves a witness file and no index.
-func (a *Agent) loadTermStartIndex(genesisID uint64) (*protocol.TermStartIndex, error) {
-	index := new(protocol.TermStartIndex)
-	isIntact, err := a.loadFile(termStartIndexFileName, index)
-	if isIntact || (err != nil) {
-		return index, err
-	}
-	_, witnessErr := a.options.FS.Stat(a.options.FS.PathJoin(a.options.Directory, witnessFileName))
-	if (witnessErr == nil) && a.isFileAbsent(termStartIndexFileName) {
-		return &protocol.TermStartIndex{GenesisId: genesisID}, nil
-	}
-	return new(protocol.TermStartIndex), nil
-}
-
 // recordFirstRegistration records that no earlier directory of this node has held term starts.
 func (a *Agent) recordFirstRegistration() error {
-	a.termStartsMutex.Lock()
-	defer a.termStartsMutex.Unlock()
-	genesisID := a.options.Router.View().GenesisID()
-	index, err := a.loadTermStartIndex(genesisID)
-	if err != nil {
-		return err
-	}
-	index.GenesisId = genesisID
-	return a.saveFile(termStartIndexFileName, index)
+	return a.mergeTermStarts(context.Background(), a.options.Router.View().GenesisID(), nil, true)
 }

@@ -26,7 +26,8 @@ const (
 	maxConcurrentCalls = 64
 )
 
-// ErrPreempted means that another proposer has a higher ballot. A new round may succeed.
+// ErrPreempted means that another proposer has a higher ballot, or that the witness group has changed. A new round,
+// from the latest map, may succeed.
 var ErrPreempted = errors.New("another run of recover, or a metadata server that has returned, has a higher ballot")
 
 // Round is a ballot that a quorum has promised. It decides at most one value.
@@ -46,7 +47,9 @@ type phaseResult struct {
 	// responses has those of the nodes that complied, by name.
 	responses         map[string]*protocol.BallotResponse
 	conflictingBallot uint64
-	lastFailure       error
+	// isGroupChanged means that a node has a later witness group than the proposer.
+	isGroupChanged bool
+	lastFailure    error
 }
 
 // PrepareRound makes the nodes at addresses refuse all earlier rounds. view is the caller's latest map.
@@ -122,7 +125,9 @@ func (r *Round) DecideMap(ctx context.Context, proposal *protocol.ClusterMap) (*
 }
 
 func (r *Round) runPhase(ctx context.Context, method protocol.Method, clusterMap *protocol.ClusterMap) phaseResult {
-	request := &protocol.BallotRequest{GenesisId: r.view.GenesisID(), Ballot: r.ballot, Map: clusterMap}
+	request := &protocol.BallotRequest{
+		GenesisId: r.view.GenesisID(), Ballot: r.ballot, Map: clusterMap, MapEpoch: r.view.Epoch(),
+	}
 	result := phaseResult{responses: map[string]*protocol.BallotResponse{}}
 	var mutex sync.Mutex
 	var calls errgroup.Group
@@ -134,11 +139,12 @@ func (r *Round) runPhase(ctx context.Context, method protocol.Method, clusterMap
 			response := new(protocol.BallotResponse)
 			payload, err := r.pool.Call(ctx, address, rpc.Request{Method: method, Message: request, Response: response})
 			payload.Release()
-			if err != nil {
-				return fmt.Errorf("the node at %s: %w", address, err)
-			}
 			mutex.Lock()
 			defer mutex.Unlock()
+			if err != nil {
+				result.isGroupChanged = result.isGroupChanged || (protocol.GetCode(err) == protocol.Code_STALE_MAP)
+				return fmt.Errorf("the node at %s: %w", address, err)
+			}
 			result.conflictingBallot = max(result.conflictingBallot, response.ConflictingBallot)
 			if response.ConflictingBallot == 0 {
 				result.responses[response.NodeName] = response
@@ -155,7 +161,7 @@ func (p phaseResult) checkQuorum(view *clustermap.View) error {
 	switch {
 	case err == nil:
 		return nil
-	case p.conflictingBallot > 0:
+	case (p.conflictingBallot > 0) || p.isGroupChanged:
 		return ErrPreempted
 	}
 	return errors.Join(err, p.lastFailure)
@@ -165,27 +171,27 @@ func hasQuorum(view *clustermap.View, isCounted func(name string) bool) bool {
 	return CheckQuorum(view, isCounted) == nil
 }
 
-// CheckQuorum requires a majority of the witnesses, which intersects the one that a returning server asks.
-// It also requires a majority of the storage servers, because emptied metadata servers have forgotten their maps.
+// CheckQuorum requires a majority of the witness group, which intersects the quorums of the generation lease and of a
+// starting metadata server.
 func CheckQuorum(view *clustermap.View, hasAnswered func(name string) bool) error {
+	isCounted := func(nodeID protocol.NodeID) bool { return hasAnswered(view.Node(nodeID).GetName()) }
+	hasQuorum := view.IsWitnessQuorum(clustermap.MajorityQuorum, isCounted)
+	requirement := "a majority quorum of the witnesses"
+	nodes := view.ListWitnessMembers()
+	if !view.HasWitnessGroup() {
+		// A starting metadata server of v0.4.0 asks any majority of all servers.
+		requirement = "a majority of all servers and of the storage servers"
+		nodes = view.ListServers()
+	}
 	var silentNames []string
-	var storageCount, silentStorageCount int
-	witnesses := view.ListWitnesses()
-	for _, node := range witnesses {
-		isSilent := !hasAnswered(node.Name)
-		if isSilent {
+	for _, node := range nodes {
+		if !hasAnswered(node.Name) {
 			silentNames = append(silentNames, node.Name)
 		}
-		if node.Role == protocol.Role_ROLE_STORAGE {
-			storageCount++
-			if isSilent {
-				silentStorageCount++
-			}
-		}
 	}
-	if (2*len(silentNames) < len(witnesses)) && (2*silentStorageCount < max(storageCount, 1)) {
+	if hasQuorum && (view.HasWitnessGroup() || (2*len(silentNames) < len(nodes))) {
 		return nil
 	}
-	return fmt.Errorf("a recovery needs a majority of all servers and of the storage servers, but %q "+
-		"do not answer; start them, empty if necessary, or pass --node with the address of a newer server", silentNames)
+	return fmt.Errorf("a recovery needs %s, but %q do not answer; start them, empty if necessary, or pass --node "+
+		"with the address of a newer server", requirement, silentNames)
 }

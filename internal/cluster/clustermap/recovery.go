@@ -12,20 +12,22 @@ import (
 // A process may have cached records that the recovery lost, so a Delta that may span one is the complete map.
 const RecoveryEpochGap = 1 << 21
 
-const (
-	minGenerationLease = 5 * time.Second
-	// generationLeasePerNode covers the rate limit on the polls of the storage servers. Tombstones count too,
-	// so that no later map has a shorter lease.
-	generationLeasePerNode = 5 * time.Millisecond
-)
+// GenerationLease is how long a metadata server serves after a quorum of witnesses last knew of no later recovery.
+const GenerationLease = 5 * time.Second
 
-// GetGenerationLease returns how long a metadata server serves after its witnesses last knew of no later recovery.
+// revision3LeasePerNode is what v0.4.0 adds to the lease for each storage server, removed ones included.
+const revision3LeasePerNode = 5 * time.Millisecond
+
+// GetGenerationLease returns the longest lease that any metadata server of v may have.
 func (v *View) GetGenerationLease() time.Duration {
-	lease := minGenerationLease
+	lease := GenerationLease
+	if v.Settings().GetRevision() >= protocol.Revision4 {
+		return lease
+	}
 	for _, node := range v.Nodes() {
 		// The names with "#" belong to the IDs that a recovery has skipped.
 		if (node.GetRole() == protocol.Role_ROLE_STORAGE) && !strings.HasPrefix(node.Name, "#") {
-			lease += generationLeasePerNode
+			lease += revision3LeasePerNode
 		}
 	}
 	return lease
@@ -61,8 +63,8 @@ func (v *View) CheckDeletionEpoch(senderEpoch uint64) error {
 	return nil
 }
 
-// ListWitnesses returns a new slice of the nodes that a starting metadata server asks for sync counts and maps.
-func (v *View) ListWitnesses() []*protocol.Node {
+// ListServers returns a new slice of the metadata and storage servers, without the removed ones.
+func (v *View) ListServers() []*protocol.Node {
 	return slices.DeleteFunc(slices.Clone(v.Nodes()), func(node *protocol.Node) bool {
 		return (node.Role == protocol.Role_ROLE_GATEWAY) || (node.State == protocol.State_STATE_REMOVED) ||
 			node.IsRetired

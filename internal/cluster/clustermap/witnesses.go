@@ -84,7 +84,7 @@ func (v *View) ListWitnessSets() []WitnessSet {
 	group := v.GetWitnessGroup()
 	if group == nil {
 		var nodeIDs []protocol.NodeID
-		for _, node := range v.ListWitnesses() {
+		for _, node := range v.ListServers() {
 			if node.Role == protocol.Role_ROLE_STORAGE {
 				nodeIDs = append(nodeIDs, node.Id)
 			}
@@ -126,4 +126,17 @@ func (v *View) IsWitnessQuorum(kind QuorumKind, isCounted func(protocol.NodeID) 
 // IsQuorumOfAll reports whether the nodes for which isCounted is true are a quorum of each of sets.
 func IsQuorumOfAll(sets []WitnessSet, kind QuorumKind, isCounted func(protocol.NodeID) bool) bool {
 	return !slices.ContainsFunc(sets, func(set WitnessSet) bool { return !set.IsQuorum(kind, isCounted) })
+}
+
+// GetOldestWitnessSet returns the set on which every completed save has reached a quorum.
+func (v *View) GetOldestWitnessSet() WitnessSet {
+	sets := v.ListWitnessSets()
+	return sets[len(sets)-1]
+}
+
+// MayHideSave reports whether the members that are silent or have lost state, and one old copy, suffice for a save.
+// It is false if there is no such member, although a set of one or two then depends on a single copy.
+func (s WitnessSet) MayHideSave(isSilentOrIncomplete func(protocol.NodeID) bool) bool {
+	memberCount := s.CountMembers(isSilentOrIncomplete)
+	return (memberCount > 0) && (memberCount+1 >= s.basicQuorumSize)
 }

@@ -69,6 +69,10 @@ func (c *Client) GetRequestedAddress(node *protocol.Node) string {
 	return requested.address
 }
 
+func newRequest(view *clustermap.View) *protocol.WitnessRequest {
+	return &protocol.WitnessRequest{MapEpoch: view.Epoch(), GenesisId: view.GenesisID()}
+}
+
 // response is the answer of a member.
 type response[Message any] interface {
 	*Message
@@ -87,6 +91,8 @@ type poll struct {
 	sets []clustermap.WitnessSet
 	// gracePeriod is how long the poll waits for the other members once it has a quorum.
 	gracePeriod time.Duration
+	// acceptsUnnamedAnswers is for a method whose answer has no node name in v0.4.0.
+	acceptsUnnamedAnswers bool
 }
 
 type answer[Response any] struct {
@@ -142,7 +148,7 @@ func runPoll[Message any, Response response[Message]](
 		}
 		err := next.err
 		if err == nil {
-			err = c.checkResponse(p.view, next.node, next.response.GetNodeName(), next.response.GetChanges())
+			err = c.checkResponse(p, next.node, next.response.GetNodeName(), next.response.GetChanges())
 		}
 		if errors.Is(err, errGroupChanged) {
 			return nil, err
@@ -163,20 +169,18 @@ func runPoll[Message any, Response response[Message]](
 	return responses, nil
 }
 
-// checkResponse installs changes, and fails unless an answer from node's address counts toward a quorum of view.
-func (c *Client) checkResponse(
-	view *clustermap.View, node *protocol.Node, nodeName string, changes *protocol.ClusterMap,
-) error {
-	if view.IsForeign(changes) {
+// checkResponse installs changes, and fails unless an answer from node's address counts toward a quorum of p.
+func (c *Client) checkResponse(p poll, node *protocol.Node, nodeName string, changes *protocol.ClusterMap) error {
+	if p.view.IsForeign(changes) {
 		return errors.New("it belongs to a cluster that formed separately")
 	}
 	if changes != nil {
 		c.router.Install(changes)
-		if c.router.View().GetWitnessEpoch() > view.Epoch() {
+		if c.router.View().GetWitnessEpoch() > p.view.Epoch() {
 			return errGroupChanged
 		}
 	}
-	if nodeName != node.Name {
+	if (nodeName != node.Name) && ((nodeName != "") || !p.acceptsUnnamedAnswers) {
 		return fmt.Errorf("node %q answers at its address", nodeName)
 	}
 	return nil

@@ -116,9 +116,10 @@ func (c *Client) mergeCounts(
 		if !view.HasWitnessGroup() {
 			return errNoGroup
 		}
+		request := newRequest(view)
+		request.Counts = updates
 		responses, err = runPoll[protocol.WitnessResponse](ctx, c, poll{
-			view: view, kind: kind, method: protocol.Method_MERGE_COUNTS,
-			message: &protocol.WitnessRequest{MapEpoch: view.Epoch(), Counts: updates},
+			view: view, kind: kind, method: protocol.Method_MERGE_COUNTS, message: request,
 		})
 		return err
 	})

@@ -85,7 +85,7 @@ func handleChange[Request any, Pointer interface {
 			})
 			// A recovery must not restore a lifecycle rule that was removed.
 			if (err == nil) && (method == protocol.Method_UPDATE_BUCKET) {
-				err = s.saveMapOnStorageServers(ctx, epoch)
+				err = s.saveMapOnWitnesses(ctx, epoch)
 			}
 			return &protocol.MapChange{Epoch: epoch}, err
 		})

@@ -41,29 +41,21 @@ func (d *draft) checkAvailabilityDuring(request *protocol.SetMaintenanceRequest,
 	if err != nil {
 		return err
 	}
-	return d.checkGenerationLeaseDuring(isStopping, isRemaining)
+	return d.checkWitnessesDuring(isStopping, isRemaining)
 }
 
-// checkGenerationLeaseDuring requires what a metadata server needs to renew its generation lease: all metadata servers
-// or half of the storage servers, counting lost ones.
-func (d *draft) checkGenerationLeaseDuring(isStopping, isRemaining map[protocol.NodeID]bool) error {
-	var isAffected, isMetadataServerAbsent bool
-	var storageCount, remainingStorageCount int
-	for _, node := range clustermap.New(d.CloneVT()).ListWitnesses() {
-		isAffected = isAffected || isStopping[node.Id]
-		if node.Role == protocol.Role_ROLE_METADATA {
-			isMetadataServerAbsent = isMetadataServerAbsent || !isRemaining[node.Id]
-			continue
+// checkWitnessesDuring requires the quorum of the generation lease. The members in maintenance are replaced if others
+// exist, but the nodes may stop before that.
+func (d *draft) checkWitnessesDuring(isStopping, isRemaining map[protocol.NodeID]bool) error {
+	for _, set := range clustermap.New(d.CloneVT()).ListWitnessSets() {
+		stoppingCount := set.CountMembers(func(nodeID protocol.NodeID) bool { return isStopping[nodeID] })
+		remainingCount := set.CountMembers(func(nodeID protocol.NodeID) bool { return isRemaining[nodeID] })
+		quorumSize := set.GetQuorumSize(clustermap.BasicQuorum)
+		if (stoppingCount > 0) && (remainingCount < quorumSize) {
+			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+				"every shard would stop: they need %d of the %d witnesses and would have %d, %s",
+				quorumSize, len(set.NodeIDs), remainingCount, maintenanceAdvice)
 		}
-		storageCount++
-		if isRemaining[node.Id] {
-			remainingStorageCount++
-		}
-	}
-	if isAffected && isMetadataServerAbsent && (2*remainingStorageCount < storageCount) {
-		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "every shard would stop: without one metadata "+
-			"server, the others need half of the %d storage servers and would lack %d, %s",
-			storageCount, storageCount-remainingStorageCount, maintenanceAdvice)
 	}
 	return nil
 }

@@ -98,7 +98,6 @@ func (d *draft) plan(observed *observation) {
 	d.finishRelabeling(observed.groupReports)
 	d.raiseRevision()
 	d.planWitnesses(observed)
-	d.recordReportedBackup(observed.groupReports)
 }
 
 // isMostStorageSilent reports whether over half of the active storage servers, and more than m, have no fresh

@@ -55,13 +55,3 @@ func TestRevisionRisesOnlyAfterEveryMetadataServerSupportsIt(t *testing.T) {
 	require.NoError(t, f.commit(func(d *draft) error { return d.updateSettings(settings) }))
 	require.Equal(t, protocol.LatestRevision, f.Settings().Revision)
 }
-
-func TestReportedBackupIsRecorded(t *testing.T) {
-	f := newMapFixture(t)
-	f.plan(newObservation())
-	require.False(t, f.Group(protocol.ControlGroupID).HasBackup)
-	observed := newObservation()
-	observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{0: {BackupAgeMs: 1}}
-	f.changeDraft(func(d *draft) { d.plan(observed) })
-	require.True(t, f.Group(protocol.ControlGroupID).HasBackup)
-}

@@ -23,6 +23,9 @@ func (d *draft) planWitnesses(observed *observation) {
 		return
 	}
 	group := d.getWitnessGroup()
+	if group.GetHasLostTermStarts() && !group.IsJoint() && d.areReplicasCaughtUp(observed, group.Epoch) {
+		group.HasLostTermStarts = false
+	}
 	nodeIDs := d.chooseWitnesses(group, observed)
 	isUsable := func(nodeID protocol.NodeID) bool {
 		heartbeat := observed.nodes[nodeID].heartbeat
@@ -40,6 +43,8 @@ func (d *draft) planWitnesses(observed *observation) {
 	case group == nil:
 		next.OutgoingNodeIds = d.listUpgradedStorageServers(isUsable)
 		next.IsForming = true
+		// No release before v0.4.0 has saved any.
+		next.HasLostTermStarts = true
 	case group.IsJoint() && !hasUsableMajority(group.NodeIds):
 		// Every operation of the joint group has reached the outgoing members, so the others can be exchanged.
 		next.OutgoingNodeIds = group.OutgoingNodeIds
@@ -50,6 +55,22 @@ func (d *draft) planWitnesses(observed *observation) {
 	if next.IsJoint() {
 		d.findGroup(protocol.ControlGroupID).WitnessGroup = next
 	}
+}
+
+// areReplicasCaughtUp reports whether each replica of each shard has had an entry of its leader's term after epoch.
+// None of them then has an entry that an earlier term start excludes.
+func (d *draft) areReplicasCaughtUp(observed *observation, epoch uint64) bool {
+	for _, group := range d.Groups[:d.Settings.ShardCount] {
+		leaderEpoch := observed.nodes[observed.leaderNodeIDs[group.Id]].heartbeat.GetMapEpoch()
+		isBehind := func(replica *protocol.Replica) bool {
+			return !slices.Contains(observed.groupReports[group.Id].GetHealthyVoterIds(), replica.Id)
+		}
+		// A replica that an unconfirmed recovery has replaced may yet be the source of another.
+		if (leaderEpoch < epoch) || slices.ContainsFunc(group.Replicas, isBehind) || group.HasUnconfirmedRecovery() {
+			return false
+		}
+	}
+	return true
 }
 
 // listUpgradedStorageServers returns all storage servers, unless one of an earlier release is up or most are unusable.
@@ -143,12 +164,13 @@ func compareFlags(a, b bool) int {
 	return -1
 }
 
-// finishWitnessChange drops the outgoing members, unless the group has changed since the transfer began.
-func (d *draft) finishWitnessChange(transferredEpoch uint64) {
+// finishWitnessChange drops the outgoing members and records a loss, unless the group has changed since the transfer
+// began.
+func (d *draft) finishWitnessChange(transferredEpoch uint64, hasLostTermStarts bool) {
 	group := d.getWitnessGroup()
 	if group.GetEpoch() == transferredEpoch {
 		d.findGroup(protocol.ControlGroupID).WitnessGroup = &protocol.WitnessGroup{
-			Epoch: d.Epoch, NodeIds: group.NodeIds, HasLostTermStarts: group.HasLostTermStarts,
+			Epoch: d.Epoch, NodeIds: group.NodeIds, HasLostTermStarts: group.HasLostTermStarts || hasLostTermStarts,
 		}
 	}
 }

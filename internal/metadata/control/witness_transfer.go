@@ -11,51 +11,65 @@ import (
 
 const maxTransferRetryDelay = 10 * time.Second
 
+// updatedMembers holds the Node.start_id that each member had at its latest transfer from this process.
+type updatedMembers map[protocol.NodeID]uint64
+
+func (u updatedMembers) isOutdated(node *protocol.Node) bool {
+	return !node.IsDown && (u[node.Id] != node.StartId)
+}
+
 // runWitnessTransfers has the leader finish each change of the witness group. It also repeats the transfer for a
 // member that has restarted, so that the losses of different members do not add up.
 func (s *Service) runWitnessTransfers() {
 	changed, unsubscribe := s.options.Router.Subscribe()
 	defer unsubscribe()
-	// updatedStartIDs holds the Node.start_id that each member had at its latest transfer from this process.
-	updatedStartIDs := map[protocol.NodeID]uint64{}
-	isOutdated := func(node *protocol.Node) bool { return !node.IsDown && (updatedStartIDs[node.Id] != node.StartId) }
+	updated := updatedMembers{}
 	var nextRetryTime time.Time
 	for retryIndex := 0; async.WaitForSignal(s.ctx, changed, planInterval) == nil; {
 		view, _, err := s.getLeaderView()
-		if (err != nil) || !view.HasWitnessGroup() {
+		switch {
+		case (err != nil) || !view.HasWitnessGroup():
 			s.witnessTransferFailure.Store(nil)
-			continue
-		}
-		if view.GetWitnessGroup().IsJoint() {
-			s.transferWitnessState(view, updatedStartIDs)
+		case view.GetWitnessGroup().IsJoint():
+			s.reportTransferResult(s.transferWitnessState(view, updated))
+		case !slices.ContainsFunc(view.ListWitnessMembers(), updated.isOutdated):
 			retryIndex = 0
-			continue
-		}
-		if !slices.ContainsFunc(view.ListWitnessMembers(), isOutdated) {
-			retryIndex = 0
-			continue
-		}
-		if time.Now().After(nextRetryTime) {
-			s.transferWitnessState(view, updatedStartIDs)
+		case time.Now().After(nextRetryTime):
+			s.reportTransferResult(s.transferWitnessState(view, updated))
 			nextRetryTime = time.Now().Add(async.ComputeBackoff(retryIndex, planInterval, maxTransferRetryDelay))
 			retryIndex++
 		}
 	}
 }
 
-// transferWitnessState ends a joint group if it succeeds, and adds the members that it has reached to updatedStartIDs.
-func (s *Service) transferWitnessState(view *clustermap.View, updatedStartIDs map[protocol.NodeID]uint64) {
+// transferWitnessState ends a joint group if it succeeds.
+func (s *Service) transferWitnessState(view *clustermap.View, updated updatedMembers) error {
 	transfer, err := s.options.Witnesses.TransferState(s.ctx, view)
-	for _, nodeID := range transfer.UpdatedNodeIDs {
-		updatedStartIDs[nodeID] = view.Node(nodeID).StartId
+	if err != nil {
+		return err
 	}
 	group := view.GetWitnessGroup()
-	if (err == nil) && group.IsJoint() {
-		_, err = s.commit(s.ctx, &change{apply: func(d *draft) error {
-			d.finishWitnessChange(group.Epoch)
-			return nil
-		}})
+	isNewLoss := transfer.MayLackTermStarts && !group.HasLostTermStarts
+	if isNewLoss {
+		// A later transfer finds the missing starts, or finds the loss in the map and lets the members forget it.
+		clear(updated)
+	} else {
+		for _, nodeID := range transfer.UpdatedNodeIDs {
+			updated[nodeID] = view.Node(nodeID).StartId
+		}
 	}
+	if !group.IsJoint() && (!isNewLoss || transfer.HasSilentMembers) {
+		return nil
+	}
+	_, err = s.commit(s.ctx, &change{apply: func(d *draft) error {
+		d.finishWitnessChange(group.Epoch, transfer.MayLackTermStarts)
+		return nil
+	}})
+	return err
+}
+
+// reportTransferResult logs the first of consecutive failures, and keeps the latest for the status.
+func (s *Service) reportTransferResult(err error) {
 	if (err == nil) || (s.ctx.Err() != nil) {
 		s.witnessTransferFailure.Store(nil)
 		return
@@ -70,7 +84,8 @@ func (s *Service) transferWitnessState(view *clustermap.View, updatedStartIDs ma
 func (s *Service) describeWitnessChange(status *protocol.ClusterStatus, view *clustermap.View, observed *observation) {
 	trial := newTrialDraft(view)
 	trial.planWitnesses(observed)
-	status.IsWitnessGroupChanging = trial.getWitnessGroup().IsJoint()
+	status.IsWitnessGroupChanging = view.GetWitnessGroup().IsJoint() ||
+		!trial.getWitnessGroup().EqualVT(view.GetWitnessGroup())
 	failure := s.witnessTransferFailure.Load()
 	if (failure != nil) && view.GetWitnessGroup().IsJoint() {
 		status.WitnessTransferFailure = *failure

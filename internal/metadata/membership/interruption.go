@@ -80,7 +80,7 @@ func (m *Member) checkAfterInterruptions(ctx context.Context) error {
 	}
 }
 
-// checkRunningStore waits until all co-voters, or a majority of the nodes, have witnessed no count above the store's.
+// checkRunningStore waits until all co-voters, or a quorum of the witnesses, have seen no count above the store's.
 func (m *Member) checkRunningStore(ctx context.Context) error {
 	answers := map[protocol.NodeID]witnessAnswer{}
 	timeout := firstPollTimeout

@@ -58,6 +58,10 @@ func (m *Member) saveOmittedCommits(ctx context.Context, saved chan<- *protocol.
 			if savedIDs[report.GroupId] == report.ReplicaId {
 				continue
 			}
+			// Until the new generation answers, the recovery may still choose this replica as its source.
+			if m.confirmShardLeader(ctx, report.GroupId) != nil {
+				continue
+			}
 			err := m.saveReplica(ctx, view, report)
 			if ctx.Err() != nil {
 				return
@@ -77,14 +81,13 @@ func (m *Member) saveOmittedCommits(ctx context.Context, saved chan<- *protocol.
 	}
 }
 
-// listOmittedReplicas returns the replicas with omitted commits that view has fenced. It omits a shard until its
-// generation has a second replica, because the recovery may still choose this one as its source.
+// listOmittedReplicas returns the replicas with omitted commits that view has fenced.
 func (m *Member) listOmittedReplicas(view *clustermap.View) (omitted []*protocol.ReplicaReport) {
 	fencedIDs := map[protocol.GroupID]uint64{}
 	for _, status := range m.host.ListGroups() {
 		group := view.Group(status.GroupID)
 		passiveID := protocol.NewReplicaID(m.self.Id, group.Recovery.GetReplicaSequence())
-		if (status.ReplicaID == passiveID) && status.IsPassive() && (len(group.Replicas) > 1) {
+		if (status.ReplicaID == passiveID) && status.IsPassive() {
 			fencedIDs[group.Id] = passiveID
 		}
 	}

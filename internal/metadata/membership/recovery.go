@@ -64,10 +64,14 @@ func (m *Member) handleGetReplicas(
 		return nil, err
 	}
 	for _, report := range response.Replicas {
-		if report.GroupId == protocol.ControlGroupID {
+		if (report.GroupId == protocol.ControlGroupID) || !report.HasLostCommits {
 			continue
 		}
-		err = host.ReadRows(func(rows pebble.Reader) error { return m.describeShardRows(report, rows) })
+		machine := shard.New(report.GroupId, shard.Options{KeyPrefix: multiraft.KeyPrefix(report.GroupId)})
+		err = host.ReadRows(func(rows pebble.Reader) (err error) {
+			report.DeletedBucketNames, err = machine.ListLostDeletions(rows, m.options.Router.View().Buckets())
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -99,16 +103,6 @@ func (m *Member) describeQuarantinedStores() ([]*protocol.QuarantinedStore, erro
 		})
 	}
 	return stores, nil
-}
-
-// describeShardRows sets the fields of report that depend on the shard's rows.
-func (m *Member) describeShardRows(report *protocol.ReplicaReport, rows pebble.Reader) (err error) {
-	machine := shard.New(report.GroupId, shard.Options{KeyPrefix: multiraft.KeyPrefix(report.GroupId)})
-	report.HasBackup, err = machine.HasRecordedBackup(rows)
-	if (err == nil) && report.HasLostCommits {
-		report.DeletedBucketNames, err = machine.ListLostDeletions(rows, m.options.Router.View().Buckets())
-	}
-	return err
 }
 
 func (m *Member) handleImportEntries(

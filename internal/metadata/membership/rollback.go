@@ -14,8 +14,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// coVoterGracePeriod is how long the check requires every co-voter before it accepts a majority
-// of all nodes. Co-voters witness each Raft message, other nodes only a count per heartbeat.
+// coVoterGracePeriod is how long the check requires every co-voter before it accepts a quorum
+// of the witnesses. Co-voters witness each Raft message, other nodes only a count per heartbeat.
 const coVoterGracePeriod = 2 * time.Second
 
 // witnessAnswer is one node's answer about this store.
@@ -24,8 +24,6 @@ type witnessAnswer struct {
 	storeID        uint64
 	witnessedCount uint64
 	hasOpenBallot  bool
-	// isFromRevision0 means that a metadata server of v0.1.0 has answered.
-	isFromRevision0 bool
 }
 
 // checkForRollback waits until enough nodes have said that they saw no sync count above the store's.
@@ -39,11 +37,6 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 	return m.pollUntil(ctx, "waiting for witnesses of the metadata store", func() (bool, error) {
 		m.collectAnswers(ctx, answers)
 		view := m.options.Router.View()
-		for nodeID, answer := range answers {
-			if answer.isFromRevision0 {
-				return false, protocol.NewRevision0Error(view.Node(nodeID).GetName())
-			}
-		}
 		err := cmp.Or(checkWitnessedCounts(answers, syncCount), m.checkStoreIsListed(view))
 		if err != nil {
 			return false, err
@@ -51,7 +44,7 @@ func (m *Member) checkForRollback(ctx context.Context) error {
 		hasQuorum := hasWitnessQuorum(view, m.self, answers)
 		if !hasQuorum && time.Since(startTime) > waitLogInterval {
 			silenceLog.Do(func() {
-				m.options.Logger.Warn("half or more of the metadata and storage servers do not answer; start them",
+				m.options.Logger.Warn("a co-voter and too many witnesses do not answer; start them",
 					"silent_nodes", listSilentNames(view, m.self, answers))
 			})
 		}
@@ -71,9 +64,17 @@ func checkWitnessedCounts(answers map[protocol.NodeID]witnessAnswer, syncCount u
 	return nil
 }
 
-// hasWitnessQuorum reports whether this node and those that answered are a majority of it and its witnesses.
+// hasWitnessQuorum reports whether answers intersect the quorum of every ballot.
 func hasWitnessQuorum(view *clustermap.View, self *protocol.Node, answers map[protocol.NodeID]witnessAnswer) bool {
-	return 2*len(listSilentNames(view, self, answers)) < len(listWitnesses(view, self))+1
+	hasQuorum := view.IsWitnessQuorum(clustermap.BasicQuorum, func(nodeID protocol.NodeID) bool {
+		_, hasAnswered := answers[nodeID]
+		return hasAnswered
+	})
+	if view.HasWitnessGroup() {
+		return hasQuorum
+	}
+	// Without a group, there may be no storage server. This node and those that answered must be a majority.
+	return hasQuorum && (2*len(listSilentNames(view, self, answers)) < len(listWitnesses(view, self))+1)
 }
 
 // collectAnswers asks each witness that has not yet answered.
@@ -131,20 +132,20 @@ func (m *Member) queryWitnessAt(
 	if response.Changes != nil {
 		m.options.Router.Install(response.Changes)
 	}
-	// v0.1.0 sends no name. After the migration, such a server cannot register, and must not stop the others.
-	isMigrated := view.Settings().Revision > protocol.Revision0
-	if (response.NodeName == "") && (node.Role == protocol.Role_ROLE_METADATA) && !isMigrated {
-		return witnessAnswer{isFromRevision0: true}, true
-	}
 	answer := witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}
 	answer.hasOpenBallot = response.HasOpenBallot
 	// Another node may have taken over the address, and must not be counted twice.
 	return answer, response.NodeName == node.Name
 }
 
-// listWitnesses returns the other nodes that keep sync counts.
+// listWitnesses returns the nodes that the check asks: the other metadata servers and the witness group. They include
+// the co-voters in any later map.
 func listWitnesses(view *clustermap.View, self *protocol.Node) []*protocol.Node {
-	return slices.DeleteFunc(view.ListWitnesses(), func(node *protocol.Node) bool { return node.Id == self.Id })
+	group := view.GetWitnessGroup()
+	return slices.DeleteFunc(view.ListServers(), func(node *protocol.Node) bool {
+		isOtherStorageServer := (node.Role == protocol.Role_ROLE_STORAGE) && (group != nil) && !group.HasMember(node.Id)
+		return (node.Id == self.Id) || isOtherStorageServer
+	})
 }
 
 // hasAllCoVoters reports whether the store has co-voters, and each has answered from the very store that

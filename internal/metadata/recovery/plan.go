@@ -102,7 +102,7 @@ func (c *coordinator) buildVerifiedPlan(ctx context.Context, s *survey) (*Plan, 
 	}
 	return plan, errors.Join(
 		c.checkUnusableReplicas(plan), c.checkUnverifiedWrites(plan), c.checkLostCommits(s),
-		c.checkLostServersAreStopped(s), c.checkOmittedBackup(s, plan), c.checkUnusedBackup(ctx, s, plan),
+		c.checkLostServersAreStopped(s), c.checkOmittedBackup(plan), c.checkUnusedBackup(ctx, s, plan),
 		c.checkQuarantinedStores(s, plan),
 	)
 }
@@ -121,39 +121,19 @@ func (c *coordinator) verifyCopy(ctx context.Context, groupID protocol.GroupID) 
 	return nil
 }
 
-// checkOmittedBackup fails if a lost shard may have a backup that the plan has not compared, unless that is allowed.
-func (c *coordinator) checkOmittedBackup(s *survey, plan *Plan) error {
+// checkOmittedBackup fails if a shard is lost and the caller has not said whether it has a backup. No server that
+// answers need know of one.
+func (c *coordinator) checkOmittedBackup(plan *Plan) error {
 	if (c.Backup != nil) || c.IgnoresBackup {
 		return nil
 	}
-	hasBackup := s.hasRecordedBackup()
-	// Revision2 is the only one that has backups, but does not record them in the map.
-	mayLackRecord := s.view.Settings().Revision == protocol.Revision2
 	for _, group := range plan.Groups {
-		if (group.GroupID == protocol.ControlGroupID) || group.HasLostCommits {
-			continue
-		}
-		if hasBackup {
-			return fmt.Errorf("%s has a backup, which may have later writes than its surviving replicas; pass "+
-				"--backup, or give up those writes with --ignore-backup", group.FormatName())
-		}
-		if mayLackRecord && group.hasSurvivor && s.view.NodeByName(group.Server).GetIsDown() {
-			return fmt.Errorf("%s may have a backup that %q has missed while it was down, because the cluster map "+
-				"records none before v0.4.0; pass --backup, or --ignore-backup if there is none",
-				group.FormatName(), group.Server)
+		if (group.GroupID != protocol.ControlGroupID) && !group.HasLostCommits {
+			return fmt.Errorf("a backup may have later writes of %s than its surviving replicas; pass --backup, or "+
+				"--ignore-backup if there is none or to give up those writes", group.FormatName())
 		}
 	}
 	return nil
-}
-
-// hasRecordedBackup reports whether the map or any replica records a backup, which covers all shards.
-func (s *survey) hasRecordedBackup() bool {
-	for _, replicas := range s.replicas {
-		if slices.ContainsFunc(replicas, replica.GetHasBackup) {
-			return true
-		}
-	}
-	return s.view.Group(protocol.ControlGroupID).GetHasBackup()
 }
 
 // checkUnusedBackup fails if no group is left to recover, but an unconfirmed recovery omits entries of an intact
@@ -301,7 +281,7 @@ func (s *survey) mayHaveReplica(holder *server, store *protocol.QuarantinedStore
 // buildPlan fails if a shard has no copy, unless that is allowed.
 func (c *coordinator) buildPlan(s *survey) (*Plan, error) {
 	plan := &Plan{}
-	for _, node := range s.listWitnesses() {
+	for _, node := range s.listServers() {
 		if (node.Role == protocol.Role_ROLE_METADATA) && !s.hasAnswered(node.Name) {
 			plan.SilentServers = append(plan.SilentServers, node.Name)
 		}

@@ -35,29 +35,6 @@ func TestQuarantinedStoreMayHavePassiveReplica(t *testing.T) {
 	}
 }
 
-func TestOmittedBackupIsRefusedIfTheMapCannotRecordIt(t *testing.T) {
-	for name, test := range map[string]struct {
-		revision          uint32
-		isDown, isRefused bool
-	}{
-		"revision without backups": {revision: protocol.Revision1, isDown: true},
-		"survivor was up":          {revision: protocol.Revision2},
-		"survivor was down":        {revision: protocol.Revision2, isDown: true, isRefused: true},
-		"map records no backup":    {revision: protocol.Revision3, isDown: true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := &survey{view: clustermap.New(&protocol.ClusterMap{
-				Settings: &protocol.Settings{Revision: test.revision, ShardCount: 1},
-				Nodes:    []*protocol.Node{{Id: 1, Name: "metadata-1", IsDown: test.isDown}},
-				Groups:   []*protocol.Group{{}, {Id: protocol.ControlGroupID}},
-			})}
-			plan := &Plan{Groups: []GroupPlan{{Server: "metadata-1", hasSurvivor: true}}}
-			err := new(coordinator).checkOmittedBackup(s, plan)
-			require.Equal(t, test.isRefused, err != nil, err)
-		})
-	}
-}
-
 func TestReplacedReplicaDoesNotDisplaceLaterDivergedSurvivorSilently(t *testing.T) {
 	newReplica := func(name string, report *protocol.ReplicaReport) replica {
 		return replica{report, &server{name: name, GetReplicasResponse: &protocol.GetReplicasResponse{}}}

@@ -3,7 +3,7 @@
 // A run repeats one step until no group lacks a majority. The step surveys the servers and plans from their answers:
 //
 //  1. A lost group is assigned to one server, by a change of the cluster map. That map fences its old replicas.
-//  2. A ballot makes the map durable on a majority of the nodes, where every returning server finds it.
+//  2. A ballot makes the map durable on a majority of the witnesses, where every returning server finds it.
 //  3. If the assigned server has the best copy after the fence, or once it has the backup, its replica is activated.
 //
 // The control group comes first, since it records the shards' assignments. The coordinator keeps no state that
@@ -49,7 +49,7 @@ type Options struct {
 	Addresses []string
 	// Backup may be nil.
 	Backup *backup.Reader
-	// IgnoresBackup gives up the log entries that only a backup has. It requires that Backup is nil.
+	// IgnoresBackup gives up the log entries that only a backup has. A lost shard requires either it or Backup.
 	IgnoresBackup bool
 	// AllowsEmptyShards restarts a shard without any copy as an empty one.
 	AllowsEmptyShards bool
@@ -57,7 +57,7 @@ type Options struct {
 	DiscardsDamagedReplicas bool
 	// AcceptsUnverifiedWrites continues from a survivor whose last writes a later leader may have aborted.
 	AcceptsUnverifiedWrites bool
-	// AreLostServersStopped is required if no server answers at the address of any metadata server of the map.
+	// AreLostServersStopped is required before Revision4, if no server answers at any metadata server's address.
 	AreLostServersStopped bool
 	// OnGroupRecovered, if set, is called for each group as it starts to serve. The calls are serialized.
 	OnGroupRecovered func(GroupPlan)
@@ -173,7 +173,7 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 	if c.fencedAt.IsZero() {
 		c.fencedAt = time.Now()
 	}
-	leaseDelay := c.computeLeaseDelay(s)
+	leaseDelay := c.computeLeaseDelay()
 	switch {
 	case (len(unassigned) == 0) && (leaseDelay > 0):
 		return false, async.Sleep(ctx, leaseDelay)

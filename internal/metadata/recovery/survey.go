@@ -119,7 +119,7 @@ func (c *coordinator) surveyNodes(ctx context.Context) (*survey, error) {
 		askedCount = len(isAsked)
 		answers := make(chan nodeAnswer)
 		addresses := slices.Clone(c.Addresses)
-		for _, node := range s.listWitnesses() {
+		for _, node := range s.listServers() {
 			addresses = append(addresses, node.Address)
 		}
 		go func() {
@@ -276,9 +276,16 @@ func compareLogs(a, b replica) int {
 	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
-func (s *survey) hasAnswered(name string) bool {
-	return slices.ContainsFunc(s.servers, func(answered *server) bool { return answered.name == name })
+// findServer returns nil if the named server has not answered.
+func (s *survey) findServer(name string) *server {
+	index := slices.IndexFunc(s.servers, func(answered *server) bool { return answered.name == name })
+	if index < 0 {
+		return nil
+	}
+	return s.servers[index]
 }
+
+func (s *survey) hasAnswered(name string) bool { return s.findServer(name) != nil }
 
 // readClusterTime returns the median of the clocks of the machines that have answered. s must have a quorum.
 func (s *survey) readClusterTime() time.Time {
@@ -333,12 +340,12 @@ func (s *survey) listLostCommitHolders(groupID protocol.GroupID) []replica {
 	})
 }
 
-// listWitnesses returns the nodes that a returning metadata server asks for their maps.
-func (s *survey) listWitnesses() []*protocol.Node {
+// listServers returns the metadata and storage servers of the latest map.
+func (s *survey) listServers() []*protocol.Node {
 	if s.view == nil {
 		return nil
 	}
-	return s.view.ListWitnesses()
+	return s.view.ListServers()
 }
 
 func (s *survey) checkWitnesses() error {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/curlew-genomics/cpstore/internal/cluster/ballot"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -26,7 +26,11 @@ func (c *coordinator) readTermStarts(
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentNodes)
-	for _, witness := range s.servers {
+	for _, member := range s.view.ListWitnessMembers() {
+		witness := s.findServer(member.Name)
+		if witness == nil {
+			continue
+		}
 		calls.Go(func() error {
 			for _, group := range groups {
 				request := &protocol.TermStarts{GenesisId: s.view.GenesisID(), GroupId: group.GroupID}
@@ -49,13 +53,13 @@ func (c *coordinator) readTermStarts(
 		})
 	}
 	callErr := calls.Wait()
-	err := ballot.CheckQuorum(s.view, func(name string) bool { return hasAnswered[name] })
-	if err != nil {
-		return nil, errors.Join(err, callErr)
+	isCounted := func(nodeID protocol.NodeID) bool { return hasAnswered[s.view.Node(nodeID).Name] }
+	if !s.view.IsWitnessQuorum(clustermap.MajorityQuorum, isCounted) {
+		return nil, errors.Join(errors.New("too few witnesses answer"), callErr)
 	}
 	for _, group := range groups {
 		if !c.AcceptsUnverifiedWrites && mayHaveOverwrittenEntries(group, starts[group.GroupID]) {
-			err = checkTermStartsAreComplete(group, completeNames[group.GroupID])
+			err := checkTermStartsAreComplete(group, completeNames[group.GroupID])
 			if err != nil {
 				return nil, err
 			}
@@ -78,21 +82,26 @@ func mayHaveOverwrittenEntries(group GroupPlan, starts []*protocol.TermStart) bo
 	})
 }
 
-// checkTermStartsAreComplete fails if the storage servers outside completeNames suffice for a save.
+// checkTermStartsAreComplete fails if the witnesses outside completeNames and one old copy suffice for a save.
 func checkTermStartsAreComplete(group GroupPlan, completeNames []string) error {
-	nodes := ballot.ListWitnessesByRole(group.survey.view, protocol.Role_ROLE_STORAGE)
+	view := group.survey.view
+	set := view.GetOldestWitnessSet()
+	isOther := func(nodeID protocol.NodeID) bool { return !slices.Contains(completeNames, view.Node(nodeID).Name) }
 	var otherNames []string
-	for _, node := range nodes {
-		if !slices.Contains(completeNames, node.Name) {
+	for _, node := range view.ListWitnessMembers(set) {
+		if isOther(node.Id) {
 			otherNames = append(otherNames, node.Name)
 		}
 	}
-	if 2*len(otherNames) < max(len(nodes), 1) {
+	cause := fmt.Sprintf("witnesses %q do not answer or have lost term starts; start those that are down, or",
+		otherNames)
+	if view.GetWitnessGroup().GetHasLostTermStarts() {
+		cause = "the witnesses may have lost term starts;"
+	} else if !set.MayHideSave(isOther) {
 		return nil
 	}
-	return fmt.Errorf("the last writes of %s on %q may have been either acknowledged or aborted, because storage "+
-		"servers %q do not answer or have lost term starts; start those that are down, or commit the writes with "+
-		"--accept-unverified-writes", group.FormatName(), group.Server, otherNames)
+	return fmt.Errorf("the last writes of %s on %q may have been either acknowledged or aborted, because %s commit "+
+		"the writes with --accept-unverified-writes", group.FormatName(), group.Server, cause)
 }
 
 // selectTermStarts returns those of starts, which is in descending order, that the map records for the fences of group.

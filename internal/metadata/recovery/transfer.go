@@ -52,34 +52,29 @@ func (c *coordinator) decideMap(ctx context.Context, round *ballot.Round, propos
 	return nil
 }
 
-// countSilentAddresses counts the metadata servers of the map, and those at whose address no server has answered.
-func (c *coordinator) countSilentAddresses(s *survey) (silentCount, totalCount int) {
-	nodes := ballot.ListWitnessesByRole(c.view, protocol.Role_ROLE_METADATA)
-	for _, node := range nodes {
-		if !slices.ContainsFunc(s.servers, func(answered *server) bool { return answered.address == node.Address }) {
-			silentCount++
-		}
-	}
-	return silentCount, len(nodes)
-}
-
-// checkLostServersAreStopped fails if the metadata servers may all run behind a partition, and renew their leases.
+// checkLostServersAreStopped fails if metadata servers of v0.4.0 may all run behind a partition, where they renew each
+// other's leases. It can be removed with the upgrade from that release.
 func (c *coordinator) checkLostServersAreStopped(s *survey) error {
-	silentCount, totalCount := c.countSilentAddresses(s)
-	if c.AreLostServersStopped || (totalCount == 0) || (silentCount < totalCount) {
+	if c.AreLostServersStopped || (c.view.Settings().GetRevision() >= protocol.Revision4) {
+		return nil
+	}
+	nodes := slices.DeleteFunc(c.view.ListServers(), func(node *protocol.Node) bool {
+		return node.Role != protocol.Role_ROLE_METADATA
+	})
+	hasAnswerAtAddress := func(node *protocol.Node) bool {
+		return slices.ContainsFunc(s.servers, func(answered *server) bool { return answered.address == node.Address })
+	}
+	if (len(nodes) == 0) || slices.ContainsFunc(nodes, hasAnswerAtAddress) {
 		return nil
 	}
 	return fmt.Errorf("no server answers at the address of any of the %d metadata servers of the cluster map; if "+
 		"they are only cut off, they go on serving beside the recovered cluster; make sure that they do not run, "+
-		"and pass --lost-servers-are-stopped", totalCount)
+		"and pass --lost-servers-are-stopped", len(nodes))
 }
 
 // computeLeaseDelay returns how long a metadata server that missed the installed map may still answer clients.
-func (c *coordinator) computeLeaseDelay(s *survey) time.Duration {
-	silentCount, _ := c.countSilentAddresses(s)
-	if silentCount == 0 {
-		return 0
-	}
+// One may run even if every address answers, since replacements can take over the addresses outside a partition.
+func (c *coordinator) computeLeaseDelay() time.Duration {
 	lease := c.view.GetGenerationLease()
 	return lease + lease/leaseMarginDivisor - time.Since(c.fencedAt)
 }

@@ -51,7 +51,9 @@ func requireAdoption(t *testing.T, isRebalancingPaused bool) {
 		nodes[1].Kill()
 		nodes[2].Kill()
 		require.NoError(t, nodes[0].Start())
-		options := recovery.Options{Router: f.NewNodeRouter("operator"), Addresses: nodes[0].Config.MetadataAddresses}
+		options := recovery.Options{
+			Router: f.NewNodeRouter("operator"), Addresses: nodes[0].Config.MetadataAddresses, IgnoresBackup: true,
+		}
 		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
 		f.waitUntilRepaired(time.Minute)
 		f.requireReadable()

@@ -1,23 +1,10 @@
 package shard
 
-import (
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
-)
+import "github.com/curlew-genomics/cpstore/internal/protocol"
 
 // MaxBackupLagMs is the shard time by which a following backup may lag before the shard ceases to wait for it.
 // It therefore bounds how long a stopped backup delays the reclamation of superseded versions.
 const MaxBackupLagMs = 120_000
-
-// HasRecordedBackup reports whether the shard's rows in source record a backup. It does not need Load.
-func (s *Shard) HasRecordedBackup(source pebble.Reader) (bool, error) {
-	r := &reader{keyspace: s.keyPrefix, source: source}
-	state := &row.State{}
-	r.getRow(r.makeKey(tableState), state)
-	return state.BackupUnixMs != 0, r.err
-}
 
 // applyRecordBackup only raises the recorded values, so a delayed or duplicated command changes nothing.
 func (t *transaction) applyRecordBackup(record *protocol.RecordBackup) {

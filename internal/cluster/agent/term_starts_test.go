@@ -1,0 +1,51 @@
+package agent
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
+)
+
+func TestTermStartsOfRevision3AreImportedOnce(t *testing.T) {
+	const genesisID, shardID = 7, 12
+	start := &protocol.TermStart{GroupId: shardID, Term: 3, Index: 40, PreviousTerm: 2}
+	for name, test := range map[string]struct {
+		index        *protocol.TermStartIndex
+		isIncomplete bool
+	}{
+		"complete":      {&protocol.TermStartIndex{GenesisId: genesisID, SavedGroupIds: []protocol.GroupID{12}}, false},
+		"missing file":  {&protocol.TermStartIndex{GenesisId: genesisID, SavedGroupIds: []protocol.GroupID{1}}, true},
+		"earlier loss":  {&protocol.TermStartIndex{GenesisId: genesisID, IncompleteGroupIds: []protocol.GroupID{1}}, true},
+		"new directory": {&protocol.TermStartIndex{}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk := filesystem.NewMemory()
+				readAfterRestart := func() *protocol.SavedTermStarts {
+					restarted, _ := startNode(t, simnet.New(), disk.CrashClone())
+					request := &protocol.TermStarts{GenesisId: genesisID, GroupId: shardID}
+					response, err := restarted.handleMergeTermStarts(t.Context(), nil, request)
+					require.NoError(t, err)
+					return response.(*protocol.SavedTermStarts)
+				}
+				agent, _ := startNode(t, simnet.New(), disk)
+				file := &protocol.TermStarts{GenesisId: genesisID, Starts: []*protocol.TermStart{start}}
+				require.NoError(t, agent.saveFile("term-starts-12", file))
+				require.NoError(t, agent.saveFile("term-start-index", test.index))
+				expected := &protocol.SavedTermStarts{Starts: file.Starts, IsIncomplete: test.isIncomplete}
+				require.True(t, expected.EqualVT(readAfterRestart()))
+				require.NoError(t, agent.mergeTermStarts(t.Context(), genesisID, nil, false))
+				require.True(t, expected.EqualVT(readAfterRestart()))
+
+				require.NoError(t, disk.Remove(disk.PathJoin(testDirectory, termStartsFileName)))
+				require.NoError(t, filesystem.SyncDirectory(disk, testDirectory))
+				require.True(t, readAfterRestart().IsIncomplete)
+			})
+		})
+	}
+}

@@ -1,0 +1,39 @@
+package witness
+
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// FetchMaps installs the later maps of a quorum. The router then has every recovered map that a ballot had decided
+// when the call began. The router must have a map.
+func (c *Client) FetchMaps(ctx context.Context) error {
+	return c.pollMaps(ctx, protocol.Method_GET_WITNESS)
+}
+
+// SaveMap succeeds once every later recovery of the control group finds the committed map at epoch.
+func (c *Client) SaveMap(ctx context.Context, epoch uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	_, err := c.router.WaitForView(ctx, epoch)
+	if err == nil {
+		err = c.pollMaps(ctx, protocol.Method_SAVE_MAP)
+	}
+	// The map of a later generation has a higher epoch, but may lack the change.
+	if (err == nil) && (c.router.View().Group(protocol.ControlGroupID).GetRecovery().GetEpoch() > epoch) {
+		return protocol.Errorf(protocol.Code_STALE_MAP, "the control group has been recovered after epoch %d", epoch)
+	}
+	return err
+}
+
+func (c *Client) pollMaps(ctx context.Context, method protocol.Method) error {
+	return c.retryOnGroupChange(func(view *clustermap.View) error {
+		_, err := runPoll[protocol.GetWitnessResponse](ctx, c, poll{
+			view: view, kind: clustermap.BasicQuorum, method: method,
+			message: &protocol.GetWitnessRequest{KnownEpoch: view.Epoch()},
+		})
+		return err
+	})
+}

@@ -1,0 +1,37 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfTheWitnessGroupHasAFailingTest(t *testing.T) {
+	makeRule := func(path, original, replacement, testName string) testedRule {
+		return testedRule{substitution{"internal/" + path, original, replacement}, "./test/metadata", testName}
+	}
+	requireFailingTests(t, map[string]testedRule{
+		"shared-members": {
+			substitution{"internal/cluster/clustermap/witnesses.go", "min((size+3)/2,", "min(size/2+1,"},
+			"./internal/cluster/clustermap", "TestWitnessQuorumsIntersectAndTolerateFailures",
+		},
+		"seal": makeRule("cluster/agent/member.go", "if view.GetWitnessEpoch() <= callerEpoch {", "if true {",
+			"TestFormerWitnessesRedirectAStaleCaller"),
+		"count-transfer": makeRule("cluster/witness/transfer.go", "range response.Counts", "range response.Counts[:0]",
+			"TestWitnessStateSurvivesReplacementOfAllMembers"),
+		"term-start-transfer": makeRule("cluster/witness/transfer.go", "s.termStarts.Merge(response.TermStarts...)", "",
+			"TestWitnessGroupInheritsEarlierTermStarts"),
+		"restarted-member": makeRule("metadata/control/witness_transfer.go", "return !node.IsDown &&", "return false &&",
+			"TestWitnessesThatAreEmptiedInTurnLoseNothing"),
+		"open-ballot": makeRule("cluster/witness/transfer.go", "if state.promisedBallot > state.decidedBallot {",
+			"if false {", "TestBallotAndChangeOfWitnessesExcludeEachOther"),
+		"stale-proposer": makeRule("cluster/agent/ballot.go", "if groupEpoch > proposerEpoch {", "if false {",
+			"TestBallotAndChangeOfWitnessesExcludeEachOther"),
+		"lease-quorum": makeRule("metadata/generation_lease.go", "if (err == nil) &&", "if (true || err == nil) &&",
+			"TestMetadataServersThatReachOnlyEachOtherLoseTheLease"),
+		"old-copy": makeRule("cluster/clustermap/witnesses.go", "memberCount+1 >=", "memberCount >=",
+			"TestOldCopyOfWitnessLetsNoAbortedWriteCommit"),
+		"first-group": makeRule("metadata/control/witness_plan.go", "next.HasLostTermStarts = true", "",
+			"TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed"),
+		"single-replica": makeRule("metadata/membership/omitted_commits.go", "&& status.IsPassive() {",
+			"&& status.IsPassive() && (len(group.Replicas) > 1) {", "TestOmittedCommitsOfSingleReplicaAreSaved"),
+		"backup-choice": makeRule("metadata/recovery/plan.go", "if (c.Backup != nil) || c.IgnoresBackup {", "if true {",
+			"TestRecoveryRequiresAChoiceAboutTheBackup"),
+	})
+}
