@@ -198,7 +198,7 @@ func (s *Server) sendDeletes(address string, request *protocol.DeleteFragmentsRe
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, deleteTimeout)
 	defer cancel()
-	err := s.authorizeDeletions(ctx, request.MapEpoch)
+	err := s.checkGeneration(ctx, request.MapEpoch)
 	if err != nil {
 		return err
 	}

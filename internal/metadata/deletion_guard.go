@@ -22,9 +22,9 @@ func (s *Server) pollForDeletions() (time.Duration, error) {
 	return time.Duration(witnessCount) * guardPollIntervalPerWitness, err
 }
 
-// authorizeDeletions succeeds if no recovery after mapEpoch had activated a replica when the call began.
+// checkGeneration succeeds if no recovery after mapEpoch had activated a replica when the call began.
 // One poll serves all calls that precede it.
-func (s *Server) authorizeDeletions(ctx context.Context, mapEpoch uint64) error {
+func (s *Server) checkGeneration(ctx context.Context, mapEpoch uint64) error {
 	err := s.guardPolls.waitForRound(ctx)
 	if err != nil {
 		return err
@@ -32,13 +32,13 @@ func (s *Server) authorizeDeletions(ctx context.Context, mapEpoch uint64) error 
 	return s.options.Router.View().CheckDeletionEpoch(mapEpoch)
 }
 
-// holdUnconfirmedVerdicts replaces each DEAD in response by HELD, unless authorizeDeletions succeeds.
+// holdUnconfirmedVerdicts replaces each DEAD in response by HELD, unless checkGeneration succeeds.
 func (s *Server) holdUnconfirmedVerdicts(ctx context.Context, response *protocol.GetVerdictsResponse) {
 	dead := []byte{byte(protocol.Verdict_VERDICT_DEAD)}
 	if !bytes.Contains(response.Verdicts, dead) {
 		return
 	}
-	err := s.authorizeDeletions(ctx, response.MapEpoch)
+	err := s.checkGeneration(ctx, response.MapEpoch)
 	if err != nil {
 		response.Verdicts = bytes.ReplaceAll(response.Verdicts, dead, []byte{byte(protocol.Verdict_VERDICT_HELD)})
 	}

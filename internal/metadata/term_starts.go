@@ -99,6 +99,7 @@ func (s *Server) saveTermStarts(shardID protocol.ShardID) error {
 // saveAllTermStarts is a round of abortTerms.saves. It sends one batch for all shards that need a save.
 func (s *Server) saveAllTermStarts() (time.Duration, error) {
 	serversHash := s.abortTerms.hashStorageServers(s.options.Router.View())
+	appliedEpoch := s.member.GetAppliedEpoch()
 	batch := witness.TermStartSet{}
 	terms := map[protocol.ShardID]uint64{}
 	for _, state := range s.shards {
@@ -117,6 +118,10 @@ func (s *Server) saveAllTermStarts() (time.Duration, error) {
 		return 0, nil
 	}
 	err := s.options.Agent.GetWitnessClient().SaveTermStarts(s.ctx, batch)
+	if err == nil {
+		// A recovery reads the starts again after its ballot. So it finds this save, or this poll finds the recovery.
+		err = s.checkGeneration(s.ctx, appliedEpoch)
+	}
 	if err != nil {
 		delay := async.ComputeBackoff(s.abortTerms.failureCount, minTermStartsRetryDelay, maxTermStartsRetryDelay)
 		s.abortTerms.failureCount++

@@ -107,8 +107,10 @@ type WitnessRequest struct {
 	DecidedBallot uint64 `protobuf:"varint,6,opt,name=decided_ballot,json=decidedBallot,proto3" json:"decided_ballot,omitempty"`
 	// MERGE_WITNESS_STATE: the members that have all term starts of the group after this request.
 	CompletedNodeNames []string `protobuf:"bytes,7,rep,name=completed_node_names,json=completedNodeNames,proto3" json:"completed_node_names,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Any other node refuses the request. It would otherwise see its own copy as another caller's reservation.
+	NodeName      string `protobuf:"bytes,8,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessRequest) Reset() {
@@ -188,6 +190,13 @@ func (x *WitnessRequest) GetCompletedNodeNames() []string {
 		return x.CompletedNodeNames
 	}
 	return nil
+}
+
+func (x *WitnessRequest) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
 }
 
 type WitnessResponse struct {
@@ -369,7 +378,7 @@ const file_witness_proto_rawDesc = "" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x14\n" +
 	"\x05fence\x18\x03 \x01(\x04R\x05fence\x122\n" +
-	"\x15reserved_start_number\x18\x04 \x01(\x04R\x13reservedStartNumber\"\xae\x02\n" +
+	"\x15reserved_start_number\x18\x04 \x01(\x04R\x13reservedStartNumber\"\xcb\x02\n" +
 	"\x0eWitnessRequest\x12\x1b\n" +
 	"\tmap_epoch\x18\x01 \x01(\x04R\bmapEpoch\x12+\n" +
 	"\x06counts\x18\x02 \x03(\v2\x13.cpstore.StoreCountR\x06counts\x124\n" +
@@ -379,7 +388,8 @@ const file_witness_proto_rawDesc = "" +
 	"genesis_id\x18\x04 \x01(\x06R\tgenesisId\x12$\n" +
 	"\x0efirst_shard_id\x18\x05 \x01(\rR\ffirstShardId\x12%\n" +
 	"\x0edecided_ballot\x18\x06 \x01(\x04R\rdecidedBallot\x120\n" +
-	"\x14completed_node_names\x18\a \x03(\tR\x12completedNodeNames\"\xe3\x02\n" +
+	"\x14completed_node_names\x18\a \x03(\tR\x12completedNodeNames\x12\x1b\n" +
+	"\tnode_name\x18\b \x01(\tR\bnodeName\"\xe3\x02\n" +
 	"\x0fWitnessResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12-\n" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12+\n" +

@@ -49,6 +49,7 @@ func (m *WitnessRequest) CloneVT() *WitnessRequest {
 	r.GenesisId = m.GenesisId
 	r.FirstShardId = m.FirstShardId
 	r.DecidedBallot = m.DecidedBallot
+	r.NodeName = m.NodeName
 	if rhs := m.Counts; rhs != nil {
 		tmpContainer := make([]*StoreCount, len(rhs))
 		for k, v := range rhs {
@@ -228,6 +229,9 @@ func (this *WitnessRequest) EqualVT(that *WitnessRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.NodeName != that.NodeName {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -429,6 +433,13 @@ func (m *WitnessRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NodeName) > 0 {
+		i -= len(m.NodeName)
+		copy(dAtA[i:], m.NodeName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NodeName)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.CompletedNodeNames) > 0 {
 		for iNdEx := len(m.CompletedNodeNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -704,6 +715,10 @@ func (m *WitnessRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.NodeName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1086,6 +1101,38 @@ func (m *WitnessRequest) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CompletedNodeNames = append(m.CompletedNodeNames, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

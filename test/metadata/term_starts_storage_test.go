@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
 	"github.com/curlew-genomics/cpstore/internal/node"
@@ -330,5 +332,34 @@ func TestTermStartsOfAllShardsShareOneSave(t *testing.T) {
 		}
 		require.Positive(t, saveCount.Load())
 		require.LessOrEqual(t, saveCount.Load(), int64(2*6), "each of two servers saves once on each witness")
+	})
+}
+
+// The save arrives as it would from lost servers that still run: after the assignment, and before the activation.
+func TestRecoveryRefusesWriteThatIsAbortedAfterItsAssignment(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		survivor, others := f.stopFollowers()
+		f.putWithoutQuorum()
+		survivor.PowerOff()
+		f.runElections(others, 1)
+		f.loseAllMetadataExcept(survivor)
+		shardID := f.computeShardID(abortedKey)
+		result := make(chan error, 1)
+		go func() { result <- f.recoverGroups(nil) }()
+		router := f.NewNodeRouter("lost")
+		f.WaitUntil(time.Minute, func() error {
+			view, err := router.Refresh(f.newContext(time.Second))
+			if (err == nil) && (view.Group(shardID).Recovery == nil) {
+				return errors.New("the shard is not assigned")
+			}
+			return err
+		})
+		source := router.View().Group(shardID).Recovery
+		start := &protocol.TermStart{
+			GroupId: shardID, Term: source.SourceTerm + 1, Index: source.SourceIndex, PreviousTerm: source.SourceTerm,
+		}
+		require.NoError(t, witness.NewClient(router).SaveTermStarts(t.Context(), witness.TermStartSet{shardID: {start}}))
+		require.ErrorContains(t, <-result, "during this run")
+		require.ErrorContains(t, f.recoverGroups(nil), "--accept-unverified-writes")
 	})
 }

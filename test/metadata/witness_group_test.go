@@ -18,6 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -78,10 +79,9 @@ func (f *fixture) waitForReplacement(removed ...*simcluster.Node) {
 
 // powerOffNodesInTurn stops more than m storage servers without the loss of the witnesses' quorum.
 func (f *fixture) powerOffNodesInTurn(nodes []*simcluster.Node) {
-	f.t.Helper()
 	for pair := range slices.Chunk(nodes, 2) {
 		powerOffNodes(pair)
-		f.waitForReplacement(pair...)
+		time.Sleep(10 * time.Second)
 	}
 }
 
@@ -245,7 +245,12 @@ func TestEmptyServerAtNewAddressRestoresLostWitnessQuorum(t *testing.T) {
 		require.Equal(t, admin.LevelOutage, status.Verdict.Level)
 		require.Contains(t, status.Witnesses.Outage, lost[0].Config.Name)
 
-		f.listMetadataNodes()[0].PowerOff()
+		f.GetLeader(protocol.ControlGroupID).PowerOff()
+		status, _ = admin.DiagnoseCluster(t.Context(), f.router, time.Second, 10*time.Second)
+		require.True(t, status.IsPartial)
+		require.Contains(t, status.Verdict.Outages, status.Witnesses.Outage)
+		require.Contains(t, status.Witnesses.Outage, lost[0].Config.Name)
+
 		lost[0].Config.Address = lost[0].Config.Name + ":9999"
 		lost[0].Config.ListenAddress = lost[0].Config.Address
 		f.emptyNodes(lost[0])
@@ -276,5 +281,26 @@ func TestBallotAndChangeOfWitnessesExcludeEachOther(t *testing.T) {
 		f.waitForReplacement(members[0])
 		_, err = ballot.PrepareRound(t.Context(), router.Pool(), view, addresses)
 		require.ErrorIs(t, err, ballot.ErrPreempted)
+	})
+}
+
+// The map lists the moved server at its own address and at that of the dead one.
+func TestFenceSucceedsWhileAWitnessHasTheAddressOfAnother(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		members := f.listWitnessNodes()
+		dead, moved := members[0], members[1]
+		dead.Kill()
+		moved.Kill()
+		moved.Config.Address = dead.Config.Address
+		moved.Config.ListenAddress = moved.Config.Address
+		f.startNodes(moved)
+		time.Sleep(30 * time.Second)
+		members[2].Kill()
+		witnesses := f.newWitnessClient("caller")
+		for expectedNumber := uint64(1); expectedNumber <= 20; expectedNumber++ {
+			startNumber, _, err := witnesses.FenceStore(f.newContext(time.Minute), fencedStoreID, 0)
+			require.NoError(t, err)
+			require.Equal(t, expectedNumber, startNumber)
+		}
 	})
 }

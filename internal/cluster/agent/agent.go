@@ -251,7 +251,7 @@ func (a *Agent) fetchSupersedingMap() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), mapFetchTimeout)
 	defer cancel()
 	view, err := a.options.Router.RefreshConfirmed(ctx)
-	if (err != nil) || (view.Settings().GetRevision() < protocol.Revision3) {
+	if err != nil {
 		return false
 	}
 	node := view.NodeByName(a.options.NodeName)

@@ -38,6 +38,10 @@ func (a *Agent) handleMemberMethod(
 ) {
 	rpc.Handle(a.options.Server, method, rpc.AccessNode,
 		func(ctx context.Context, _ *rpc.Call, request *protocol.WitnessRequest) (rpc.Message, error) {
+			if request.NodeName != a.options.NodeName {
+				return nil, protocol.Errorf(protocol.Code_UNAVAILABLE, "node %q answers at the address of node %q",
+					a.options.NodeName, request.NodeName)
+			}
 			response := &protocol.WitnessResponse{NodeName: a.options.NodeName}
 			err := handle(ctx, request, response)
 			// A seal installs its map before it reads the state. So it sees this request, or this line sees that map.

@@ -28,7 +28,7 @@ const (
 )
 
 // errGroupChanged means that a member has a later group. The router has installed its map.
-var errGroupChanged = protocol.Errorf(protocol.Code_STALE_MAP, "the witness group has changed during the request")
+var errGroupChanged = errors.New("the witness group has changed during the request")
 
 // Client is safe for concurrent use. It depends on neither the control group nor the generation lease.
 type Client struct {
@@ -67,6 +67,15 @@ func (c *Client) GetRequestedAddress(node *protocol.Node) string {
 		return ""
 	}
 	return requested.address
+}
+
+// getAddress prefers the address of an unfinished registration, unless nothing answers there.
+func (c *Client) getAddress(node *protocol.Node) string {
+	requestedAddress := c.GetRequestedAddress(node)
+	if (requestedAddress != "") && c.router.Pool().IsResponsive(requestedAddress) {
+		return requestedAddress
+	}
+	return node.Address
 }
 
 func newRequest(view *clustermap.View) *protocol.WitnessRequest {
@@ -109,8 +118,7 @@ func runPoll[Message any, Response response[Message]](
 		p.sets = p.view.ListWitnessSets()
 	}
 	members := p.view.ListWitnessMembers(p.sets...)
-	// A member has at most two addresses.
-	answers := make(chan answer[Response], 2*len(members))
+	answers := make(chan answer[Response], len(members))
 	var calls []*rpc.Pending
 	defer func() {
 		for _, call := range calls {
@@ -118,17 +126,16 @@ func runPoll[Message any, Response response[Message]](
 		}
 	}()
 	for _, node := range members {
-		for _, address := range [...]string{node.Address, c.GetRequestedAddress(node)} {
-			if address == "" {
-				continue
-			}
-			received := Response(new(Message))
-			request := rpc.Request{Method: p.method, Message: p.message, Response: received}
-			calls = append(calls, c.router.Pool().Start(address, request, func(payload *buffer.Buffer, err error) {
-				payload.Release()
-				answers <- answer[Response]{node: node, response: received, err: err}
-			}))
+		addressed, isAddressed := p.message.(*protocol.WitnessRequest)
+		if isAddressed {
+			addressed.NodeName = node.Name // Start encodes the message before it returns.
 		}
+		received := Response(new(Message))
+		request := rpc.Request{Method: p.method, Message: p.message, Response: received}
+		calls = append(calls, c.router.Pool().Start(c.getAddress(node), request, func(payload *buffer.Buffer, err error) {
+			payload.Release()
+			answers <- answer[Response]{node: node, response: received, err: err}
+		}))
 	}
 	responses := map[protocol.NodeID]Response{}
 	failures := map[protocol.NodeID]error{}

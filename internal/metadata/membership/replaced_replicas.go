@@ -26,9 +26,7 @@ func (m *Member) isReplacedReplica(view *clustermap.View, status multiraft.Group
 		return false
 	}
 	assignedID := findReplica(group, m.self).GetId()
-	// A leader before Revision2 never answers confirmShardLeader, so a new replica must not wait for that.
-	mayDelayJoin := view.Settings().Revision >= protocol.Revision2
-	return (assignedID == 0) || ((assignedID > status.ReplicaID) && mayDelayJoin)
+	return (assignedID == 0) || (assignedID > status.ReplicaID)
 }
 
 func (m *Member) listReplacedReplicas(view *clustermap.View) []multiraft.GroupStatus {

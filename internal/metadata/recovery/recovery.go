@@ -178,7 +178,7 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 	case (len(unassigned) == 0) && (leaseDelay > 0):
 		return false, async.Sleep(ctx, leaseDelay)
 	case len(unassigned) == 0:
-		return false, c.activateGroups(ctx, groups)
+		return false, c.activateGroups(ctx, s, groups)
 	case unassigned[0].GroupID != protocol.ControlGroupID:
 		return false, c.assignShards(ctx, s, unassigned)
 	case round == nil:
@@ -235,7 +235,7 @@ func (c *coordinator) assignControlGroup(ctx context.Context, round *ballot.Roun
 
 func (c *coordinator) assignShards(ctx context.Context, s *survey, groups []GroupPlan) error {
 	request := &protocol.RecoverGroupsRequest{KnownEpoch: s.startEpoch}
-	termStarts, err := c.readTermStarts(ctx, s, groups)
+	termStarts, err := c.readCompleteTermStarts(ctx, s, groups)
 	if err != nil {
 		return fmt.Errorf("read the term starts: %w", err)
 	}
@@ -272,7 +272,11 @@ func (c *coordinator) refreshView(ctx context.Context) (err error) {
 }
 
 // activateGroups continues after the failure of one group, whose copy may be the only damaged one.
-func (c *coordinator) activateGroups(ctx context.Context, groups []GroupPlan) error {
+func (c *coordinator) activateGroups(ctx context.Context, s *survey, groups []GroupPlan) error {
+	err := c.checkLateTermStarts(ctx, s, groups)
+	if err != nil {
+		return err
+	}
 	var tasks errgroup.Group
 	tasks.SetLimit(maxConcurrentGroups)
 	for _, group := range groups {

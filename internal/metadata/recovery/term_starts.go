@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -17,55 +18,95 @@ import (
 const recentTermStartCount = 32
 
 // readTermStarts merges the term starts of groups from a quorum, which intersects the servers of every leader's save.
+// completeNames holds the witnesses that have answered and have lost none.
 func (c *coordinator) readTermStarts(
 	ctx context.Context, s *survey, groups []GroupPlan,
-) (map[protocol.GroupID][]*protocol.TermStart, error) {
-	starts := map[protocol.GroupID][]*protocol.TermStart{}
+) (starts witness.TermStartSet, completeNames []string, _ error) {
+	starts = witness.TermStartSet{}
 	hasAnswered := map[string]bool{}
-	completeNames := map[protocol.GroupID][]string{}
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentNodes)
 	for _, member := range s.view.ListWitnessMembers() {
-		witness := s.findServer(member.Name)
-		if witness == nil {
+		answered := s.findServer(member.Name)
+		if answered == nil {
 			continue
 		}
 		calls.Go(func() error {
+			isComplete := true
 			for _, group := range groups {
 				request := &protocol.TermStarts{GenesisId: s.view.GenesisID(), GroupId: group.GroupID}
 				saved := new(protocol.SavedTermStarts)
-				err := c.callNode(ctx, witness.address, protocol.Method_MERGE_TERM_STARTS, request, saved)
+				err := c.callNode(ctx, answered.address, protocol.Method_MERGE_TERM_STARTS, request, saved)
 				if err != nil {
-					return fmt.Errorf("server %q: %w", witness.name, err)
+					return fmt.Errorf("server %q: %w", answered.name, err)
 				}
 				mutex.Lock()
 				starts[group.GroupID] = protocol.MergeTermStarts(starts[group.GroupID], saved.Starts)
-				if !saved.IsIncomplete {
-					completeNames[group.GroupID] = append(completeNames[group.GroupID], witness.name)
-				}
 				mutex.Unlock()
+				isComplete = isComplete && !saved.IsIncomplete
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			hasAnswered[witness.name] = true
+			hasAnswered[answered.name] = true
+			if isComplete {
+				completeNames = append(completeNames, answered.name)
+			}
 			return nil
 		})
 	}
 	callErr := calls.Wait()
 	isCounted := func(nodeID protocol.NodeID) bool { return hasAnswered[s.view.Node(nodeID).Name] }
 	if !s.view.IsWitnessQuorum(clustermap.MajorityQuorum, isCounted) {
-		return nil, errors.Join(errors.New("too few witnesses answer"), callErr)
+		return nil, nil, errors.Join(errors.New("too few witnesses answer"), callErr)
+	}
+	return starts, completeNames, nil
+}
+
+// readCompleteTermStarts is readTermStarts, but fails if a start that a source needs may be missing.
+func (c *coordinator) readCompleteTermStarts(
+	ctx context.Context, s *survey, groups []GroupPlan,
+) (witness.TermStartSet, error) {
+	starts, completeNames, err := c.readTermStarts(ctx, s, groups)
+	if err != nil {
+		return nil, err
 	}
 	for _, group := range groups {
 		if !c.AcceptsUnverifiedWrites && mayHaveOverwrittenEntries(group, starts[group.GroupID]) {
-			err := checkTermStartsAreComplete(group, completeNames[group.GroupID])
+			err := checkTermStartsAreComplete(group, completeNames)
 			if err != nil {
 				return nil, err
 			}
 		}
 	}
 	return starts, nil
+}
+
+// checkLateTermStarts fails if a leader that still ran has excluded a source's last entry after the assignment, so
+// that the fence has applied it. It follows the ballot, after which no such leader relies on a save.
+func (c *coordinator) checkLateTermStarts(ctx context.Context, s *survey, groups []GroupPlan) error {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(group GroupPlan) bool {
+		return (group.GroupID == protocol.ControlGroupID) || (group.Source != SourceReplica) || group.HasLostCommits
+	})
+	if c.AcceptsUnverifiedWrites || (len(groups) == 0) {
+		return nil
+	}
+	starts, _, err := c.readTermStarts(ctx, s, groups)
+	if err != nil {
+		return fmt.Errorf("read the term starts again: %w", err)
+	}
+	for _, group := range groups {
+		isExcluding := func(start *protocol.TermStart) bool {
+			return start.ExcludesEntry(group.sourceTerm, group.LastIndex)
+		}
+		recordedStarts := s.view.Group(group.GroupID).Recovery.TermStarts
+		if slices.ContainsFunc(starts[group.GroupID], isExcluding) && !slices.ContainsFunc(recordedStarts, isExcluding) {
+			return fmt.Errorf("a server that is taken for lost has overwritten the last writes of %s on %q during "+
+				"this run; let it rejoin and repeat the command, or commit those writes with --accept-unverified-writes",
+				group.FormatName(), group.Server)
+		}
+	}
+	return nil
 }
 
 // mayHaveOverwrittenEntries reports whether a term that starts omit could exclude an entry of group's source.
