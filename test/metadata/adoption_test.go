@@ -94,7 +94,7 @@ func TestRecoveryCopiesMovedFragmentsFromDrainingDisks(t *testing.T) {
 		backup := f.copyMetadata()
 		f.retireStorageNodes(1, 2, 3)
 		f.addStorageNodes(3)
-		f.powerOffNodesInTurn(holders)
+		powerOffNodes(holders)
 
 		f.restoreMetadata(backup)
 		for _, holder := range holders {

@@ -364,7 +364,7 @@ func TestRunCheckDoesNotEndWhileManifestIsUnreadable(t *testing.T) {
 			return f.readMetric(node, "cpstore_storage_fragments") == 0
 		})[:3]
 		source := f.copyMetadata()
-		f.powerOffNodesInTurn(holders)
+		powerOffNodes(holders)
 		f.emptyNodes(f.listMetadataNodes()...)
 		time.Sleep(time.Second)
 		require.ErrorIs(t, f.recoverGroups(source), client.ErrUnreadable)

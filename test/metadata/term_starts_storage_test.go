@@ -122,7 +122,7 @@ func (f *fixture) getTermStartsPath(node *simcluster.Node) string {
 }
 
 func TestRecoveryCommitsNoAbortedWriteAfterStorageDrain(t *testing.T) {
-	runSimulation(t, useTwelveStorageServers, func(_ *testing.T, f *fixture) {
+	runSimulation(t, useSixteenStorageServers, func(_ *testing.T, f *fixture) {
 		survivor, holders := f.abortWriteWithBareQuorum()
 		// The next leader has no record of the save. The drains must outlast the faults of the remaining servers.
 		f.runElections(f.listOtherMetadataNodes(survivor), 1)
@@ -139,7 +139,7 @@ func TestRecoveryCommitsNoAbortedWriteAfterStorageDrain(t *testing.T) {
 func TestWitnessGroupInheritsEarlierTermStarts(t *testing.T) {
 	var allowsGroup atomic.Bool
 	configure := func(options *simcluster.Options) {
-		useTwelveStorageServers(options)
+		useSixteenStorageServers(options)
 		delayWitnessGroup(&allowsGroup)(options)
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
@@ -310,7 +310,7 @@ func TestRecoveryRefusesWithoutAnyHolderOfTermStarts(t *testing.T) {
 
 func TestTermStartsOfAllShardsShareOneSave(t *testing.T) {
 	configure := func(options *simcluster.Options) {
-		useTwelveStorageServers(options)
+		useSixteenStorageServers(options)
 		options.Settings.ShardCount = 16
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
@@ -331,7 +331,7 @@ func TestTermStartsOfAllShardsShareOneSave(t *testing.T) {
 			require.ErrorIs(t, err, client.ErrPreconditionFailed)
 		}
 		require.Positive(t, saveCount.Load())
-		require.LessOrEqual(t, saveCount.Load(), int64(2*6), "each of two servers saves once on each witness")
+		require.LessOrEqual(t, saveCount.Load(), int64(2*8), "each of two servers saves once on each witness")
 	})
 }
 

@@ -28,7 +28,8 @@ const (
 	fencedCount   = 1<<40 + 5
 )
 
-func useTwelveStorageServers(options *simcluster.Options) { options.StorageCount = 12 }
+// useSixteenStorageServers provides a replacement for each of the eight witnesses.
+func useSixteenStorageServers(options *simcluster.Options) { options.StorageCount = 16 }
 
 // listWitnessNodes returns the members of the witness group, outgoing ones included.
 func (f *fixture) listWitnessNodes() (nodes []*simcluster.Node) {
@@ -77,7 +78,7 @@ func (f *fixture) waitForReplacement(removed ...*simcluster.Node) {
 	})
 }
 
-// powerOffNodesInTurn stops more than m storage servers without the loss of the witnesses' quorum.
+// powerOffNodesInTurn stops many storage servers without the loss of the witnesses' quorum.
 func (f *fixture) powerOffNodesInTurn(nodes []*simcluster.Node) {
 	for pair := range slices.Chunk(nodes, 2) {
 		powerOffNodes(pair)
@@ -134,19 +135,19 @@ func TestConcurrentFencesGetDistinctStartNumbers(t *testing.T) {
 }
 
 func TestWitnessStateSurvivesReplacementOfAllMembers(t *testing.T) {
-	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+	runSimulation(t, useSixteenStorageServers, func(t *testing.T, f *fixture) {
 		members := f.listWitnessNodes()
-		require.Len(t, members, 6)
+		require.Len(t, members, 8)
 		require.False(t, f.recordCount(f.newWitnessClient("caller"), fencedCount))
 		f.powerOffNodesInTurn(members)
-		require.Len(t, f.listWitnessNodes(), 6)
+		require.Len(t, f.listWitnessNodes(), 8)
 		f.requireFence(f.newWitnessClient("successor"))
 	})
 }
 
 // The former members have lost power, and cannot fetch the map again.
 func TestFormerWitnessesRedirectAStaleCaller(t *testing.T) {
-	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+	runSimulation(t, useSixteenStorageServers, func(t *testing.T, f *fixture) {
 		members := f.listWitnessNodes()
 		staleCaller := f.newWitnessClient("caller")
 		require.False(t, f.recordCount(staleCaller, fencedCount))
@@ -175,7 +176,7 @@ func TestWitnessesThatAreEmptiedInTurnLoseNothing(t *testing.T) {
 }
 
 func TestWitnessWithAHungDiskIsReplaced(t *testing.T) {
-	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+	runSimulation(t, useSixteenStorageServers, func(t *testing.T, f *fixture) {
 		member := f.listWitnessNodes()[0]
 		resumed := make(chan struct{})
 		defer close(resumed)
@@ -192,7 +193,7 @@ func TestWitnessWithAHungDiskIsReplaced(t *testing.T) {
 
 func TestWitnessesAreSpreadOverRacks(t *testing.T) {
 	configure := func(options *simcluster.Options) {
-		options.StorageCount = 12
+		useSixteenStorageServers(options)
 		storageCount := 0
 		options.ConfigureServer = func(server *config.Server) {
 			if server.Role == config.RoleStorage {
@@ -206,15 +207,15 @@ func TestWitnessesAreSpreadOverRacks(t *testing.T) {
 		for _, member := range f.listWitnessNodes() {
 			rackCounts[member.Config.Rack]++
 		}
-		require.Equal(t, map[string]int{"rack-0": 2, "rack-1": 2, "rack-2": 2}, rackCounts)
+		require.Equal(t, map[string]int{"rack-0": 2, "rack-1": 2, "rack-2": 2, "rack-3": 2}, rackCounts)
 	})
 }
 
 func TestClusterServesWhileMostStorageServersAndAMetadataServerAreDown(t *testing.T) {
-	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+	runSimulation(t, useSixteenStorageServers, func(t *testing.T, f *fixture) {
 		f.putObject("inline", 100)
 		members := f.listWitnessNodes()
-		isRemaining := func(node *simcluster.Node) bool { return slices.Contains(members[:4], node) }
+		isRemaining := func(node *simcluster.Node) bool { return slices.Contains(members[:5], node) }
 		powerOffNodes(slices.DeleteFunc(f.ListNodes(config.RoleStorage), isRemaining))
 		f.listMetadataNodes()[0].PowerOff()
 		time.Sleep(time.Minute)
@@ -235,9 +236,9 @@ func TestMetadataServersThatReachOnlyEachOtherLoseTheLease(t *testing.T) {
 
 // The control group cannot commit the registration of the empty server until that has answered as a witness.
 func TestEmptyServerAtNewAddressRestoresLostWitnessQuorum(t *testing.T) {
-	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+	runSimulation(t, useSixteenStorageServers, func(t *testing.T, f *fixture) {
 		f.putObject("inline", 100)
-		lost := f.listWitnessNodes()[:3]
+		lost := f.listWitnessNodes()[:4]
 		powerOffNodes(lost)
 		time.Sleep(time.Minute)
 		status, err := f.GetStatus()
@@ -261,7 +262,7 @@ func TestEmptyServerAtNewAddressRestoresLostWitnessQuorum(t *testing.T) {
 }
 
 func TestBallotAndChangeOfWitnessesExcludeEachOther(t *testing.T) {
-	runSimulation(t, useTwelveStorageServers, func(t *testing.T, f *fixture) {
+	runSimulation(t, useSixteenStorageServers, func(t *testing.T, f *fixture) {
 		members := f.listWitnessNodes()
 		var addresses []string
 		for _, member := range members {

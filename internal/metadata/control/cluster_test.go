@@ -141,7 +141,7 @@ func TestWritesContinueWhileTheLeaderReceivesNoStorageHeartbeats(t *testing.T) {
 		)
 		time.Sleep(time.Minute)
 		status := c.getStatus()
-		require.Equal(t, 4, status.DownNodeCount)
+		require.Zero(t, status.DownNodeCount, "a leader without the witnesses hands the group over")
 		require.Zero(t, status.Repair.LostDiskCount)
 		require.NoError(t, c.put(c.client, "runs", "object-0"))
 	})

@@ -10,9 +10,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// minWitnessCount lets two quorums share two members while two others are down.
-const minWitnessCount = 6
-
 func (d *draft) getWitnessGroup() *protocol.WitnessGroup {
 	return d.findGroup(protocol.ControlGroupID).GetWitnessGroup()
 }
@@ -95,7 +92,8 @@ type witnessCandidate struct {
 	lacksFlash, sharesMetadataMachine, isNew bool
 }
 
-// chooseWitnesses returns the sorted IDs of up to 2m+2 storage servers on distinct machines.
+// chooseWitnesses returns the sorted IDs of up to 2m+4 storage servers on distinct machines. With that many, two
+// quorums share two members, and the loss of m+1 servers costs only the stripes that they share.
 func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observation) []protocol.NodeID {
 	candidates := d.listWitnessCandidates(group, observed)
 	rackCounts := map[string]int{}
@@ -107,7 +105,7 @@ func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observat
 		)
 	}
 	var nodeIDs []protocol.NodeID
-	for (len(candidates) > 0) && (len(nodeIDs) < max(2*int(d.Settings.ParityFragmentCount)+2, minWitnessCount)) {
+	for (len(candidates) > 0) && (len(nodeIDs) < 2*int(d.Settings.ParityFragmentCount)+4) {
 		node := slices.MinFunc(candidates, compare).node
 		nodeIDs = append(nodeIDs, node.Id)
 		rackCounts[node.Rack]++
