@@ -3,7 +3,6 @@ package metadata_test
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -132,24 +131,4 @@ func TestMaintenanceKeepsGenerationLease(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The witnesses are spread over two racks, so each rack holds half of them.
-func TestMaintenanceIsRefusedWithoutAQuorumOfWitnesses(t *testing.T) {
-	configure := func(options *simcluster.Options) {
-		options.Settings.DataFragments = 2
-		options.Settings.MaxFragmentsPerRack = 2
-		options.ConfigureServer = func(server *config.Server) {
-			server.Rack = "rack-1"
-			if slices.Contains([]string{"storage-1", "storage-2", "storage-3"}, server.Name) {
-				server.Rack = "rack-2"
-			}
-		}
-	}
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
-		f.requireHealthWithin(time.Minute)
-		selector := admin.NodeSelector{Kind: "rack", Label: "rack-2"}
-		_, err := admin.SetMaintenance(t.Context(), f.router, selector, time.Hour, false)
-		require.ErrorContains(t, err, "they need 4 of the 6 witnesses and would have 3")
-	})
 }

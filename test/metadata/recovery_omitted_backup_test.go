@@ -33,7 +33,7 @@ func TestRecoveryRefusesToOmitBackupThatItsSurvivorHasMissed(t *testing.T) {
 }
 
 func TestRecoveryRefusesToEmptyShardThatHasBackup(t *testing.T) {
-	runSimulation(t, configureFourMetadataServers, func(t *testing.T, f *fixture) {
+	runSimulation(t, configureFourMetadataServers, func(_ *testing.T, f *fixture) {
 		f.copyMetadata()
 		f.emptyNodes(f.listReplicaNodes(0)...)
 		options := f.newRecoveryOptions(nil)

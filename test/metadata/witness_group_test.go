@@ -212,7 +212,7 @@ func TestWitnessesAreSpreadOverRacks(t *testing.T) {
 }
 
 func TestClusterServesWhileMostStorageServersAndAMetadataServerAreDown(t *testing.T) {
-	runSimulation(t, useSixteenStorageServers, func(t *testing.T, f *fixture) {
+	runSimulation(t, useSixteenStorageServers, func(_ *testing.T, f *fixture) {
 		f.putObject("inline", 100)
 		members := f.listWitnessNodes()
 		isRemaining := func(node *simcluster.Node) bool { return slices.Contains(members[:5], node) }

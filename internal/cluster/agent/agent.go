@@ -161,7 +161,8 @@ func (a *Agent) handleGetWitness(
 		return nil, protocol.Errorf(protocol.Code_UNAVAILABLE,
 			"the data_directory of node %q is read-only, so its sync counts may be stale", a.options.NodeName)
 	}
-	response := &protocol.GetWitnessResponse{Count: a.heardCounts.getCount(request.StoreId), NodeName: a.options.NodeName}
+	response := &protocol.GetWitnessResponse{NodeName: a.options.NodeName}
+	response.Count = a.heardCounts.getCount(request.StoreId)
 	if (request.StoreId != 0) && a.options.IsStorageServer {
 		recorded, err := a.recordedCounts.GetStore(request.StoreId)
 		if err != nil {

@@ -18,9 +18,11 @@ func TestTermStartsOfRevision3AreImportedOnce(t *testing.T) {
 		index        *protocol.TermStartIndex
 		isIncomplete bool
 	}{
-		"complete":      {&protocol.TermStartIndex{GenesisId: genesisID, SavedGroupIds: []protocol.GroupID{12}}, false},
-		"missing file":  {&protocol.TermStartIndex{GenesisId: genesisID, SavedGroupIds: []protocol.GroupID{1}}, true},
-		"earlier loss":  {&protocol.TermStartIndex{GenesisId: genesisID, IncompleteGroupIds: []protocol.GroupID{1}}, true},
+		"complete":     {&protocol.TermStartIndex{GenesisId: genesisID, SavedGroupIds: []protocol.GroupID{12}}, false},
+		"missing file": {&protocol.TermStartIndex{GenesisId: genesisID, SavedGroupIds: []protocol.GroupID{1}}, true},
+		"earlier loss": {
+			&protocol.TermStartIndex{GenesisId: genesisID, IncompleteGroupIds: []protocol.GroupID{1}}, true,
+		},
 		"new directory": {&protocol.TermStartIndex{}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -132,7 +132,8 @@ func runPoll[Message any, Response response[Message]](
 		}
 		received := Response(new(Message))
 		request := rpc.Request{Method: p.method, Message: p.message, Response: received}
-		calls = append(calls, c.router.Pool().Start(c.getAddress(node), request, func(payload *buffer.Buffer, err error) {
+		address := c.getAddress(node)
+		calls = append(calls, c.router.Pool().Start(address, request, func(payload *buffer.Buffer, err error) {
 			payload.Release()
 			answers <- answer[Response]{node: node, response: received, err: err}
 		}))

@@ -186,3 +186,12 @@ func TestHistoryDerivesRatesFromCounters(t *testing.T) {
 		}
 	})
 }
+
+func TestNoNodeIsLostWhileMostStorageServersAreSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := &leaderFixture{mapFixture: newMapFixture(t), observer: newObserver(), term: 1}
+		f.addStorageNodes(6)
+		f.run(5*time.Minute, nil)
+		f.requireState(true, stateActive)
+	})
+}

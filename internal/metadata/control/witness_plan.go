@@ -113,8 +113,32 @@ func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observat
 			return other.node.GetMachineOrName() == node.GetMachineOrName()
 		})
 	}
+	nodeIDs = d.trimForRackLoss(nodeIDs)
 	slices.Sort(nodeIDs)
 	return nodeIDs
+}
+
+// trimForRackLoss returns the longest prefix of nodeIDs that keeps a quorum without any one rack or any m members.
+// It returns nodeIDs if there is none, or if the stripes do not survive the loss of a rack either.
+func (d *draft) trimForRackLoss(nodeIDs []protocol.NodeID) []protocol.NodeID {
+	parityCount := d.Settings.ParityFragmentCount
+	if (d.Settings.MaxFragmentsPerRack == 0) || (d.Settings.MaxFragmentsPerRack > parityCount) {
+		return nodeIDs
+	}
+	longest := nodeIDs
+	rackCounts := map[string]int{}
+	maxFailureCount := int(parityCount)
+	for index, nodeID := range nodeIDs {
+		rack := getRecord(d.Nodes, nodeID).Rack
+		rackCounts[rack]++
+		maxFailureCount = max(maxFailureCount, rackCounts[rack])
+		prefix := nodeIDs[:index+1]
+		quorumSize := clustermap.NewWitnessSet(prefix, parityCount).GetQuorumSize(clustermap.BasicQuorum)
+		if len(prefix)-maxFailureCount >= quorumSize {
+			longest = prefix
+		}
+	}
+	return longest
 }
 
 func (d *draft) listWitnessCandidates(

@@ -99,11 +99,11 @@ func (c *coordinator) checkLateTermStarts(ctx context.Context, s *survey, groups
 		isExcluding := func(start *protocol.TermStart) bool {
 			return start.ExcludesEntry(group.sourceTerm, group.LastIndex)
 		}
-		recordedStarts := s.view.Group(group.GroupID).Recovery.TermStarts
-		if slices.ContainsFunc(starts[group.GroupID], isExcluding) && !slices.ContainsFunc(recordedStarts, isExcluding) {
+		wasExcluded := slices.ContainsFunc(s.view.Group(group.GroupID).Recovery.TermStarts, isExcluding)
+		if !wasExcluded && slices.ContainsFunc(starts[group.GroupID], isExcluding) {
 			return fmt.Errorf("a server that is taken for lost has overwritten the last writes of %s on %q during "+
-				"this run; let it rejoin and repeat the command, or commit those writes with --accept-unverified-writes",
-				group.FormatName(), group.Server)
+				"this run; let it rejoin and repeat the command, or commit those writes with "+
+				"--accept-unverified-writes", group.FormatName(), group.Server)
 		}
 	}
 	return nil

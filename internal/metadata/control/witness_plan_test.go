@@ -1,0 +1,75 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// observeNodes has a heartbeat from every node, with the latest revision except from outdatedNodeID.
+func (f *mapFixture) observeNodes(outdatedNodeID protocol.NodeID) *observation {
+	observed := newObservation()
+	for _, node := range f.Nodes() {
+		heartbeat := &protocol.HeartbeatRequest{NodeId: node.Id, Revision: protocol.LatestRevision}
+		if node.Id == outdatedNodeID {
+			heartbeat.Revision = protocol.Revision3
+		}
+		observed.nodes[node.Id] = nodeObservation{heartbeat: heartbeat}
+	}
+	return observed
+}
+
+func TestWitnessGroupFormsOnceNoOutdatedStorageServerIsUp(t *testing.T) {
+	f := newMapFixture(t)
+	f.plan(f.observeNodes(0))
+	require.False(t, f.HasWitnessGroup(), "there is no storage server")
+	f.addStorageNodes(10)
+	observed := f.observeNodes(testStorageNodeID)
+	f.plan(observed)
+	require.False(t, f.HasWitnessGroup())
+
+	observed.nodes[testStorageNodeID] = nodeObservation{silence: downTimeout}
+	f.plan(observed)
+	group := f.GetWitnessGroup()
+	require.Len(t, group.GetOutgoingNodeIds(), 10)
+	require.Len(t, group.NodeIds, 2*int(f.Settings().ParityFragmentCount)+4)
+	require.NotContains(t, group.NodeIds, protocol.NodeID(testStorageNodeID))
+}
+
+func TestWitnessesAreOnDistinctMachinesAndPreferFlash(t *testing.T) {
+	f := newMapFixture(t)
+	f.addStorageNodes(20)
+	observed := f.observeNodes(0)
+	f.changeDraft(func(d *draft) {
+		for _, disk := range d.Disks[17:] {
+			disk.Class = protocol.DiskClass_DISK_CLASS_FLASH
+		}
+		getRecord(d.Nodes, d.Disks[19].NodeId).Machine = getRecord(d.Nodes, d.Disks[18].NodeId).GetMachineOrName()
+		nodeIDs := d.chooseWitnesses(nil, observed)
+		require.Subset(t, nodeIDs, []protocol.NodeID{d.Disks[17].NodeId, d.Disks[18].NodeId})
+		require.NotContains(t, nodeIDs, d.Disks[19].NodeId)
+	})
+}
+
+func TestMaintenanceIsRefusedWithoutAQuorumOfWitnesses(t *testing.T) {
+	f := newMapFixture(t)
+	f.addStorageNodes(20)
+	f.plan(f.observeNodes(0))
+	f.changeDraft(func(d *draft) {
+		d.finishWitnessChange(d.getWitnessGroup().Epoch, false)
+		checkStopping := func(memberCount int) error {
+			isStopping := map[protocol.NodeID]bool{}
+			isRemaining := map[protocol.NodeID]bool{}
+			for index, nodeID := range d.getWitnessGroup().NodeIds {
+				isStopping[nodeID] = index < memberCount
+				isRemaining[nodeID] = index >= memberCount
+			}
+			return d.checkWitnessesDuring(isStopping, isRemaining)
+		}
+		toleratedCount := int(d.Settings.ParityFragmentCount) + 1
+		require.NoError(t, checkStopping(toleratedCount))
+		require.ErrorContains(t, checkStopping(toleratedCount+1), "every shard would stop")
+	})
+}
