@@ -75,6 +75,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Backing up the metadata](backup.md)
 - [Losing a metadata majority](majority-loss.md)
 - [Online recovery, and the cost of five replicas](online-recovery.md)
+- [One small witness group](witness-group.md)
 - [Running beside the previous release only](previous-release-only.md)
 - [Refusing releases before v0.4.0](minimum-release.md)
 

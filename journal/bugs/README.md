@@ -193,18 +193,19 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A replaced generation served after a partition healed](healed-partition-serves-old-generation.md)
 - [A replaced generation deleted fragments behind a partition](isolated-generation-deletes-fragments.md)
 - [Metadata servers that were cut off together renewed each other's lease](isolated-servers-renew-each-other.md)
-- [The generation lease refuses reads within the boundary of P1 (open)](lease-refuses-reads.md)
+- [The generation lease refuses reads within the boundary of P1](lease-refuses-reads.md)
 - [A starting metadata server could panic in its lease renewal](lease-renewal-panics.md)
 - [A server that missed `recover` answered "bucket not found"](leftover-server-serves-empty-map.md)
 - [Added metadata servers formed a second cluster](readded-initial-servers.md)
 - [A replaced control leader could make a node call a valid key unknown](replaced-leader-denies-new-key.md)
 - [A replaced metadata server evicted its successor](replaced-servers-boot-again.md)
-- [Replacements with the old host names pass the check for running servers (open)](repointed-names-keep-old-generation.md)
+- [Replacements with the old host names pass the check for running servers](repointed-names-keep-old-generation.md)
 - [A suspended metadata server kept its generation lease](suspended-server-keeps-lease.md)
 
 ## Recovery from a lost majority
 
 - [The map of a failed `recover` later replaced the live map](abandoned-recover-reverts-map.md)
+- [With one replica, a returning server's later commits were deleted](single-replica-commits-deleted.md)
 - [An aborted write appeared after a recovery](aborted-write-appears.md)
 - [`status --wait` ignored a drain while a recovery was unconfirmed](check-ignores-drain-before-confirmation.md)
 - [A run of `recover` acted on an outdated survey](concurrent-recover-deletes-shards.md)

@@ -13,7 +13,8 @@ so a fence can be repeated. Conversely, a quorum intersects the servers of every
 
 **What failed.** The first design saved only the term, and cut an earlier survivor's log at its commit index. That index lags, so it would have lost acknowledged writes.
 
-**Still open.** A save is not seen if it follows the assignment, which needs lost servers that still run. The entry then takes effect as before.
+**A save after the assignment** was not seen, which needs lost servers that still run. From v0.5.0, `recover` reads the starts again after its ballot, and refuses if one excludes the source's last entry
+(`TestRecoveryRefusesWriteThatIsAbortedAfterItsAssignment`). A leader polls the witnesses after each save, so either that read finds the save or the poll finds the recovery. The poll has no directed test.
 [Missing term starts](term-start-gap-commits-aborted-write.md) were fixed later.
 
 **Cost.** One file write on the storage servers per shard and term, only while a replica is behind.

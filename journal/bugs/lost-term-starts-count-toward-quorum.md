@@ -34,3 +34,6 @@ An old copy of a directory also counts as complete: `TestKnownIssueOldStorageDir
 With the other holders down, every answer equals that of a cluster in which the write was acknowledged and nothing was saved. So only a refusal whenever a storage server is silent could prevent it.
 
 **Tests.** `TestRecoveryCountsNoLostTermStartsTowardQuorum` and `TestRecoveryRefusesWithoutAnyHolderOfTermStarts`. The latter also shows that holders which are merely down cause a refusal.
+
+**Closed in v0.5.0** by the [witness group](../witness-group.md). `recover` allows for one old copy (`TestOldCopyOfWitnessLetsNoAbortedWriteCommit`), and refuses a survivor
+that has been behind since the group formed (`TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed`). These replace the two expected failures.

@@ -1,4 +1,4 @@
-# Replacements with the old host names pass the check for running servers (open)
+# Replacements with the old host names pass the check for running servers
 
 Found by the tester of the metadata fixes, a model.
 
@@ -8,7 +8,7 @@ does not stop them. `recover` succeeds without `--lost-servers-are-stopped`. The
 **Cause.** [The check](isolated-servers-renew-each-other.md) takes any answer at an old address as proof that the old servers' polls reach a server of the recovery.
 An address can lead to different servers on the two sides of a partition.
 
-**Why it stays.** `recover` gets the same answers here as in an ordinary restore onto emptied servers, so no check in it can refuse only this case. These options were examined, and none was built:
+**Why it stayed in v0.4.0.** `recover` gets the same answers here as in an ordinary restore onto emptied servers, so no check in it can refuse only this case. These options were examined, and none was built:
 
 | Option | Cost |
 |---|---|
@@ -16,4 +16,6 @@ An address can lead to different servers on the two sides of a partition.
 | Refuse only for host names | The same, wherever the inventory has names. It misses an IP address that moves. |
 | Drop the renewal by peers | It closes the bug and keeps the restore. But no call succeeds while most storage servers are silent, even with all metadata servers up, which widens [another open bug](lease-refuses-reads.md). |
 
-**Test.** `known/repointed_names_keep_old_generation` in `test/known` is expected to fail. It passes with new host names, for which `recover` refuses.
+**Fix.** The third option, with a [witness group](../witness-group.md) that makes its cost small. `recover` now always waits for the lease, since an answer at every address proves nothing.
+
+**Tests.** `TestMetadataServersThatReachOnlyEachOtherLoseTheLease` and `TestRecoveryOutlastsLeaseOfMetadataServersThatAreCutOffTogether` replace the scenario on real processes.

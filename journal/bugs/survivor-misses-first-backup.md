@@ -19,3 +19,5 @@
   like that of any other, so the tests of a rollback during a backup now take an earlier one into another directory.
 - **Tests.** `TestRecoveryRefusesToOmitBackupThatItsSurvivorHasMissed` and `TestRecoveryRefusesToEmptyShardThatHasBackup` fail without the fix.
   `TestReportedBackupIsRecordedFromRevision3` and `TestOmittedBackupIsRefusedIfTheMapCannotRecordIt` cover the upgrade.
+- **Replaced in v0.5.0.** Both limits lose writes, so `recover` now always needs `--backup` or `--ignore-backup`, and the tracking is deleted. Runbooks without a backup gain one flag.
+  `TestRecoveryRequiresAChoiceAboutTheBackup` replaces the two tests of the upgrade.
