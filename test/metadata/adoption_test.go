@@ -67,11 +67,11 @@ func TestRecoveryAdoptsFragmentsOnServersAddedSinceTheCopy(t *testing.T) {
 		time.Sleep(time.Minute)
 		backup := f.copyMetadata()
 		require.Positive(t, f.readCopiedHorizon(backup, 0))
-		added := f.addStorageNodes(7)
+		added := f.addStorageNodes(8)
 		f.retireStorageNodes(1, 2, 3, 4, 5)
 		f.retireStorageNodes(7)
 		lateNodes := added[1:4]
-		f.powerOffNodesInTurn(lateNodes)
+		powerOffNodes(lateNodes)
 
 		f.restoreMetadata(backup)
 		time.Sleep(time.Minute)
