@@ -359,17 +359,17 @@ func (f *fault) planFullDisk() {
 		})
 		// An election that is already under way needs a quorum that can write.
 		if (len(f.targets) <= int(f.settings.ReplicaCount/2)) && !slices.ContainsFunc(f.hosts, (*host).isDamaged) {
-			f.requireLookups()
+			f.requireProgress(f.prober.readEachShard)
 		}
 		return
 	}
 	targets := f.pickTargets(diskRoles...)
 	f.inject = func() error { return f.addRules(targets, func(r *rules) { r.Disk.IsFull = true }) }
-	f.requireLookups()
+	f.requireProgress(f.prober.readEachShard)
 }
 
-// requireLookups makes a planned fault last until every shard has answered a lookup, if its round has no other fault.
-func (f *fault) requireLookups() {
+// requireProgress makes a planned fault last until check has succeeded, if its round has no other fault.
+func (f *fault) requireProgress(check func(context.Context) error) {
 	if f.roundFaultCount > 1 {
 		return
 	}
@@ -377,7 +377,7 @@ func (f *fault) requireLookups() {
 	f.inject = func() error {
 		err := inject()
 		f.addUndo(func() error {
-			f.waitUntil(history.Progress, recoveryTimeout, f.prober.readEachShard)
+			f.waitUntil(history.Progress, recoveryTimeout, check)
 			return nil
 		})
 		return err

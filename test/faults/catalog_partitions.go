@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -27,12 +29,30 @@ func (f *fault) planLinkPartition() {
 	peer := pickElement(f.random, filterHosts(f.listOthers(server), hasRole(peerRole))...)
 	f.targets = append(f.targets, peer)
 	f.planBlockedLinks(server, []*host{peer}, f.random.IntN(2) == 0)
+	f.requireWrites()
 }
 
 // planRolePartition separates one metadata server from all hosts of roles, and from no other host.
 func (f *fault) planRolePartition(roles ...string) {
 	server := f.pickHosts(config.RoleMetadata, 1)
 	f.planBlockedLinks(server, filterHosts(f.hosts, hasRole(roles...)), f.random.IntN(3) == 0)
+	f.requireWrites()
+}
+
+// requireWrites makes a planned fault last until every shard and random clients have committed, if nothing else is
+// wrong with the cluster.
+func (f *fault) requireWrites() {
+	if slices.ContainsFunc(f.hosts, func(listed *host) bool { return listed.isDamaged() || listed.isDraining }) {
+		return
+	}
+	f.requireProgress(func(ctx context.Context) error {
+		objects := f.workload.PutStripedObjects(f.random)
+		defer objects.Release()
+		if !objects.IsComplete() {
+			return fmt.Errorf("a put has failed during the fault %s", f.kind)
+		}
+		return f.probeWrites(ctx)
+	})
 }
 
 func hasRole(roles ...string) func(*host) bool {

@@ -90,6 +90,9 @@ func TestTieredCluster(t *testing.T) {
 }
 
 func TestSimulatedRecovery(t *testing.T) {
+	if testing.Short() {
+		t.Skip("TestSimulatedCluster runs the one seed of a short run")
+	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options := newOptions(t, *firstSeed)
