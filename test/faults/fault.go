@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/test/faults/netfault"
 	"github.com/curlew-genomics/cpstore/test/faults/workload"
@@ -119,4 +121,18 @@ func (f *fault) stopServers(hosts []*host, stop func(*host) error) error {
 		err = errors.Join(err, <-results)
 	}
 	return err
+}
+
+// startServers starts the hosts in parallel.
+func startServers(hosts []*host) error {
+	var starts errgroup.Group
+	for _, started := range hosts {
+		starts.Go(func() error { return started.runExclusively(started.tryStart) })
+	}
+	return starts.Wait()
+}
+
+// addSendDelay delays the bytes that dialers send to listeners.
+func (f *fault) addSendDelay(dialers, listeners []*host, delay time.Duration) error {
+	return f.addLinkRules(dialers, listeners, func(rule *netfault.Rule) { rule.SendDelay += delay })
 }
