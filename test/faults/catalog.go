@@ -58,6 +58,9 @@ var plansByKind = map[string]func(*fault){
 	"old-disk":            func(f *fault) { f.planDiskSwap(f.pickDiskRole(), true) },
 	"empty-disk-failover": func(f *fault) { f.planSwapDuringFailover(false) },
 	"old-disk-failover":   func(f *fault) { f.planSwapDuringFailover(true) },
+	"rollback":            func(f *fault) { f.planRollback(false, (*rollback).restartAllServers) },
+	"rollback-failover":   func(f *fault) { f.planRollback(false, (*rollback).restartWithoutHolders) },
+	"rollback-power-loss": func(f *fault) { f.planRollback(true, (*rollback).restartWithoutHolders) },
 	"drain-disk":          (*fault).planDrain,
 	"flipped-bits":        (*fault).planFlippedBits,
 	"misplaced-writes": func(f *fault) {
@@ -104,19 +107,10 @@ func (f *fault) planRestart() {
 
 func (f *fault) planPause() {
 	targets := f.pickTargets(allRoles[:len(allRoles)-1]...)
-	setPaused := func(isPaused bool) (err error) {
-		for _, target := range targets {
-			err = errors.Join(err, target.runExclusively(func() error {
-				target.machine.setPaused(isPaused)
-				return nil
-			}))
-		}
-		return err
-	}
 	f.inject = func() error {
 		f.markImpaired(targets...)
-		f.addUndo(func() error { return setPaused(false) })
-		return setPaused(true)
+		f.addUndo(func() error { return setPaused(targets, false) })
+		return setPaused(targets, true)
 	}
 }
 
@@ -237,7 +231,7 @@ func (f *fault) planDiskSwap(role string, isRollback bool) *host {
 	emptiedPath := f.pickDirectory(target)
 	swapDisk := func() error { return target.emptyDirectory(emptiedPath) }
 	if isRollback {
-		swapDisk, f.delay, f.duration = target.machine.restoreDisk, f.duration, f.delay
+		swapDisk, f.delay, f.duration = target.restoreDisk, f.duration, f.delay
 		f.prepare = func() error {
 			err := target.runExclusively(target.stopServer, target.machine.saveDisk, target.tryStart)
 			if role == config.RoleMetadata && (f.roundFaultCount > 1 || len(f.targets) > 1) {

@@ -44,6 +44,7 @@ type host struct {
 	// damageTime is when the host last lost or corrupted durable data, or zero once that has been healed.
 	damageTime      time.Time
 	isCorrupted     bool
+	isRolledBack    bool
 	replacementTime time.Time
 	// hasDiskErrors excuses an exit until the end of the round.
 	hasDiskErrors bool
@@ -96,7 +97,7 @@ func (h *host) stopServer() error {
 	return exit
 }
 
-// isExitExcused reports whether a disk fault or a finished drain explains exit. Neither excuses a panic.
+// isExitExcused reports whether a disk fault, a rollback or a finished drain explains exit. None excuses a panic.
 func (h *host) isExitExcused(exit error) bool {
 	if errors.Is(exit, errCrashed) || strings.Contains(exit.Error(), "invariant violated") {
 		return false
@@ -104,7 +105,8 @@ func (h *host) isExitExcused(exit error) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	isRemoved := h.isDraining && strings.Contains(exit.Error(), "was removed from the cluster")
-	return isRemoved || h.isCorrupted || h.hasDiskErrors
+	hasFoundRollback := h.isRolledBack && strings.Contains(exit.Error(), "the store was rolled back")
+	return isRemoved || hasFoundRollback || h.isCorrupted || h.hasDiskErrors
 }
 
 // checkQuarantine fails if the server has discarded a metadata store that no fault has damaged.
@@ -123,6 +125,29 @@ func (h *host) tryStart() error {
 		_ = h.machine.start()
 	}
 	return nil
+}
+
+// restoreDisk rolls the stopped server back to its saved disk.
+func (h *host) restoreDisk() error {
+	h.updateState(func() { h.isRolledBack = true })
+	return h.machine.restoreDisk()
+}
+
+// saveRunningDisk takes a snapshot of the disk, as a hypervisor does.
+func (h *host) saveRunningDisk() error {
+	h.machine.setPaused(true)
+	defer h.machine.setPaused(false)
+	return h.machine.saveDisk()
+}
+
+func setPaused(servers []*host, isPaused bool) (err error) {
+	for _, server := range servers {
+		err = errors.Join(err, server.runExclusively(func() error {
+			server.machine.setPaused(isPaused)
+			return nil
+		}))
+	}
+	return err
 }
 
 // emptyDirectory replaces a directory of the stopped server with an empty one.
@@ -168,5 +193,6 @@ func (h *host) markHealed() {
 	defer h.mutex.Unlock()
 	h.damageTime = time.Time{}
 	h.isCorrupted = false
+	h.isRolledBack = false
 	h.impairmentEnd = time.Now()
 }

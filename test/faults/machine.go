@@ -29,7 +29,7 @@ type machine interface {
 	setPaused(isPaused bool)
 	// getExit returns why the server has stopped by itself, or nil.
 	getExit() error
-	// These two require a stopped server.
+	// saveDisk requires a stopped or paused server, and restoreDisk a stopped one.
 	saveDisk() error
 	restoreDisk() error
 	getFileSystem() filesystem.FS
