@@ -23,6 +23,18 @@ two replies with one manifest version.
 | `intent-abort` on real processes, likewise | Missed by all six seeds. |
 | The same, with a removal that starts from the publisher's progress | Found by the first seed after 9 s, and in simulation after 636 calls instead of 6,254. |
 
+## Rollbacks
+
+Each fault stops a minority, takes a snapshot of a running server, commits past it, and restarts from the snapshot. Runs that lost an acknowledged write:
+
+| Fault | Before the [fix](old-disks.md), simulated | Before it, on real processes | After it, simulated |
+|---|---|---|---|
+| `rollback` | 6 of 6 | 0 of 2 with a think time of 10 ms; 1 of 3 with 2 s | 0 of 7 |
+| `rollback-failover` | 6 of 6 | 1 of 2 | 0 of 7 |
+| `rollback-power-loss` | 6 of 6 | 2 of 2 | 0 of 7 |
+
+Load hides the bug when all servers return, since a co-voter saved its knowledge of the server with its next log write.
+
 ## Recovery
 
 | Option | Verdict |

@@ -220,10 +220,8 @@ func (f *fault) planDuplicates() {
 	}
 }
 
-// planDiskSwap restarts a server with an empty disk, or with a copy from before the round. Next to other faults
-// the copy is some seconds old: a rollback that no reachable node has witnessed is outside the promises.
+// planDiskSwap restarts a server with an empty disk, or with a copy from before the round.
 func (f *fault) planDiskSwap(role string, isRollback bool) *host {
-	const witnessTime = 3 * time.Second
 	target := f.pickDamageTarget(role, false)
 	if target == nil {
 		return nil
@@ -233,11 +231,7 @@ func (f *fault) planDiskSwap(role string, isRollback bool) *host {
 	if isRollback {
 		swapDisk, f.delay, f.duration = target.restoreDisk, f.duration, f.delay
 		f.prepare = func() error {
-			err := target.runExclusively(target.stopServer, target.machine.saveDisk, target.tryStart)
-			if role == config.RoleMetadata && (f.roundFaultCount > 1 || len(f.targets) > 1) {
-				time.Sleep(witnessTime)
-			}
-			return err
+			return target.runExclusively(target.stopServer, target.machine.saveDisk, target.tryStart)
 		}
 	}
 	f.planStop([]*host{target}, func(*host) error { return errors.Join(target.stopServer(), swapDisk()) })

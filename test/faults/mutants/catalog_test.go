@@ -354,6 +354,13 @@ var mutants = []mutant{
 		substitutions:    []substitution{{"internal/metadata/shard/commit.go", "commit.Object.IsImmutable = true", ""}},
 	},
 	{
+		name:             "witnessed-response",
+		faultKinds:       "rollback-failover",
+		simulatedFlags:   []string{"-duration=3m"},
+		expectedPromises: []history.Promise{history.Durability, history.Monotonicity},
+		substitutions:    []substitution{unanimityRemoval},
+	},
+	{
 		name:             "run-intent",
 		faultKinds:       "delay",
 		simulatedFlags:   []string{"-duration=6m"},
