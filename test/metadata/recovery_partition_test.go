@@ -14,6 +14,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/metadata/backup"
 	"github.com/curlew-genomics/cpstore/internal/metadata/recovery"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -47,6 +49,43 @@ func TestIsolatedGenerationDeletesNothingOnItsOwnStorageServers(t *testing.T) {
 		f.Network.Heal()
 		f.waitForHealthyStatus()
 		f.requireContents()
+	})
+}
+
+// All voters are isolated together, so their ticks commit without the witnesses, and only the guard holds the deletes.
+func TestGenerationWithAllVotersDeletesNothingWithoutTheWitnesses(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		options.StorageCount = 8
+	}
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+		f.putFullStripes("key-", 30)
+		source := f.copyMetadata()
+		f.deleteContentsConcurrently(f.NewClient("stale"))
+		storageNames := listHostNames(f.ListNodes(config.RoleStorage)...)
+		f.separateHosts(slices.Concat(listHostNames(f.listMetadataNodes()...), storageNames[:3]), storageNames[3:])
+		time.Sleep(time.Minute)
+		powerOffNodes(f.listMetadataNodes())
+		f.Network.Heal()
+		f.restoreMetadata(source)
+		f.requireContents()
+	})
+}
+
+func TestStorageServerRefusesDeletesOfReplacedGeneration(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		staleView := f.refreshView()
+		f.emptyNodes(f.listMetadataNodes()[1:]...)
+		require.NoError(t, f.recoverGroups(nil))
+		disk := staleView.Disks()[0]
+		sendDeletes := func(mapEpoch uint64) error {
+			message := &protocol.DeleteFragmentsRequest{DiskId: disk.Id, MapEpoch: mapEpoch}
+			request := rpc.Request{Method: protocol.Method_DELETE_FRAGMENTS, Message: message}
+			_, err := f.NewNodeRouter("stale").Pool().Call(t.Context(), staleView.Node(disk.NodeId).Address, request)
+			return err
+		}
+		require.ErrorContains(t, sendDeletes(staleView.Epoch()), "predates a recovery")
+		require.NoError(t, sendDeletes(f.refreshView().Epoch()))
 	})
 }
 
@@ -97,16 +136,13 @@ func TestGenerationLeaseEndsDuringSuspension(t *testing.T) {
 			return err
 		}
 		require.NoError(t, putKey())
-		leader := f.GetLeader(f.computeShardID("key"))
-		followers := f.listOtherMetadataNodes(leader)
-		f.separateHosts(
-			append(listHostNames(leader, followers[0]), "stale"),
-			listHostNames(append(f.ListNodes(config.RoleStorage), followers[1])...),
-		)
+		// With all voters, a commit needs no witness, so only the lease can refuse it.
+		f.separateHosts(listHostNames(f.listMetadataNodes()...), listHostNames(f.ListNodes(config.RoleStorage)...))
 		_, err := staleStore.Stat(f.newContext(time.Second), bucketName, "key")
 		require.NoError(t, err)
-		leader.SetClockOffset(time.Minute)
-		followers[0].SetClockOffset(time.Minute)
+		for _, node := range f.listMetadataNodes() {
+			node.SetClockOffset(time.Minute)
+		}
 		require.Error(t, putKey())
 		_, err = staleStore.Stat(f.newContext(time.Second), bucketName, "key")
 		require.ErrorIs(t, err, client.ErrUnavailable)

@@ -358,7 +358,8 @@ func TestRecoveryRefusesWriteThatIsAbortedAfterItsAssignment(t *testing.T) {
 		start := &protocol.TermStart{
 			GroupId: shardID, Term: source.SourceTerm + 1, Index: source.SourceIndex, PreviousTerm: source.SourceTerm,
 		}
-		require.NoError(t, witness.NewClient(router).SaveTermStarts(t.Context(), witness.TermStartSet{shardID: {start}}))
+		starts := witness.TermStartSet{shardID: {start}}
+		require.NoError(t, witness.NewClient(router).SaveTermStarts(t.Context(), starts))
 		require.ErrorContains(t, <-result, "during this run")
 		require.ErrorContains(t, f.recoverGroups(nil), "--accept-unverified-writes")
 	})

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -142,6 +144,47 @@ func TestWitnessStateSurvivesReplacementOfAllMembers(t *testing.T) {
 		f.powerOffNodesInTurn(members)
 		require.Len(t, f.listWitnessNodes(), 8)
 		f.requireFence(f.newWitnessClient("successor"))
+	})
+}
+
+// The starts fill several pages, and belong to no shard of the cluster, so no leader saves them again.
+func TestTermStartsSurviveFormationAndReplacementOfAllMembers(t *testing.T) {
+	var allowsGroup atomic.Bool
+	configure := func(options *simcluster.Options) {
+		useSixteenStorageServers(options)
+		delayWitnessGroup(&allowsGroup)(options)
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		const firstShardID, shardCount = 100, 40
+		starts := witness.TermStartSet{}
+		for shardID := protocol.ShardID(firstShardID); shardID < firstShardID+shardCount; shardID++ {
+			for term := range uint64(protocol.MaxTermStarts) {
+				starts[shardID] = append(starts[shardID], &protocol.TermStart{Term: 1<<40 + term, Index: 1 << 50})
+			}
+		}
+		require.Greater(t, len(starts.ListPages(0)), 2)
+		earlyStarts := witness.TermStartSet{firstShardID: starts[firstShardID]}
+		// Only half of the servers get the early starts.
+		failTermStartSaves(f.listWitnessNodes()[8:])
+		require.NoError(t, f.newWitnessClient("early").SaveTermStarts(t.Context(), earlyStarts))
+		f.clearStorageFaults()
+		allowsGroup.Store(true)
+		time.Sleep(10 * time.Second)
+		delete(starts, firstShardID)
+		require.NoError(t, f.newWitnessClient("late").SaveTermStarts(t.Context(), starts))
+		f.powerOffNodesInTurn(f.listWitnessNodes())
+
+		pool := f.NewNodeRouter(operatorHost).Pool()
+		address := f.listWitnessNodes()[0].Config.Address
+		for shardID := protocol.ShardID(firstShardID); shardID < firstShardID+shardCount; shardID++ {
+			saved := new(protocol.SavedTermStarts)
+			_, err := pool.Call(t.Context(), address, rpc.Request{
+				Method: protocol.Method_MERGE_TERM_STARTS, Response: saved,
+				Message: &protocol.TermStarts{GenesisId: f.router.View().GenesisID(), GroupId: shardID},
+			})
+			require.NoError(t, err)
+			require.Len(t, saved.Starts, protocol.MaxTermStarts, "shard %d", shardID)
+		}
 	})
 }
 
