@@ -22,7 +22,7 @@ with the real tool, and their requests compared. Otherwise the first was run or 
 | Two processes. `known/two_processes_mix_ranges`; boto3's `copy` likewise, with UploadPartCopy as its ranges | HEAD, R0; W; HEAD, R0, R1 | A sent the first two and R1. B sent the second HEAD and R0, and is slow | A was killed after R0. B sent the rest | the rerun of any interrupted download |
 | rclone without checksums. `s3/rclone_listing_reopens_key` | listing, R0; W; listing, R1 | Job B listed to read another key, and R1 is A's | A was killed. B copies the key, and its R1 overtook its R0 | the same |
 | pyarrow's `read_table`. `s3/parquet_read_mixes_versions` | HEAD, footer; W; HEAD, `bytes=4-104` | One call opens the file twice, and keeps the first footer | One process ran `read_metadata`. After W, another calls `open_input_file` and `read_at` | every read by name after an overwrite whose offsets come from elsewhere, such as a dataset's `_metadata` |
-| pyarrow after a listing. `TestKnownIssueListingLetsLastRangeOfPyarrowContinueInOtherVersion` | HEAD, R0; W of equal size; listing, the last 64 KiB | The open file reads its last range, and the listing was for another purpose | The first process ended. A new one scans the directory, and reads the footer | [each scan, once for each such file](bugs/dataset-scan-refused-after-overwrite.md) |
+| pyarrow after a lost session, traced without the loss. `TestKnownIssueLostSessionLetsLastRangeOfPyarrowContinueInOtherVersion` | HEAD, R0; the loss; W of equal size; listing, the last 64 KiB | The open file reads its last range, and the listing was for another purpose | The first process ended. A new one scans the directory, and reads the footer | [every scan of a rewritten dataset on a cluster that evicts sessions](bugs/dataset-scan-refused-after-overwrite.md), once for each file |
 | zarr. `s3/zarr_shard_read_mixes_versions` | `bytes=-68`; W; `bytes=0-20` | The offset is from the old index | One program on s3fs read a trailer. After W, another reads a header | that header read for an hour: it sends no HEAD that would end the refusal |
 | An opening request in mid-read, as of htslib; the same test | R0, R1; W; R0 | The reader seeks back to offset 0 | A new process starts | every new process |
 | mc, traced. `s3/mc_truncated_download` | HEAD; W; GET | `mc cp` cuts the body to the old size | `mc stat --no-list`, and after W `mc get` | `mc get` for an hour |
@@ -41,6 +41,10 @@ with the real tool, and their requests compared. Otherwise the first was run or 
 
 The reverse case is a needless refusal, `s3/s3fs_fuse_truncation_is_refused`. [In traces](bugs/s3fs-fuse-chmod-truncates.md), `ftruncate` followed by `fchmod` in s3fs-fuse 1.97 sends
 the same self-copy of a prefix as `chmod` with an outdated size. The gateway refuses both, since serving both loses data.
+It also refuses both situations of pyarrow's listing if the session is not lost, since serving both [gave wrong rows](bugs/dataset-scan-refused-after-overwrite.md).
+
+The row of delta-rs has a third answer, which is safe in both situations: an error other than 412 if the key already has the request's bytes. It was not built.
+Every racer for a lock with equal content, and every repeated `--no-overwrite` of an unchanged file, would then fail instead of learning that the key exists.
 
 ### The retry of a small object
 
@@ -70,7 +74,9 @@ with a version that an acknowledged write has replaced. That gives up the linear
 
 **`mc cp --attr K K` restores the version of its HEAD** (`s3/mc_self_copy_restores_old_version`). Its copy names that version, as a restoration does, and the overwritten put stays a noncurrent version.
 In traces, the two differ only in an earlier request: `mc cp --version-id` sends its first HEAD with the ID. So a new kind of session could separate them, until a second mc sends such a HEAD.
-It was not built: the request is answered as written, and no data is destroyed. See [the entry](bugs/mc-self-copy-lost-write.md).
+Both then send a HEAD of the key, so treating the copy as a continuation would refuse an overwrite after that HEAD, but not one between the two HEADs of `--attr`.
+It would also refuse `mc cp --rewind`, which sends no HEAD, for a reader that has opened earlier content.
+Neither was built: the request is answered as written, and no data is destroyed. See [the entry](bugs/mc-self-copy-lost-write.md).
 
 ## Lost sessions were no such cases
 

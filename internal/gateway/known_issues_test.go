@@ -31,15 +31,16 @@ func TestKnownIssueRepeatedGetOfSmallObjectReturnsOtherVersion(t *testing.T) {
 	})
 }
 
-func TestKnownIssueListingLetsLastRangeOfPyarrowContinueInOtherVersion(t *testing.T) {
+func TestKnownIssueLostSessionLetsLastRangeOfPyarrowContinueInOtherVersion(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		reader := f.withUserAgent(cppSDKAgent)
 		f.overwriteKey()
 		reader.send("HEAD /runs/key", nil).requireOK()
 		reader.send("GET /runs/key", nil, "Range: bytes=0-241663").requireStatus(http.StatusPartialContent)
+		f.restartMetadataServers()
 		f.overwriteKey()
 		reader.sendListing()
-		reader.requireMissedOverwrite("after a listing, the last range of a read had another version of equal size",
+		reader.requireMissedOverwrite("after a lost session and a listing, the last range had another version",
 			"Range: bytes=241664-307199")
 	})
 }

@@ -202,33 +202,18 @@ func TestChangedContentIsNeverNotModified(t *testing.T) {
 	})
 }
 
-// overwriteKey stores 307,200 bytes.
-func TestScanOfPyarrowOpensKeyThatItOnceReadByName(t *testing.T) {
+// The ranges are those that start a scan of the 307,200 bytes of overwriteKey. An open file sends them too.
+func TestListingLetsNoRangeOfOpenFileContinueInOtherVersion(t *testing.T) {
 	runWithGateways(t, func(f *fixture) {
 		reader := f.withUserAgent(cppSDKAgent)
-		for firstRange, isServed := range map[string]bool{
-			"241664-307199": true, "0-307199": true, "0-65535": true,
-			// These continue a read, or were planned with the size of another version.
-			"4096-8191": false, "4096-307199": false, "241664-307198": false, "241664-307200": false,
-			"0-299999": false, "0-311295": false,
-		} {
+		for _, byteRange := range []string{"241664-307199", "0-307199", "0-65535"} {
 			f.overwriteKey()
 			reader.send("HEAD /runs/key", nil).requireOK()
 			content := f.overwriteKey()
 			reader.sendListing()
-			if isServed {
-				reader.send("GET /runs/key", nil, "Range: bytes="+firstRange).requireStatus(http.StatusPartialContent)
-				reader.requireContinuation(content)
-			} else {
-				reader.requireRefusal("Range: bytes=" + firstRange)
-			}
+			reader.requireRefusal("Range: bytes=" + byteRange)
+			reader.sendListing()
+			reader.requireContinuation(content)
 		}
-
-		// Only the listed content is opened.
-		reader.send("HEAD /runs/key", nil).requireOK()
-		f.overwriteKey()
-		reader.sendListing()
-		f.overwriteKey()
-		reader.requireRefusal("Range: bytes=241664-307199")
 	})
 }

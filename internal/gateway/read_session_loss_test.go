@@ -456,3 +456,51 @@ func TestOpenAfterLostSessionIsDeferredLikeReopen(t *testing.T) {
 		require.ErrorIs(f, err, objectio.ErrPreconditionFailed)
 	})
 }
+
+// overwriteKey stores 307,200 bytes.
+func TestScanStartsInListedContentAfterLostSession(t *testing.T) {
+	runWithGateways(t, func(f *fixture) {
+		const footerRange = "Range: bytes=241664-307199"
+		f.overwriteKey()
+		f.restartMetadataServers()
+		content := f.overwriteKey()
+		newLister := func(jobName string) *fixture {
+			reader := f.withUserAgent(cppSDKAgent + " exec-env/" + jobName)
+			reader.sendListing()
+			return reader
+		}
+		for firstRange, isServed := range map[string]bool{
+			"241664-307199": true, "0-307199": true, "0-65535": true,
+			// These continue a read, or were planned with the size of another version.
+			"4096-8191": false, "4096-307199": false, "241664-307198": false, "241664-307200": false,
+			"0-299999": false, "0-311295": false,
+		} {
+			reader := newLister(firstRange)
+			if isServed {
+				reader.send("GET /runs/key", nil, "Range: bytes="+firstRange).requireStatus(http.StatusPartialContent)
+				reader.requireContinuation(content)
+			} else {
+				reader.requireRefusal("Range: bytes=" + firstRange)
+			}
+		}
+
+		idleLister := newLister("idle")
+		poller := newLister("poller")
+		scanner := newLister("scanner")
+		scanner.send("GET /runs/key", nil, footerRange).requireStatus(http.StatusPartialContent)
+		opener := newLister("opener")
+		opener.send("HEAD /runs/key", nil).requireOK()
+		f.overwriteKey()
+
+		// Only the listed content is opened.
+		idleLister.requireRefusal(footerRange)
+		// A reader that has opened the key only by listings scans it again.
+		for _, reader := range []*fixture{poller, scanner} {
+			reader.sendListing()
+			reader.send("GET /runs/key", nil, footerRange).requireStatus(http.StatusPartialContent)
+		}
+		// The session of a HEAD is known, so its file may still be open.
+		opener.sendListing()
+		opener.requireRefusal(footerRange)
+	})
+}

@@ -158,8 +158,8 @@ type GuardedLookup struct {
 	SignedUnixSeconds uint32 `protobuf:"varint,215,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
 	// Selects rangeguard.Rule.IgnoresSize.
 	IgnoresSize bool `protobuf:"varint,230,opt,name=ignores_size,json=ignoresSize,proto3" json:"ignores_size,omitempty"`
-	// If set, READ_STEP_CONTINUE at the start or the footer of the object opens content that only a listing has shown.
-	// v0.4.0 ignores it.
+	// If set, READ_STEP_CONTINUE at the start or the footer of the object opens content that only a listing has shown,
+	// in a session with is_loss_presumed. v0.4.0 ignores it.
 	OpensListedContent bool `protobuf:"varint,231,opt,name=opens_listed_content,json=opensListedContent,proto3" json:"opens_listed_content,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -369,8 +369,10 @@ type ReadSession struct {
 	FollowsListings  bool                   `protobuf:"varint,8,opt,name=follows_listings,json=followsListings,proto3" json:"follows_listings,omitempty"`
 	Size             uint64                 `protobuf:"varint,210,opt,name=size,proto3" json:"size,omitempty"`
 	// Only in CopyReadSessionsResponse: the time until which the replica may have lost a session with this ID.
-	LostUnixMs        int64  `protobuf:"varint,211,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
-	MayUseOldSize     bool   `protobuf:"varint,230,opt,name=may_use_old_size,json=mayUseOldSize,proto3" json:"may_use_old_size,omitempty"`
+	LostUnixMs    int64 `protobuf:"varint,211,opt,name=lost_unix_ms,json=lostUnixMs,proto3" json:"lost_unix_ms,omitempty"`
+	MayUseOldSize bool  `protobuf:"varint,230,opt,name=may_use_old_size,json=mayUseOldSize,proto3" json:"may_use_old_size,omitempty"`
+	// v0.4.0 drops it, which only adds refusals.
+	IsLossPresumed    bool   `protobuf:"varint,231,opt,name=is_loss_presumed,json=isLossPresumed,proto3" json:"is_loss_presumed,omitempty"`
 	SignedUnixSeconds uint32 `protobuf:"varint,212,opt,name=signed_unix_seconds,json=signedUnixSeconds,proto3" json:"signed_unix_seconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -479,6 +481,13 @@ func (x *ReadSession) GetLostUnixMs() int64 {
 func (x *ReadSession) GetMayUseOldSize() bool {
 	if x != nil {
 		return x.MayUseOldSize
+	}
+	return false
+}
+
+func (x *ReadSession) GetIsLossPresumed() bool {
+	if x != nil {
+		return x.IsLossPresumed
 	}
 	return false
 }
@@ -791,7 +800,7 @@ const file_range_guard_proto_rawDesc = "" +
 	"\x11uses_listed_sizes\x18\x15 \x01(\bR\x0fusesListedSizes\x12/\n" +
 	"\x13opens_small_objects\x18\xd2\x01 \x01(\bR\x11opensSmallObjects\x12/\n" +
 	"\x13signed_unix_seconds\x18\xd3\x01 \x01(\rR\x11signedUnixSeconds\x12;\n" +
-	"\x19opens_overwritten_objects\x18\xd4\x01 \x01(\bR\x17opensOverwrittenObjects\"\xa0\x03\n" +
+	"\x19opens_overwritten_objects\x18\xd4\x01 \x01(\bR\x17opensOverwrittenObjects\"\xcb\x03\n" +
 	"\vReadSession\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12!\n" +
@@ -804,7 +813,8 @@ const file_range_guard_proto_rawDesc = "" +
 	"\x04size\x18\xd2\x01 \x01(\x04R\x04size\x12!\n" +
 	"\flost_unix_ms\x18\xd3\x01 \x01(\x03R\n" +
 	"lostUnixMs\x12(\n" +
-	"\x10may_use_old_size\x18\xe6\x01 \x01(\bR\rmayUseOldSize\x12/\n" +
+	"\x10may_use_old_size\x18\xe6\x01 \x01(\bR\rmayUseOldSize\x12)\n" +
+	"\x10is_loss_presumed\x18\xe7\x01 \x01(\bR\x0eisLossPresumed\x12/\n" +
 	"\x13signed_unix_seconds\x18\xd4\x01 \x01(\rR\x11signedUnixSeconds\"\x9a\x01\n" +
 	"\x17CopyReadSessionsRequest\x120\n" +
 	"\bsessions\x18\x01 \x03(\v2\x14.cpstore.ReadSessionR\bsessions\x12 \n" +

@@ -84,6 +84,7 @@ func (m *ReadSession) CloneVT() *ReadSession {
 	r.Size = m.Size
 	r.LostUnixMs = m.LostUnixMs
 	r.MayUseOldSize = m.MayUseOldSize
+	r.IsLossPresumed = m.IsLossPresumed
 	r.SignedUnixSeconds = m.SignedUnixSeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -345,6 +346,9 @@ func (this *ReadSession) EqualVT(that *ReadSession) bool {
 		return false
 	}
 	if this.MayUseOldSize != that.MayUseOldSize {
+		return false
+	}
+	if this.IsLossPresumed != that.IsLossPresumed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -786,6 +790,18 @@ func (m *ReadSession) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLossPresumed {
+		i--
+		if m.IsLossPresumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xe
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.MayUseOldSize {
 		i--
@@ -1280,6 +1296,9 @@ func (m *ReadSession) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SignedUnixSeconds))
 	}
 	if m.MayUseOldSize {
+		n += 3
+	}
+	if m.IsLossPresumed {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2030,6 +2049,26 @@ func (m *ReadSession) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayUseOldSize = bool(v != 0)
+		case 231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLossPresumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLossPresumed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

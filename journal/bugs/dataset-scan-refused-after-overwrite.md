@@ -4,18 +4,43 @@ Found by a tester of S3 tools, a model. A process read 40 files by name, and all
 
 **Cause.** A listing does not reopen a key that a HEAD has opened, since a file may still be open. It marks the session, and only a refusal lets the next listing reopen it. A scan ends at its first error.
 
-| Option | Verdict |
+**Decision.** The refusal stays, since each rule that serves the scan also serves an open file. A `dataset` of listed paths sends HEADs, and succeeded at its first try.
+
+## The fix that was withdrawn
+
+Commit a1f70f56 let a range open a marked session if it looked like the start of a scan: the whole object, at most its last 256 KiB, or whole blocks of 4 KiB from offset 0.
+Another tester, a model, ran pyarrow 25 with default settings. In each row a file is open, another client overwrites it, and the process then lists its directory.
+v0.4.0 refused every row, and so did that commit without the listing.
+
+| Use | Next range | Result, without an error |
+|---|---|---|
+| `read_csv` of an open stream; the file grows | its first MiB | 300,000 of the 400,000 new rows |
+| A stream in reads of 1 MiB; equal size | its last 148 KiB | 87,381 old and 12,619 new rows |
+| A stream in reads of 64 KiB; equal size | its last 64 KiB, exactly a footer's range | 192 KiB of old and 64 KiB of new bytes |
+| A `ParquetFile`, and the listing is that of a scan; equal size | the second row group, after the scan's footer | row groups of both versions |
+
+| Other option | Verdict |
 |---|---|
-| Every listing of the C++ SDK reopens its keys, as for `aws s3` | Not tried: any listing in mid-read would let an open file continue in the new version |
-| One refusal lets the next listing reopen all keys | Not tried: it needs state for each reader across shards, and the first scan still fails |
-| A range that starts a read opens the listed content | Chosen. The first scan succeeds |
+| Only the whole object or its last 64 KiB opens | Not tried: the third and fourth rows remain |
+| Only a range that ends at a changed size opens | Not tried: scans of CSV files and of equal sizes still fail, and a served scan still lets an open file continue |
+| Every listing reopens its keys, or every listing after one refusal | Not tried: the listing lets an open file continue |
 
-**Fix.** A range opens a marked session if the key still has the listed content, and the range is the whole object, at most its last 256 KiB, or whole blocks of 4 KiB from offset 0.
-A range that was planned with another size ends elsewhere, and stays refused. rclone, whose ranges arrive in any order, and s3fs, which caches sizes, are excluded.
+The fourth row refutes any such rule. The scan needs ranges in the middle of the file, and those of the open file are the same requests.
+The refusal does not end that case either: a repeated scan reopens the key, as any second process does.
 
-**Safety.** The session does not move to other content, so a late request reopens nothing that the reader's listing has not shown.
+## What remains of the rule
 
-**Cost.** This admits a wrong answer that v0.4.0 refused: a file is open, it is overwritten, the same reader lists it, and the file's next range has one of those forms.
-[A new scan sends the same requests](../range-guard-limits.md).
+A listing also marks a session [that may have been lost](listing-hides-lost-session.md). A full table presumes that for every new reader of an overwritten key. So the rule still opens a session with that mark alone,
+as if the listing had opened it. v0.4.0 served every range there, so this admits no wrong answer that it refused.
 
-**Tests.** `TestScanOfPyarrowOpensKeyThatItOnceReadByName`, and for the cost `TestKnownIssueListingLetsLastRangeOfPyarrowContinueInOtherVersion`.
+| Failed scans of 40 rewritten files, one run each | After reads by name | After a restart of the only metadata server |
+|---|---|---|
+| v0.4.0 | 16 | 0 |
+| The rule for every mark | 0 | 0 |
+| No rule | 17 | 19 |
+| The rule for a presumed loss, chosen | 19 | 0 |
+
+**Safety.** Only the listing that presumes a loss sets `IsLossPresumed`. An open clears the mark, and the next mark then lacks the flag. A replica of v0.4.0 drops the flag, which adds refusals. It costs no message.
+
+**Tests.** `TestListingLetsNoRangeOfOpenFileContinueInOtherVersion` and `TestScanStartsInListedContentAfterLostSession`, each with a mutant.
+For the remaining case, `TestKnownIssueLostSessionLetsLastRangeOfPyarrowContinueInOtherVersion`.

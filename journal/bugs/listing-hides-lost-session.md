@@ -14,7 +14,7 @@ So the servers can only refuse both or serve both.
 | The listing starts no session then | Not tried: the same readers would be refused for an hour |
 | Sessions on disk, without evictions | Tried as a prototype; see below |
 
-**Fix.** The first option, now that [a scan's first range opens a marked session](dataset-scan-refused-after-overwrite.md). If a lost session may have held other content, the listing marks the new one, as it would have marked that one.
+**Fix.** The first option, with [one exception for scans](dataset-scan-refused-after-overwrite.md#what-remains-of-the-rule). If a lost session may have held other content, the listing marks the new one.
 A range in the middle is then refused, and a range at the start or the footer is served. For the same reason, an open of such a key is deferred like a reopen: an abandoned one starts no session, and s3fs-fuse waits for its kernel.
 
 **Safety.** A listing of a recently overwritten key asks a majority for the session and the time of a loss, so [the rule for continuations](range-guard-lost-pairs.md) applies to it. The mark and the deferral only add refusals and delays.

@@ -19,7 +19,8 @@ began less than half a period ago on its monotonic clock. After a longer gap it 
 the shard does not drop it while it accepts the current issue time T.
 
 - It existed at the renewal that set T. That renewal resolved the ID with T, so the row's time is at least T, and the horizon that drops the row also refuses T.
-- It was recorded after that renewal's query began. Then the row has the shard's time, which follows T, as for any write with a correct clock.
+- It was recorded after that renewal's query began. Then the row has at least the time of the shard's last tick, which may precede T by one tick interval. The next renewal extends it.
+  If all renewals fail for a whole retention period, a commit within that last interval is exposed, as is that of any writer whose clock is so far ahead.
 - It cannot have been recorded and dropped between two renewals, since they are less than half a period apart. No outcome precedes the signature of a first try, which counts as the first renewal.
 
 The commit itself is unchanged, and so compares the content with the recorded outcome. Servers of v0.4.0 have all that this needs.

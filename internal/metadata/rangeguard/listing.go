@@ -71,6 +71,7 @@ func (g *Guard) recordListedObject(
 		listed.entry.NeedsReopen = stored.FollowsListings || alwaysOpens
 		if !listed.entry.NeedsReopen && access.UsesListedSizes {
 			// The reader now holds the sizes of two contents, so it may continue in neither.
+			session.IsLossPresumed = stored.MayUseOldSize && stored.IsLossPresumed
 			updated, _ = table.Update(session, Rule{MayChangeContent: true, IgnoresSize: true})
 		}
 	case mayCreate && loss.mayHaveLostOtherContent():
@@ -78,6 +79,7 @@ func (g *Guard) recordListedObject(
 		listed.entry.NeedsReopen = alwaysOpens
 		if !alwaysOpens {
 			session.MayUseOldSize = true
+			session.IsLossPresumed = true
 			updated, _ = table.Update(session, Rule{MayCreate: true, MayChangeContent: true, IgnoresSize: true})
 		}
 	case mayCreate:

@@ -171,6 +171,7 @@ func (l sessionLookup) updateSession(peerLostUnixMs int64) (Session, error) {
 		l.rule.MayChangeContent = false
 	}
 	if l.opensListedContent(stored) {
+		l.session.FollowsListings = true
 		stored, _ = table.Update(l.session, openRule)
 		return stored, nil
 	}
@@ -236,11 +237,11 @@ func checkSize(loss lossCheck) error {
 	return nil
 }
 
-// opensListedContent reports a continuation that starts a new read of the content that a listing has shown: one of the
-// whole object, its first blocks or its footer. A range that was planned with another size is none of these, except by
-// chance.
+// opensListedContent reports a continuation that starts a scan of the content that a listing has shown: one of the
+// whole object, its first blocks or its footer. An open file sends such ranges too, so they open no session that is
+// known to have held other content. They open the others, since a full table presumes a loss for every new reader.
 func (l sessionLookup) opensListedContent(stored Session) bool {
-	isListed := stored.MayUseOldSize && stored.HasSameParts(l.session)
+	isListed := stored.IsLossPresumed && stored.MayUseOldSize && stored.HasSameParts(l.session)
 	if !l.access.OpensListedContent || (l.access.Step != protocol.ReadStep_READ_STEP_CONTINUE) || !isListed {
 		return false
 	}

@@ -206,6 +206,7 @@ func encodeSession(session Session, nowSeconds uint32) *protocol.ReadSession {
 		IsHighPriority:    session.IsHighPriority,
 		FollowsListings:   session.FollowsListings,
 		MayUseOldSize:     session.MayUseOldSize,
+		IsLossPresumed:    session.IsLossPresumed,
 		SignedUnixSeconds: session.SignedUnixSeconds,
 	}
 }
@@ -222,6 +223,7 @@ func decodeSession(session *protocol.ReadSession, nowSeconds uint32) Session {
 		IsHighPriority:    session.IsHighPriority,
 		FollowsListings:   session.FollowsListings,
 		MayUseOldSize:     session.MayUseOldSize,
+		IsLossPresumed:    session.IsLossPresumed,
 		SignedUnixSeconds: session.SignedUnixSeconds,
 	}
 }

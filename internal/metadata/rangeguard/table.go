@@ -43,6 +43,9 @@ type Session struct {
 	// MayUseOldSize means that the session has moved to this content, but the reader may still plan with the size
 	// of an earlier one, or be reading one. Once it is false for a version, it stays false.
 	MayUseOldSize bool
+	// IsLossPresumed qualifies MayUseOldSize: a listing has set that only because a session may have been lost, and no
+	// request is known to have opened earlier content.
+	IsLossPresumed bool
 	// IsReplicated means that a majority of the shard's replicas has acknowledged this state.
 	IsReplicated bool
 }
@@ -182,6 +185,7 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 		stored.ContentHash = session.ContentHash
 		stored.CRC64 = session.CRC64
 		stored.MayUseOldSize = session.MayUseOldSize
+		stored.IsLossPresumed = session.IsLossPresumed
 		if rule.IgnoresSize {
 			stored.MayUseOldSize = session.MayUseOldSize || previous.MayUseOldSize || !previous.HasSameContent(session)
 		}

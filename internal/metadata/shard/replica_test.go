@@ -365,5 +365,9 @@ func (r *replica) requireNoLeak() []fragmentCopy {
 	auditedDiskIDs := slices.Sorted(maps.Keys(r.shard.GetStats().DiskAudits))
 	r.requireSuccess(newCommand("", &protocol.FenceDisks{RemovedDiskIds: auditedDiskIDs}))
 	require.Empty(r.t, r.dumpRows(tableState, tableBuckets, tableFencedDisks, tableTombstones, tableRemovals))
+	if r.countRemovals() != 0 {
+		r.advanceTime(2 * removalPeriodMs)
+		require.Zero(r.t, r.countRemovals())
+	}
 	return copies
 }

@@ -50,7 +50,11 @@ func TestEachRuleOfLostSessionsHasAFailingTest(t *testing.T) {
 		"listed-content": {
 			substitution{guardDirectory + "lookup.go", "stored.MayUseOldSize && stored.HasSameParts(l.session)",
 				"stored.MayUseOldSize"},
-			gatewayPackage, "TestScanOfPyarrowOpensKeyThatItOnceReadByName",
+			gatewayPackage, "TestScanStartsInListedContentAfterLostSession",
+		},
+		"known-session": {
+			substitution{guardDirectory + "lookup.go", "isListed := stored.IsLossPresumed && ", "isListed := "},
+			gatewayPackage, "TestListingLetsNoRangeOfOpenFileContinueInOtherVersion",
 		},
 	})
 }
