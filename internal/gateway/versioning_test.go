@@ -133,38 +133,49 @@ func TestRetriesAddNoVersions(t *testing.T) {
 	})
 }
 
-// Before Revision4, an undelete moves a version, so that its ID is not its position.
 func TestVersionListingContinuesFromEitherMarker(t *testing.T) {
-	runWithOptions(t, "http", simcluster.UseMinRevision, func(f *fixture) {
-		f.setVersioning("Enabled").requireOK()
-		undeletedID := f.put("/runs/a", []byte("1")).getVersionID()
-		oldID := f.put("/runs/a", []byte("2")).getVersionID()
-		f.setVersioning("Suspended").requireOK()
-		require.Empty(f, f.put("/runs/a", []byte("3")).getVersionID())
-		f.setVersioning("Enabled").requireOK()
-		markerID := f.deletePath("/runs/a").getVersionID()
-		parsedID, err := client.ParseVersionID(undeletedID)
-		require.NoError(f, err)
-		_, err = f.store.Undelete(f.Context(), bucket, "a", client.UndeleteOptions{VersionID: parsedID})
-		require.NoError(f, err)
-		expected := []string{undeletedID, markerID, "null", oldID, f.put("/runs/b", nil).getVersionID()}
+	runWithGateways(t, func(f *fixture) { f.requireListingFromEitherMarker(true) })
+}
 
-		for _, markerElement := range []string{"NextVersionIdMarker", "VersionId"} {
-			markers := ""
-			for index, expectedID := range expected {
-				page := f.send("GET /runs?versions&max-keys=1"+markers, nil).requireOK()
-				require.Equal(f, []string{expectedID}, page.findElements("VersionId"), markerElement)
-				if index < len(expected)-1 {
-					markers = "&key-marker=" + page.findElements("NextKeyMarker")[0] +
-						"&version-id-marker=" + page.findElements(markerElement)[0]
-				}
+// Before Revision4, an undelete moves a version, so that its ID is not its position.
+func TestListingOfMovedVersionContinuesFromEitherMarker(t *testing.T) {
+	runWithOptions(t, "http", simcluster.UseMinRevision, func(f *fixture) { f.requireListingFromEitherMarker(false) })
+}
+
+// requireListingFromEitherMarker expects that an undelete adds a version if addsVersion is set, and else moves one.
+func (f *fixture) requireListingFromEitherMarker(addsVersion bool) {
+	f.setVersioning("Enabled").requireOK()
+	undeletedID := f.put("/runs/a", []byte("1")).getVersionID()
+	oldID := f.put("/runs/a", []byte("2")).getVersionID()
+	f.setVersioning("Suspended").requireOK()
+	require.Empty(f, f.put("/runs/a", []byte("3")).getVersionID())
+	f.setVersioning("Enabled").requireOK()
+	markerID := f.deletePath("/runs/a").getVersionID()
+	parsedID, err := client.ParseVersionID(undeletedID)
+	require.NoError(f, err)
+	outcome, err := f.store.Undelete(f.Context(), bucket, "a", client.UndeleteOptions{VersionID: parsedID})
+	require.NoError(f, err)
+	expected := []string{undeletedID, markerID, "null", oldID}
+	if addsVersion {
+		expected = []string{outcome.VersionID.String(), markerID, "null", oldID, undeletedID}
+	}
+	expected = append(expected, f.put("/runs/b", nil).getVersionID())
+
+	for _, markerElement := range []string{"NextVersionIdMarker", "VersionId"} {
+		markers := ""
+		for index, expectedID := range expected {
+			page := f.send("GET /runs?versions&max-keys=1"+markers, nil).requireOK()
+			require.Equal(f, []string{expectedID}, page.findElements("VersionId"), markerElement)
+			if index < len(expected)-1 {
+				markers = "&key-marker=" + page.findElements("NextKeyMarker")[0] +
+					"&version-id-marker=" + page.findElements(markerElement)[0]
 			}
 		}
-		f.deletePath("/runs/a?versionId=null")
-		page := f.send("GET /runs?versions&key-marker=a&version-id-marker=null", nil)
-		require.Contains(f, page.findElements("VersionId"), oldID)
-		f.send("GET /runs?versions&version-id-marker=1", nil).requireError(http.StatusBadRequest, "InvalidArgument")
-	})
+	}
+	f.deletePath("/runs/a?versionId=null")
+	page := f.send("GET /runs?versions&key-marker=a&version-id-marker=null", nil)
+	require.Contains(f, page.findElements("VersionId"), oldID)
+	f.send("GET /runs?versions&version-id-marker=1", nil).requireError(http.StatusBadRequest, "InvalidArgument")
 }
 
 func TestWriteGrantCannotDefeatRetention(t *testing.T) {
