@@ -1443,6 +1443,8 @@ type PublishConflictError = runs.PublishConflictError
 //		Concurrency int
 //		// Progress is never called concurrently.
 //		Progress func(Progress)
+//		// OnWait is called once, if the call must wait for a Publish of other files to the same or an overlapping prefix.
+//		OnWait func()
 //	}
 type PublishOptions = runs.PublishOptions
 

@@ -26,6 +26,10 @@ func (a *application) newPublishCommand() *cobra.Command {
 	publishRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 		bar := a.newProgressBar("publish")
 		options.Progress = bar.setRunProgress
+		options.OnWait = func() {
+			fmt.Fprintln(a.stderr, "cpstore: waiting until a publish of other files to the same or an overlapping "+
+				"prefix ends; the claim of an interrupted one times out")
+		}
 		run, err := store.Publish(ctx, arguments[0], bucket, prefix, options)
 		bar.close()
 		if err != nil {

@@ -170,3 +170,17 @@ func TestPublishWarnsOfLinkWithExcludedTarget(t *testing.T) {
 		}
 	})
 }
+
+func TestPublishReportsItsWaitForAClaim(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		options := client.PublishOptions{Progress: func(client.Progress) { cancel() }}
+		_, err := f.NewClient("instrument").Publish(ctx, writeRunDirectory(t), "runs", "42", options)
+		require.ErrorIs(t, err, context.Canceled)
+
+		output := f.runCommand(exitSuccess, "publish", writeRunDirectory(t), "runs/42")
+		require.Equal(t, 1, strings.Count(output.stderr, "waiting until a publish of other files"), output.stderr)
+		require.NotContains(t, f.runCommand(exitSuccess, "publish", writeRunDirectory(t), "runs/43").stderr, "waiting")
+	})
+}

@@ -32,6 +32,8 @@ type PublishOptions struct {
 	Concurrency int
 	// Progress is never called concurrently.
 	Progress func(Progress)
+	// OnWait is called once, if the call must wait for a Publish of other files to the same or an overlapping prefix.
+	OnWait func()
 }
 
 // publication is the state of one Publish call.
@@ -44,6 +46,8 @@ type publication struct {
 	manifest Manifest
 	// sourceID is the result of computeSourceID for the first scan.
 	sourceID uint64
+	// waitReport limits the calls of PublishOptions.OnWait.
+	waitReport sync.Once
 	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
 	hasLostRace bool
 	// isStored is set once the files of manifest have been uploaded or found.

@@ -78,7 +78,7 @@ func (p *publication) commitRunWhenUnclaimed(ctx context.Context) (RunInfo, erro
 			return run, err
 		}
 		if tryIndex == 0 {
-			p.logWait(p.prefix)
+			p.reportWait(p.prefix)
 		}
 		sleepErr := async.Sleep(ctx, claimPollInterval)
 		if sleepErr != nil {
@@ -87,10 +87,13 @@ func (p *publication) commitRunWhenUnclaimed(ctx context.Context) (RunInfo, erro
 	}
 }
 
-func (p *publication) logWait(prefix string) {
+func (p *publication) reportWait(prefix string) {
 	p.client.objects.GetLogger().Warn(
 		"waiting until the publish of other files ends, or is idle for the timeout",
 		"bucket", p.bucket, "prefix", prefix, "timeout", p.client.getClaimTimeout(p.bucket))
+	if p.options.OnWait != nil {
+		p.waitReport.Do(p.options.OnWait)
+	}
 }
 
 // checkEnclosingIntents fails with errEnclosingPrefixClaimed if an enclosing intent has files below the prefix.
@@ -139,7 +142,7 @@ func (p *publication) waitForIntent(ctx context.Context, directory string) error
 			return err
 		}
 		if tryIndex == 0 {
-			p.logWait(directory)
+			p.reportWait(directory)
 		}
 		err = async.Sleep(ctx, claimPollInterval)
 		if err != nil {
