@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -16,6 +17,8 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 // readKeys returns the keys that watcher reports within a minute.
@@ -332,16 +335,7 @@ func TestWatchOfRunsTrustsNoVersionNumberOfACopy(t *testing.T) {
 	for name, isImmutable := range map[string]bool{"immutable": true, "mutable": false} {
 		t.Run(name, func(t *testing.T) {
 			runInCluster(t, func(t *testing.T, f *fixture) {
-				var entries []string
-				var stored client.ObjectInfo
-				for index := range 10 {
-					stored = f.putData(fmt.Sprint("copy/", index), nil)
-					entry := formatFileEntry(strconv.Itoa(index), stored, "")
-					versionField := fmt.Sprint(`"version":`, stored.Version)
-					entries = append(entries, strings.Replace(entry, `"version":1`, versionField, 1))
-				}
-				entries = append(entries, formatFileEntry("last", stored, ""))
-				f.putManifest("copy/manifest.json", isImmutable, entries...)
+				f.putManifest("copy/manifest.json", isImmutable, f.putFilesWithListedVersions("copy/")...)
 				watcher := f.startWatcher(client.WatchOptions{RunsOnly: true})
 				require.Empty(t, f.readKeys(watcher))
 				f.putData("copy/last", nil)
@@ -349,6 +343,18 @@ func TestWatchOfRunsTrustsNoVersionNumberOfACopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+// putFilesWithListedVersions returns the entries of 10 files with their stored versions, and of the absent file "last".
+func (f *fixture) putFilesWithListedVersions(prefix string) (entries []string) {
+	var stored client.ObjectInfo
+	for index := range 10 {
+		stored = f.putData(fmt.Sprint(prefix, index), nil)
+		entry := formatFileEntry(strconv.Itoa(index), stored, "")
+		versionField := fmt.Sprint(`"version":`, stored.Version)
+		entries = append(entries, strings.Replace(entry, `"version":1`, versionField, 1))
+	}
+	return append(entries, formatFileEntry("last", stored, ""))
 }
 
 // putManifest stores a manifest without an intent. entries are results of formatFileEntry.
@@ -399,5 +405,61 @@ func TestWatchOfRunsReportsAPublishedRunThatHasLostAFile(t *testing.T) {
 		_, err := f.store.Undelete(f.ctx, bucket, "run/manifest.json", client.UndeleteOptions{})
 		require.NoError(t, err)
 		require.Empty(t, f.readKeys(watcher))
+	})
+}
+
+// upgradeCluster restarts the nodes of a cluster from simcluster.UseMinRevision at the latest revision.
+func (f *fixture) upgradeCluster() {
+	f.UseLatestRevision()
+	for _, node := range f.ListNodes(config.RoleMetadata) {
+		require.NoError(f.t, node.Shutdown())
+		require.NoError(f.t, node.Start())
+		f.WaitUntilReady()
+	}
+	time.Sleep(time.Minute)
+	view, err := f.NewObjectClient("operator").RefreshView(f.ctx)
+	require.NoError(f.t, err)
+	require.EqualValues(f.t, protocol.LatestRevision, view.Settings().Revision)
+}
+
+func TestWatchOfRunsReportsRunsFromBeforeTheUpgrade(t *testing.T) {
+	runInConfiguredCluster(t, simcluster.UseMinRevision, func(t *testing.T, f *fixture) {
+		f.publishFiles(bucket, "pruned", newRunFiles("a", "deleted", "b", "kept"))
+		require.NoError(t, f.deleteKey("pruned/a"))
+		f.publishSmallRun("granted")
+		f.putManifest("copy/manifest.json", false, formatFileEntry("absent", f.putData("source", nil), ""))
+		// v0.2.0 wrote mutable manifests.
+		entries := f.putFilesWithListedVersions("mutable/")
+		f.putManifest("mutable/manifest.json", false, entries...)
+		restrictedStore := f.newClientWithGrants("watcher",
+			admin.Grant{Bucket: bucket, Prefix: "copy/manifest.json", CanRead: true},
+			admin.Grant{Bucket: bucket, Prefix: "granted/manifest.json", CanRead: true})
+		requireReports := func() {
+			options := client.WatchOptions{RunsOnly: true}
+			expected := []string{"granted/manifest.json", "mutable/manifest.json", "pruned/manifest.json"}
+			require.ElementsMatch(t, expected, f.readKeys(f.startWatcher(options)))
+			watcher, err := restrictedStore.Watch(f.ctx, bucket, options)
+			require.NoError(t, err)
+			defer watcher.Close()
+			require.Equal(t, []string{"granted/manifest.json"}, f.readKeys(watcher))
+		}
+		requireReports()
+		f.upgradeCluster()
+		requireReports()
+	})
+}
+
+func TestWatchOfRunsWarnsOfAnImmutableManifestWithoutFiles(t *testing.T) {
+	runInConfiguredCluster(t, simcluster.UseMinRevision, func(t *testing.T, f *fixture) {
+		f.publishFiles(bucket, "emptied", newRunFiles("reads", "content"))
+		require.NoError(t, f.deleteKey("emptied/reads"))
+		f.putManifest("copy/manifest.json", false, formatFileEntry("absent", f.putData("source", nil), ""))
+		var output bytes.Buffer
+		f.store = f.newClient("watcher", client.WithLogger(slog.New(slog.NewTextHandler(&output, nil))))
+		watcher := f.startWatcher(client.WatchOptions{RunsOnly: true})
+		require.Empty(t, f.readKeys(watcher))
+		watcher.Close()
+		require.Equal(t, 1, strings.Count(output.String(), "emptied/manifest.json"), output.String())
+		require.NotContains(t, output.String(), "copy/manifest.json")
 	})
 }

@@ -268,8 +268,9 @@ type Object struct {
 	// From Revision3, in a delete marker: its Delete had if_renewal_index, and so followed that of the key's manifests.
 	IsRunRemoval bool `protobuf:"varint,280,opt,name=is_run_removal,json=isRunRemoval,proto3" json:"is_run_removal,omitempty"`
 	// From Revision4: the Commit or Undelete that made this version current had if_intent_index. So it is a manifest
-	// whose files were all stored at that time.
-	IsRunCommit bool `protobuf:"varint,281,opt,name=is_run_commit,json=isRunCommit,proto3" json:"is_run_commit,omitempty"`
+	// whose files were all stored at that time. A key named like a manifest lacks the field only if its version became
+	// current before Revision4.
+	IsRunCommit *bool `protobuf:"varint,281,opt,name=is_run_commit,json=isRunCommit,proto3,oneof" json:"is_run_commit,omitempty"`
 	// From Revision4, in the version that an Undelete has added: ResolveOriginVersion of the retained one.
 	OriginVersion uint64 `protobuf:"varint,282,opt,name=origin_version,json=originVersion,proto3" json:"origin_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -454,8 +455,8 @@ func (x *Object) GetIsRunRemoval() bool {
 }
 
 func (x *Object) GetIsRunCommit() bool {
-	if x != nil {
-		return x.IsRunCommit
+	if x != nil && x.IsRunCommit != nil {
+		return *x.IsRunCommit
 	}
 	return false
 }
@@ -1167,7 +1168,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xad\x06\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xc4\x06\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1195,9 +1196,10 @@ const file_object_proto_rawDesc = "" +
 	"\x17content_changed_unix_ms\x18\xd4\x01 \x01(\x03R\x14contentChangedUnixMs\x12%\n" +
 	"\x0eshrunk_unix_ms\x18\xd6\x01 \x01(\x03R\fshrunkUnixMs\x12+\n" +
 	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\x12%\n" +
-	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\x12#\n" +
-	"\ris_run_commit\x18\x99\x02 \x01(\bR\visRunCommit\x12&\n" +
-	"\x0eorigin_version\x18\x9a\x02 \x01(\x04R\roriginVersion\"\xae\x02\n" +
+	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\x12(\n" +
+	"\ris_run_commit\x18\x99\x02 \x01(\bH\x00R\visRunCommit\x88\x01\x01\x12&\n" +
+	"\x0eorigin_version\x18\x9a\x02 \x01(\x04R\roriginVersionB\x10\n" +
+	"\x0e_is_run_commit\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
 	"\ruser_metadata\x18\x01 \x03(\v2%.cpstore.Attributes.UserMetadataEntryR\fuserMetadata\x12P\n" +
@@ -1326,6 +1328,7 @@ func file_object_proto_init() {
 	if File_object_proto != nil {
 		return
 	}
+	file_object_proto_msgTypes[2].OneofWrappers = []any{}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -104,7 +104,6 @@ func (m *Object) CloneVT() *Object {
 	r.ShrunkUnixMs = m.ShrunkUnixMs
 	r.CommittedUnixMs = m.CommittedUnixMs
 	r.IsRunRemoval = m.IsRunRemoval
-	r.IsRunCommit = m.IsRunCommit
 	r.OriginVersion = m.OriginVersion
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -130,6 +129,10 @@ func (m *Object) CloneVT() *Object {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.PartSizes = tmpContainer
+	}
+	if rhs := m.IsRunCommit; rhs != nil {
+		tmpVal := *rhs
+		r.IsRunCommit = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -532,7 +535,7 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.IsRunRemoval != that.IsRunRemoval {
 		return false
 	}
-	if this.IsRunCommit != that.IsRunCommit {
+	if p, q := this.IsRunCommit, that.IsRunCommit; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	if this.OriginVersion != that.OriginVersion {
@@ -1022,9 +1025,9 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.IsRunCommit {
+	if m.IsRunCommit != nil {
 		i--
-		if m.IsRunCommit {
+		if *m.IsRunCommit {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1961,7 +1964,7 @@ func (m *Object) SizeVT() (n int) {
 	if m.IsRunRemoval {
 		n += 3
 	}
-	if m.IsRunCommit {
+	if m.IsRunCommit != nil {
 		n += 3
 	}
 	if m.OriginVersion != 0 {
@@ -3194,7 +3197,8 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsRunCommit = bool(v != 0)
+			b := bool(v != 0)
+			m.IsRunCommit = &b
 		case 282:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OriginVersion", wireType)

@@ -166,6 +166,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [watch --runs reported an older manifest of a key after the newer one](watch-reports-older-manifest-last.md)
 - [watch --runs reported a saved copy of another run's manifest](watch-reports-saved-manifest.md)
 - [watch --runs reported a copy whose files were missing or wrong](watch-trusts-version-numbers.md)
+- [watch --runs skipped a run from before the upgrade that had lost a file](watch-skips-earlier-runs.md)
 
 ## Old metadata disks and lost commits
 

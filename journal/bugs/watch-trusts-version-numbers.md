@@ -4,7 +4,7 @@
   immutable manifest); a multipart object had the listed size and other content; the watcher had no grant on a file.
 - **Cause.** The watcher inferred from version numbers that `publish` had written the manifest. A version is an index in one shard's log, so equal numbers prove nothing.
 - **Fix.** From revision 4, the shard sets `is_run_commit` on a version that becomes current under an [intent](../run-fence.md), and clears it otherwise.
-  The watcher trusts that mark, and compares every file of any other manifest. The sample of 100 files and the count of matches are gone.
+  The watcher trusts that mark, and compares every file of any other manifest. Version numbers count only for a manifest [from before revision 4](watch-skips-earlier-runs.md).
 - **Safety argument.** Only a committer of runs uses an intent, and it has written or renewed each file after opening it. The mark is a function of the log entry and the
   shard's revision, and no condition reads it. Without the mark, each file was current with the listed content at some time during the check.
 - **Rejected.** Trusting an immutable manifest with the content type, as for the runs of v0.4.0: `publish` also makes an S3 tool's saved manifest immutable.

@@ -16,6 +16,8 @@ type ManifestCheck struct {
 	client *Client
 	// multipartFiles holds the latest multipart object that was read for each path, so a repetition reads none again.
 	multipartFiles map[string]ManifestFile
+	// isSampled is set once isPublishedBeforeMarks has returned false, which is final.
+	isSampled bool
 }
 
 // NewManifestCheck returns a check for the repeated calls of IsRunManifest with one object.
@@ -23,8 +25,8 @@ func (c *Client) NewManifestCheck() *ManifestCheck {
 	return &ManifestCheck{client: c, multipartFiles: map[string]ManifestFile{}}
 }
 
-// IsRunManifest reports whether object is still current, and describes a run at its own prefix: it was committed under
-// an intent, or every file that it lists is stored. A false result without an error is final.
+// IsRunManifest reports whether object is still current, and describes a run at its own prefix: a committer of runs
+// wrote it, or every file that it lists is stored. A false result without an error is final.
 // After any error, a later call may return true.
 func (m *ManifestCheck) IsRunManifest(ctx context.Context, object objectio.ObjectInfo) (bool, error) {
 	if !runfence.IsManifestKey(object.Key) {
@@ -34,8 +36,15 @@ func (m *ManifestCheck) IsRunManifest(ctx context.Context, object objectio.Objec
 	if (err != nil) || (current.GetVersion() != object.Version) {
 		return false, IgnoreNonManifest(err)
 	}
-	if current.IsRunCommit {
+	if current.GetIsRunCommit() {
 		return true, nil
+	}
+	if (current.IsRunCommit == nil) && !m.isSampled {
+		isPublished, err := m.isPublishedBeforeMarks(ctx, object)
+		if isPublished || (err != nil) {
+			return isPublished, IgnoreNonManifest(err)
+		}
+		m.isSampled = true
 	}
 	// The first file spares the saved manifest of another run a whole read and a listing at each repetition.
 	files, err := m.readFiles(ctx, object, 1)

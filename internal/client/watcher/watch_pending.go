@@ -20,6 +20,9 @@ const (
 	recheckAgeDivisor = 4
 )
 
+// errImmutableRunIncomplete replaces runs.ErrFileNotStored, which is usual during a copy and so causes no warning.
+var errImmutableRunIncomplete = errors.New("it is immutable, like a published one, but a listed file is not stored")
+
 // pendingManifest is a candidate of a watch with RunsOnly that the position has passed without a decision.
 type pendingManifest struct {
 	Key     string `json:"key"`
@@ -93,6 +96,9 @@ func (c *Client) recheckManifest(
 		return nil, err
 	}
 	isManifest, err := check.IsRunManifest(ctx, info)
+	if info.IsImmutable && errors.Is(err, runs.ErrFileNotStored) {
+		return nil, errImmutableRunIncomplete
+	}
 	if !isManifest {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -178,8 +179,12 @@ func (t *transaction) requiresIntent() bool {
 
 // markRunCommit sets Object.is_run_commit of a version that becomes current, whatever the sender or its history says.
 func (t *transaction) markRunCommit(object *protocol.Object) {
-	if t.getRevision() >= protocol.Revision4 {
-		object.IsRunCommit = t.requiresIntent()
+	if t.getRevision() < protocol.Revision4 {
+		return
+	}
+	object.IsRunCommit = nil
+	if runfence.IsManifestKey(t.command.Key) {
+		object.IsRunCommit = new(t.requiresIntent())
 	}
 }
 

@@ -98,16 +98,16 @@ func TestExpiryUnderEarlierRulesIsRefused(t *testing.T) {
 }
 
 func TestOnlyACommitUnderAnIntentIsMarked(t *testing.T) {
-	for revision, expected := range map[uint32]bool{protocol.Revision3: false, protocol.Revision4: true} {
+	for revision, expected := range map[uint32]*bool{protocol.Revision3: nil, protocol.Revision4: new(true)} {
 		r := newReplicaAtRevision(t, revision)
 		r.requireOutcome(kindCommitted, r.newManifestPut(r.openIntent()))
 		require.Equal(t, expected, r.lookUpRange(manifestKey, 0, 0).Object.IsRunCommit)
 	}
 	r := newReplica(t)
 	put := r.newPut(manifestKey)
-	put.GetCommit().Object.IsRunCommit = true
+	put.GetCommit().Object.IsRunCommit = new(true)
 	r.requireOutcome(kindCommitted, put)
-	require.False(t, r.lookUpRange(manifestKey, 0, 0).Object.IsRunCommit)
+	require.Equal(t, new(false), r.lookUpRange(manifestKey, 0, 0).Object.IsRunCommit)
 }
 
 func TestIdleClaimPassesToAnotherSource(t *testing.T) {

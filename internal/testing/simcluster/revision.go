@@ -12,3 +12,6 @@ func UseMinRevision(options *Options) {
 		environment.Revision = protocol.MinRevision
 	}
 }
+
+// UseLatestRevision reverses UseMinRevision for the nodes that start later.
+func (c *Cluster) UseLatestRevision() { c.options.ConfigureEnvironment = nil }

@@ -6,8 +6,16 @@ func TestEachRuleOfRunsHasAFailingTest(t *testing.T) {
 	const completenessPath = runsDirectory + "run_completeness.go"
 	requireFailingTests(t, map[string]testedRule{
 		"mark-needs-intent": {
-			substitution{shardFencePath, "object.IsRunCommit = t.requiresIntent()", "object.IsRunCommit = true"},
+			substitution{shardFencePath, "new(t.requiresIntent())", "new(true)"},
 			"./client", "TestWatchOfRunsTrustsNoVersionNumberOfACopy",
+		},
+		"versions-count-only-before-marks": {
+			substitution{completenessPath, "(current.IsRunCommit == nil) && !m.isSampled", "!m.isSampled"},
+			"./client", "TestWatchOfRunsTrustsNoVersionNumberOfACopy",
+		},
+		"runs-before-marks": {
+			substitution{completenessPath, "(current.IsRunCommit == nil) && !m.isSampled", "false"},
+			"./client", "TestWatchOfRunsReportsRunsFromBeforeTheUpgrade",
 		},
 		"claim-follows-content": {
 			substitution{runsDirectory + "publish_claim.go", "_, _ = hasher.Write(record)", ""},
