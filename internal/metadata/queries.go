@@ -76,7 +76,7 @@ func (s *Server) handleGetOutcome(
 	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
 		outcome, err := machine.GetOutcome(s.host.DB(), request)
 		shardID := s.computeShardID(request.BucketId, request.Key)
-		if (err == nil) && s.needsTermStarts(shardID, outcome) {
+		if (err == nil) && s.hasUnsavedTermStarts(shardID) {
 			err = s.saveTermStarts(shardID)
 		}
 		return outcome, err

@@ -21,10 +21,10 @@ const (
 
 var errLeadershipChanged = errors.New("the leadership has changed")
 
-// abortTerms keeps a recovery from committing a write that a leader has reported as not committed, or whose fragments
-// it has reclaimed. The write may be in the log of a replica that has missed that leader. So once in each term, before
-// such a reply, a DEAD verdict or a delete, the leader saves the term starts of its log on the witnesses.
-// See docs/recovery.md.
+// abortTerms keeps a recovery from applying entries that a later leader has overwritten. They would contradict its
+// outcomes, repeat its versions, or refer to fragments that it has reclaimed. They may be in the log of a replica that
+// has missed that leader. So once in each term, before it reports an outcome, a DEAD verdict or a delete, the leader
+// saves the term starts of its log on the witnesses. See docs/recovery.md.
 type abortTerms struct {
 	// savedTerms maps a shard ID to the termStartsSave that this server has completed last.
 	savedTerms sync.Map
@@ -38,16 +38,6 @@ type abortTerms struct {
 type termStartsSave struct {
 	term        uint64
 	serversHash uint64
-}
-
-// needsTermStarts reports whether saveTermStarts must precede a reply with outcome, which may be nil. It never blocks.
-func (s *Server) needsTermStarts(shardID protocol.ShardID, outcome *protocol.Outcome) bool {
-	kind := outcome.GetKind()
-	if (kind != protocol.OutcomeKind_OUTCOME_KIND_ABORTED) &&
-		(kind != protocol.OutcomeKind_OUTCOME_KIND_PRECONDITION_FAILED) {
-		return false
-	}
-	return s.hasUnsavedTermStarts(shardID)
 }
 
 // hasOnlyHealthyReplicas reports whether each replica has an entry of the leader's term, and so none that it lacks.
@@ -93,7 +83,7 @@ func (s *Server) saveTermStarts(shardID protocol.ShardID) error {
 		return nil
 	}
 	return protocol.Errorf(protocol.Code_OUTCOME_UNKNOWN, "a replica of shard %d is behind and the term starts are "+
-		"not saved, so a recovery could still commit the write: %v", shardID, cmp.Or(err, errLeadershipChanged))
+		"not saved, so a recovery could still change the outcome: %v", shardID, cmp.Or(err, errLeadershipChanged))
 }
 
 // saveAllTermStarts is a round of abortTerms.saves. It sends one batch for all shards that need a save.

@@ -11,6 +11,8 @@ func TestEachRuleOfTheWitnessGroupHasAFailingTest(t *testing.T) {
 			substitution{"internal/cluster/clustermap/witnesses.go", "min((size+3)/2,", "min(size/2+1,"},
 			"./internal/cluster/clustermap", "TestWitnessQuorumsIntersectAndTolerateFailures",
 		},
+		"committed-outcome": makeRule("metadata/propose.go", "|| !s.hasUnsavedTermStarts(request.ShardId) {",
+			"|| true {", "TestRecoveryRepeatsNoVersionOfALaterLeader"),
 		"seal": makeRule("cluster/agent/member.go", "if view.GetWitnessEpoch() <= callerEpoch {", "if true {",
 			"TestFormerWitnessesRedirectAStaleCaller"),
 		"addressee": makeRule("cluster/agent/member.go", "if request.NodeName != a.options.NodeName {", "if false {",
