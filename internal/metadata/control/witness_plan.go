@@ -32,7 +32,9 @@ func (d *draft) planWitnesses(observed *observation) {
 		set := clustermap.NewWitnessSet(nodeIDs, d.Settings.ParityFragmentCount)
 		return (len(nodeIDs) > 0) && set.IsQuorum(clustermap.MajorityQuorum, isUsable)
 	}
-	if slices.Equal(nodeIDs, group.GetNodeIds()) || !hasUsableMajority(nodeIDs) {
+	remainingIDs := d.omitAbandonedWitness(group)
+	abandonsMember := hasUsableMajority(remainingIDs)
+	if (slices.Equal(nodeIDs, group.GetNodeIds()) && !abandonsMember) || !hasUsableMajority(nodeIDs) {
 		return
 	}
 	next := &protocol.WitnessGroup{Epoch: d.Epoch, NodeIds: nodeIDs, HasLostTermStarts: group.GetHasLostTermStarts()}
@@ -41,6 +43,9 @@ func (d *draft) planWitnesses(observed *observation) {
 		next.OutgoingNodeIds = d.listUpgradedStorageServers(isUsable)
 		next.IsForming = true
 		// No release before v0.4.0 has saved any.
+		next.HasLostTermStarts = true
+	case abandonsMember:
+		next.OutgoingNodeIds = remainingIDs
 		next.HasLostTermStarts = true
 	case group.IsJoint() && !hasUsableMajority(group.NodeIds):
 		// Every operation of the joint group has reached the outgoing members, so the others can be exchanged.
@@ -52,6 +57,28 @@ func (d *draft) planWitnesses(observed *observation) {
 	if next.IsJoint() {
 		d.findGroup(protocol.ControlGroupID).WitnessGroup = next
 	}
+}
+
+// omitAbandonedWitness returns the oldest set of group without one draining member that is down, if half of the set is
+// down and the other half still serves. Otherwise it returns nil. Such a set has no majority for a change, so the drain
+// gives up the member's state, like an empty server with its name. The result's odd size prevents a second omission.
+func (d *draft) omitAbandonedWitness(group *protocol.WitnessGroup) []protocol.NodeID {
+	if group.GetIsForming() {
+		return nil
+	}
+	nodeIDs := group.GetNodeIds()
+	if group.IsJoint() {
+		nodeIDs = group.OutgoingNodeIds
+	}
+	isUp := func(nodeID protocol.NodeID) bool { return !getRecord(d.Nodes, nodeID).IsDown }
+	index := slices.IndexFunc(nodeIDs, func(nodeID protocol.NodeID) bool {
+		return !isUp(nodeID) && (getRecord(d.Nodes, nodeID).State == stateDraining)
+	})
+	set := clustermap.NewWitnessSet(nodeIDs, d.Settings.ParityFragmentCount)
+	if (index < 0) || set.IsQuorum(clustermap.MajorityQuorum, isUp) || !set.IsQuorum(clustermap.BasicQuorum, isUp) {
+		return nil
+	}
+	return slices.Delete(slices.Clone(nodeIDs), index, index+1)
 }
 
 // areReplicasCaughtUp reports whether each replica of each shard has had an entry of its leader's term after epoch.
