@@ -28,14 +28,16 @@ func TestDrainReplacesDeadHalfOfTheWitnesses(t *testing.T) {
 			runSimulation(t, useCoding(parityCount, parityCount), func(t *testing.T, f *fixture) {
 				f.putObjects()
 				dead := f.listWitnessNodes()[:parityCount]
-				groupEpoch := f.refreshView().GetWitnessEpoch()
+				memberIDs := f.refreshView().GetOldestWitnessSet().NodeIDs
 				powerOffNodes(dead)
 				require.False(t, f.recordCount(f.newWitnessClient("caller"), fencedCount))
 				for range dead {
 					require.NoError(t, f.AddStoppedNode(config.RoleStorage).Start())
 				}
 				time.Sleep(time.Minute)
-				require.Equal(t, groupEpoch, f.refreshView().GetWitnessEpoch(), "only a drain may omit a member")
+				// The group is joint if a change has begun before the last heartbeats expired.
+				require.Equal(t, memberIDs, f.refreshView().GetOldestWitnessSet().NodeIDs,
+					"only a drain may omit a member")
 
 				for _, node := range dead {
 					require.NoError(t, admin.DrainNode(t.Context(), f.router, node.Config.Name))
