@@ -52,11 +52,13 @@ func (f *fixture) runOpenLoop(ratesBySecond ...int) (results []*putResult) {
 	return results
 }
 
-// limitPutRate caps the packet rate of the storage servers.
+// limitPutRate caps the packet rate of the storage servers, so that they can stage putsPerSecond.
 func (f *fixture) limitPutRate(putsPerSecond int) {
 	nodes := f.listStorageNodes()
+	// Each metadata server polls each witness once a second.
+	pollRate := len(f.ListNodes(config.RoleMetadata))
 	for _, node := range nodes {
-		f.Network.SetPacketRate(node.Config.Name, 3*putsPerSecond/len(nodes))
+		f.Network.SetPacketRate(node.Config.Name, 3*putsPerSecond/len(nodes)+pollRate)
 	}
 }
 
