@@ -54,9 +54,7 @@ func TestVerifyReportsOutageInsteadOfDifferences(t *testing.T) {
 		run := fstest.MapFS{"reads": {Data: make([]byte, smallSize)}}
 		_, err := f.publishRun(writeRun(t, run), "run")
 		require.NoError(t, err)
-		for _, node := range f.listStorageNodes() {
-			node.Kill()
-		}
+		f.killFragmentHolders("run/reads")
 		_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
 		require.NotErrorIs(t, err, client.ErrVerificationFailed)
 		require.ErrorIs(t, err, client.ErrUnreadable)
@@ -69,10 +67,8 @@ func TestUndeletePrefixReportsOutageInsteadOfMissingVersion(t *testing.T) {
 		content := make([]byte, smallSize)
 		f.publishAndDelete("run", fstest.MapFS{"reads": {Data: content}})
 		f.putMultipart("run/reads", content)
+		f.killFragmentHolders("run/reads")
 		require.NoError(t, f.deleteKey("run/reads"))
-		for _, node := range f.listStorageNodes() {
-			node.Kill()
-		}
 		for _, isDryRun := range []bool{true, false} {
 			_, err := f.store.UndeletePrefix(f.ctx, bucket, "run", client.UndeletePrefixOptions{IsDryRun: isDryRun})
 			require.NotErrorIs(t, err, client.ErrNotFound)
@@ -85,9 +81,7 @@ func TestUndeletePrefixReportsOutageInsteadOfMissingVersion(t *testing.T) {
 func TestDeadlineDuringRetryReportsUnreadableStripe(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.putData("key", make([]byte, stagedSize))
-		for _, node := range f.listStorageNodes() {
-			node.Kill()
-		}
+		f.killFragmentHolders("key")
 		// The deadlines fall into the reads, the delays and the lookups of the retries.
 		f.Network.SetDefaultDelay(20 * time.Millisecond)
 		for timeout := 15 * time.Second; timeout < 17*time.Second; timeout += 130 * time.Millisecond {

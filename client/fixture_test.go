@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -135,6 +136,25 @@ func (f *fixture) getShardLeader(key string) *simcluster.Node {
 }
 
 func (f *fixture) listStorageNodes() []*simcluster.Node { return f.ListNodes(config.RoleStorage) }
+
+// killFragmentHolders makes the first stripe of key unreadable. It kills m+1 servers, which leaves a witness quorum.
+func (f *fixture) killFragmentHolders(key string) (killedNodes []*simcluster.Node) {
+	store := f.NewObjectClient("operator")
+	var stripe *protocol.Stripe
+	require.NoError(f.t, store.RunWithKey(f.ctx, "look up", bucket, key, func(target objectio.Target) error {
+		response, err := store.LookUpKey(f.ctx, target, &protocol.LookupRequest{Length: 1}, nil)
+		if err == nil {
+			stripe = response.Stripes[0].CloneVT()
+		}
+		return err
+	}))
+	for _, diskID := range stripe.DiskIds[stripe.DataFragmentCount-1:] {
+		node := f.GetNode(store.GetRouter().View().NodeByDisk(diskID).Name)
+		node.Kill()
+		killedNodes = append(killedNodes, node)
+	}
+	return killedNodes
+}
 
 // blockReplies drops what the metadata servers send to the client, until the network is healed.
 func (f *fixture) blockReplies() {

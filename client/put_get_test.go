@@ -208,19 +208,22 @@ func TestObjectsSurviveTheLossOfMServers(t *testing.T) {
 		f.requireContent("before", data)
 		f.requireContent("during", data)
 
-		for _, node := range nodes[2:5] {
-			node.Kill()
-		}
-		_, err = f.store.Put(f.ctx, bucket, "after", newStream(data[:smallSize]), client.PutOptions{})
+		// The remaining five servers are too few for a stripe, and are still a witness quorum.
+		nodes[2].Kill()
+		_, err = f.store.Put(f.ctx, bucket, "after", newStream(data), client.PutOptions{})
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		f.requireAbsent("after")
+		for _, node := range nodes[:3] {
+			require.NoError(t, node.Start())
+		}
+		f.WaitUntilReady()
 		reader := f.openObject("during", client.GetOptions{})
 		defer reader.Close()
-		nodes[5].Kill()
+		holders := f.killFragmentHolders("during")
 		_, err = io.Copy(io.Discard, reader)
 		require.ErrorIs(t, err, client.ErrUnreadable)
 
-		for _, node := range nodes {
+		for _, node := range holders {
 			require.NoError(t, node.Start())
 		}
 		f.requireContent("during", data)
