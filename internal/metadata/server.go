@@ -311,7 +311,7 @@ func sendReply(call *rpc.Call, response rpc.Message, err error) {
 	}
 }
 
-// IsReady reports whether the server serves, and its store is verified, and each of its replicas is a voter that knows a
+// IsReady reports whether the server serves, its store is verified, and each of its replicas is a voter that knows a
 // leader.
 func (s *Server) IsReady() bool {
 	return s.isServing.Load() && !s.isHandingOver.Load() && s.host.IsVerified() && s.member.HasReadyReplicas()

@@ -24,7 +24,8 @@ func TestKnownIssueOldMachineOfSmallClusterLosesCommit(t *testing.T) {
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		time.Sleep(10 * time.Second)
 		listRoles := func(machineIndex int) []*simcluster.Node {
-			return []*simcluster.Node{f.listMetadataNodes()[machineIndex], f.ListNodes(config.RoleStorage)[machineIndex]}
+			storageNode := f.ListNodes(config.RoleStorage)[machineIndex]
+			return []*simcluster.Node{f.listMetadataNodes()[machineIndex], storageNode}
 		}
 		powerOffNodes(listRoles(2))
 		time.Sleep(5 * time.Second)

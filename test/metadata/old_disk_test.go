@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // The old disk lacks one put of a millisecond earlier. Every node loses power, and the other holder returns last.
@@ -55,5 +56,15 @@ func TestTwoMetadataServersServeAfterPowerLoss(t *testing.T) {
 		f.putObject("latest", 200)
 		f.requireContents()
 		require.False(t, hasQuarantine(followers[0]) || hasQuarantine(followers[1]))
+	})
+}
+
+func TestStatusNamesSilentWitnessesWithoutALeader(t *testing.T) {
+	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
+		powerOffNodes(f.ListNodes(config.RoleStorage)[:3])
+		f.GetLeader(protocol.ControlGroupID).PowerOff()
+		time.Sleep(20 * time.Second)
+		_, err := f.GetStatus()
+		require.ErrorContains(t, err, "too few of the 7 witnesses answer")
 	})
 }

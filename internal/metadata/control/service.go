@@ -95,7 +95,7 @@ func (s *Service) getLeaderView() (*clustermap.View, uint64, error) {
 			return stateMachine.View(), status.Term, nil
 		}
 	}
-	return nil, 0, protocol.NewNotLeaderError(protocol.ControlGroupID, status.LeaderNodeID)
+	return nil, 0, s.options.Host.NewRedirectError(protocol.ControlGroupID, status.LeaderNodeID)
 }
 
 // runPlanner queues a planning step whenever one would change the map. It never waits for a commit,

@@ -40,6 +40,10 @@ func (d *draft) planWitnesses(observed *observation) {
 	next := &protocol.WitnessGroup{Epoch: d.Epoch, NodeIds: nodeIDs, HasLostTermStarts: group.GetHasLostTermStarts()}
 	switch {
 	case group == nil:
+		// A smaller group could lose its quorum for good while the first storage servers are being started.
+		if len(nodeIDs) < min(d.getMinWitnessCount(), int(d.Settings.DataFragmentCount+d.Settings.ParityFragmentCount)) {
+			return
+		}
 		next.OutgoingNodeIds = d.listUpgradedStorageServers(isUsable)
 		next.IsForming = true
 		// No release before v0.4.0 has saved any.
@@ -113,11 +117,16 @@ func (d *draft) listUpgradedStorageServers(isUsable func(protocol.NodeID) bool) 
 // witnessCandidate is a storage server, with its disadvantages in the order of their weight.
 type witnessCandidate struct {
 	node *protocol.Node
+	// isLost marks a member that stays only if the group would otherwise be below getMinWitnessCount.
+	isLost bool
 	// isUnusable marks a member that stays only if nothing can replace it.
 	isUnusable bool
 	// The number of chosen members in the rack ranks here.
 	lacksFlash, sharesMetadataMachine, isNew bool
 }
+
+// getMinWitnessCount returns the size below which two quorums that tolerate m failures share only one member.
+func (d *draft) getMinWitnessCount() int { return 2*int(d.Settings.ParityFragmentCount) + 2 }
 
 // chooseWitnesses returns the sorted IDs of up to 2m+4 storage servers on distinct machines. With that many, two
 // quorums share two members, and the loss of m+1 servers costs only the stripes that they share.
@@ -126,14 +135,19 @@ func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observat
 	rackCounts := map[string]int{}
 	compare := func(a, b witnessCandidate) int {
 		return cmp.Or(
-			compareFlags(a.isUnusable, b.isUnusable), cmp.Compare(rackCounts[a.node.Rack], rackCounts[b.node.Rack]),
+			compareFlags(a.isLost, b.isLost), compareFlags(a.isUnusable, b.isUnusable),
+			cmp.Compare(rackCounts[a.node.Rack], rackCounts[b.node.Rack]),
 			compareFlags(a.lacksFlash, b.lacksFlash), compareFlags(a.sharesMetadataMachine, b.sharesMetadataMachine),
 			compareFlags(a.isNew, b.isNew),
 		)
 	}
 	var nodeIDs []protocol.NodeID
-	for (len(candidates) > 0) && (len(nodeIDs) < 2*int(d.Settings.ParityFragmentCount)+4) {
-		node := slices.MinFunc(candidates, compare).node
+	for (len(candidates) > 0) && (len(nodeIDs) < d.getMinWitnessCount()+2) {
+		best := slices.MinFunc(candidates, compare)
+		if best.isLost && (len(nodeIDs) >= d.getMinWitnessCount()) {
+			break
+		}
+		node := best.node
 		nodeIDs = append(nodeIDs, node.Id)
 		rackCounts[node.Rack]++
 		candidates = slices.DeleteFunc(candidates, func(other witnessCandidate) bool {
@@ -146,7 +160,7 @@ func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observat
 }
 
 // trimForRackLoss returns the longest prefix of nodeIDs that keeps a quorum without any one rack or any m members.
-// It returns nodeIDs if there is none, or if the stripes do not survive the loss of a rack either.
+// It returns nodeIDs if there is none of at least getMinWitnessCount, or if the stripes do not survive that either.
 func (d *draft) trimForRackLoss(nodeIDs []protocol.NodeID) []protocol.NodeID {
 	parityCount := d.Settings.ParityFragmentCount
 	if (d.Settings.MaxFragmentsPerRack == 0) || (d.Settings.MaxFragmentsPerRack > parityCount) {
@@ -161,7 +175,7 @@ func (d *draft) trimForRackLoss(nodeIDs []protocol.NodeID) []protocol.NodeID {
 		maxFailureCount = max(maxFailureCount, rackCounts[rack])
 		prefix := nodeIDs[:index+1]
 		quorumSize := clustermap.NewWitnessSet(prefix, parityCount).GetQuorumSize(clustermap.BasicQuorum)
-		if len(prefix)-maxFailureCount >= quorumSize {
+		if (len(prefix) >= d.getMinWitnessCount()) && (len(prefix)-maxFailureCount >= quorumSize) {
 			longest = prefix
 		}
 	}
@@ -184,18 +198,22 @@ func (d *draft) listWitnessCandidates(
 		}
 	}
 	for _, node := range d.Nodes {
-		if (node.Role != protocol.Role_ROLE_STORAGE) || (node.State != stateActive) {
+		isLost := node.State == stateLost
+		if (node.Role != protocol.Role_ROLE_STORAGE) || ((node.State != stateActive) && !isLost) {
 			continue
 		}
 		heartbeat := observed.nodes[node.Id].heartbeat
 		candidate := witnessCandidate{
 			node: node, lacksFlash: !hasFlash[node.Id], isNew: !slices.Contains(group.GetNodeIds(), node.Id),
 			sharesMetadataMachine: hasMetadataServer[node.GetMachineOrName()],
-			isUnusable: node.IsDown || node.IsInMaintenance() || (node.Revision < protocol.Revision4) ||
+			isLost:                isLost,
+			isUnusable: isLost || node.IsDown || node.IsInMaintenance() || (node.Revision < protocol.Revision4) ||
 				(heartbeat.GetWitnessFailure() != ""),
 		}
 		// A new leader lacks heartbeats, which is no reason to replace a member.
-		if !candidate.isNew || (!candidate.isUnusable && (heartbeat != nil)) {
+		// A heartbeat does not show that the server accepts connections, and a working group would come to need that.
+		mayJoin := (heartbeat != nil) && ((group == nil) || observed.nodes[node.Id].isReachable)
+		if !candidate.isNew || (!candidate.isUnusable && mayJoin) {
 			candidates = append(candidates, candidate)
 		}
 	}

@@ -16,7 +16,7 @@ func (f *mapFixture) observeNodes(outdatedNodeID protocol.NodeID) *observation {
 		if node.Id == outdatedNodeID {
 			heartbeat.Revision = protocol.Revision3
 		}
-		observed.nodes[node.Id] = nodeObservation{heartbeat: heartbeat}
+		observed.nodes[node.Id] = nodeObservation{heartbeat: heartbeat, isReachable: true}
 	}
 	return observed
 }
@@ -36,6 +36,14 @@ func TestWitnessGroupFormsOnceNoOutdatedStorageServerIsUp(t *testing.T) {
 	require.Len(t, group.GetOutgoingNodeIds(), 10)
 	require.Len(t, group.NodeIds, 2*int(f.Settings().ParityFragmentCount)+4)
 	require.NotContains(t, group.NodeIds, protocol.NodeID(testStorageNodeID))
+}
+
+// A group of the first server alone would lose its quorum with it.
+func TestWitnessGroupFormsOnlyWithServersForAStripe(t *testing.T) {
+	f := newMapFixture(t)
+	f.addStorageNodes(1)
+	f.plan(f.observeNodes(0))
+	require.False(t, f.HasWitnessGroup())
 }
 
 func TestWitnessesAreOnDistinctMachinesAndPreferFlash(t *testing.T) {
@@ -71,5 +79,19 @@ func TestMaintenanceIsRefusedWithoutAQuorumOfWitnesses(t *testing.T) {
 		toleratedCount := int(d.Settings.ParityFragmentCount) + 1
 		require.NoError(t, checkStopping(toleratedCount))
 		require.ErrorContains(t, checkStopping(toleratedCount+1), "every shard would stop")
+	})
+}
+
+// With fewer than 2m+2 members, one old copy among them could decide.
+func TestWitnessGroupKeepsItsSizeInTwoRacks(t *testing.T) {
+	f := newMapFixture(t)
+	f.addStorageNodes(12)
+	observed := f.observeNodes(0)
+	f.changeDraft(func(d *draft) {
+		d.Settings.MaxFragmentsPerRack = d.Settings.ParityFragmentCount
+		for _, node := range d.Nodes {
+			node.Rack = []string{"rack-a", "rack-b"}[node.Id%2]
+		}
+		require.Len(t, d.chooseWitnesses(nil, observed), 2*int(d.Settings.ParityFragmentCount)+4)
 	})
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -80,10 +81,21 @@ func (s *Service) reportTransferResult(err error) {
 	}
 }
 
+// assumeProbesSucceed lets a change count as pending while it only awaits the next probe.
+func assumeProbesSucceed(observed *observation) *observation {
+	assumed := *observed
+	assumed.nodes = maps.Clone(observed.nodes)
+	for nodeID, node := range assumed.nodes {
+		node.isReachable = true
+		assumed.nodes[nodeID] = node
+	}
+	return &assumed
+}
+
 // describeWitnessChange sets the fields of status that concern the witness group.
 func (s *Service) describeWitnessChange(status *protocol.ClusterStatus, view *clustermap.View, observed *observation) {
 	trial := newTrialDraft(view)
-	trial.planWitnesses(observed)
+	trial.planWitnesses(assumeProbesSucceed(observed))
 	status.IsWitnessGroupChanging = view.GetWitnessGroup().IsJoint() ||
 		!trial.getWitnessGroup().EqualVT(view.GetWitnessGroup())
 	failure := s.witnessTransferFailure.Load()

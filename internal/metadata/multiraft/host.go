@@ -65,6 +65,8 @@ type Host struct {
 	reads        readTracker
 	snapshots    snapshotTransfers
 	verification verification
+	// witnessFailure is the error of the last call of the witnesses, or nil if that has succeeded.
+	witnessFailure atomic.Pointer[error]
 	// rangeScanSlots has maxRangeScans units.
 	rangeScanSlots *semaphore.Weighted
 	// rangeScanLock limits the scans to one core.

@@ -27,6 +27,18 @@ func newNotLeaderError(groupID protocol.GroupID, leaderID uint64) error {
 	return protocol.NewNotLeaderError(groupID, getNodeID(leaderID))
 }
 
+// NewRedirectError returns NOT_LEADER. If no leader is known, it also names the silent witnesses, since no status can
+// be read without one.
+func (h *Host) NewRedirectError(groupID protocol.GroupID, leaderNodeID protocol.NodeID) error {
+	err := protocol.NewNotLeaderError(groupID, leaderNodeID)
+	failure := h.witnessFailure.Load()
+	if (leaderNodeID != 0) || (failure == nil) {
+		return err
+	}
+	return protocol.Errorf(protocol.Code_NOT_LEADER,
+		"%v, and an election needs all its voters, or a quorum of them and of the witnesses: %v", err, *failure)
+}
+
 // redirectRequest calls done with NOT_LEADER, at once unless the group expects a new leader. It never blocks.
 func (h *Host) redirectRequest(groupID protocol.GroupID, done func(error)) {
 	g := h.getGroup(groupID)
@@ -43,7 +55,7 @@ func (h *Host) redirectRequest(groupID protocol.GroupID, done func(error)) {
 	}
 	held.mutex.Unlock()
 	if !isHeld {
-		done(newNotLeaderError(g.GroupID, g.view.Load().leaderID))
+		done(h.NewRedirectError(g.GroupID, getNodeID(g.view.Load().leaderID)))
 	}
 }
 
@@ -70,6 +82,6 @@ func (l *eventLoop) releaseRedirects(g *group) {
 
 	l.host.heldRedirectCount.Add(-int64(len(callbacks)))
 	for _, done := range callbacks {
-		done(newNotLeaderError(g.GroupID, g.leaderID))
+		done(l.host.NewRedirectError(g.GroupID, getNodeID(g.leaderID)))
 	}
 }

@@ -100,6 +100,7 @@ func (h *Host) verifyStore(timeout time.Duration) error {
 	defer cancel()
 	minStartNumber := raftlog.GetStartNumber(h.SyncCount()) + 1
 	startNumber, recordedCount, err := h.options.Witnesses.FenceStore(ctx, h.storeID, minStartNumber)
+	h.noteWitnessResult(err)
 	if err != nil {
 		return err
 	}

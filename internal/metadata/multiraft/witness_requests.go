@@ -156,11 +156,20 @@ func (h *Host) recordCounts(counts map[uint64]uint64, timeout time.Duration) (re
 	ctx, cancel := context.WithTimeout(h.ctx, timeout)
 	defer cancel()
 	refusedStoreIDs, err = h.options.Witnesses.RecordCounts(ctx, counts)
+	h.noteWitnessResult(err)
 	isCurrent := raftlog.GetStartNumber(counts[h.storeID]) == raftlog.GetStartNumber(h.getAnnouncedCount())
 	if slices.Contains(refusedStoreIDs, h.storeID) && isCurrent {
 		h.RequireVerification()
 	}
 	return refusedStoreIDs, err
+}
+
+func (h *Host) noteWitnessResult(err error) {
+	if err == nil {
+		h.witnessFailure.Store(nil)
+	} else {
+		h.witnessFailure.Store(&err)
+	}
 }
 
 func (l *eventLoop) failWitnessRequest(err error) {
