@@ -41,7 +41,8 @@ func (d *draft) planWitnesses(observed *observation) {
 	switch {
 	case group == nil:
 		// A smaller group could lose its quorum for good while the first storage servers are being started.
-		if len(nodeIDs) < min(d.getMinWitnessCount(), int(d.Settings.DataFragmentCount+d.Settings.ParityFragmentCount)) {
+		stripeWidth := int(d.Settings.DataFragmentCount + d.Settings.ParityFragmentCount)
+		if len(nodeIDs) < min(d.getMinWitnessCount(), stripeWidth) {
 			return
 		}
 		next.OutgoingNodeIds = d.listUpgradedStorageServers(isUsable)
