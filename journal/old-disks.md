@@ -64,3 +64,26 @@ known issues of that detection needed a single old disk to vote, which no longer
 ## Cost at 1,000 servers with one metadata server down
 
 Each metadata server that shares a group with it has one request in flight, to 2m + 2 witnesses, whatever the number of shards and storage servers.
+
+## Cost for `peak`
+
+`6262b19` against `ec19e51`, which also has the first witness group (six members) and other fixes. One idle 32-core machine, `cpstore dev`, three alternating runs of 30 s each, in their order.
+No run had an error or a violation.
+
+| Load | Figure | v0.4.0 | With the rule |
+|---|---|---|---|
+| Closed loop, tmpfs | ops/s | 27,008; 38,665; 39,530 | 35,261; 36,502; 37,544 |
+| | CPU µs per operation | 743; 581; 579 | 632; 610; 599 |
+| | put p50, ms | 13.0; 7.9; 7.7 | 10.4; 9.2; 9.0 |
+| | put p99, ms | 34.3; 22.8; 22.3 | 29.3; 20.6; 20.1 |
+| 6,000 ops/s, disk | put p50, ms | 5.2; 5.2; 4.7 | 5.4; 5.6; 5.5 |
+| | put p99, ms | 12.0; 14.1; 11.3 | 11.5; 11.8; 13.1 |
+| | CPU µs per operation | 1,298; 1,321; 1,260 | 1,299; 1,346; 1,309 |
+| The same with one of three metadata servers down | put p50, ms | 5.1; 4.6; 5.1 | 8.7; 8.4; 8.9 |
+| | put p99, ms | 12.9; 9.8; 11.1 | 17.5; 17.8; 27.4 |
+| | get p99, ms | 5.7; 4.9; 5.2 | 5.9; 6.0; 6.2 |
+| | CPU µs per operation | 1,080; 1,043; 1,112 | 1,425; 1,452; 1,437 |
+
+The host took much time from the first closed loop of v0.4.0. Against the other two, the rule costs about 6% of the rate and 5% more CPU: a commit waits for the slowest voter.
+With a server down, the put p99 is 1.5, 1.5 and 2.1 times that of the healthy cluster, where the target is 2. The witnesses share the one disk with everything else here.
+The 5 ms before a late voter's commit goes to the witnesses were not tuned.
