@@ -2,6 +2,7 @@ package metadata_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -214,4 +215,31 @@ func TestOutdatedSurveyRecoversNothing(t *testing.T) {
 		require.Equal(t, recoveryEpoch, f.refreshView().Group(protocol.ControlGroupID).Recovery.Epoch)
 		f.requireContents()
 	})
+}
+
+// Each run assigns the groups to an import of its own, and then waits for the generation lease.
+func TestConcurrentRestoresDoNotDisplaceEachOtherForever(t *testing.T) {
+	for _, startDelay := range []time.Duration{0, 2 * time.Second, 8 * time.Second} {
+		t.Run(fmt.Sprint("startDelay=", startDelay), func(t *testing.T) {
+			runSimulation(t, nil, func(t *testing.T, f *fixture) {
+				f.putObjects()
+				source := f.copyMetadata()
+				f.listMetadataNodes()[2].Kill()
+				f.emptyNodes(f.listMetadataNodes()[:2]...)
+				time.Sleep(time.Second)
+				first := f.startRecovery(operatorHost, source)
+				time.Sleep(startDelay)
+				second := f.startRecovery(secondOperatorHost, source)
+				timer := time.AfterFunc(2*time.Minute, func() {
+					first.cancel()
+					second.cancel()
+				})
+				defer timer.Stop()
+				// One run may reassign the other's import, which then fails.
+				firstErr, secondErr := <-first.result, <-second.result
+				require.True(t, (firstErr == nil) || (secondErr == nil), "errors: %v; %v", firstErr, secondErr)
+				f.requireContents()
+			})
+		})
+	}
 }

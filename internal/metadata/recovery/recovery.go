@@ -11,6 +11,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -71,6 +72,8 @@ type coordinator struct {
 	Options
 	// view is the latest map that the backup or any node has had.
 	view *clustermap.View
+	// firstEpoch is that of the map after the first survey, or 0. A later assignment of another run is concurrent.
+	firstEpoch uint64
 	// installedEpoch is that of the latest map that this run has made durable on a majority.
 	installedEpoch uint64
 	// fencedAt is zero until a survey shows that every metadata server that answers has applied that map.
@@ -154,6 +157,7 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	c.firstEpoch = cmp.Or(c.firstEpoch, c.view.Epoch())
 	plan, err := c.buildVerifiedPlan(ctx, s)
 	switch {
 	case err != nil:
@@ -173,10 +177,10 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 	if c.fencedAt.IsZero() {
 		c.fencedAt = time.Now()
 	}
-	leaseDelay := c.computeLeaseDelay()
+	delay := c.computeFenceDelay(unassigned) - time.Since(c.fencedAt)
 	switch {
-	case (len(unassigned) == 0) && (leaseDelay > 0):
-		return false, async.Sleep(ctx, leaseDelay)
+	case delay > 0:
+		return false, async.Sleep(ctx, delay)
 	case len(unassigned) == 0:
 		return false, c.activateGroups(ctx, s, groups)
 	case unassigned[0].GroupID != protocol.ControlGroupID:

@@ -72,11 +72,24 @@ func (c *coordinator) checkLostServersAreStopped(s *survey) error {
 		"and pass --lost-servers-are-stopped", len(nodes))
 }
 
-// computeLeaseDelay returns how long a metadata server that missed the installed map may still answer clients.
-// One may run even if every address answers, since replacements can take over the addresses outside a partition.
-func (c *coordinator) computeLeaseDelay() time.Duration {
+// computeFenceDelay returns how long the next step must follow fencedAt.
+func (c *coordinator) computeFenceDelay(unassigned []GroupPlan) time.Duration {
 	lease := c.view.GetGenerationLease()
-	return lease + lease/leaseMarginDivisor - time.Since(c.fencedAt)
+	leaseDelay := lease + lease/leaseMarginDivisor
+	hasConcurrentImport := func(group GroupPlan) bool {
+		recovery := c.view.Group(group.GroupID).GetRecovery()
+		return (recovery.GetEpoch() > c.firstEpoch) && (recovery.ImportId != 0) && (recovery.ImportId != c.importID)
+	}
+	switch {
+	case len(unassigned) == 0:
+		// A metadata server that missed the installed map may still answer clients. One may run even if every address
+		// answers, since replacements can take over the addresses outside a partition.
+		return leaseDelay
+	case slices.ContainsFunc(unassigned, hasConcurrentImport):
+		// The other run waits for the lease. Two runs that reassigned the group meanwhile would never finish.
+		return 2 * leaseDelay
+	}
+	return 0
 }
 
 // installMap is decideMap for the present map, in a new round.
