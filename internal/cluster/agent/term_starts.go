@@ -43,18 +43,24 @@ func (a *Agent) useTermStarts(ctx context.Context, genesisID uint64, use func(*s
 	return use(a.termStarts)
 }
 
-// loadTermStarts returns an empty and incomplete result for a file that is lost, corrupt or of another genesis.
+// loadTermStarts returns an incomplete result for a file that is lost, corrupt or of another genesis.
 func (a *Agent) loadTermStarts(genesisID uint64) (*savedTermStarts, error) {
 	saved := &savedTermStarts{genesisID: genesisID, shards: witness.TermStartSet{}}
+	index, err := a.importRevision3TermStarts(saved)
+	if err != nil {
+		return nil, err
+	}
 	if a.isFileAbsent(termStartsFileName) {
-		return saved, a.importRevision3TermStarts(saved)
+		saved.isComplete = saved.isComplete && (index.GenesisId != 0) && (index.GenesisId == genesisID)
+		return saved, nil
 	}
 	file := new(protocol.TermStartFile)
 	isIntact, err := a.loadFile(termStartsFileName, file)
-	if isIntact && (file.GenesisId == genesisID) {
+	isValid := isIntact && (file.GenesisId == genesisID)
+	if isValid {
 		saved.shards.Merge(file.Shards...)
-		saved.isComplete = file.IsComplete
 	}
+	saved.isComplete = saved.isComplete && isValid && file.IsComplete
 	return saved, err
 }
 
@@ -76,7 +82,9 @@ func (a *Agent) mergeTermStarts(
 		if err == nil {
 			saved.shards = merged
 			saved.isComplete = isComplete
-			err = a.removeRevision3TermStarts()
+		}
+		if (err == nil) && !saved.isDurable {
+			err = a.invalidateRevision3TermStarts()
 		}
 		saved.isDurable = err == nil
 		saved.hasFailedSave = err != nil

@@ -1,6 +1,7 @@
 package agent
 
 // v0.4.0 kept a file of term starts for each shard, and an index that told a lost file from one that was never written.
+// Until the cluster has Revision4, a server may return to that release.
 
 import (
 	"errors"
@@ -24,18 +25,19 @@ func (a *Agent) listShardTermStartFiles() ([]string, error) {
 	}), err
 }
 
-// importRevision3TermStarts fills saved, which is empty. Without an index it stays incomplete.
-func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) error {
+// importRevision3TermStarts fills saved, which is empty. saved is complete unless one of these files is lost or
+// corrupt. The returned index has genesis ID 0 if the files alone may lack a start for another reason.
+func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) (*protocol.TermStartIndex, error) {
 	index := new(protocol.TermStartIndex)
-	hasIndex, err := a.loadFile(termStartIndexFileName, index)
+	_, err := a.loadFile(termStartIndexFileName, index)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	names, err := a.listShardTermStartFiles()
 	if (err != nil) && !filesystem.IsMissing(err) {
-		return err
+		return nil, err
 	}
-	saved.isComplete = hasIndex && (index.GenesisId == saved.genesisID) && (len(index.IncompleteGroupIds) == 0)
+	saved.isComplete = len(index.IncompleteGroupIds) == 0
 	for _, groupID := range index.SavedGroupIds {
 		saved.isComplete = saved.isComplete && slices.Contains(names, fmt.Sprint(shardTermStartsPrefix, groupID))
 	}
@@ -43,7 +45,7 @@ func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) error {
 		shard := new(protocol.TermStarts)
 		isIntact, err := a.loadFile(name, shard)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		// The file does not name its shard.
 		_, err = fmt.Sscanf(name, shardTermStartsPrefix+"%d", &shard.GroupId)
@@ -52,16 +54,18 @@ func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) error {
 			saved.shards.Merge(shard)
 		}
 	}
-	return nil
+	return index, nil
 }
 
-// removeRevision3TermStarts follows the save of their import, which a loss of the new file must not repeat.
-func (a *Agent) removeRevision3TermStarts() error {
-	if a.isFileAbsent(termStartIndexFileName) {
-		return nil
+// invalidateRevision3TermStarts follows the save of their import. It leaves an index of no genesis, so that both v0.4.0
+// and an import after the loss of the new file report the term starts as incomplete.
+func (a *Agent) invalidateRevision3TermStarts() error {
+	err := a.saveFile(termStartIndexFileName, new(protocol.TermStartIndex))
+	if err != nil {
+		return err
 	}
 	names, err := a.listShardTermStartFiles()
-	for _, name := range append(names, termStartIndexFileName) {
+	for _, name := range names {
 		err = errors.Join(err, a.options.FS.Remove(a.options.FS.PathJoin(a.options.Directory, name)))
 	}
 	return errors.Join(err, filesystem.SyncDirectory(a.options.FS, a.options.Directory))

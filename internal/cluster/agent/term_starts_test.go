@@ -4,6 +4,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
@@ -50,4 +51,37 @@ func TestTermStartsOfRevision3AreImportedOnce(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Before revision 4, a server may run v0.4.0 again, which reads and writes only its own files.
+func TestTermStartsSurviveARollbackToRevision3(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const genesisID, shardID = 7, 12
+		first := &protocol.TermStart{GroupId: shardID, Term: 3, Index: 40, PreviousTerm: 2}
+		second := &protocol.TermStart{GroupId: shardID, Term: 4, Index: 50, PreviousTerm: 3}
+		disk := filesystem.NewMemory()
+		agent, _ := startNode(t, simnet.New(), disk)
+		shards := []*protocol.TermStarts{{GroupId: shardID, Starts: []*protocol.TermStart{first}}}
+		require.NoError(t, agent.mergeTermStarts(t.Context(), genesisID, shards, true))
+
+		index := new(protocol.TermStartIndex)
+		hasIndex, err := agent.loadFile(termStartIndexFileName, index)
+		require.NoError(t, err)
+		assert.True(t, hasIndex && (index.GenesisId == 0), "v0.4.0 would report that it has lost no term start")
+		index.SavedGroupIds = []protocol.GroupID{shardID}
+		require.NoError(t, agent.saveFile(termStartIndexFileName, index))
+		file := &protocol.TermStarts{GenesisId: genesisID, Starts: []*protocol.TermStart{second}}
+		require.NoError(t, agent.saveFile("term-starts-12", file))
+
+		expected := &protocol.SavedTermStarts{Starts: []*protocol.TermStart{second, first}}
+		for range 2 {
+			disk = disk.CrashClone()
+			agent, _ = startNode(t, simnet.New(), disk)
+			request := &protocol.TermStarts{GenesisId: genesisID, GroupId: shardID}
+			response, err := agent.handleMergeTermStarts(t.Context(), nil, request)
+			require.NoError(t, err)
+			require.True(t, expected.EqualVT(response.(*protocol.SavedTermStarts)), "response: %v", response)
+			require.NoError(t, agent.mergeTermStarts(t.Context(), genesisID, nil, false))
+		}
+	})
 }
