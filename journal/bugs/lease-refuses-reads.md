@@ -15,4 +15,4 @@ at another address under the name of a server that still runs.
 **Test.** `procedures/lease_refuses_reads` in `test/known` is expected to fail.
 
 **Narrowed in v0.5.0.** The lease needs only a quorum of the [witness group](../witness-group.md), whose dead members are replaced within seconds, so servers that were lost earlier no longer count
-(`TestClusterServesWhileMostStorageServersAndAMetadataServerAreDown`). The scenario still fails, because it stops 7 of 11 servers within a second. It now fails with all metadata servers up too.
+(`TestGetSurvivesMFailuresAfterEarlierLosses`). The scenario still fails, because it stops 7 of 11 servers within a second. It now fails with all metadata servers up too.

@@ -118,9 +118,8 @@ func (d *draft) listUpgradedStorageServers(isUsable func(protocol.NodeID) bool) 
 // witnessCandidate is a storage server, with its disadvantages in the order of their weight.
 type witnessCandidate struct {
 	node *protocol.Node
-	// isLost marks a member that stays only if the group would otherwise be below getMinWitnessCount.
-	isLost bool
-	// isUnusable marks a member that stays only if nothing can replace it.
+	// isUnusable marks a member that stays only if the group would otherwise be below getMinWitnessCount. Beyond that
+	// size, it would raise the quorum above what survives m further failures.
 	isUnusable bool
 	// The number of chosen members in the rack ranks here.
 	lacksFlash, sharesMetadataMachine, isNew bool
@@ -136,8 +135,7 @@ func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observat
 	rackCounts := map[string]int{}
 	compare := func(a, b witnessCandidate) int {
 		return cmp.Or(
-			compareFlags(a.isLost, b.isLost), compareFlags(a.isUnusable, b.isUnusable),
-			cmp.Compare(rackCounts[a.node.Rack], rackCounts[b.node.Rack]),
+			compareFlags(a.isUnusable, b.isUnusable), cmp.Compare(rackCounts[a.node.Rack], rackCounts[b.node.Rack]),
 			compareFlags(a.lacksFlash, b.lacksFlash), compareFlags(a.sharesMetadataMachine, b.sharesMetadataMachine),
 			compareFlags(a.isNew, b.isNew),
 		)
@@ -145,7 +143,7 @@ func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observat
 	var nodeIDs []protocol.NodeID
 	for (len(candidates) > 0) && (len(nodeIDs) < d.getMinWitnessCount()+2) {
 		best := slices.MinFunc(candidates, compare)
-		if best.isLost && (len(nodeIDs) >= d.getMinWitnessCount()) {
+		if best.isUnusable && (len(nodeIDs) >= d.getMinWitnessCount()) {
 			break
 		}
 		node := best.node
@@ -207,7 +205,6 @@ func (d *draft) listWitnessCandidates(
 		candidate := witnessCandidate{
 			node: node, lacksFlash: !hasFlash[node.Id], isNew: !slices.Contains(group.GetNodeIds(), node.Id),
 			sharesMetadataMachine: hasMetadataServer[node.GetMachineOrName()],
-			isLost:                isLost,
 			isUnusable: isLost || node.IsDown || node.IsInMaintenance() || (node.Revision < protocol.Revision4) ||
 				(heartbeat.GetWitnessFailure() != ""),
 		}
