@@ -158,7 +158,6 @@ func TestReplacedStoreIsKeptUntilRecoveryIsConfirmed(t *testing.T) {
 
 		_, err = admin.ConfirmRecovery(f.newContext(time.Minute), f.router, false)
 		require.NoError(t, err)
-		time.Sleep(time.Second) // The server that stops may be the only one that knows of the commit.
 		returned.ReplaceDisk(disks[0])
 		require.False(t, hasQuarantine(returned))
 		f.startNodes(returned)

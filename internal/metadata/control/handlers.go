@@ -83,8 +83,10 @@ func handleChange[Request any, Pointer interface {
 				audited:  s.newAuditedChange(call, method, Pointer(request)),
 				deadline: getProposalDeadline(request),
 			})
-			// A recovery must not restore a lifecycle rule that was removed.
-			if (err == nil) && (method == protocol.Method_UPDATE_BUCKET) {
+			// A recovery must not restore a lifecycle rule that was removed, and a returning store must find a
+			// confirmation even if only this server has applied it.
+			needsSave := (method == protocol.Method_UPDATE_BUCKET) || (method == protocol.Method_CONFIRM_RECOVERY)
+			if (err == nil) && needsSave {
 				err = s.saveMapOnWitnesses(ctx, epoch)
 			}
 			return &protocol.MapChange{Epoch: epoch}, err
