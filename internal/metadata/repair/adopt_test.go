@@ -26,12 +26,12 @@ func requireAdoption(t *testing.T, isRebalancingPaused bool) {
 	}
 	var servers tieredServers
 	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {
-		requireFragmentCount := func() {
-			// A rebalanced fragment is counted twice for one read lease.
-			if !isRebalancingPaused {
-				time.Sleep(15 * time.Minute)
+		checkFragmentCount := func() error {
+			fragmentCount := f.checkCluster(false).FragmentCount
+			if fragmentCount != 6*objectCount {
+				return fmt.Errorf("%d fragments are stored, expected %d", fragmentCount, 6*objectCount)
 			}
-			require.EqualValues(t, 6*objectCount, f.checkCluster(false).FragmentCount)
+			return nil
 		}
 		_, err := admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) {
 			settings.IsRebalancingPaused = isRebalancingPaused
@@ -43,10 +43,12 @@ func requireAdoption(t *testing.T, isRebalancingPaused bool) {
 		nodes[0].Kill()
 		servers.isFull[placement.Flash].Store(true)
 		time.Sleep(4 * time.Minute)
-		if isRebalancingPaused {
-			requireFragmentCount()
-		}
 		f.requireClass("object-0", placement.HardDisk)
+		if isRebalancingPaused {
+			require.NoError(t, checkFragmentCount())
+		}
+		// The source of a rebalanced fragment stays for one read lease, and an unconfirmed recovery would retain it.
+		f.WaitUntil(5*time.Minute, checkFragmentCount)
 
 		nodes[1].Kill()
 		nodes[2].Kill()
@@ -57,6 +59,9 @@ func requireAdoption(t *testing.T, isRebalancingPaused bool) {
 		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
 		f.waitUntilRepaired(time.Minute)
 		f.requireReadable()
-		requireFragmentCount() // Adoption must leave no copy.
+		if !isRebalancingPaused {
+			time.Sleep(15 * time.Minute)
+		}
+		require.NoError(t, checkFragmentCount(), "neither an adoption nor a rebalance may leave a copy")
 	})
 }
