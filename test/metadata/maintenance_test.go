@@ -132,3 +132,24 @@ func TestMaintenanceKeepsGenerationLease(t *testing.T) {
 		})
 	}
 }
+
+// Each stripe survives the loss of the rack, so only the witnesses can cause the refusal.
+func TestMaintenanceOfMostWitnessesIsRefused(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		options.Settings.DataFragments = 2
+		options.Settings.ParityFragments = 1
+		options.Settings.MaxFragmentsPerRack = 1
+		options.ConfigureServer = func(server *config.Server) {
+			server.Rack = server.Name
+			if (server.Role == config.RoleStorage) && (server.Name <= "storage-4") {
+				server.Rack = "rack-1"
+			}
+		}
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.requireHealthWithin(time.Minute)
+		selector := admin.NodeSelector{Kind: "rack", Label: "rack-1"}
+		_, err := admin.SetMaintenance(t.Context(), f.router, selector, time.Hour, false)
+		require.ErrorContains(t, err, "need 4 of the 6 witnesses and would have 2")
+	})
+}

@@ -65,6 +65,12 @@ func TestGenerationWithAllVotersDeletesNothingWithoutTheWitnesses(t *testing.T) 
 		storageNames := listHostNames(f.ListNodes(config.RoleStorage)...)
 		f.separateHosts(slices.Concat(listHostNames(f.listMetadataNodes()...), storageNames[:3]), storageNames[3:])
 		time.Sleep(time.Minute)
+		// The audit of a restarted storage server asks for verdicts.
+		for _, name := range storageNames[:3] {
+			f.GetNode(name).Kill()
+			f.startNodes(f.GetNode(name))
+		}
+		time.Sleep(3 * time.Minute)
 		powerOffNodes(f.listMetadataNodes())
 		f.Network.Heal()
 		f.restoreMetadata(source)
@@ -180,4 +186,24 @@ func (f *fixture) deleteContentsConcurrently(store *client.Client) {
 		})
 	}
 	require.NoError(f.t, deletes.Wait())
+}
+
+// Metadata servers of v0.4.0 renew each other's leases, so no wait makes the recovery safe.
+func TestRecoveryBeforeRevision4RefusesWhileAllMetadataServersMayRun(t *testing.T) {
+	runSimulation(t, simcluster.UseMinRevision, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 1)
+		source := f.copyMetadata()
+		oldNodes := f.listMetadataNodes()
+		for _, node := range oldNodes {
+			f.Network.Isolate(node.Config.Name)
+		}
+		options := f.newRecoveryOptions(source)
+		options.Addresses = append(options.Addresses, f.AddNode(config.RoleMetadata).Config.Address)
+		require.ErrorContains(t, recovery.RecoverGroups(t.Context(), options), "--lost-servers-are-stopped")
+
+		powerOffNodes(oldNodes)
+		options.Router = f.NewNodeRouter(operatorHost)
+		options.AreLostServersStopped = true
+		require.NoError(t, recovery.RecoverGroups(t.Context(), options))
+	})
 }

@@ -121,8 +121,14 @@ func (f *fixture) getTermStartsPath(node *simcluster.Node) string {
 	return path.Join(node.Config.DataDirectory, "agent", "term-starts")
 }
 
+// configureShortDrains lets a drain finish within a minute, unless the term starts delay it.
+func configureShortDrains(options *simcluster.Options) {
+	useSixteenStorageServers(options)
+	configureShortTimers(options)
+}
+
 func TestRecoveryCommitsNoAbortedWriteAfterStorageDrain(t *testing.T) {
-	runSimulation(t, useSixteenStorageServers, func(_ *testing.T, f *fixture) {
+	runSimulation(t, configureShortDrains, func(_ *testing.T, f *fixture) {
 		survivor, holders := f.abortWriteWithBareQuorum()
 		// The next leader has no record of the save. The drains must outlast the faults of the remaining servers.
 		f.runElections(f.listOtherMetadataNodes(survivor), 1)
@@ -139,7 +145,7 @@ func TestRecoveryCommitsNoAbortedWriteAfterStorageDrain(t *testing.T) {
 func TestWitnessGroupInheritsEarlierTermStarts(t *testing.T) {
 	var allowsGroup atomic.Bool
 	configure := func(options *simcluster.Options) {
-		useSixteenStorageServers(options)
+		configureShortDrains(options)
 		delayWitnessGroup(&allowsGroup)(options)
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {

@@ -147,6 +147,22 @@ func TestWritesContinueWhileTheLeaderReceivesNoStorageHeartbeats(t *testing.T) {
 	})
 }
 
+// No server with the witnesses can take the group over, so the leader observes the silence for over repair_delay.
+func TestNoDiskIsLostWhileAllMetadataServersReceiveNoStorageHeartbeats(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.Network.Partition(
+			[]string{"metadata-1", "metadata-2", "metadata-3"},
+			[]string{"storage-1", "storage-2", "storage-3", "storage-4"},
+		)
+		time.Sleep(time.Minute)
+		status := c.getStatus()
+		require.Equal(t, 4, status.DownNodeCount)
+		require.Zero(t, status.Repair.LostDiskCount)
+		c.Network.Heal()
+		require.NoError(t, c.put(c.client, "runs", "object-0"))
+	})
+}
+
 func TestKilledOrEmptiedServerShowsInTheNextStatus(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		for _, node := range c.ListNodes("metadata") {
