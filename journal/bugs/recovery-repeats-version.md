@@ -19,6 +19,7 @@ usually comes first: only one of the first 16 simulated seeds, the one with 256 
 **Safety.** A version is acknowledged only by a reply to a command or by an outcome. Before either, every replica has an entry of the leader's term, and so no
 entry that the leader lacks, or the witnesses have the term's start. The fence then skips each entry of an earlier term at or above that index.
 A reader can still see a version during the save that its own put has started.
+`TestKnownIssueRecoveryRepeatsVersionThatOnlyAReaderHasSeen` makes the saves fail, which keeps that interval open, and finds one version with two write IDs.
 
 **Cost.** The first replies of a term wait for one more round of the witnesses while a replica is behind, as do those after a change of the storage servers.
 Each metadata server sends one batch for all its shards, whatever the number of storage servers. It was not measured.

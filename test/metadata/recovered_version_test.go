@@ -9,19 +9,27 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
+
+const overwrittenPutCount = 20
+
+// stopLeaderWithUncommittedPuts stops all metadata servers. Only survivor has logged the last puts of abortedKey.
+func (f *fixture) stopLeaderWithUncommittedPuts() (survivor *simcluster.Node, followers []*simcluster.Node) {
+	survivor, followers = f.stopFollowers()
+	var puts sync.WaitGroup
+	for range overwrittenPutCount {
+		puts.Go(func() { f.putWithoutQuorum() })
+	}
+	puts.Wait()
+	survivor.PowerOff()
+	return survivor, followers
+}
 
 // The survivor's log ends with puts at the indexes that a later leader has given to acknowledged puts of the same key.
 func TestRecoveryRepeatsNoVersionOfALaterLeader(t *testing.T) {
-	const overwrittenPutCount = 20
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		survivor, followers := f.stopFollowers()
-		var puts sync.WaitGroup
-		for range overwrittenPutCount {
-			puts.Go(func() { f.putWithoutQuorum() })
-		}
-		puts.Wait()
-		survivor.PowerOff()
+		survivor, followers := f.stopLeaderWithUncommittedPuts()
 		f.startNodes(followers...)
 		writeIDsByVersion := map[uint64]client.WriteID{}
 		for range 2 * overwrittenPutCount {
