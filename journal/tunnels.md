@@ -48,5 +48,5 @@ The last two rows show only that a failover has not become slower.
 
 - A watcher that sends nothing else notices a silent leader after 15 s, since it sends no pings.
 - A group with one replica has no forwarder.
-- Six tests that arrange a race or an outage by delaying one link failed, since the request went around the fault. Others would have passed without their race.
+- Seven tests that arrange a race or an outage by delaying one link failed, since the request went around the fault. Others would have passed without their race.
   So a simulated cluster forwards only with `AllowsTunnels`, which the fault harness and the access tests set.
