@@ -86,19 +86,6 @@ func (s *Server) saveTermStarts(shardID protocol.ShardID) error {
 		"not saved, so a recovery could still change the outcome: %v", shardID, cmp.Or(err, errLeadershipChanged))
 }
 
-// saveStartOfTerm is multiraft.Options.SaveTermStarts.
-func (s *Server) saveStartOfTerm(shardID protocol.ShardID, term uint64) error {
-	if !s.isServing.Load() {
-		return errLeadershipChanged
-	}
-	err := s.abortTerms.saves.waitForRound(s.ctx)
-	value, _ := s.abortTerms.savedTerms.Load(shardID)
-	if saved, _ := value.(termStartsSave); saved.term == term {
-		return nil
-	}
-	return cmp.Or(err, errLeadershipChanged)
-}
-
 // saveAllTermStarts is a round of abortTerms.saves. It sends one batch for all shards that need a save.
 func (s *Server) saveAllTermStarts() (time.Duration, error) {
 	serversHash := s.abortTerms.hashStorageServers(s.options.Router.View())
@@ -107,7 +94,7 @@ func (s *Server) saveAllTermStarts() (time.Duration, error) {
 	terms := map[protocol.ShardID]uint64{}
 	for _, state := range s.shards {
 		status, _ := s.host.GetStatus(state.id)
-		if !status.IsElected || !s.hasUnsavedTermStarts(state.id) {
+		if !status.IsLeader || !s.hasUnsavedTermStarts(state.id) {
 			continue
 		}
 		// After an error the shard stays unsaved, which its callers report.

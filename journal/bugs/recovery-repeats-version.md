@@ -12,18 +12,14 @@ usually comes first: only one of the first 16 simulated seeds, the one with 256 
 | Option | Verdict |
 |---|---|
 | Give the survivor's undecided entries versions of the new generation | Some were committed and acknowledged, and would change their versions. |
-| Save before any reply to a command, and before any outcome | The first fix. A reader could still see a version during the save. |
+| Save before any reply to a command, and before any outcome | Chosen. It removes the distinction between outcomes. |
 | Also make reads wait | A read would need a write on the witnesses whenever a replica fails, also in a term that every replica has. |
-| Save before a term's first entry counts as committed | Chosen. It also covers reads, and watches on followers. |
-| Delay only the leader's establishment | Followers would apply the entries, and a watch would report their versions. |
+| Save before a term's first entry counts as committed | It would cover reads too, and make the checks of replies, verdicts and deletes needless. It changes the Raft host's tally, and was not built. |
 
-**Safety.** A version is visible only after a replica has applied its entry, which needs a leader's commit index. Raft advances that only to an entry of its own term.
-The tally gives Raft no acknowledgement of such an entry until every replica has one, and so no entry that the leader lacks, or the witnesses have the starts of this
-and the earlier terms. The fence then skips each entry of an earlier term at or above a start. The save begins only once a quorum has the term's first entry, and
-no rollback can undo that unnoticed. So every later leader has the entry, and a saved start excludes nothing that can commit. A delayed acknowledgement is safe in Raft.
-`TestRecoveryRepeatsNoVersionThatOnlyAReaderHasSeen` makes the saves fail, and finds one version with two write IDs without the rule.
+**Safety.** A version is acknowledged only by a reply to a command or by an outcome. Before either, every replica has an entry of the leader's term, and so no
+entry that the leader lacks, or the witnesses have the term's start. The fence then skips each entry of an earlier term at or above that index.
+A reader can still see a version during the save that its own put has started.
+`TestKnownIssueRecoveryRepeatsVersionThatOnlyAReaderHasSeen` makes the saves fail, which keeps that interval open, and finds one version with two write IDs.
 
-The checks before outcomes, verdicts and deletes remain. Until the witness group exists, they save again after a change of the storage servers.
-
-**Cost.** While a replica is behind, the first reads of a term now wait for what its first replies already did: the save, and the poll for a recovery that follows it.
+**Cost.** The first replies of a term wait for one more round of the witnesses while a replica is behind, as do those after a change of the storage servers.
 Each metadata server sends one batch for all its shards, whatever the number of storage servers. It was not measured.
