@@ -23,3 +23,15 @@ A reader can still see a version during the save that its own put has started.
 
 **Cost.** The first replies of a term wait for one more round of the witnesses while a replica is behind, as do those after a change of the storage servers.
 Each metadata server sends one batch for all its shards, whatever the number of storage servers. It was not measured.
+
+## An unfinished fix for readers
+
+The commit "Withhold a term's commits until its start is saved" builds the last option, and its successor removes it. The tally withholds a term's acknowledgements until every replica has its
+first entry, or the witnesses have its start. It closes the gap, and its mutant is detected. It still needs:
+
+- One round of the witnesses instead of two after a failover. The save's response could carry the check for a recovery.
+- Equally strict replacements for `TestRecoveryRefusesWriteThatIsAbortedAfterItsAssignment`, `TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed` and
+  `TestTermStartsOfAllShardsShareOneSave`. They fail, apparently because they assume that an election alone saves no term start.
+- A full run of `test/metadata`, and an independent reader.
+
+The checks of replies, verdicts and deletes stay until then. Before the witness group exists, they also save again after a change of the storage servers.
