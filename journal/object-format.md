@@ -56,6 +56,7 @@ message Stripe {           // two more fields
 
 A span takes `size + 16 × (ceil(size / 65,536) − 1)` bytes of its pack, without alignment. It never crosses a pack. `Stripe.size` counts stored
 bytes, and `FragmentSize` becomes `header_size + ceil(size / k)`. The shard checks that the spans of a new pack tile it exactly, and that each has a key.
+It sets `pack_id` and `span_count` itself, and refuses a client's `header_size`. So no command can reference another pack's bytes.
 
 | Object | Stored as |
 |---|---|
@@ -78,12 +79,17 @@ constants of the client: tune them with `runbench`. The first trades metadata sp
 | `a` | `pack_id` if it differs from the row's key, and `is_retired` |
 | `P`, new: pack ID | The present attempt ID, the ranges of the pack that it holds, a rewrite count, `dead_bytes`, and the shard time of the first and the last death |
 | `D`, new: pack ID, offset | The stored size of a dead span |
-| `s` | A member's reference count is keyed by pack ID and offset (`makeReferenceKey` in `shard/references.go`) |
-| `g`, `x` | Their keys hold a version, which the members of one entry share. A member's row appends `addKeyDigest` |
+| `s` | The reference count is keyed by the span's pack ID, and for a member its offset too. Today's key is the embedded stripe's ID (`makeReferenceKey` in `shard/references.go`), which a rewrite removes |
+| `g`, `x` | Their keys hold a version, which all keys of one batched entry share, inline files and delete markers included. Such a row appends `addKeyDigest`, and so does the expiry cursor (`shard/retention.go`) |
 
 A pack without a row in `P` is whole, in the stripe with its own ID. So **old data needs no migration**: the row decoder turns a stripe
 of layout 1 into a span without a key, and no other code sees two forms. To locate a span, read `a[pack_id]`; if that is absent or retired, read
 `P` and the stripe that it names. Offsets are permanent, so the cached lookup may read these rows without a snapshot, and takes one if any is missing.
+`isCachedTable` (`shard/cache.go`) gains `P`. A span outside the pack's ranges is unreadable.
+
+**One function locates a span, and a rewritten stripe is never embedded.** Today `refreshStripe`, `readStripes`, `collectGarbage` and `processReleases` read `a` directly.
+An undelete adds a version that shares the retained one's content, and `refreshStripe` would embed a retired stripe in it, which is deleted one lease later. So for a rewritten pack it
+writes the span and no stripe, also when it promotes a version or extends a read. Whether a version has fragments depends on its span, and not on `Version.stripe`.
 
 Rejected:
 
@@ -95,7 +101,7 @@ Rejected:
 
 Chunk i of a span is AES-256-GCM under the span's key, without associated data. The nonce is i in 11 big-endian bytes, then 1 for the last chunk and
 0 for the others. That is the STREAM construction. A key belongs to one span, so a chunk cannot be moved, and the row's size rules out truncation.
-Each tag but the last follows its chunk.
+Each tag but the last follows its chunk. The order of spans, and their sizes, rest on the rows, which arrive inside TLS.
 
 **Nonces.** The only function that encrypts draws the key itself and returns it: `EncryptSpan(destination, plaintext) Span`. So no key meets two
 plaintexts, whatever happens to the source.
@@ -135,15 +141,21 @@ its outcome. `copyStagedStripe` (`client/objectio/comparison.go`) reads staged b
 
 **Who gets a key.** A lookup or an `ExtendRead` with a range returns the spans of its own object, and needs a read grant on it. `ListParts` returns
 spans to the upload's owner, or with that grant. Keys are not in `Object`, so no listing, watch, outcome, audit record or manifest has one. Logs and traces
-must not print a `Span`. A reader of one file can fetch its neighbours' ciphertext. It learns the pack's size, its number of members and a 32-bit hash of one name.
+must not print a `Span`. Provisional replies, the scans of `fsck` and lists of staged members carry no key.
+A reader of one file can fetch its neighbours' ciphertext. It learns the pack's size, its number of members, a 32-bit hash of one name and, from a rewrite's header, the ranges of deleted neighbours.
 No command can name an accepted pack, so it cannot hold that space either.
 
 **Not protected.** Metadata disks and backups hold keys, names and inline objects in the clear. Wrapping the keys under a cluster key would put
 that key on the same servers, so it adds nothing without an external key service; `Span.key` can take a wrapped form later. Data from before the change stays
 plaintext until it is put again. A revoked reader keeps the keys that it has seen.
+A deleted key stays in Raft logs and Pebble's files until they are compacted, so a delete is no cryptographic erasure. A storage server's configuration and its cached map
+hold credentials that can look up any key. So encryption protects a disk with fragments alone, and not a whole machine while its cluster is reachable.
 
 **TLS.** Encryption adds 22 µs for each 64 KiB to the client, and saves CPU only where it replaces TLS. The payload of a byte-range reply
-may leave TLS, since tags authenticate it. Requests, written fragments, reads between servers and plaintext spans may not: only XXH3 covers them, and that can be forged.
+may leave TLS, but its tags do not suffice. Every past reader of the file has the span's key, and can make other chunks with valid tags, even with the row's `last_tag`.
+On the network path, a read grant would then change what others read. So such a payload also needs a GMAC under a key that is exported from the TLS session, with a counter as its nonce.
+Equal ciphertext still shows an observer which clients read the same file.
+Requests, written fragments, block reads, reads between servers and plaintext spans stay inside TLS: they hold fragment IDs or plaintext, or only XXH3 covers them, and that can be forged.
 
 ## Rewrite
 
@@ -151,13 +163,15 @@ A rewrite returns dead space, changes the coding, or both. It copies ciphertext,
 
 1. **Plan.** The shard's leader chooses the live ranges, the coding, a new attempt ID and its disks, as `planRepair` does (`metadata/repair/rebuild.go`).
    `ChooseDataFragmentCount` applies, so a last survivor costs about what a small object costs today.
+   A second storage server, the checker, reads the ranges and returns their SHA-256 for the [header](#backup-recovery-and-adoption).
 2. **Stage.** A storage server reads and verifies the ranges, encodes them, and stages all k+m fragments under that attempt.
-3. **Check.** Another server reads all new fragments from their devices, and recomputes the parity. It reads the old ranges too, and compares the bytes.
+3. **Check.** The checker reads all new fragments from their devices, recomputes the parity, and compares the headers and the payload's SHA-256.
    The first server's checksums would not do, because they would cover its own mistakes.
 4. **Commit.** `ReplaceStripe{pack_id, expected_attempt_id, stripe, ranges}` passes `fenceAttempt` (`shard/attempt.go`). It requires that the pack is in the
    expected attempt, and that rows in `D` cover every range that it drops. Otherwise it makes its attempt dead; a duplicate changes nothing.
-   It writes `a` and `P`, deletes those rows of `D`, and removes the stripe that the current version embeds.
+   It writes `a` and `P`, deletes those rows of `D`, and replaces the stripe that the current version embeds by its span.
 5. **Retire.** The same entry sets `is_retired` on the old stripe and queues it as garbage, so it stays, and is repaired, for one read lease.
+   That garbage row needs a new kind: one with only an attempt ID means a repair's replaced copies.
    It also raises `stale_garbage_ms`, or `collectGarbage` would delete by the outdated stripe in a garbage row. Without that shortcut, a release locates its pack through `P`.
 
 **Why it is safe.** A span that was ever visible dies only when `collectGarbage` (`shard/garbage.go`) releases its last reference, which is after every read lease and
@@ -165,10 +179,13 @@ retention, and no command revives it. So a range that step 4 drops has no reader
 spans in the new stripe. An interrupted rewrite is a pending attempt, which the collector aborts. A concurrent repair changes locations but no bytes, so
 step 4 ignores it. Of two rewrites, the second fails its condition.
 
+A reader must plan again whenever it gets another stripe. Today `executeRead` (`client/objectio/locations.go`) fetches the descriptor after a failure and keeps its extent.
+After a rewrite, that extent selects other bytes, with valid block checksums, and a span without a key has no tag to detect it.
+
 **When.** A pack without live spans is deleted without a rewrite. Otherwise it is rewritten once no span has died for one `read_lease` and
 half of it is dead, or 24 h of shard time after its first death, whatever the share. The first rule copies at most one byte for each that it frees,
 and skips a run that is being removed. The second returns a single file's space, for at most one copy of a pack a day. A queue ordered by due time drives
-both; a nearly full disk makes them due at once. Re-coding scans `a` in order of issue time, with a cursor for each bucket.
+both; a nearly full disk makes them due at once. Re-coding scans `a` in order of issue time, with a cursor for each bucket. A pack's age is that of its pack ID.
 Both run below repair, within `repair_rate`.
 
 **Limits.** A rewrite keeps one pack in one stripe. So it skips, and counts, a pack that would exceed `MaxFragmentBytes` under the new coding: one for
@@ -190,15 +207,19 @@ its checksum (`metadata/repair/search.go`), but rewritten fragments have other o
 | format version, header size | |
 | pack ID, rewrite count, ranges | the row in `P` |
 | attempt ID, k, m, size, span count | the descriptor, and the seed of its checksums |
-| XXH3-128 of the payload | verifies the adopted stripe |
+| the checker's SHA-256 of the payload | verifies the adopted stripe, which may never have passed step 3. A reader can copy a header, and could forge a payload for an XXH3 |
 | HMAC-SHA256 of all that | stops a client from staging a false successor. Its secret is in the nodes' part of the map, and is never rotated |
 
 Each row of the parity matrix sums to 1, so the parity fragments begin with the same header, and a rebuild reproduces it. A test of all 496 codings with
 k+m ≤ 32 confirmed that; pin it beside the parity rows. A rewrite keeps the bucket and the key hash of the attempt ID, as a repair does.
 
-For a stripe that stays unreadable, the search reads the first block of each unreferenced fragment with that bucket and key hash. Among the valid headers of its pack it takes the
-highest rewrite count that has k fragments, verifies the payload, and proposes `ReplaceStripe` with `is_adoption`. That is exempt from `mayHaveLostAbort`
-(`shard/recovery.go`) and from the check of dropped ranges, and missing fragments are rebuilt first. A span outside the adopted ranges was deleted by a lost entry. It is unreadable, as such an object is today.
+While a recovery is unconfirmed, the search reads, for a stripe that stays unreadable, the first block of each unreferenced fragment with that bucket and key hash. Among the valid headers of its pack
+with k fragments it prefers the one with the most live bytes, and then the highest rewrite count. It verifies the payload and the parity, and tries the next candidate after a mismatch.
+It then proposes `ReplaceStripe` with `is_adoption`. That is exempt from `mayHaveLostAbort` (`shard/recovery.go`) and from the check of dropped ranges, and missing fragments are rebuilt first.
+It is not exempt from the rest of `fenceAttempt`, since dead is final. A candidate that is dead, below the ID horizon or misplaced is the source of a rewrite under a new attempt, as in `copyCandidate` today.
+
+A span outside the adopted ranges was deleted by a lost entry. It is unreadable, as such an object is today. Its later death adds nothing to `D` or `dead_bytes`: otherwise the pack
+would count as empty while a neighbour lives. The adoption recomputes `dead_bytes`, and records as dead any adopted range that the pack no longer had.
 No rewrite starts while a recovery is unconfirmed.
 
 Rejected: *rewriting only while a backup follows,* which leaves out a lagging survivor. *A separate record stripe,* which doubles the rows.
@@ -209,7 +230,7 @@ Both designs use the same packs and entries. They differ in which shard gets a f
 
 | Entry | Effect |
 |---|---|
-| `CommitPack{stripe, write, members}` | Applies `applyCommit` (`shard/commit.go`) to each member, with its own condition and outcome row. Fences and accepts the attempt once. A member that does not commit is dead at once; if none does, the attempt is aborted |
+| `CommitPack{stripe, write, members}` | Applies `applyCommit` (`shard/commit.go`) to each member, with its own condition and outcome row. Fences and accepts the attempt once. A member that does not commit is dead at once; if none does, the attempt is aborted. Both apply only to a pending attempt: a duplicate replays its outcomes, and no span dies. A member that needs a comparison is staged again |
 | `DeleteBatch{write, keys}` | The same for `applyDelete`, with each key's `if_renewal_index`. `RenewVersion` gets a batch too |
 | `StagePack`, `DropMembers`, `CommitMembers` | [Invisible members](#publishing-while-the-instrument-writes) |
 
@@ -237,7 +258,7 @@ A key's **home** is the shard of its hash. The **owner** of a prefix is the home
 owner, which then serves them with the ordinary rows and entries. **No row ever moves, and a delegation never ends.** That removes the need for an abort,
 a lease or a timer, and a cached route is never wrong.
 
-`publish` asks the owner's leader to begin. That sends `Delegate(prefix)` to every shard, in one request for each metadata server, and logs the replies in `AcceptDelegations`.
+`publish` asks the owner's leader to begin, before it [claims its prefix](../docs/runs.md) or stages a member, since D1 refuses both rows. That leader sends `Delegate(prefix)` to every shard, in one request for each metadata server, and logs the replies in `AcceptDelegations`.
 Both are idempotent, and only nodes may send them. If a request arrives for a key whose delegation is not accepted yet, the owner's leader repeats them for that home.
 
 | Rule | |
@@ -260,7 +281,7 @@ redirects has none there (D5). An owner's acceptance outlives a home's recovery 
 
 **The commit.** `StagePack` entries add members in path order, as rows `M[content ID, path]`. `CommitRun` writes one row, which makes them the prefix's
 versions. A lookup reads `v` and then `M`, and a listing or a watch scan merges the two. A write to one member first moves its row to `v`, and then runs today's code.
-`RemoveRun` and its undelete change the run's row, and ticks release the members. The index is rows and not a blob in a stripe, since apply must read it.
+`RemoveRun` retires the run's row. Its undelete adds a row with a new version that shares the members, as an undelete of one key does, and ticks release them after the last such row. The index is rows and not a blob in a stripe, since apply must read it.
 The manifest is staged before its version is known, so it lists version 0, and a flag in its `Object` tells `watch --runs` that it is whole.
 
 **What it costs besides.**
@@ -331,7 +352,8 @@ so it outlives a restart and an outage of hours.
 - `StagePack` accepts a pack, and writes its members to `M`, where no lookup sees them. A member replaces the staged one of its path, whose span dies. `DropMembers` removes paths.
 - A large file's member holds the parts of its own upload. After an append or a rewrite, parts with an unchanged checksum are kept. Spans need no alignment.
 - A member records its source's size and modification time. A restarted publisher lists the members and compares checksums, so it keeps no local state. A renamed file is uploaded again.
-- At the marker, the publisher scans again and stages the differences. It then opens the intent, sends `CommitMembers` for each 1,024 rows, and commits the manifest; or it sends one `CommitRun`.
+- At the marker, the publisher scans again and stages the differences. It then claims the prefix by opening the intent, since `computeSourceID` needs the final files, and waits if another publisher has the claim.
+  It sends `CommitMembers` for each 1,024 rows, and commits the manifest; or it sends one `CommitRun`.
   `CommitMembers` applies the rules of `CommitPack`, and names each member's checksum.
 - No key exists before its content is final, so a create grant and a write-once bucket suffice. An ordinary `publish` can stage in the same way, so that a growing file no longer blocks its prefix.
 - An abort, a timeout or a recovery (`discardUploadedParts`) releases all members.
@@ -344,24 +366,27 @@ One reader serves the mount, `Read`, `ReadAt` and the gateway. It maps an object
 takes `header_size` into account. Read-ahead grows in whole chunks, and decryption comes last.
 
 An open file holds its version and spans, which never change, and locations, which it renews as `client/objectio/locations.go` does. The cache is keyed by pack ID, pack offset and chunk index, so it
-stays valid across repairs and rewrites. It holds ciphertext, which is verified at each use with the reader's own key; a chunk of layout 1 is stored with its XXH3. So jobs with different grants can share it, and a cache directory holds no plaintext of an encrypted span.
+stays valid across repairs and rewrites. It holds ciphertext, which is verified at each use with the reader's own key, and a bad tag is a cache miss. So jobs with different grants can share it, if only a trusted process writes it: a job with a key could forge a chunk.
+A chunk of layout 1 is plaintext, so it is cached, with its XXH3, only for the access key that read it.
 A reader that opens a directory's files in order gets a batched lookup of the next ones. Their spans join into one read only if the packs are in path order.
 
 ## Upgrade
 
-The new entries need revision 4. But v0.4.0 clients must keep working at that revision (`protocol/revision.go`), and they cannot decrypt. So a setting, `object_layout`, selects what writers produce.
+The new entries need a revision that no release has: 5, once v0.5.0 is released with revision 4. But clients of the previous release must keep working at every revision (`protocol/revision.go`), and they cannot decrypt.
+Below, v0.4.0 stands for that release. So a setting, `object_layout`, selects what writers produce. The leader copies it into each command, since apply reads no map.
 
 | State | Behaviour |
 |---|---|
 | A new cluster | Layout 2 |
 | An upgraded cluster | Layout 1: no encryption, packs, rewrites or delegations, and the shards refuse them. `status` says so |
-| `settings --object-layout 2` | Refused until every node runs the release. It cannot be undone. The operator upgrades the clients first, since no server knows them all |
+| `settings --object-layout 2` | Refused until every node runs the release: a revision counts only metadata servers, and an older storage server ignores `header_size` and `byte_offset`. Older nodes are refused from then on. It cannot be undone. The operator upgrades the clients first, since no server knows them all |
 | A v0.4.0 writer afterwards | Still writes layout 1, in plaintext. A metric counts those commits |
 | A v0.4.0 reader afterwards | Reads what is still in layout 1. For a span with a key, or a rewritten pack, it gets an error that says to upgrade |
 
-A request for locations carries `accepts_spans`: lookups, provisional replies, `ExtendRead` and `ListParts`. Spans travel in a new field, and `stripes` stays empty. So even without that check, an old client fails with
+A request for locations carries `accepts_spans`: lookups, provisional replies, `ExtendRead` and `ListParts`. The refusal's code must not mean "unreadable" or "absent" to an old client, whose `publish` would rewrite the file.
+A reply with a key or a rewritten pack has its spans in a new field, and `stripes` stays empty. So even without that check, an old client fails with
 "no stripe at offset" (`client/objectio/locations.go`). Putting them into `stripes` was rejected: a range read checks no object checksum, and would deliver ciphertext.
-Switching automatically at revision 4 was rejected too, since old consumers would fail on every new run.
+Switching automatically with the revision was rejected too, since old consumers would fail on every new run.
 
 ## At 1,000 servers, with one down
 
@@ -399,14 +424,39 @@ Each step lands with its tests, its mutants and its docs, and leaves a working p
 
 | Step | Content | Done when |
 |---|---|---|
-| 1 | Batched lookups, deletes and renewals, with watch positions and audit IDs within an entry. No change of layout | `runbench` shows it for `rm`, `republish` and `verify` |
+| 1 | Batched lookups, deletes and renewals, with watch positions and audit IDs within an entry, and the new keys of `g` and `x`. No change of layout | `runbench` shows it for `rm`, `republish` and `verify` |
 | 2 | `Span` at the row decoder and in replies, and the extent reader on it. Nothing writes layout 2 | Every fixture opens, and `peak` is no slower |
 | 3 | Encryption, `object_layout`, and the refusal of old readers. It needs an independent review | No storage disk holds a known plaintext. Retries, resumes and comparisons pass. A v0.4.0 range read fails |
 | 4 | Byte-range reads and their fallback | A flipped byte is detected, reported and repaired |
-| 5 | `P`, `ReplaceStripe`, headers and adoption, with re-coding as their first use | Readers outlive a rewrite under faults. A restore from before a rewrite reads every object |
+| 5 | `P`, `ReplaceStripe`, headers and adoption, with re-coding as their first use | Readers outlive a rewrite under faults, also range reads of layout 1. A version that is undeleted after a rewrite outlives the retired stripe. A restore from before a rewrite reads every object |
 | 6 | `CommitPack`, `D` and the return of space, with `fsck`, disk classes and the fault harness. It needs step 5, or deleted members would hold their space | One survivor of a pack takes only its own space. A grant on one file decrypts no neighbour |
 | 7 | Run uploads, `publish --until`, and manifests of 10 million entries | Histories with changing sources show no partial run |
 | 8 | Delegation, D1 to D5, unreleased. Measure it against step 6 | This entry has both results |
 | 9 | If it wins: D6 to D9, the open points, `CommitRun` and `RemoveRun`. Otherwise a commit that removes step 8 | Each variant of the model is a test |
 
 Step 1 is independent of 2 to 5. The mount needs only step 2, and ciphertext outside TLS only step 4.
+
+## Review
+
+A model that did not write this design reviewed it, by reading it and the named code. It ran no test, and did not check the delegation model or the measurements.
+It found no reuse of a key and nonce, and no truncation or reordering that is possible without the key. It changed the following, which nobody has reviewed in turn.
+
+| Subject | Defect in the first draft |
+|---|---|
+| TLS and the cache | Tags were said to authenticate a reply, although every reader of the file can forge them. The shared cache held plaintext of layout 1 |
+| Undelete | It could embed a retired stripe, and the reference count was keyed by the stripe that a rewrite removes |
+| Readers | A retry kept its extent across a rewrite, and could deliver wrong bytes |
+| Batches | A duplicate `CommitPack` could mark live spans dead. The `x` rows of one entry's delete markers collided |
+| Adoption | It trusted an XXH3 from the staging server, preferred the stripe with fewer spans, had no path for a fenced attempt, and could miscount `dead_bytes` |
+| Runs | A publisher's own claim made D1 refuse. The undelete of a run added no version |
+| Upgrade | It used revision 4, and did not exclude older storage servers afterwards |
+
+**Still doubtful.**
+
+- GMAC is a part of the cost of TLS's cipher, so leaving TLS may gain too little. Measure it before building it.
+- The rewrite and its adoption have no model, and are the only steps that delete a live object's fragments by a byte count. Model them with two recoveries before step 5.
+- The search reads one block of each candidate fragment, and its cost after a restore during a re-coding is not calculated.
+- Step 1 lets a watch reply end within an entry, before any setting excludes old clients. Whether their cursors allow that is not checked.
+- A new cluster starts in layout 2, so it refuses the reads of the previous release's clients, against the rule in `protocol/revision.go`.
+- The HMAC's secret is on every node and is never rotated, so a retired machine keeps it.
+- D1 and the model know no claims. A publisher that repeats a run while its first claim is open may lose the delegation of the owner's own keys.
