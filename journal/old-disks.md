@@ -55,6 +55,22 @@ Requiring the witnesses at each start would have been simplest. But the control 
 and `status` could not name the cause. So an unverified store runs, and counts only in unanimous decisions. Its count is frozen meanwhile: without that, the model
 loses a commit, since the store's own writes carry it past the recorded count.
 
+## The two reproductions
+
+A tester, a model that wrote none of the code, ran both scenarios of the problem on separate processes, ten times each, on a loaded machine. Each restarts a server from
+a snapshot that lacks the last puts, and then expects the acknowledged contents and a healthy `status`.
+
+| Scenario | Wrong answers | Healthy at `4db4d1f8` | Healthy with the change below |
+|---|---|---|---|
+| The other holder is down; all gets fail with 503 until it returns | 0 of 20 runs | 1 of 10 | 10 of 10 |
+| Every server is up | 0 of 20 runs | 5 of 10 | 10 of 10 |
+
+The old disk passed the check at the start, and failed its verification 10 ms later. A serving server cannot replace its store, so it quarantined the store and exited,
+and stayed down without a supervisor. The witnesses' answers to that check already had their recorded count, but nothing read it. The check now compares it too, and
+the server rejoins with an empty store in the same process (`TestOldDiskRejoinsWithoutARestart`). An intact store still passes, since the verification makes the
+same comparison with any quorum. No request is added. Safety still rests on the verification's fence, and a server still exits if only that finds the rollback,
+as when all its co-voters answer before any witness runs.
+
 ## What stays
 
 `lost_commits.go`, `history_conflict.go` and `history_id.go` are not unreachable. A cluster is at revision 3 during its upgrade, a majority or the witnesses can be

@@ -40,6 +40,31 @@ func TestShortRollbackLosesNoCommit(t *testing.T) {
 	}
 }
 
+// Only the witnesses' recorded counts show the rollback. The server finds it before it serves, so it need not exit.
+func TestOldDiskRejoinsWithoutARestart(t *testing.T) {
+	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {
+		time.Sleep(30 * time.Second)
+		holder := f.GetLeader(0)
+		followers := f.listOtherMetadataNodes(holder)
+		rolledBack, lagging := followers[0], followers[1]
+		lagging.PowerOff()
+		rollBack := f.prepareRollback(rolledBack)
+		f.putObject("latest", 100)
+		holder.PowerOff()
+		rollBack()
+		process := rolledBack.GetRunning()
+		f.startNodes(lagging)
+		time.Sleep(10 * time.Second)
+		require.True(t, hasQuarantine(rolledBack))
+
+		f.startNodes(holder)
+		f.requireContents()
+		time.Sleep(time.Minute)
+		require.NoError(t, process.Err())
+		require.True(t, process.IsReady())
+	})
+}
+
 // Only one of the two servers that return has the last put, and m witnesses stay down too.
 func TestTwoMetadataServersServeAfterPowerLoss(t *testing.T) {
 	runSimulation(t, configureOneShard, func(t *testing.T, f *fixture) {

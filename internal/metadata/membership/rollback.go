@@ -132,8 +132,9 @@ func (m *Member) queryWitnessAt(
 	if response.Changes != nil {
 		m.options.Router.Install(response.Changes)
 	}
-	answer := witnessAnswer{storeID: peer.GetNode().GetStoreId(), witnessedCount: response.Count}
-	answer.hasOpenBallot = response.HasOpenBallot
+	answer := witnessAnswer{storeID: peer.GetNode().GetStoreId(), hasOpenBallot: response.HasOpenBallot}
+	// The verification compares the recorded count too, but only after the start, when a failure makes the server exit.
+	answer.witnessedCount = max(response.Count, response.RecordedCount)
 	// Another node may have taken over the address, and must not be counted twice.
 	return answer, response.NodeName == node.Name
 }
