@@ -41,7 +41,7 @@ func (r Recovery) ConvertRunHistory(operations []RunOperation) (converted []RunO
 		case (operation.Result == Committed) || (operation.Result == Unknown):
 			operation.Result = Unknown
 		}
-		if operation.Call < r.EndClock {
+		if (operation.Call < r.EndClock) && ((operation.Return > r.CopyClock) || r.MayLose(operation.Operation)) {
 			// A publish may restore a lost file of a manifest that the recovery has only hidden so far.
 			operation.Version = 0
 		}

@@ -102,3 +102,14 @@ func TestRecoveryLosesOnlyRunsAfterTheCopy(t *testing.T) {
 		})
 	}
 }
+
+// All operations return before CopyClock, so the recovery excuses none.
+func TestRecoveryExcusesNoMissingFileBeforeTheCopy(t *testing.T) {
+	recovery := Recovery{CopyClock: 100, LossClock: 200, EndClock: 240}
+	operations := []RunOperation{
+		newPublish("a", Committed, 1, 2), newDownload(Found, "a", 7, 5), newRemoval(testPrefix, Committed, 4, 30),
+		newPublish("a", Committed, 4, 30), newDownload(Incomplete, Unpublished, 0, 10), newDownload(Found, "a", 7, 15),
+	}
+	requireVerdict(t, Runs, CheckRun(Run{Prefix: testPrefix, Operations: operations}, 0))
+	requireVerdict(t, Runs, CheckRun(Run{Prefix: testPrefix, Operations: recovery.ConvertRunHistory(operations)}, 0))
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -50,4 +51,37 @@ func TestDrainReplacesDeadHalfOfTheWitnesses(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The drained witness is the only one that has recorded the count of the last put.
+func TestDrainOfDownWitnessHidesNoOldDisk(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		useCoding(1, 1)(options)
+		options.MetadataCount = 6
+		options.Settings.ShardCount = 1
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		time.Sleep(time.Minute)
+		view := f.refreshView()
+		var replicas []*simcluster.Node
+		for _, replica := range view.Group(0).Replicas {
+			replicas = append(replicas, f.GetNode(view.Node(replica.NodeID()).Name))
+		}
+		witnesses := f.listWitnessNodes()
+		holder, rolledBack, lagging := replicas[0], replicas[1], replicas[2]
+		powerOffNodes([]*simcluster.Node{lagging, witnesses[1]})
+		time.Sleep(10 * time.Second)
+		rollBack := f.prepareRollback(rolledBack)
+		f.putObject("latest", 100)
+		powerOffNodes([]*simcluster.Node{holder, rolledBack, witnesses[0]})
+		f.startNodes(witnesses[1], f.AddStoppedNode(config.RoleStorage))
+		time.Sleep(15 * time.Second)
+		require.NoError(t, admin.DrainNode(t.Context(), f.router, witnesses[0].Config.Name))
+		time.Sleep(15 * time.Second)
+		rollBack()
+		f.startNodes(lagging)
+		time.Sleep(20 * time.Second)
+		_, err := f.NewClient("reader").Stat(f.newContext(30*time.Second), bucketName, "latest")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+	})
 }

@@ -33,7 +33,8 @@ func (d *draft) planWitnesses(observed *observation) {
 		return (len(nodeIDs) > 0) && set.IsQuorum(clustermap.MajorityQuorum, isUsable)
 	}
 	remainingIDs := d.omitAbandonedWitness(group)
-	abandonsMember := hasUsableMajority(remainingIDs)
+	// The member may have the only record of a commit, which needs none once every replica has it.
+	abandonsMember := hasUsableMajority(remainingIDs) && d.areReplicasCaughtUp(observed, group.GetEpoch())
 	if (slices.Equal(nodeIDs, group.GetNodeIds()) && !abandonsMember) || !hasUsableMajority(nodeIDs) {
 		return
 	}
@@ -86,10 +87,10 @@ func (d *draft) omitAbandonedWitness(group *protocol.WitnessGroup) []protocol.No
 	return slices.Delete(slices.Clone(nodeIDs), index, index+1)
 }
 
-// areReplicasCaughtUp reports whether each replica of each shard has had an entry of its leader's term after epoch.
+// areReplicasCaughtUp reports whether each replica of each group has had an entry of its leader's term after epoch.
 // None of them then has an entry that an earlier term start excludes.
 func (d *draft) areReplicasCaughtUp(observed *observation, epoch uint64) bool {
-	for _, group := range d.Groups[:d.Settings.ShardCount] {
+	for _, group := range d.Groups {
 		leaderEpoch := observed.nodes[observed.leaderNodeIDs[group.Id]].heartbeat.GetMapEpoch()
 		isBehind := func(replica *protocol.Replica) bool {
 			return !slices.Contains(observed.groupReports[group.Id].GetHealthyVoterIds(), replica.Id)

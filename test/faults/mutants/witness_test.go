@@ -44,6 +44,8 @@ func TestEachRuleOfTheWitnessGroupHasAFailingTest(t *testing.T) {
 		"first-group": makeRule("metadata/control/witness_plan.go",
 			"saved any.\n\t\tnext.HasLostTermStarts = true", "",
 			"TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed"),
+		"abandoned-count": makeRule("metadata/control/witness_plan.go",
+			" && d.areReplicasCaughtUp(observed, group.GetEpoch())", "", "TestDrainOfDownWitnessHidesNoOldDisk"),
 		"late-term-start": makeRule("metadata/recovery/term_starts.go", "|| (len(groups) == 0) {", "|| true {",
 			"TestRecoveryRefusesWriteThatIsAbortedAfterItsAssignment"),
 		"single-replica": makeRule("metadata/membership/omitted_commits.go", "&& status.IsPassive() {",
