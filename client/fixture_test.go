@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -139,6 +140,19 @@ func (f *fixture) listStorageNodes() []*simcluster.Node { return f.ListNodes(con
 
 // killFragmentHolders makes the first stripe of key unreadable. It kills m+1 servers, which leaves a witness quorum.
 func (f *fixture) killFragmentHolders(key string) (killedNodes []*simcluster.Node) {
+	// Servers that were down have left the group, and a smaller one survives only m failures.
+	router := f.NewRouter("operator")
+	f.WaitUntil(time.Minute, func() error {
+		view, err := router.Refresh(f.ctx)
+		if err != nil {
+			return err
+		}
+		group := view.GetWitnessGroup()
+		if group.IsJoint() || (len(group.NodeIds) < len(f.listStorageNodes())) {
+			return fmt.Errorf("the witness group is %v, expected every storage server", group)
+		}
+		return nil
+	})
 	store := f.NewObjectClient("operator")
 	var stripe *protocol.Stripe
 	require.NoError(f.t, store.RunWithKey(f.ctx, "look up", bucket, key, func(target objectio.Target) error {

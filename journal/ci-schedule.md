@@ -22,6 +22,8 @@ between 85 and 120, and the run got 12 cores on average. So the wall times are u
 
 The processor time fills 32 cores for 9 minutes. So on an idle machine, the longest step should be `race-faults`: about a minute of building and 11 to 13.5 minutes
 of one core (670 and 803 s in two runs). **That gives an estimate of 12 to 15 minutes.** Only a shorter simulation, or a race detector that works with `testing/synctest` on several cores, can lower it.
+**The estimate was too low.** On an idle machine at `b1ec15f`, every other step had ended within 15 minutes, but `race-faults` still ran after 18. Its simulation has
+gained runs, rollbacks and the witnesses since. The target is missed until that one simulation is divided into shorter seeds with the same faults.
 On two cores the steps run one at a time, and the same processor time takes over two hours.
 
 ## Options
