@@ -454,8 +454,10 @@ type Settings struct {
 	Revision uint32 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
 	// No fragment or metadata replica moves merely for balance.
 	IsRebalancingPaused bool `protobuf:"varint,70,opt,name=is_rebalancing_paused,json=isRebalancingPaused,proto3" json:"is_rebalancing_paused,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// What writers produce; see GetEffectiveObjectLayout. It never decreases.
+	ObjectLayout  uint32 `protobuf:"varint,17,opt,name=object_layout,json=objectLayout,proto3" json:"object_layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -605,6 +607,13 @@ func (x *Settings) GetIsRebalancingPaused() bool {
 		return x.IsRebalancingPaused
 	}
 	return false
+}
+
+func (x *Settings) GetObjectLayout() uint32 {
+	if x != nil {
+		return x.ObjectLayout
+	}
+	return 0
 }
 
 type Node struct {
@@ -2404,7 +2413,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\tbucket_id\x18\x04 \x01(\rR\bbucketId\x12!\n" +
 	"\frequest_json\x18\x05 \x01(\fR\vrequestJson\x12\x1f\n" +
 	"\vbucket_name\x18\x06 \x01(\tR\n" +
-	"bucketName\"\xf2\x05\n" +
+	"bucketName\"\x97\x06\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -2424,7 +2433,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
 	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\rR\brevision\x122\n" +
-	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\"\xc3\x05\n" +
+	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\x12#\n" +
+	"\robject_layout\x18\x11 \x01(\rR\fobjectLayout\"\xc3\x05\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +

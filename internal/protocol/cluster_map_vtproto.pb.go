@@ -134,6 +134,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.ScrubBytesPerSecond = m.ScrubBytesPerSecond
 	r.Revision = m.Revision
 	r.IsRebalancingPaused = m.IsRebalancingPaused
+	r.ObjectLayout = m.ObjectLayout
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -858,6 +859,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 		return false
 	}
 	if this.Revision != that.Revision {
+		return false
+	}
+	if this.ObjectLayout != that.ObjectLayout {
 		return false
 	}
 	if this.IsRebalancingPaused != that.IsRebalancingPaused {
@@ -1951,6 +1955,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.ObjectLayout != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectLayout))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
@@ -3809,6 +3820,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.ObjectLayout != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ObjectLayout))
+	}
 	if m.IsRebalancingPaused {
 		n += 3
 	}
@@ -5417,6 +5431,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectLayout", wireType)
+			}
+			m.ObjectLayout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObjectLayout |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -884,8 +884,10 @@ type ListPartsRequest struct {
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// From Revision3, selects up to MaxLookupStripes stripes of this part, from offset on.
 	// The caller must own the upload, or have a read grant on the key.
-	PartId        []byte `protobuf:"bytes,100,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
-	Offset        uint64 `protobuf:"varint,101,opt,name=offset,proto3" json:"offset,omitempty"`
+	PartId []byte `protobuf:"bytes,100,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
+	Offset uint64 `protobuf:"varint,101,opt,name=offset,proto3" json:"offset,omitempty"`
+	// As in LookupRequest.
+	AcceptsSpans  bool `protobuf:"varint,102,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -969,12 +971,21 @@ func (x *ListPartsRequest) GetOffset() uint64 {
 	return 0
 }
 
+func (x *ListPartsRequest) GetAcceptsSpans() bool {
+	if x != nil {
+		return x.AcceptsSpans
+	}
+	return false
+}
+
 type ListPartsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Upload        *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
-	Parts         []*Part                `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
-	IsTruncated   bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
-	Stripes       []*Stripe              `protobuf:"bytes,100,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Upload      *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
+	Parts       []*Part                `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	IsTruncated bool                   `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// As in LookupResponse.
+	Stripes       []*Stripe      `protobuf:"bytes,100,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	Spans         []*LocatedSpan `protobuf:"bytes,101,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1033,6 +1044,13 @@ func (x *ListPartsResponse) GetIsTruncated() bool {
 func (x *ListPartsResponse) GetStripes() []*Stripe {
 	if x != nil {
 		return x.Stripes
+	}
+	return nil
+}
+
+func (x *ListPartsResponse) GetSpans() []*LocatedSpan {
+	if x != nil {
+		return x.Spans
 	}
 	return nil
 }
@@ -1283,7 +1301,9 @@ func (x *ReportFragmentsRequest) GetFragmentIds() []byte {
 type ProvisionalStripes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each lookup; empty if that lookup has nothing to prefetch.
-	Stripes       []*Stripe `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	Stripes []*Stripe `protobuf:"bytes,1,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	// In place of stripes, as in LookupResponse. They have no keys.
+	Spans         []*LocatedSpan `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1341,13 @@ func (*ProvisionalStripes) Descriptor() ([]byte, []int) {
 func (x *ProvisionalStripes) GetStripes() []*Stripe {
 	if x != nil {
 		return x.Stripes
+	}
+	return nil
+}
+
+func (x *ProvisionalStripes) GetSpans() []*LocatedSpan {
+	if x != nil {
+		return x.Spans
 	}
 	return nil
 }
@@ -1686,7 +1713,8 @@ var File_metadata_proto protoreflect.FileDescriptor
 
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
-	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\trpc.proto\x1a\vshard.proto\"\xac\x02\n" +
+	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\trpc.proto\x1a\vshard.proto\x1a\n" +
+	"span.proto\"\xac\x02\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
@@ -1752,7 +1780,7 @@ const file_metadata_proto_rawDesc = "" +
 	"\x13ListUploadsResponse\x12)\n" +
 	"\auploads\x18\x01 \x03(\v2\x0f.cpstore.UploadR\auploads\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xc8\x01\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xed\x01\n" +
 	"\x10ListPartsRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
@@ -1760,12 +1788,14 @@ const file_metadata_proto_rawDesc = "" +
 	"\fafter_number\x18\x04 \x01(\rR\vafterNumber\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x17\n" +
 	"\apart_id\x18d \x01(\fR\x06partId\x12\x16\n" +
-	"\x06offset\x18e \x01(\x04R\x06offset\"\xaf\x01\n" +
+	"\x06offset\x18e \x01(\x04R\x06offset\x12#\n" +
+	"\raccepts_spans\x18f \x01(\bR\facceptsSpans\"\xdb\x01\n" +
 	"\x11ListPartsResponse\x12'\n" +
 	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\x12#\n" +
 	"\x05parts\x18\x02 \x03(\v2\r.cpstore.PartR\x05parts\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12)\n" +
-	"\astripes\x18d \x03(\v2\x0f.cpstore.StripeR\astripes\"h\n" +
+	"\astripes\x18d \x03(\v2\x0f.cpstore.StripeR\astripes\x12*\n" +
+	"\x05spans\x18e \x03(\v2\x14.cpstore.LocatedSpanR\x05spans\"h\n" +
 	"\x11GetOutcomeRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -1780,9 +1810,10 @@ const file_metadata_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"T\n" +
 	"\x16ReportFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12!\n" +
-	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"?\n" +
+	"\ffragment_ids\x18\x02 \x01(\fR\vfragmentIds\"k\n" +
 	"\x12ProvisionalStripes\x12)\n" +
-	"\astripes\x18\x01 \x03(\v2\x0f.cpstore.StripeR\astripes\"r\n" +
+	"\astripes\x18\x01 \x03(\v2\x0f.cpstore.StripeR\astripes\x12*\n" +
+	"\x05spans\x18\x02 \x03(\v2\x14.cpstore.LocatedSpanR\x05spans\"r\n" +
 	"\x15ForwardLookupsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x122\n" +
 	"\alookups\x18\x02 \x03(\v2\x18.cpstore.ForwardedLookupR\alookupsJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"y\n" +
@@ -1857,10 +1888,11 @@ var file_metadata_proto_goTypes = []any{
 	(*Upload)(nil),                 // 30: cpstore.Upload
 	(*Part)(nil),                   // 31: cpstore.Part
 	(*Stripe)(nil),                 // 32: cpstore.Stripe
-	(*Write)(nil),                  // 33: cpstore.Write
-	(*LookupRequest)(nil),          // 34: cpstore.LookupRequest
-	(*LookupResponse)(nil),         // 35: cpstore.LookupResponse
-	(*Error)(nil),                  // 36: cpstore.Error
+	(*LocatedSpan)(nil),            // 33: cpstore.LocatedSpan
+	(*Write)(nil),                  // 34: cpstore.Write
+	(*LookupRequest)(nil),          // 35: cpstore.LookupRequest
+	(*LookupResponse)(nil),         // 36: cpstore.LookupResponse
+	(*Error)(nil),                  // 37: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
 	25, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
@@ -1879,19 +1911,21 @@ var file_metadata_proto_depIdxs = []int32{
 	30, // 13: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
 	31, // 14: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
 	32, // 15: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
-	33, // 16: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
-	2,  // 17: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	32, // 18: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	19, // 19: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	34, // 20: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
-	21, // 21: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	35, // 22: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	36, // 23: cpstore.LookupResult.error:type_name -> cpstore.Error
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	33, // 16: cpstore.ListPartsResponse.spans:type_name -> cpstore.LocatedSpan
+	34, // 17: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	2,  // 18: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
+	32, // 19: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	33, // 20: cpstore.ProvisionalStripes.spans:type_name -> cpstore.LocatedSpan
+	19, // 21: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
+	35, // 22: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	21, // 23: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
+	36, // 24: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	37, // 25: cpstore.LookupResult.error:type_name -> cpstore.Error
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }
@@ -1903,6 +1937,7 @@ func file_metadata_proto_init() {
 	file_range_guard_proto_init()
 	file_rpc_proto_init()
 	file_shard_proto_init()
+	file_span_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

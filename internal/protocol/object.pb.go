@@ -78,7 +78,7 @@ func (OutcomeKind) EnumDescriptor() ([]byte, []int) {
 type Stripe struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	AttemptId []byte                 `protobuf:"bytes,1,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	// Object bytes in the stripe, without padding.
+	// Stored bytes in the stripe, without headers and padding.
 	Size              uint32 `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	DataFragmentCount uint32 `protobuf:"varint,3,opt,name=data_fragment_count,json=dataFragmentCount,proto3" json:"data_fragment_count,omitempty"`
 	// Indexed by fragment.
@@ -88,7 +88,11 @@ type Stripe struct {
 	// Fragments that repair stored under another attempt ID. Clients never set it.
 	Replacements []*Replacement `protobuf:"bytes,6,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	// Offset in the part when attached, and in the object when looked up.
-	Offset        uint64 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Bytes at the start of each fragment that precede its share of size. 0 unless a rewrite staged the stripe.
+	HeaderSize uint32 `protobuf:"varint,8,opt,name=header_size,json=headerSize,proto3" json:"header_size,omitempty"`
+	// The number of spans with which the stripe was staged; 0 means 1. The shard sets it.
+	SpanCount     uint32 `protobuf:"varint,9,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,6 +172,20 @@ func (x *Stripe) GetReplacements() []*Replacement {
 func (x *Stripe) GetOffset() uint64 {
 	if x != nil {
 		return x.Offset
+	}
+	return 0
+}
+
+func (x *Stripe) GetHeaderSize() uint32 {
+	if x != nil {
+		return x.HeaderSize
+	}
+	return 0
+}
+
+func (x *Stripe) GetSpanCount() uint32 {
+	if x != nil {
+		return x.SpanCount
 	}
 	return 0
 }
@@ -1155,7 +1173,7 @@ var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
-	"\fobject.proto\x12\acpstore\"\xf6\x01\n" +
+	"\fobject.proto\x12\acpstore\"\xb6\x02\n" +
 	"\x06Stripe\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\fR\tattemptId\x12\x12\n" +
@@ -1164,7 +1182,11 @@ const file_object_proto_rawDesc = "" +
 	"\bdisk_ids\x18\x04 \x03(\rR\adiskIds\x12\x1c\n" +
 	"\tchecksums\x18\x05 \x03(\x06R\tchecksums\x128\n" +
 	"\freplacements\x18\x06 \x03(\v2\x14.cpstore.ReplacementR\freplacements\x12\x16\n" +
-	"\x06offset\x18\a \x01(\x04R\x06offset\"S\n" +
+	"\x06offset\x18\a \x01(\x04R\x06offset\x12\x1f\n" +
+	"\vheader_size\x18\b \x01(\rR\n" +
+	"headerSize\x12\x1d\n" +
+	"\n" +
+	"span_count\x18\t \x01(\rR\tspanCount\"S\n" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +

@@ -28,6 +28,8 @@ func (m *Stripe) CloneVT() *Stripe {
 	r.Size = m.Size
 	r.DataFragmentCount = m.DataFragmentCount
 	r.Offset = m.Offset
+	r.HeaderSize = m.HeaderSize
+	r.SpanCount = m.SpanCount
 	if rhs := m.AttemptId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -426,6 +428,12 @@ func (this *Stripe) EqualVT(that *Stripe) bool {
 		}
 	}
 	if this.Offset != that.Offset {
+		return false
+	}
+	if this.HeaderSize != that.HeaderSize {
+		return false
+	}
+	if this.SpanCount != that.SpanCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -876,6 +884,16 @@ func (m *Stripe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SpanCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanCount))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.HeaderSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeaderSize))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Offset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
@@ -1865,6 +1883,12 @@ func (m *Stripe) SizeVT() (n int) {
 	if m.Offset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
 	}
+	if m.HeaderSize != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeaderSize))
+	}
+	if m.SpanCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpanCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2496,6 +2520,44 @@ func (m *Stripe) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Offset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderSize", wireType)
+			}
+			m.HeaderSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeaderSize |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SpanCount", wireType)
+			}
+			m.SpanCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SpanCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

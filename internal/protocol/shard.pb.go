@@ -52,6 +52,8 @@ type Command struct {
 	MinAgeMs uint64 `protobuf:"varint,230,opt,name=min_age_ms,json=minAgeMs,proto3" json:"min_age_ms,omitempty"`
 	// From Revision3, the caller's access key if it has no write grant on the key. It may change only its own uploads.
 	RequiredOwnerKeyId string `protobuf:"bytes,100,opt,name=required_owner_key_id,json=requiredOwnerKeyId,proto3" json:"required_owner_key_id,omitempty"`
+	// From Revision4, Settings.object_layout in the leader's map.
+	ObjectLayout uint32 `protobuf:"varint,320,opt,name=object_layout,json=objectLayout,proto3" json:"object_layout,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -212,6 +214,13 @@ func (x *Command) GetRequiredOwnerKeyId() string {
 		return x.RequiredOwnerKeyId
 	}
 	return ""
+}
+
+func (x *Command) GetObjectLayout() uint32 {
+	if x != nil {
+		return x.ObjectLayout
+	}
+	return 0
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1163,7 +1172,9 @@ type Commit struct {
 	// From Revision3: if this is the key's present version, its tags replace those of object.
 	TagsSourceVersion uint64 `protobuf:"varint,30,opt,name=tags_source_version,json=tagsSourceVersion,proto3" json:"tags_source_version,omitempty"`
 	// Set by a writer that can make a Comparison. From Revision3, its CRC then does not prove equal content.
-	Comparison    *Comparison `protobuf:"bytes,100,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	Comparison *Comparison `protobuf:"bytes,100,opt,name=comparison,proto3" json:"comparison,omitempty"`
+	// The encrypted span that fills stripe. It needs ObjectLayout2. Without it, stripe holds plaintext.
+	Span          *Span `protobuf:"bytes,9,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1264,6 +1275,13 @@ func (x *Commit) GetTagsSourceVersion() uint64 {
 func (x *Commit) GetComparison() *Comparison {
 	if x != nil {
 		return x.Comparison
+	}
+	return nil
+}
+
+func (x *Commit) GetSpan() *Span {
+	if x != nil {
+		return x.Span
 	}
 	return nil
 }
@@ -1475,10 +1493,12 @@ func (x *CreateUpload) GetUpload() *Upload {
 
 // AttachAttempt moves a staged stripe into an upload, where it is retained but invisible.
 type AttachAttempt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UploadId      []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	PartId        []byte                 `protobuf:"bytes,2,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
-	Stripe        *Stripe                `protobuf:"bytes,3,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	UploadId []byte                 `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartId   []byte                 `protobuf:"bytes,2,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
+	Stripe   *Stripe                `protobuf:"bytes,3,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// As in Commit.
+	Span          *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1530,6 +1550,13 @@ func (x *AttachAttempt) GetPartId() []byte {
 func (x *AttachAttempt) GetStripe() *Stripe {
 	if x != nil {
 		return x.Stripe
+	}
+	return nil
+}
+
+func (x *AttachAttempt) GetSpan() *Span {
+	if x != nil {
+		return x.Span
 	}
 	return nil
 }
@@ -1783,8 +1810,10 @@ type ExtendRead struct {
 	// The leader sets it to the epoch of the caller's access key. A key that is newer than a deletion
 	// of the bucket cannot read the versions from before it.
 	AccessKeyEpoch uint64 `protobuf:"varint,4,opt,name=access_key_epoch,json=accessKeyEpoch,proto3" json:"access_key_epoch,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in LookupRequest. It does not affect the entry.
+	AcceptsSpans  bool `protobuf:"varint,5,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExtendRead) Reset() {
@@ -1843,6 +1872,13 @@ func (x *ExtendRead) GetAccessKeyEpoch() uint64 {
 		return x.AccessKeyEpoch
 	}
 	return 0
+}
+
+func (x *ExtendRead) GetAcceptsSpans() bool {
+	if x != nil {
+		return x.AcceptsSpans
+	}
+	return false
 }
 
 // AbortAttempts aborts each attempt that has not been accepted.
@@ -2599,7 +2635,9 @@ type LookupRequest struct {
 	// v0.2.0 ignores it.
 	DetectsTombstone bool `protobuf:"varint,130,opt,name=detects_tombstone,json=detectsTombstone,proto3" json:"detects_tombstone,omitempty"`
 	// Set by the renewal of a read lease. An absent version is then NOT_FOUND even in a sealed bucket.
-	IsRenewal     bool `protobuf:"varint,290,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	IsRenewal bool `protobuf:"varint,290,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// The client reads LookupResponse.spans. Otherwise it gets an error in place of a reply with that field.
+	AcceptsSpans  bool `protobuf:"varint,15,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2739,12 +2777,21 @@ func (x *LookupRequest) GetIsRenewal() bool {
 	return false
 }
 
+func (x *LookupRequest) GetAcceptsSpans() bool {
+	if x != nil {
+		return x.AcceptsSpans
+	}
+	return false
+}
+
 // LookupResponse grants a read lease, counted from when the request was sent.
 // An absent key is a NOT_FOUND error.
 type LookupResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Object  *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	Stripes []*Stripe              `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	// Set them with EncodeLocations, and read them with DecodeLocations.
+	Stripes []*Stripe      `protobuf:"bytes,2,rep,name=stripes,proto3" json:"stripes,omitempty"`
+	Spans   []*LocatedSpan `protobuf:"bytes,7,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The whole content of an inline object, if any range was requested.
 	InlineData   []byte  `protobuf:"bytes,3,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
 	Parts        []*Part `protobuf:"bytes,4,rep,name=parts,proto3" json:"parts,omitempty"`
@@ -2801,6 +2848,13 @@ func (x *LookupResponse) GetStripes() []*Stripe {
 	return nil
 }
 
+func (x *LookupResponse) GetSpans() []*LocatedSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 func (x *LookupResponse) GetInlineData() []byte {
 	if x != nil {
 		return x.InlineData
@@ -2840,7 +2894,8 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\trpc.proto\"\xff\x10\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\trpc.proto\x1a\n" +
+	"span.proto\"\xa5\x11\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2856,7 +2911,8 @@ const file_shard_proto_rawDesc = "" +
 	"\fexpiry_epoch\x18\x96\x01 \x01(\x04R\vexpiryEpoch\x12\x1d\n" +
 	"\n" +
 	"min_age_ms\x18\xe6\x01 \x01(\x04R\bminAgeMs\x121\n" +
-	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12)\n" +
+	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12$\n" +
+	"\robject_layout\x18\xc0\x02 \x01(\rR\fobjectLayout\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +
@@ -2930,7 +2986,7 @@ const file_shard_proto_rawDesc = "" +
 	"\fis_immutable\x18\x06 \x01(\bR\visImmutable\x12\"\n" +
 	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\x12+\n" +
 	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\x12)\n" +
-	"\x10has_due_versions\x18\xaa\x01 \x01(\bR\x0ehasDueVersions\"\x94\x03\n" +
+	"\x10has_due_versions\x18\xaa\x01 \x01(\bR\x0ehasDueVersions\"\xb7\x03\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -2944,7 +3000,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x13tags_source_version\x18\x1e \x01(\x04R\x11tagsSourceVersion\x123\n" +
 	"\n" +
 	"comparison\x18d \x01(\v2\x13.cpstore.ComparisonR\n" +
-	"comparison\"T\n" +
+	"comparison\x12!\n" +
+	"\x04span\x18\t \x01(\v2\r.cpstore.SpanR\x04span\"T\n" +
 	"\n" +
 	"Comparison\x12+\n" +
 	"\x11required_checksum\x18\x01 \x01(\fR\x10requiredChecksum\x12\x19\n" +
@@ -2956,11 +3013,12 @@ const file_shard_proto_rawDesc = "" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x12\x18\n" +
 	"\areceipt\x18d \x01(\fR\areceipt\"7\n" +
 	"\fCreateUpload\x12'\n" +
-	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\"n\n" +
+	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\"\x91\x01\n" +
 	"\rAttachAttempt\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\x12'\n" +
-	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\"L\n" +
+	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12!\n" +
+	"\x04span\x18\x04 \x01(\v2\r.cpstore.SpanR\x04span\"L\n" +
 	"\n" +
 	"FinishPart\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12!\n" +
@@ -2977,13 +3035,14 @@ const file_shard_proto_rawDesc = "" +
 	"\x0fmakes_immutable\x18\x04 \x01(\bR\x0emakesImmutable\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x05 \x01(\x04R\tversionId\x12$\n" +
-	"\x05write\x18\x1e \x01(\v2\x0e.cpstore.WriteR\x05write\"\x80\x01\n" +
+	"\x05write\x18\x1e \x01(\v2\x0e.cpstore.WriteR\x05write\"\xa5\x01\n" +
 	"\n" +
 	"ExtendRead\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x04R\x06length\x12(\n" +
-	"\x10access_key_epoch\x18\x04 \x01(\x04R\x0eaccessKeyEpoch\"R\n" +
+	"\x10access_key_epoch\x18\x04 \x01(\x04R\x0eaccessKeyEpoch\x12#\n" +
+	"\raccepts_spans\x18\x05 \x01(\bR\facceptsSpans\"R\n" +
 	"\rAbortAttempts\x12\x1f\n" +
 	"\vattempt_ids\x18\x01 \x03(\fR\n" +
 	"attemptIds\x12 \n" +
@@ -3040,7 +3099,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xc5\x04\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xea\x04\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3059,12 +3118,14 @@ const file_shard_proto_rawDesc = "" +
 	"version_id\x18\x19 \x01(\x04R\tversionId\x12,\n" +
 	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstone\x12\x1e\n" +
 	"\n" +
-	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewalJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewal\x12#\n" +
+	"\raccepts_spans\x18\x0f \x01(\bR\facceptsSpansJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\x9f\x02\n" +
+	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\xcb\x02\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
-	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12\x1f\n" +
+	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12*\n" +
+	"\x05spans\x18\a \x03(\v2\x14.cpstore.LocatedSpanR\x05spans\x12\x1f\n" +
 	"\vinline_data\x18\x03 \x01(\fR\n" +
 	"inlineData\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
@@ -3131,9 +3192,11 @@ var file_shard_proto_goTypes = []any{
 	(*Object)(nil),             // 42: cpstore.Object
 	(*Stripe)(nil),             // 43: cpstore.Stripe
 	(*Part)(nil),               // 44: cpstore.Part
-	(*Upload)(nil),             // 45: cpstore.Upload
-	(*GuardedLookup)(nil),      // 46: cpstore.GuardedLookup
-	(*LookupRoute)(nil),        // 47: cpstore.LookupRoute
+	(*Span)(nil),               // 45: cpstore.Span
+	(*Upload)(nil),             // 46: cpstore.Upload
+	(*GuardedLookup)(nil),      // 47: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 48: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 49: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	6,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -3177,25 +3240,28 @@ var file_shard_proto_depIdxs = []int32{
 	43, // 38: cpstore.Commit.stripe:type_name -> cpstore.Stripe
 	44, // 39: cpstore.Commit.parts:type_name -> cpstore.Part
 	9,  // 40: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	40, // 41: cpstore.Delete.write:type_name -> cpstore.Write
-	41, // 42: cpstore.Delete.condition:type_name -> cpstore.Condition
-	40, // 43: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	45, // 44: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	43, // 45: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	44, // 46: cpstore.FinishPart.part:type_name -> cpstore.Part
-	40, // 47: cpstore.SetTags.write:type_name -> cpstore.Write
-	43, // 48: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	30, // 49: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	46, // 50: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	42, // 51: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	43, // 52: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	44, // 53: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	47, // 54: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	55, // [55:55] is the sub-list for method output_type
-	55, // [55:55] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	45, // 41: cpstore.Commit.span:type_name -> cpstore.Span
+	40, // 42: cpstore.Delete.write:type_name -> cpstore.Write
+	41, // 43: cpstore.Delete.condition:type_name -> cpstore.Condition
+	40, // 44: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	46, // 45: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	43, // 46: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	45, // 47: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	44, // 48: cpstore.FinishPart.part:type_name -> cpstore.Part
+	40, // 49: cpstore.SetTags.write:type_name -> cpstore.Write
+	43, // 50: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	30, // 51: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	47, // 52: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	42, // 53: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	43, // 54: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	48, // 55: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	44, // 56: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	49, // 57: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	58, // [58:58] is the sub-list for method output_type
+	58, // [58:58] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3207,6 +3273,7 @@ func file_shard_proto_init() {
 	file_range_guard_proto_init()
 	file_retention_proto_init()
 	file_rpc_proto_init()
+	file_span_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_Delete)(nil),

@@ -39,6 +39,7 @@ func (m *Command) CloneVT() *Command {
 	r.ExpiryEpoch = m.ExpiryEpoch
 	r.MinAgeMs = m.MinAgeMs
 	r.RequiredOwnerKeyId = m.RequiredOwnerKeyId
+	r.ObjectLayout = m.ObjectLayout
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -448,6 +449,7 @@ func (m *Commit) CloneVT() *Commit {
 	r.Stripe = m.Stripe.CloneVT()
 	r.TagsSourceVersion = m.TagsSourceVersion
 	r.Comparison = m.Comparison.CloneVT()
+	r.Span = m.Span.CloneVT()
 	if rhs := m.InlineData; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -566,6 +568,7 @@ func (m *AttachAttempt) CloneVT() *AttachAttempt {
 	}
 	r := new(AttachAttempt)
 	r.Stripe = m.Stripe.CloneVT()
+	r.Span = m.Span.CloneVT()
 	if rhs := m.UploadId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -691,6 +694,7 @@ func (m *ExtendRead) CloneVT() *ExtendRead {
 	r.Offset = m.Offset
 	r.Length = m.Length
 	r.AccessKeyEpoch = m.AccessKeyEpoch
+	r.AcceptsSpans = m.AcceptsSpans
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1001,6 +1005,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.VersionId = m.VersionId
 	r.DetectsTombstone = m.DetectsTombstone
 	r.IsRenewal = m.IsRenewal
+	r.AcceptsSpans = m.AcceptsSpans
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1027,6 +1032,13 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Stripes = tmpContainer
+	}
+	if rhs := m.Spans; rhs != nil {
+		tmpContainer := make([]*LocatedSpan, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Spans = tmpContainer
 	}
 	if rhs := m.InlineData; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1109,6 +1121,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.MinAgeMs != that.MinAgeMs {
+		return false
+	}
+	if this.ObjectLayout != that.ObjectLayout {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2039,6 +2054,9 @@ func (this *Commit) EqualVT(that *Commit) bool {
 	if string(this.Receipt) != string(that.Receipt) {
 		return false
 	}
+	if !this.Span.EqualVT(that.Span) {
+		return false
+	}
 	if this.TagsSourceVersion != that.TagsSourceVersion {
 		return false
 	}
@@ -2153,6 +2171,9 @@ func (this *AttachAttempt) EqualVT(that *AttachAttempt) bool {
 		return false
 	}
 	if !this.Stripe.EqualVT(that.Stripe) {
+		return false
+	}
+	if !this.Span.EqualVT(that.Span) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2278,6 +2299,9 @@ func (this *ExtendRead) EqualVT(that *ExtendRead) bool {
 		return false
 	}
 	if this.AccessKeyEpoch != that.AccessKeyEpoch {
+		return false
+	}
+	if this.AcceptsSpans != that.AcceptsSpans {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2694,6 +2718,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if !this.Guard.EqualVT(that.Guard) {
 		return false
 	}
+	if this.AcceptsSpans != that.AcceptsSpans {
+		return false
+	}
 	if this.VersionId != that.VersionId {
 		return false
 	}
@@ -2768,6 +2795,23 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 	if !this.Route.EqualVT(that.Route) {
 		return false
 	}
+	if len(this.Spans) != len(that.Spans) {
+		return false
+	}
+	for i, vx := range this.Spans {
+		vy := that.Spans[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &LocatedSpan{}
+			}
+			if q == nil {
+				q = &LocatedSpan{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if this.NeedsReopen != that.NeedsReopen {
 		return false
 	}
@@ -2819,6 +2863,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.ObjectLayout != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectLayout))
+		i--
+		dAtA[i] = 0x14
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.MinAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAgeMs))
@@ -3995,6 +4046,16 @@ func (m *Commit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Span != nil {
+		size, err := m.Span.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if len(m.Receipt) > 0 {
 		i -= len(m.Receipt)
 		copy(dAtA[i:], m.Receipt)
@@ -4299,6 +4360,16 @@ func (m *AttachAttempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Span != nil {
+		size, err := m.Span.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.Stripe != nil {
 		size, err := m.Stripe.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4569,6 +4640,16 @@ func (m *ExtendRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AcceptsSpans {
+		i--
+		if m.AcceptsSpans {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AccessKeyEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccessKeyEpoch))
@@ -5399,6 +5480,16 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc8
 	}
+	if m.AcceptsSpans {
+		i--
+		if m.AcceptsSpans {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Guard != nil {
 		size, err := m.Guard.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5521,6 +5612,18 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if len(m.Spans) > 0 {
+		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Spans[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if m.Route != nil {
 		size, err := m.Route.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5635,6 +5738,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.MinAgeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinAgeMs))
+	}
+	if m.ObjectLayout != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ObjectLayout))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6167,6 +6273,10 @@ func (m *Commit) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Span != nil {
+		l = m.Span.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.TagsSourceVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TagsSourceVersion))
 	}
@@ -6261,6 +6371,10 @@ func (m *AttachAttempt) SizeVT() (n int) {
 	}
 	if m.Stripe != nil {
 		l = m.Stripe.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Span != nil {
+		l = m.Span.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6364,6 +6478,9 @@ func (m *ExtendRead) SizeVT() (n int) {
 	}
 	if m.AccessKeyEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AccessKeyEpoch))
+	}
+	if m.AcceptsSpans {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6673,6 +6790,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 		l = m.Guard.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptsSpans {
+		n += 2
+	}
 	if m.VersionId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionId))
 	}
@@ -6721,6 +6841,12 @@ func (m *LookupResponse) SizeVT() (n int) {
 	if m.Route != nil {
 		l = m.Route.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.Spans) > 0 {
+		for _, e := range m.Spans {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.NeedsReopen {
 		n += 3
@@ -8211,6 +8337,25 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 320:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObjectLayout", wireType)
+			}
+			m.ObjectLayout = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObjectLayout |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9529,6 +9674,42 @@ func (m *Commit) UnmarshalVT(dAtA []byte) error {
 				m.Receipt = []byte{}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Span", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Span == nil {
+				m.Span = &Span{}
+			}
+			if err := m.Span.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field TagsSourceVersion", wireType)
@@ -10172,6 +10353,42 @@ func (m *AttachAttempt) UnmarshalVT(dAtA []byte) error {
 				m.Stripe = &Stripe{}
 			}
 			if err := m.Stripe.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Span", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Span == nil {
+				m.Span = &Span{}
+			}
+			if err := m.Span.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10825,6 +11042,26 @@ func (m *ExtendRead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsSpans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsSpans = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12933,6 +13170,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsSpans", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsSpans = bool(v != 0)
 		case 25:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionId", wireType)
@@ -13253,6 +13510,40 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 				m.Route = &LookupRoute{}
 			}
 			if err := m.Route.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Spans", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Spans = append(m.Spans, &LocatedSpan{})
+			if err := m.Spans[len(m.Spans)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

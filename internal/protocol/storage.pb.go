@@ -135,8 +135,12 @@ type ReadFragmentRequest struct {
 	IsBackground bool `protobuf:"varint,60,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	// The client can read another fragment at the same cost, so the reply may have a queue_length.
 	HasAlternative bool `protobuf:"varint,61,opt,name=has_alternative,json=hasAlternative,proto3" json:"has_alternative,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If byte_count is positive, the payload is only this range of the blocks, counted from the start of first_block,
+	// and the reply has no checksum table. The reader verifies it by its GCM tags. It needs ObjectLayout2.
+	ByteOffset    uint32 `protobuf:"varint,7,opt,name=byte_offset,json=byteOffset,proto3" json:"byte_offset,omitempty"`
+	ByteCount     uint32 `protobuf:"varint,8,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadFragmentRequest) Reset() {
@@ -223,6 +227,20 @@ func (x *ReadFragmentRequest) GetHasAlternative() bool {
 		return x.HasAlternative
 	}
 	return false
+}
+
+func (x *ReadFragmentRequest) GetByteOffset() uint32 {
+	if x != nil {
+		return x.ByteOffset
+	}
+	return 0
+}
+
+func (x *ReadFragmentRequest) GetByteCount() uint32 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
 }
 
 type ReadFragmentResponse struct {
@@ -1003,7 +1021,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\x12#\n" +
 	"\ris_background\x18< \x01(\bR\fisBackground\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x122\n" +
-	"\x15limits_hideable_disks\x18G \x01(\bR\x13limitsHideableDisks\"\x9b\x02\n" +
+	"\x15limits_hideable_disks\x18G \x01(\bR\x13limitsHideableDisks\"\xdb\x02\n" +
 	"\x13ReadFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
@@ -1016,7 +1034,11 @@ const file_storage_proto_rawDesc = "" +
 	"copy_count\x18\x05 \x01(\rR\tcopyCount\x12\x1b\n" +
 	"\tuse_cache\x18\x06 \x01(\bR\buseCache\x12#\n" +
 	"\ris_background\x18< \x01(\bR\fisBackground\x12'\n" +
-	"\x0fhas_alternative\x18= \x01(\bR\x0ehasAlternative\"\xa0\x01\n" +
+	"\x0fhas_alternative\x18= \x01(\bR\x0ehasAlternative\x12\x1f\n" +
+	"\vbyte_offset\x18\a \x01(\rR\n" +
+	"byteOffset\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\b \x01(\rR\tbyteCount\"\xa0\x01\n" +
 	"\x14ReadFragmentResponse\x12%\n" +
 	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x1d\n" +
 	"\n" +

@@ -63,6 +63,8 @@ func (m *ReadFragmentRequest) CloneVT() *ReadFragmentRequest {
 	r.UseCache = m.UseCache
 	r.IsBackground = m.IsBackground
 	r.HasAlternative = m.HasAlternative
+	r.ByteOffset = m.ByteOffset
+	r.ByteCount = m.ByteCount
 	if rhs := m.FragmentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -446,6 +448,12 @@ func (this *ReadFragmentRequest) EqualVT(that *ReadFragmentRequest) bool {
 		return false
 	}
 	if this.UseCache != that.UseCache {
+		return false
+	}
+	if this.ByteOffset != that.ByteOffset {
+		return false
+	}
+	if this.ByteCount != that.ByteCount {
 		return false
 	}
 	if this.IsBackground != that.IsBackground {
@@ -962,6 +970,16 @@ func (m *ReadFragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.ByteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ByteOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteOffset))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.UseCache {
 		i--
@@ -1770,6 +1788,12 @@ func (m *ReadFragmentRequest) SizeVT() (n int) {
 	if m.UseCache {
 		n += 2
 	}
+	if m.ByteOffset != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteOffset))
+	}
+	if m.ByteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteCount))
+	}
 	if m.IsBackground {
 		n += 3
 	}
@@ -2414,6 +2438,44 @@ func (m *ReadFragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UseCache = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteOffset", wireType)
+			}
+			m.ByteOffset = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ByteOffset |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteCount", wireType)
+			}
+			m.ByteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ByteCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)

@@ -8,10 +8,10 @@ import (
 
 // FragmentSize returns the length of each fragment. The last data fragments are zero-padded to it.
 func (s *Stripe) FragmentSize() int {
-	return ComputeFragmentSize(int(s.Size), int(s.DataFragmentCount))
+	return int(s.HeaderSize) + ComputeFragmentSize(int(s.Size), int(s.DataFragmentCount))
 }
 
-// ComputeFragmentSize is FragmentSize for a stripe that has no descriptor yet.
+// ComputeFragmentSize returns the share of stripeSize in each data fragment, which is all of one without a header.
 func ComputeFragmentSize(stripeSize, dataCount int) int {
 	return (stripeSize + dataCount - 1) / dataCount
 }

@@ -103,8 +103,8 @@ func (c *Client) AdmitAndLookUp(
 	return result, err
 }
 
-// admitAndStage is stageStripe as the first step of an operation.
-func (c *Client) admitAndStage(ctx context.Context, t Target, data []byte) (*protocol.Stripe, error) {
+// StagePack stages data, which holds spanCount spans, under a new attempt of t. It is the first step of an operation.
+func (c *Client) StagePack(ctx context.Context, t Target, data []byte, spanCount int) (*protocol.Stripe, error) {
 	err := c.fullShards.checkSpace(ctx, c.GetShardID(t))
 	if err != nil {
 		return nil, err
@@ -115,7 +115,7 @@ func (c *Client) admitAndStage(ctx context.Context, t Target, data []byte) (*pro
 		if err != nil {
 			return nil, err
 		}
-		stripe, err := c.stageStripe(ctx, t, data)
+		stripe, err := c.stageStripe(ctx, t, data, spanCount)
 		endStep(step, len(data), err)
 		return stripe, err
 	})

@@ -151,7 +151,7 @@ func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error 
 	}
 	for stageCount := 1; ; stageCount++ {
 		stripe, err := runInWindow(ctx, len(data.Bytes), func() (*protocol.Stripe, error) {
-			return p.client.stageStripe(ctx, p.target, data.Bytes)
+			return p.client.stageStripe(ctx, p.target, data.Bytes, 1)
 		})
 		if err != nil {
 			return err
@@ -200,8 +200,8 @@ func (p *partPipeline) renewPart(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) stageStripe(ctx context.Context, t Target, data []byte) (*protocol.Stripe, error) {
-	stripe, err := c.transfer.Stage(ctx, c.newAttemptID(t), data)
+func (c *Client) stageStripe(ctx context.Context, t Target, data []byte, spanCount int) (*protocol.Stripe, error) {
+	stripe, err := c.transfer.StagePack(ctx, c.newAttemptID(t), data, spanCount)
 	if err == nil {
 		c.addWrittenBytes(len(data))
 	}

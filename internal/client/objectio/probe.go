@@ -42,7 +42,7 @@ func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err erro
 		value, isOccupied := s.client.stagingSwaps.LoadOrStore(key, &stagingSwap{done: make(chan struct{})})
 		swap, _ := value.(*stagingSwap)
 		if !isOccupied {
-			s.stripe, err = s.client.admitAndStage(ctx, s.target, data)
+			s.stripe, err = s.client.StagePack(ctx, s.target, data, 1)
 			swap.hasFailed = err != nil
 			s.client.stagingSwaps.Delete(key)
 			close(swap.done)
@@ -60,7 +60,7 @@ func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err erro
 		err = s.probeCondition(ctx)
 	}
 	if err == nil {
-		s.stripe, err = s.client.admitAndStage(ctx, s.target, data)
+		s.stripe, err = s.client.StagePack(ctx, s.target, data, 1)
 	}
 	return err
 }

@@ -57,6 +57,13 @@ type staging struct {
 // A fragment may reach several disks under one ID. The descriptor names one of
 // them, and the storage servers collect the other copies.
 func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data []byte) (*protocol.Stripe, error) {
+	return t.StagePack(ctx, attemptID, data, 1)
+}
+
+// StagePack is Stage for data that holds spanCount spans. Their mean size selects the class of its disks.
+func (t *Transfer) StagePack(
+	ctx context.Context, attemptID protocol.AttemptID, data []byte, spanCount int,
+) (*protocol.Stripe, error) {
 	settings := t.router.View().Settings()
 	dataCount := erasure.ChooseDataFragmentCount(len(data), settings)
 	parityCount := int(settings.ParityFragmentCount)
@@ -66,7 +73,7 @@ func (t *Transfer) Stage(ctx context.Context, attemptID protocol.AttemptID, data
 	defer scratch.Release()
 
 	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
-	s.class = placement.ChooseClass(len(fragments[0]))
+	s.class = placement.ChooseClass(len(fragments[0]) / spanCount)
 	s.stripe = &protocol.Stripe{
 		AttemptId:         attemptID[:],
 		Size:              uint32(len(data)),

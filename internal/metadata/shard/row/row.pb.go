@@ -692,15 +692,17 @@ func (x *Bucket) GetMinExpiryEpoch() uint64 {
 	return 0
 }
 
-// Version holds at most one of inline_data, stripe and content_id.
+// Version holds at most one of inline_data, a span and content_id.
 type Version struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Object     *protocol.Object       `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	InlineData []byte                 `protobuf:"bytes,2,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
-	// A copy of the attempt row's stripe.
-	Stripe       *protocol.Stripe `protobuf:"bytes,3,opt,name=stripe,proto3" json:"stripe,omitempty"`
-	ContentId    uint64           `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
-	TagsRevision uint64           `protobuf:"varint,5,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
+	// A copy of the attempt row's stripe, if the span has its pack to itself and the pack was never rewritten.
+	Stripe *protocol.Stripe `protobuf:"bytes,3,opt,name=stripe,proto3" json:"stripe,omitempty"`
+	// Read it with ResolveSpan.
+	Span         *protocol.Span `protobuf:"bytes,8,opt,name=span,proto3" json:"span,omitempty"`
+	ContentId    uint64         `protobuf:"varint,4,opt,name=content_id,json=contentId,proto3" json:"content_id,omitempty"`
+	TagsRevision uint64         `protobuf:"varint,5,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
 	// Orders the versions of a key. 0 stands for object.version.
 	Sequence uint64 `protobuf:"varint,6,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The version has been retained, so other rows may reference its stripe or content.
@@ -761,6 +763,13 @@ func (x *Version) GetInlineData() []byte {
 func (x *Version) GetStripe() *protocol.Stripe {
 	if x != nil {
 		return x.Stripe
+	}
+	return nil
+}
+
+func (x *Version) GetSpan() *protocol.Span {
+	if x != nil {
+		return x.Span
 	}
 	return nil
 }
@@ -1667,7 +1676,8 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\"\xd0\t\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\x1a\n" +
+	"span.proto\"\xd0\t\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1730,12 +1740,13 @@ const file_row_proto_rawDesc = "" +
 	"\x13delete_marker_count\x18\r \x01(\x04R\x11deleteMarkerCount\x12$\n" +
 	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
 	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\x12)\n" +
-	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xfe\x02\n" +
+	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xa1\x03\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
 	"inlineData\x12'\n" +
-	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x1d\n" +
+	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12!\n" +
+	"\x04span\x18\b \x01(\v2\r.cpstore.SpanR\x04span\x12\x1d\n" +
 	"\n" +
 	"content_id\x18\x04 \x01(\x04R\tcontentId\x12#\n" +
 	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12\x1a\n" +
@@ -1853,9 +1864,10 @@ var file_row_proto_goTypes = []any{
 	(*protocol.RetentionPolicy)(nil), // 20: cpstore.RetentionPolicy
 	(*protocol.Object)(nil),          // 21: cpstore.Object
 	(*protocol.Stripe)(nil),          // 22: cpstore.Stripe
-	(*protocol.Outcome)(nil),         // 23: cpstore.Outcome
-	(*protocol.Upload)(nil),          // 24: cpstore.Upload
-	(*protocol.DirectorySet)(nil),    // 25: cpstore.DirectorySet
+	(*protocol.Span)(nil),            // 23: cpstore.Span
+	(*protocol.Outcome)(nil),         // 24: cpstore.Outcome
+	(*protocol.Upload)(nil),          // 25: cpstore.Upload
+	(*protocol.DirectorySet)(nil),    // 26: cpstore.DirectorySet
 }
 var file_row_proto_depIdxs = []int32{
 	4,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
@@ -1865,19 +1877,20 @@ var file_row_proto_depIdxs = []int32{
 	20, // 4: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
 	21, // 5: cpstore.row.Version.object:type_name -> cpstore.Object
 	22, // 6: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	6,  // 7: cpstore.row.Retained.version:type_name -> cpstore.row.Version
-	22, // 8: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
-	12, // 9: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
-	10, // 10: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
-	6,  // 11: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	23, // 12: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	24, // 13: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	25, // 14: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 7: cpstore.row.Version.span:type_name -> cpstore.Span
+	6,  // 8: cpstore.row.Retained.version:type_name -> cpstore.row.Version
+	22, // 9: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	12, // 10: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
+	10, // 11: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
+	6,  // 12: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
+	24, // 13: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	25, // 14: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	26, // 15: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
