@@ -3,10 +3,8 @@ package localfile
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"io/fs"
 	"os"
-	"syscall"
 	"time"
 )
 
@@ -26,36 +24,43 @@ type State struct {
 	ModifiedAt time.Time
 	// MayBeMapped is set if a process may write the file through a shared mapping, which changes no attribute.
 	MayBeMapped bool
-	// changedUnixNs is the inode's change time. A writer cannot restore it, as `cp -p` restores the
-	// modification time, but chmod, link and rename advance it too. It is 0 on systems other than Linux.
+	inodeState
+	observedAt time.Time
+}
+
+// inodeState holds the attributes that fs.FileInfo does not have on every system.
+type inodeState struct {
+	// number distinguishes two files with equal timestamps, after a rename of their directories.
+	number uint64
+	// changedUnixNs is the inode's change time, or 0. A writer cannot restore it, as `cp -p` restores the
+	// modification time, but chmod, link and rename advance it too.
 	changedUnixNs int64
-	observedAt    time.Time
+	// hasChangeTime is set if the file system is known to maintain changedUnixNs. FAT has no such time, and Samba
+	// and many FUSE file systems report the modification time in its place.
+	hasChangeTime bool
+	// hidesMappedWrites is set if neither probeWriters nor the timestamps exclude a write through a mapping.
+	hidesMappedWrites bool
 }
 
 // GetState returns the state of file, whose Stat has just returned info.
 func GetState(file *os.File, info fs.FileInfo) State {
 	state := State{
-		Size:          info.Size(),
-		Mode:          info.Mode(),
-		ModifiedAt:    info.ModTime(),
-		changedUnixNs: getChangedUnixNs(info),
-		observedAt:    time.Now(),
+		Size:       info.Size(),
+		Mode:       info.Mode(),
+		ModifiedAt: info.ModTime(),
+		inodeState: readInode(file, info),
+		observedAt: time.Now(),
 	}
 	hasWriter, isKnown := probeWriters(file)
 	isRecent := state.observedAt.Sub(state.getTimestamp()) < maxWritebackDelay
-	state.MayBeMapped = hasWriter || (!isKnown && isRecent) || hidesMappedWrites(file)
+	state.MayBeMapped = hasWriter || (!isKnown && isRecent) || state.hidesMappedWrites
 	return state
 }
 
 // ReadState returns the state of the file at path. It opens the file, because NFS may answer
 // a stat from its attribute cache, but revalidates the cache on open.
 func ReadState(path string) (State, error) {
-	// O_NONBLOCK covers a file that was just replaced by a FIFO.
-	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if errors.Is(err, syscall.EWOULDBLOCK) {
-		// Another process, such as Samba, holds a write lease. A blocking open waits for its release.
-		file, err = os.Open(path)
-	}
+	file, err := OpenSource(path)
 	if err != nil {
 		return State{}, err
 	}
@@ -75,13 +80,21 @@ func (s State) IsModifiedSince(earlier State) bool {
 	return s.Size != earlier.Size || !s.ModifiedAt.Equal(earlier.ModifiedAt)
 }
 
-// IsInodeChangedSince reports whether the change time differs. Unless IsModifiedSince
+// IsInodeChangedSince reports whether the inode or its change time differs. Unless IsModifiedSince
 // holds too, only the content shows whether the file was written.
 func (s State) IsInodeChangedSince(earlier State) bool {
-	return s.changedUnixNs != earlier.changedUnixNs
+	return (s.changedUnixNs != earlier.changedUnixNs) || (s.number != earlier.number)
 }
 
-// AppendFingerprint appends the attributes that IsModifiedSince and IsInodeChangedSince compare.
+// IsChangedSince is IsModifiedSince or IsInodeChangedSince.
+func (s State) IsChangedSince(earlier State) bool {
+	return s.IsModifiedSince(earlier) || s.IsInodeChangedSince(earlier)
+}
+
+// HasChangeTime is false if a write may leave the state equal, provided that its writer restores the modification time.
+func (s State) HasChangeTime() bool { return s.hasChangeTime }
+
+// AppendFingerprint appends the size and the timestamps.
 func (s State) AppendFingerprint(encoded []byte) []byte {
 	for _, value := range []int64{s.Size, s.ModifiedAt.UnixNano(), s.changedUnixNs} {
 		encoded = binary.AppendVarint(encoded, value)

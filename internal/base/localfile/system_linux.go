@@ -35,8 +35,6 @@ func EnlargePipe(stream any) {
 	_ = raw.Control(func(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETPIPE_SZ, pipeBytes) })
 }
 
-func getChangedUnixNs(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
-
 // openDescriptor opens a path that matches descriptorPattern for writing. An open on Linux starts at
 // offset 0, so a descriptor of this process is duplicated, and that of another process is appended to.
 func openDescriptor(path string) (*os.File, error) {
@@ -163,22 +161,6 @@ func probeReadLease(descriptor uintptr) (hasWriter, isKnown bool) {
 		return false, false
 	}
 	return true, true
-}
-
-// hidesMappedWrites reports whether neither probeWriters nor the timestamps of file exclude a write through a mapping.
-// A file system in memory has no writeback, so a store to a page that is mapped updates no timestamp. A mapping on
-// overlayfs holds only the file of the upper layer, which a lease does not cover, and that layer may be in memory.
-func hidesMappedWrites(file *os.File) bool {
-	var fileSystemType uint32
-	raw, err := file.SyscallConn()
-	if err == nil {
-		_ = raw.Control(func(descriptor uintptr) { fileSystemType = getFileSystemType(descriptor) })
-	}
-	switch fileSystemType {
-	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
-		return true
-	}
-	return false
 }
 
 // getFileSystemType returns the magic number of statfs(2), or 0 after an error.

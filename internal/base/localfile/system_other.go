@@ -12,8 +12,6 @@ import (
 // EnlargePipe has no effect: only Linux can resize a pipe.
 func EnlargePipe(any) {}
 
-func getChangedUnixNs(fs.FileInfo) int64 { return 0 }
-
 // openDescriptor relies on the open of /dev/fd/N, which duplicates the descriptor on macOS and the BSDs.
 func openDescriptor(path string) (*os.File, error) { return os.OpenFile(path, os.O_WRONLY, 0) }
 
@@ -25,8 +23,6 @@ func copyAccessRights(file *os.File, _ string, existing fs.FileInfo) error {
 func (regularFile) evictCleanPages() {}
 
 func probeWriters(*os.File) (hasWriter, isKnown bool) { return false, false }
-
-func hidesMappedWrites(*os.File) bool { return false }
 
 func hasDefaultACL(string) bool { return false }
 

@@ -31,3 +31,13 @@ func GetInodeNumber(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_
 func isOwnedByUser(info fs.FileInfo) bool {
 	return int(info.Sys().(*syscall.Stat_t).Uid) == os.Geteuid()
 }
+
+// OpenSource opens a regular file for reading. It does not block if a FIFO has just replaced the file.
+func OpenSource(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		// Another process, such as Samba, holds a write lease. A blocking open waits for its release.
+		return os.Open(path)
+	}
+	return file, err
+}
