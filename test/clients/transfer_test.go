@@ -60,6 +60,7 @@ func testAWSCLI(f *fixture, executable string) {
 	)
 	aws.requireFailure("NotImplemented", "s3", "cp", "--sse", "AES256", "run/b%az", f.getURL("encrypted"))
 	f.requireRefusedOverwrites(aws)
+	f.requirePublishedDigests(aws, run)
 	aws.requireFailure("BucketNotEmpty", "s3", "rb", f.getURL(""))
 
 	aws.run("s3", "rm", "--recursive", f.getURL(""))
@@ -112,8 +113,16 @@ func testRclone(f *fixture) {
 	rclone.run("copy", "--multi-thread-cutoff", "8M", remote+"/native", "download")
 	f.requireDirectory("download", run)
 
+	f.cluster.RunSuccessfully("publish", filepath.Join(f.directory, "run"), f.bucket+"/published", "--md5")
+	checkPublished := []string{"check", "--one-way", "run", remote + "/published"}
+	checkOutput := rclone.execute(checkPublished)
+	require.Zero(f, checkOutput.ExitCode, checkOutput.Stderr)
+	require.NotContains(f, checkOutput.Stderr, "could not be checked")
+
 	f.writeFile("run/b%az", testutil.GenerateBytes(len(run["b%az"])))
 	rclone.requireFailure("1 differences found", "check", "run", remote+"/run")
+	f.writeFile("run/reads.bam", testutil.GenerateBytes(len(run["reads.bam"])))
+	rclone.requireFailure("2 differences found", checkPublished...)
 	rclone.run("delete", remote)
 	f.requireStored("", nil)
 }
@@ -197,6 +206,7 @@ func testAWSCRT(f *fixture) {
 	aws.run("s3", "cp", "--recursive", f.getURL("run/"), "download")
 	f.requireDirectory("download", run)
 	f.requireRefusedOverwrites(aws)
+	f.requirePublishedDigests(aws, run)
 }
 
 func testS3cmd(f *fixture) {

@@ -194,6 +194,7 @@ func (s *StagedObject) stageVerifiedSource(ctx context.Context, bucket, key stri
 	err = s.stageSource(ctx, bucket, key, source)
 	switch {
 	case file != nil && err == nil:
+		AddDigestMetadata(&s.options, file.GetDigests())
 		span := tracing.StartSpan(ctx, "verify_source")
 		defer span.End()
 		return file.VerifyUnchanged(ctx, s.checksum)

@@ -26,7 +26,7 @@ type PublishOptions struct {
 	Exclude []string
 	// FollowsLinks stores a symbolic link to a regular file as that file. Otherwise only the link is stored.
 	FollowsLinks bool
-	// Digests adds hashes of each file to the manifest.
+	// Digests adds hashes of each file to the manifest, and to the metadata of the objects that the call uploads.
 	Digests objectio.DigestSelection
 	// Concurrency is the number of small files in flight. 0 selects the default.
 	Concurrency int
@@ -443,7 +443,12 @@ func (p *publication) uploadFile(
 	options.Size = file.Size
 	options.HasSize = true
 	objectio.SetResumable(&options, options.IfAbsent && (file.Size > objectio.MinResumableBytes))
-	err = p.scan.useFile(ctx, file.GetLocalPath(), p.options.Digests, func(source *objectio.FileSource) (err error) {
+	// An object that is restored gets the digests of its entry, whatever the options are.
+	digests := p.options.Digests
+	if file.Digests != (objectio.Digests{}) {
+		digests = selectPresentDigests(file.Digests)
+	}
+	err = p.scan.useFile(ctx, file.GetLocalPath(), digests, func(source *objectio.FileSource) (err error) {
 		info, err = p.client.objects.Put(ctx, p.bucket, joinKey(p.prefix, file.Path), source, options)
 		if err == nil {
 			file.Digests = source.GetDigests()
