@@ -1322,10 +1322,12 @@ type DeletedObjects = runs.DeletedObjects
 // DownloadOptions are the options of Download.
 //
 //	type DownloadOptions struct {
-//		// Wait makes Download wait until the manifest exists.
+//		// Wait makes Download wait until the manifest exists and, if that is a copy, until the selected files are stored.
 //		Wait bool
 //		// WaitTimeout, if positive, implies Wait and bounds it. The error then matches context.DeadlineExceeded.
 //		WaitTimeout time.Duration
+//		// OnMissingFile is called once, with the key of the first file of a copied run that the call waits for.
+//		OnMissingFile func(key string)
 //		// Include, unless empty, selects the entries that match one of these globs; see PublishOptions.Exclude.
 //		// If none does, the error is ErrNotFound.
 //		Include []string
@@ -1437,7 +1439,7 @@ type PublishConflictError = runs.PublishConflictError
 //		Exclude []string
 //		// FollowsLinks stores a symbolic link to a regular file as that file. Otherwise only the link is stored.
 //		FollowsLinks bool
-//		// Digests adds hashes of each file to the manifest.
+//		// Digests adds hashes of each file to the manifest, and to the metadata of the objects that the call uploads.
 //		Digests DigestSelection
 //		// Concurrency is the number of small files in flight. 0 selects the default.
 //		Concurrency int

@@ -58,8 +58,8 @@ func (a *application) newPublishCommand() *cobra.Command {
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, excludeUsage)
 	flags.BoolVar(&isDryRun, "dry-run", false, "check DIR and list its entries, but upload nothing")
 	flags.BoolVar(&options.FollowsLinks, "follow-links", false, followLinksUsage)
-	flags.BoolVar(&options.Digests.MD5, "md5", false, "record each file's MD5 in the manifest")
-	flags.BoolVar(&options.Digests.SHA256, "sha256", false, "record each file's SHA-256 in the manifest")
+	flags.BoolVar(&options.Digests.MD5, "md5", false, "record each file's MD5 in the manifest and the object")
+	flags.BoolVar(&options.Digests.SHA256, "sha256", false, "record each file's SHA-256 likewise")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
 	return command
 }
@@ -147,6 +147,9 @@ func (a *application) newDownloadCommand() *cobra.Command {
 	downloadRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 		bar := a.newProgressBar("download")
 		options.Progress = bar.setRunProgress
+		options.OnMissingFile = func(key string) {
+			fmt.Fprintf(a.stderr, "cpstore: the manifest is a copy; waiting for its files, such as %s\n", quoteText(key))
+		}
 		run, err := store.Download(ctx, bucket, prefix, arguments[1], options)
 		bar.close()
 		if err != nil {
@@ -166,8 +169,8 @@ func (a *application) newDownloadCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Include, "include", nil, includeUsage)
 	addVersionIDFlag(command, &options.ManifestVersionID, "use the retained version of the manifest with this `ID`")
-	flags.BoolVar(&options.Wait, "wait", false, "wait until the manifest exists")
-	flags.Var((*longDuration)(&options.WaitTimeout), "timeout", "wait for the manifest, but at most this long")
+	flags.BoolVar(&options.Wait, "wait", false, "wait for the manifest, and for the files of a copied run")
+	flags.Var((*longDuration)(&options.WaitTimeout), "timeout", "as --wait, but at most this long")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
 	return command
 }

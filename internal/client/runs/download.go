@@ -22,10 +22,12 @@ import (
 
 // DownloadOptions are the options of Download.
 type DownloadOptions struct {
-	// Wait makes Download wait until the manifest exists.
+	// Wait makes Download wait until the manifest exists and, if that is a copy, until the selected files are stored.
 	Wait bool
 	// WaitTimeout, if positive, implies Wait and bounds it. The error then matches context.DeadlineExceeded.
 	WaitTimeout time.Duration
+	// OnMissingFile is called once, with the key of the first file of a copied run that the call waits for.
+	OnMissingFile func(key string)
 	// Include, unless empty, selects the entries that match one of these globs; see PublishOptions.Exclude.
 	// If none does, the error is ErrNotFound.
 	Include []string
@@ -68,7 +70,7 @@ func (c *Client) downloadRun(
 		return RunInfo{}, err
 	}
 	if (options.Wait || (options.WaitTimeout > 0)) && (options.ManifestVersionID == 0) {
-		err := c.waitForManifest(ctx, bucket, prefix, options.WaitTimeout)
+		err := c.waitForRun(ctx, bucket, prefix, include, options)
 		if err != nil {
 			return RunInfo{}, err
 		}
@@ -100,21 +102,6 @@ func isTransient(err error) bool {
 		errors.Is(err, objectio.ErrClosed) ||
 		errors.Is(err, objectio.ErrReadLeaseExpired) || errors.Is(err, context.Canceled) ||
 		errors.Is(err, context.DeadlineExceeded)
-}
-
-func (c *Client) waitForManifest(parent context.Context, bucket, prefix string, timeout time.Duration) error {
-	ctx := parent
-	if timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(parent, timeout)
-		defer cancel()
-	}
-	_, err := c.objects.Wait(ctx, bucket, joinKey(prefix, ManifestName), 0)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil && parent.Err() == nil {
-		// Not ErrNotFound: an unreachable shard also ends in a timeout.
-		return fmt.Errorf("no manifest was seen within %s: %w", timeout, context.DeadlineExceeded)
-	}
-	return err
 }
 
 // readSelectedEntries is readManifest followed by selectEntries. It fails if include selects nothing.

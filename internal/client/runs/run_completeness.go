@@ -6,10 +6,13 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // ErrFileNotStored means that a listed file is not stored below the manifest's prefix. It may be stored later.
 var ErrFileNotStored = errors.New("a listed file is not stored")
+
+var errManifestReplaced = errors.New("the manifest has been replaced or deleted")
 
 // ManifestCheck decides whether one object is the manifest of a complete run. It is not safe for concurrent use.
 type ManifestCheck struct {
@@ -32,19 +35,9 @@ func (m *ManifestCheck) IsRunManifest(ctx context.Context, object objectio.Objec
 	if !runfence.IsManifestKey(object.Key) {
 		return false, nil
 	}
-	current, err := m.client.objects.LookUpObject(ctx, "watch", object.Bucket, object.Key)
-	if (err != nil) || (current.GetVersion() != object.Version) {
-		return false, IgnoreNonManifest(err)
-	}
-	if current.GetIsRunCommit() {
-		return true, nil
-	}
-	if (current.IsRunCommit == nil) && !m.isSampled {
-		isPublished, err := m.isPublishedBeforeMarks(ctx, object)
-		if isPublished || (err != nil) {
-			return isPublished, IgnoreNonManifest(err)
-		}
-		m.isSampled = true
+	isPublished, err := m.isPublished(ctx, object)
+	if isPublished || (err != nil) {
+		return isPublished, IgnoreNonManifest(err)
 	}
 	// The first file spares the saved manifest of another run a whole read and a listing at each repetition.
 	files, err := m.readFiles(ctx, object, 1)
@@ -63,10 +56,33 @@ func (m *ManifestCheck) IsRunManifest(ctx context.Context, object objectio.Objec
 	return err == nil, err
 }
 
+// isPublished reports whether a committer of runs wrote manifest. It fails with errManifestReplaced.
+func (m *ManifestCheck) isPublished(ctx context.Context, manifest objectio.ObjectInfo) (bool, error) {
+	current, err := m.client.lookUpManifest(ctx, manifest)
+	if (err != nil) || (current.IsRunCommit != nil) || m.isSampled {
+		return current.GetIsRunCommit(), err
+	}
+	isPublished, err := m.isPublishedBeforeMarks(ctx, manifest)
+	if errors.Is(err, objectio.ErrNotFound) || errors.Is(err, objectio.ErrPreconditionFailed) {
+		return false, errManifestReplaced
+	}
+	m.isSampled = !isPublished && (err == nil)
+	return isPublished, err
+}
+
+// lookUpManifest fails with errManifestReplaced unless the version of manifest is current.
+func (c *Client) lookUpManifest(ctx context.Context, manifest objectio.ObjectInfo) (*protocol.Object, error) {
+	current, err := c.objects.LookUpObject(ctx, "look up", manifest.Bucket, manifest.Key)
+	if errors.Is(err, objectio.ErrNotFound) || ((err == nil) && (current.GetVersion() != manifest.Version)) {
+		return nil, errManifestReplaced
+	}
+	return current, err
+}
+
 // IgnoreNonManifest returns nil for an error of a manifest's read that no later call can resolve.
 func IgnoreNonManifest(err error) error {
 	if errors.Is(err, objectio.ErrInvalidManifest) || errors.Is(err, objectio.ErrNotFound) ||
-		errors.Is(err, objectio.ErrPreconditionFailed) {
+		errors.Is(err, objectio.ErrPreconditionFailed) || errors.Is(err, errManifestReplaced) {
 		return nil
 	}
 	return err
