@@ -11,7 +11,7 @@ import (
 // MaxCachedRowBytes bounds the key and the value of a cached row together.
 const MaxCachedRowBytes = 2048
 
-// rowCache is a direct-mapped cache of the version and attempt tables, absent rows included.
+// rowCache is a direct-mapped cache of the tables of isCachedTable, absent rows included.
 //
 // Invariant: a cached row equals that row after the last Apply. Every write
 // replaces its key's slot. A query fills a slot only if the slot's last write
@@ -34,7 +34,9 @@ type cachedRow struct {
 }
 
 // isCachedTable lists tables whose rows are never deleted by range.
-func isCachedTable(table table) bool { return table == tableVersions || table == tableAttempts }
+func isCachedTable(table table) bool {
+	return (table == tableVersions) || (table == tableAttempts) || (table == tablePackLocations)
+}
 
 func newRowCache(slotCount int) *rowCache {
 	return &rowCache{slots: make([]atomic.Pointer[cachedRow], max(slotCount, 1))}

@@ -117,15 +117,17 @@ func (t *transaction) collectGarbage() {
 		stripe := garbage.Version.GetStripe()
 		switch {
 		case !isLastReference:
+		case len(garbage.RetiredAttemptId) > 0:
+			*budget -= t.queueAttemptDeletion(t.getAttempt(garbage.RetiredAttemptId))
 		case garbage.Version == nil:
 			t.queueRetiredCopyDeletion(garbage.AttemptId, id)
 		case garbage.Version.ContentId != 0:
 			t.queueRelease(garbage.Version.ContentId, nil)
-		case stripe == nil:
-		case slot < t.state.StaleGarbageMs || len(stripe.Replacements) > 0 || garbage.Version.IsShared:
-			*budget -= t.queueAttemptDeletion(t.getAttempt(stripe.AttemptId))
+		case (stripe == nil) || (slot < t.state.StaleGarbageMs) || (len(stripe.Replacements) > 0) ||
+			garbage.Version.IsShared || (stripe.CountSpans() > 1):
+			*budget -= t.releaseSpan(garbage.Version.ResolveSpan())
 		default:
-			// Repair never touched the stripe, so its attempt row need not be read.
+			// The span fills the stripe, which no repair or rewrite has touched, so no row of its pack need be read.
 			*budget -= t.queueAttemptDeletion(&row.Attempt{Stripe: stripe})
 		}
 		return true

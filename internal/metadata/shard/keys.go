@@ -13,6 +13,8 @@ import (
 type table byte
 
 const (
+	tablePackUsages      table = 'D'
+	tablePackLocations   table = 'P'
 	tableRemovals        table = 'R'
 	tableAttempts        table = 'a'
 	tableBuckets         table = 'b'

@@ -3,13 +3,17 @@ package shard
 import "github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 
 // A version that is retained or restored also leaves a garbage row for its readers, so several rows reference
-// the same fragments. Invariant: the row in tableReferences holds their number minus one, and is absent for 0.
+// the same span or content. Invariant: the row in tableReferences holds their number minus one, and is absent
+// for 0.
 
 // makeReferenceKey returns nil for a version without fragments.
 func (p keyspace) makeReferenceKey(version *row.Version) rowKey {
+	span := version.ResolveSpan()
 	switch {
-	case version.Stripe != nil:
-		return p.makeKey(tableReferences).addBytes(version.Stripe.AttemptId)
+	case span.GetPackOffset() > 0:
+		return p.makeKey(tableReferences).addBytes(span.PackId).addUint32(span.PackOffset)
+	case span != nil:
+		return p.makeKey(tableReferences).addBytes(span.PackId)
 	case version.ContentId != 0:
 		return p.makeKey(tableReferences).addUint64(version.ContentId)
 	}

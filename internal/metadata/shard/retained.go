@@ -109,10 +109,23 @@ func (r *reader) findVersion(bucketID protocol.BucketID, key string, versionID u
 }
 
 // refreshStripe gives a version that is not current the present locations of its stripe. version may be nil.
+// If the pack has been rewritten, the version gets its span in place of the stripe.
 func (r *reader) refreshStripe(version *row.Version) {
-	if version.GetStripe() != nil {
-		version.Stripe = r.getAttempt(version.Stripe.AttemptId).GetStripe()
+	if version.GetStripe() == nil {
+		return
 	}
+	attempt := r.getAttempt(version.Stripe.AttemptId)
+	if (attempt == nil) || attempt.IsRetired {
+		detachStripe(version)
+		return
+	}
+	version.Stripe = attempt.Stripe
+}
+
+// detachStripe makes version name its bytes by its span alone.
+func detachStripe(version *row.Version) {
+	version.Span = version.ResolveSpan()
+	version.Stripe = nil
 }
 
 // getRetentionPolicy returns nil if the bucket has none since its latest creation.

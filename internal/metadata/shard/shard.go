@@ -191,6 +191,8 @@ type transaction struct {
 	result  *protocol.CommandResult
 	// deletes holds, per disk, the concatenated IDs of the fragments that the entry queued for deletion.
 	deletes map[protocol.DiskID][]byte
+	// packUsages holds, by pack ID, the rows that flushPackUsages has yet to write.
+	packUsages map[string]*row.PackUsage
 	// indexRowCount makes the keys of the entry's index rows distinct. indexRowBuffer is reused for their values.
 	indexRowCount  uint32
 	indexRowBuffer []byte
@@ -225,6 +227,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 				t.result.Error = t.dispatchCommand()
 				t.closeCommittedIntent()
 				t.releaseRefusedFragments()
+				t.flushPackUsages()
 				t.flushDeletes()
 				if invariants.Enabled {
 					t.newChecker().checkEntry()

@@ -931,7 +931,7 @@ func (x *Number) GetValue() uint64 {
 	return 0
 }
 
-// Attempt is an accepted attempt. A repair attempt has only the fields from original_attempt_id on.
+// Attempt is an accepted attempt. A repair attempt has only original_attempt_id and indexed_fragments.
 type Attempt struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without attempt_id, which is in the row's key.
@@ -943,8 +943,12 @@ type Attempt struct {
 	OriginalAttemptId []byte  `protobuf:"bytes,4,opt,name=original_attempt_id,json=originalAttemptId,proto3" json:"original_attempt_id,omitempty"`
 	// From Revision1: the attempt's fragments that the stripe references, so that indexing need not read the original.
 	IndexedFragments []*IndexedFragment `protobuf:"bytes,40,rep,name=indexed_fragments,json=indexedFragments,proto3" json:"indexed_fragments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set in a stripe that a rewrite has staged. Any other stripe holds the pack with its own ID.
+	PackId []byte `protobuf:"bytes,5,opt,name=pack_id,json=packId,proto3" json:"pack_id,omitempty"`
+	// A rewrite has replaced the stripe, which stays for its readers.
+	IsRetired     bool `protobuf:"varint,6,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Attempt) Reset() {
@@ -1010,6 +1014,20 @@ func (x *Attempt) GetIndexedFragments() []*IndexedFragment {
 		return x.IndexedFragments
 	}
 	return nil
+}
+
+func (x *Attempt) GetPackId() []byte {
+	if x != nil {
+		return x.PackId
+	}
+	return nil
+}
+
+func (x *Attempt) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
 }
 
 type IndexedFragment struct {
@@ -1179,15 +1197,16 @@ func (x *Copy) GetRetiredIndex() uint64 {
 	return 0
 }
 
-// Garbage is a superseded version, or the attempt whose copies one entry replaced.
+// Garbage is a superseded version, the attempt whose copies one entry replaced, or a retired stripe.
 type Garbage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version *Version               `protobuf:"bytes,1,opt,name=version,proto3" json:"version,omitempty"`
 	// The version's bucket ID and key hash and, from Revision2, its key.
-	Scope         []byte `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
-	AttemptId     []byte `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Scope            []byte `protobuf:"bytes,2,opt,name=scope,proto3" json:"scope,omitempty"`
+	AttemptId        []byte `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
+	RetiredAttemptId []byte `protobuf:"bytes,4,opt,name=retired_attempt_id,json=retiredAttemptId,proto3" json:"retired_attempt_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Garbage) Reset() {
@@ -1237,6 +1256,13 @@ func (x *Garbage) GetScope() []byte {
 func (x *Garbage) GetAttemptId() []byte {
 	if x != nil {
 		return x.AttemptId
+	}
+	return nil
+}
+
+func (x *Garbage) GetRetiredAttemptId() []byte {
+	if x != nil {
+		return x.RetiredAttemptId
 	}
 	return nil
 }
@@ -1763,13 +1789,16 @@ const file_row_proto_rawDesc = "" +
 	"retired_ms\x18\x02 \x01(\x04R\tretiredMs\x12&\n" +
 	"\x0fretired_unix_ms\x18\x03 \x01(\x03R\rretiredUnixMs\"\x1e\n" +
 	"\x06Number\x12\x14\n" +
-	"\x05value\x18\x01 \x01(\x04R\x05value\"\xf9\x01\n" +
+	"\x05value\x18\x01 \x01(\x04R\x05value\"\xb1\x02\n" +
 	"\aAttempt\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x128\n" +
 	"\x0eretired_copies\x18\x03 \x03(\v2\x11.cpstore.row.CopyR\rretiredCopies\x12.\n" +
 	"\x13original_attempt_id\x18\x04 \x01(\fR\x11originalAttemptId\x12I\n" +
-	"\x11indexed_fragments\x18( \x03(\v2\x1c.cpstore.row.IndexedFragmentR\x10indexedFragments\">\n" +
+	"\x11indexed_fragments\x18( \x03(\v2\x1c.cpstore.row.IndexedFragmentR\x10indexedFragments\x12\x17\n" +
+	"\apack_id\x18\x05 \x01(\fR\x06packId\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18\x06 \x01(\bR\tisRetired\">\n" +
 	"\x0fIndexedFragment\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\aR\x04hash\"I\n" +
@@ -1782,12 +1811,13 @@ const file_row_proto_rawDesc = "" +
 	"\vfragment_id\x18\x01 \x01(\fR\n" +
 	"fragmentId\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\rR\x06diskId\x12#\n" +
-	"\rretired_index\x18\x03 \x01(\x04R\fretiredIndex\"n\n" +
+	"\rretired_index\x18\x03 \x01(\x04R\fretiredIndex\"\x9c\x01\n" +
 	"\aGarbage\x12.\n" +
 	"\aversion\x18\x01 \x01(\v2\x14.cpstore.row.VersionR\aversion\x12\x14\n" +
 	"\x05scope\x18\x02 \x01(\fR\x05scope\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x03 \x01(\fR\tattemptId\"}\n" +
+	"attempt_id\x18\x03 \x01(\fR\tattemptId\x12,\n" +
+	"\x12retired_attempt_id\x18\x04 \x01(\fR\x10retiredAttemptId\"}\n" +
 	"\aOutcome\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12$\n" +

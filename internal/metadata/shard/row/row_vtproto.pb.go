@@ -303,6 +303,7 @@ func (m *Attempt) CloneVT() *Attempt {
 	}
 	r := new(Attempt)
 	r.Key = m.Key
+	r.IsRetired = m.IsRetired
 	if rhs := m.Stripe; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Stripe }); ok {
 			r.Stripe = vtpb.CloneVT()
@@ -328,6 +329,11 @@ func (m *Attempt) CloneVT() *Attempt {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.IndexedFragments = tmpContainer
+	}
+	if rhs := m.PackId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.PackId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -414,6 +420,11 @@ func (m *Garbage) CloneVT() *Garbage {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.AttemptId = tmpBytes
+	}
+	if rhs := m.RetiredAttemptId; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.RetiredAttemptId = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1007,6 +1018,12 @@ func (this *Attempt) EqualVT(that *Attempt) bool {
 	if string(this.OriginalAttemptId) != string(that.OriginalAttemptId) {
 		return false
 	}
+	if string(this.PackId) != string(that.PackId) {
+		return false
+	}
+	if this.IsRetired != that.IsRetired {
+		return false
+	}
 	if len(this.IndexedFragments) != len(that.IndexedFragments) {
 		return false
 	}
@@ -1116,6 +1133,9 @@ func (this *Garbage) EqualVT(that *Garbage) bool {
 		return false
 	}
 	if string(this.AttemptId) != string(that.AttemptId) {
+		return false
+	}
+	if string(this.RetiredAttemptId) != string(that.RetiredAttemptId) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2167,6 +2187,23 @@ func (m *Attempt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xc2
 		}
 	}
+	if m.IsRetired {
+		i--
+		if m.IsRetired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.PackId) > 0 {
+		i -= len(m.PackId)
+		copy(dAtA[i:], m.PackId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PackId)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if len(m.OriginalAttemptId) > 0 {
 		i -= len(m.OriginalAttemptId)
 		copy(dAtA[i:], m.OriginalAttemptId)
@@ -2389,6 +2426,13 @@ func (m *Garbage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RetiredAttemptId) > 0 {
+		i -= len(m.RetiredAttemptId)
+		copy(dAtA[i:], m.RetiredAttemptId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiredAttemptId)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.AttemptId) > 0 {
 		i -= len(m.AttemptId)
@@ -3176,6 +3220,13 @@ func (m *Attempt) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.PackId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRetired {
+		n += 2
+	}
 	if len(m.IndexedFragments) > 0 {
 		for _, e := range m.IndexedFragments {
 			l = e.SizeVT()
@@ -3253,6 +3304,10 @@ func (m *Garbage) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.AttemptId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.RetiredAttemptId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5601,6 +5656,60 @@ func (m *Attempt) UnmarshalVT(dAtA []byte) error {
 				m.OriginalAttemptId = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PackId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PackId = append(m.PackId[:0], dAtA[iNdEx:postIndex]...)
+			if m.PackId == nil {
+				m.PackId = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetired = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IndexedFragments", wireType)
@@ -6081,6 +6190,40 @@ func (m *Garbage) UnmarshalVT(dAtA []byte) error {
 			m.AttemptId = append(m.AttemptId[:0], dAtA[iNdEx:postIndex]...)
 			if m.AttemptId == nil {
 				m.AttemptId = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiredAttemptId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetiredAttemptId = append(m.RetiredAttemptId[:0], dAtA[iNdEx:postIndex]...)
+			if m.RetiredAttemptId == nil {
+				m.RetiredAttemptId = []byte{}
 			}
 			iNdEx = postIndex
 		default:
