@@ -10,11 +10,11 @@ func TestEachRuleOfRunsHasAFailingTest(t *testing.T) {
 			"./client", "TestWatchOfRunsTrustsNoVersionNumberOfACopy",
 		},
 		"versions-count-only-before-marks": {
-			substitution{completenessPath, "(current.IsRunCommit == nil) && !m.isSampled", "!m.isSampled"},
+			substitution{completenessPath, "(current.IsRunCommit != nil) ||", "current.GetIsRunCommit() ||"},
 			"./client", "TestWatchOfRunsTrustsNoVersionNumberOfACopy",
 		},
 		"runs-before-marks": {
-			substitution{completenessPath, "(current.IsRunCommit == nil) && !m.isSampled", "false"},
+			substitution{completenessPath, "(current.IsRunCommit != nil) ||", "true ||"},
 			"./client", "TestWatchOfRunsReportsRunsFromBeforeTheUpgrade",
 		},
 		"claim-follows-content": {
