@@ -14,8 +14,10 @@ const (
 	// A disk's weight is its free space relative to the mean, within these bounds.
 	// The upper one keeps a new disk in a full cluster from receiving every write.
 	minWeight, maxWeight = 1.0 / 64, 2.0
-	// maxDrawCount bounds the random draws for one fragment, before a scan of all disks.
-	maxDrawCount = 24
+	// The random draws for one fragment precede a scan of all disks. They number an eighth of the disks, within these
+	// bounds. The racks below their share have at least 1/(k+m) of the weight, so maxDrawCount draws miss them only if
+	// they are excluded. The scan then runs only if no draw has found a valid disk with space.
+	minDrawCount, maxDrawCount = 24, 256
 	// fullDiskPenalty exceeds the penalty of every disk with space.
 	fullDiskPenalty = protocol.MaxStripeFragments + 1
 )
@@ -225,8 +227,12 @@ func (p *Picker) drawCandidate(
 	var fallback *candidate
 	index := 0
 	fallbackPenalty := math.MaxInt
-	for tryIndex := range maxDrawCount + len(p.candidates) {
-		if tryIndex < maxDrawCount {
+	drawCount := min(max(len(p.candidates)/8, minDrawCount), maxDrawCount)
+	for tryIndex := range drawCount + len(p.candidates) {
+		if (tryIndex == maxDrawCount) && (drawCount == maxDrawCount) && (fallbackPenalty < fullDiskPenalty) {
+			break
+		}
+		if tryIndex < drawCount {
 			index, _ = slices.BinarySearch(p.cumulativeWeights, rand.Float64()*totalWeight)
 		} else {
 			index = (index + 1) % len(p.candidates)

@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -24,6 +25,8 @@ const (
 	maxRetryDuration = 10 * time.Second
 	// minRetryCount retries are made even if the first failure came after maxRetryDuration.
 	minRetryCount = 8
+	// minSilentServerCount exceeds 1, so that one slow server does not narrow a stripe's spread over racks.
+	minSilentServerCount = 2
 )
 
 // staging is the state of one Stage call.
@@ -239,24 +242,51 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 			keptDiskIDs = append(keptDiskIDs, call.diskID)
 		}
 	}
-	for allowedHealth := slow; ; allowedHealth++ {
+	silentRacks := s.listSilentRacks(pickers.view)
+	for allowedHealth := slow; ; {
 		picker := pickers.primary
 		if allowedHealth == down {
-			picker = pickers.fallback
+			picker = pickers.getFallback()
 		}
 		diskIDs, err := picker.PreferClass(s.class).Pick(1, keptDiskIDs, func(diskID protocol.DiskID) bool {
-			return !s.isUsable(pickers, diskID, allowedHealth)
+			isInSilentRack := slices.Contains(silentRacks, pickers.view.NodeByDisk(diskID).Rack)
+			return isInSilentRack || !s.isUsable(pickers, diskID, allowedHealth)
 		})
-		if err == nil {
+		switch {
+		case err == nil:
 			s.replaceSlowDisks(pickers, diskIDs, keptDiskIDs)
 			return diskIDs[0], nil
-		}
-		if allowedHealth == worstHealth {
+		case len(silentRacks) > 0:
+			silentRacks = nil
+		case allowedHealth == worstHealth:
 			return 0, protocol.Errorf(
 				protocol.Code_UNAVAILABLE, "too few storage servers are usable in distinct failure domains",
 			)
+		default:
+			allowedHealth++
 		}
 	}
+}
+
+// listSilentRacks returns the racks in which no server has answered for this stripe, and several are past the hedge
+// delay. The picker would prefer them, since they hold no fragment, and a client cannot know all their servers' health.
+func (s *staging) listSilentRacks(view *clustermap.View) (racks []string) {
+	lateCounts := map[string]int{}
+	hasAnswered := map[string]bool{}
+	for _, write := range s.calls {
+		rack := view.Node(write.nodeID).GetRack()
+		if write.isSuccessful() {
+			hasAnswered[rack] = true
+		} else if write.isInFlight && (write.isHedged() || (time.Since(write.startedAt) >= s.hedgeDelay)) {
+			lateCounts[rack]++
+		}
+	}
+	for rack, lateCount := range lateCounts {
+		if (lateCount >= minSilentServerCount) && !hasAnswered[rack] {
+			racks = append(racks, rack)
+		}
+	}
+	return racks
 }
 
 // isUsable excludes the disks that have failed this stripe, and the servers that have yet to answer for it.
@@ -290,14 +320,18 @@ func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []prot
 func (s *staging) hedgeStragglers() {
 	durableCount := len(s.fragments) - s.missingCount
 	for _, straggler := range s.calls {
-		if s.stripe.DiskIds[straggler.fragmentIndex] != 0 || s.hedgeCount >= len(s.fragments) {
+		if s.stripe.DiskIds[straggler.fragmentIndex] != 0 {
 			continue
 		}
 		pickers := s.transfer.getPickers()
 		if !s.isStraggler(s.transfer, pickers.view, straggler) {
 			continue
 		}
-		if (durableCount == 0) && (s.transfer.getHealth(pickers.view, s.tracker, straggler.diskID) != down) {
+		// Either condition suggests another cause than the server, unless that is unresponsive. Both do in any case.
+		isDown := s.transfer.getHealth(pickers.view, s.tracker, straggler.diskID) == down
+		hasNoDurable := durableCount == 0
+		hasManyHedges := s.hedgeCount >= len(s.fragments)
+		if (hasNoDurable && hasManyHedges) || ((hasNoDurable || hasManyHedges) && !isDown) {
 			continue
 		}
 		diskID, err := s.pickDisk(pickers, straggler.fragmentIndex, slow)

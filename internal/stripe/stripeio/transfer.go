@@ -34,6 +34,7 @@ type Transfer struct {
 
 	router         *routing.Router
 	pickers        atomic.Pointer[pickers]
+	pickersMutex   sync.Mutex
 	reads, writes  tracker
 	hardDiskReads  tracker
 	copyCounts     copyCounts
@@ -44,9 +45,10 @@ type Transfer struct {
 
 // pickers belong to one epoch of the map.
 type pickers struct {
-	view              *clustermap.View
-	primary, fallback *placement.Picker
-	caches            placement.CacheRing
+	view        *clustermap.View
+	primary     *placement.Picker
+	getFallback func() *placement.Picker
+	caches      placement.CacheRing
 }
 
 // New returns a Transfer that uses router's connections and map.
@@ -84,13 +86,19 @@ func (t *Transfer) PreconnectServers() {
 // GetHedgeCount returns the number of fragment requests that have been hedged.
 func (t *Transfer) GetHedgeCount() int64 { return t.hedgeCount.Load() }
 
+// getPickers builds them once per epoch, however many operations are waiting.
 func (t *Transfer) getPickers() *pickers {
-	view := t.router.View()
 	cached := t.pickers.Load()
-	if cached == nil || cached.view != view {
-		cached = &pickers{
-			view, placement.NewPicker(view), placement.NewFallbackPicker(view), placement.NewCacheRing(view),
-		}
+	if (cached != nil) && (cached.view == t.router.View()) {
+		return cached
+	}
+	t.pickersMutex.Lock()
+	defer t.pickersMutex.Unlock()
+	view := t.router.View()
+	cached = t.pickers.Load()
+	if (cached == nil) || (cached.view != view) {
+		cached = &pickers{view: view, primary: placement.NewPicker(view), caches: placement.NewCacheRing(view)}
+		cached.getFallback = sync.OnceValue(func() *placement.Picker { return placement.NewFallbackPicker(view) })
 		t.pickers.Store(cached)
 	}
 	return cached
