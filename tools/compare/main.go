@@ -17,6 +17,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/curlew-genomics/cpstore/tools/internal/namespace"
+
 	"github.com/curlew-genomics/cpstore/internal/bench"
 )
 
@@ -63,13 +65,13 @@ func newCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if os.Getenv(namespaceVariable) != "" {
-				err := configureNamespace(command.Context())
+			if namespace.IsInside() {
+				err := namespace.ConfigureLoopback(command.Context())
 				if err != nil {
 					return err
 				}
 			} else if o.usesNamespace {
-				return repeatInNamespace(command.Context())
+				return namespace.RepeatCommand(command.Context())
 			}
 			err = o.runRounds(command.Context())
 			if err != nil {
