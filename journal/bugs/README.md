@@ -283,6 +283,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [The health check passed while puts were refused](check-passes-while-puts-are-refused.md)
 - [Control failovers postponed repair](control-failovers-postpone-repair.md)
 - [Small gets of an unreadable stripe read gigabytes](damaged-stripe-verified-endlessly.md)
+- [A put waited 5 s for a paused rack](paused-rack-stalls-put.md)
 - [One full rack refused every put and stopped all repair](full-rack.md)
 - [`maintenance start` ignored a lost server after a control failover](maintenance-after-control-failover.md)
 - [`maintenance start` accepted a rack that was being relabeled](maintenance-during-relabeling.md)
