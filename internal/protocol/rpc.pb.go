@@ -36,6 +36,9 @@ const (
 	Method_COUNT_ORPHANS     Method = 6
 	Method_LIST_FRAGMENTS    Method = 7
 	Method_COPY_FRAGMENTS    Method = 160
+	Method_HASH_RANGES       Method = 500
+	Method_STAGE_REWRITE     Method = 501 // Returns Stripe.
+	Method_CHECK_REWRITE     Method = 502
 	// Shard leaders.
 	Method_PROPOSE               Method = 20 // Returns CommandResult.
 	Method_LOOKUP                Method = 21
@@ -117,6 +120,9 @@ var (
 		6:   "COUNT_ORPHANS",
 		7:   "LIST_FRAGMENTS",
 		160: "COPY_FRAGMENTS",
+		500: "HASH_RANGES",
+		501: "STAGE_REWRITE",
+		502: "CHECK_REWRITE",
 		20:  "PROPOSE",
 		21:  "LOOKUP",
 		22:  "LIST_OBJECTS",
@@ -188,6 +194,9 @@ var (
 		"COUNT_ORPHANS":         6,
 		"LIST_FRAGMENTS":        7,
 		"COPY_FRAGMENTS":        160,
+		"HASH_RANGES":           500,
+		"STAGE_REWRITE":         501,
+		"CHECK_REWRITE":         502,
 		"PROPOSE":               20,
 		"LOOKUP":                21,
 		"LIST_OBJECTS":          22,
@@ -936,8 +945,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xca\n" +
-	"\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\x84\v\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -947,7 +955,10 @@ const file_rpc_proto_rawDesc = "" +
 	"\x11REBUILD_FRAGMENTS\x10\x05\x12\x11\n" +
 	"\rCOUNT_ORPHANS\x10\x06\x12\x12\n" +
 	"\x0eLIST_FRAGMENTS\x10\a\x12\x13\n" +
-	"\x0eCOPY_FRAGMENTS\x10\xa0\x01\x12\v\n" +
+	"\x0eCOPY_FRAGMENTS\x10\xa0\x01\x12\x10\n" +
+	"\vHASH_RANGES\x10\xf4\x03\x12\x12\n" +
+	"\rSTAGE_REWRITE\x10\xf5\x03\x12\x12\n" +
+	"\rCHECK_REWRITE\x10\xf6\x03\x12\v\n" +
 	"\aPROPOSE\x10\x14\x12\n" +
 	"\n" +
 	"\x06LOOKUP\x10\x15\x12\x10\n" +

@@ -83,6 +83,7 @@ type Command struct {
 	//	*Command_CompactIndex
 	//	*Command_RecordAudits
 	//	*Command_RecordBackup
+	//	*Command_ReplaceStripe
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -473,6 +474,15 @@ func (x *Command) GetRecordBackup() *RecordBackup {
 	return nil
 }
 
+func (x *Command) GetReplaceStripe() *ReplaceStripe {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ReplaceStripe); ok {
+			return x.ReplaceStripe
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -589,6 +599,10 @@ type Command_RecordBackup struct {
 	RecordBackup *RecordBackup `protobuf:"bytes,140,opt,name=record_backup,json=recordBackup,proto3,oneof"`
 }
 
+type Command_ReplaceStripe struct {
+	ReplaceStripe *ReplaceStripe `protobuf:"bytes,500,opt,name=replace_stripe,json=replaceStripe,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Operation() {}
 
 func (*Command_Delete) isCommand_Operation() {}
@@ -642,6 +656,8 @@ func (*Command_CompactIndex) isCommand_Operation() {}
 func (*Command_RecordAudits) isCommand_Operation() {}
 
 func (*Command_RecordBackup) isCommand_Operation() {}
+
+func (*Command_ReplaceStripe) isCommand_Operation() {}
 
 // OpenIntent announces a commit of the key, which is a run's manifest; see package runfence. It creates the key's
 // intent, or resets the idle timer of the existing one. Needs Revision3.
@@ -2894,8 +2910,8 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\trpc.proto\x1a\n" +
-	"span.proto\"\xa5\x11\n" +
+	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\n" +
+	"span.proto\"\xe7\x11\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2946,7 +2962,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x0eindex_attempts\x18. \x01(\v2\x16.cpstore.IndexAttemptsH\x00R\rindexAttempts\x12<\n" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
-	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackupB\v\n" +
+	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackup\x12@\n" +
+	"\x0ereplace_stripe\x18\xf4\x03 \x01(\v2\x16.cpstore.ReplaceStripeH\x00R\rreplaceStripeB\v\n" +
 	"\toperation\"\xa9\x01\n" +
 	"\n" +
 	"OpenIntent\x127\n" +
@@ -3184,19 +3201,20 @@ var file_shard_proto_goTypes = []any{
 	(*Caller)(nil),             // 34: cpstore.Caller
 	(*Undelete)(nil),           // 35: cpstore.Undelete
 	(*DeleteVersion)(nil),      // 36: cpstore.DeleteVersion
-	(*DirectorySet)(nil),       // 37: cpstore.DirectorySet
-	(*Error)(nil),              // 38: cpstore.Error
-	(*Outcome)(nil),            // 39: cpstore.Outcome
-	(*Write)(nil),              // 40: cpstore.Write
-	(*Condition)(nil),          // 41: cpstore.Condition
-	(*Object)(nil),             // 42: cpstore.Object
-	(*Stripe)(nil),             // 43: cpstore.Stripe
-	(*Part)(nil),               // 44: cpstore.Part
-	(*Span)(nil),               // 45: cpstore.Span
-	(*Upload)(nil),             // 46: cpstore.Upload
-	(*GuardedLookup)(nil),      // 47: cpstore.GuardedLookup
-	(*LocatedSpan)(nil),        // 48: cpstore.LocatedSpan
-	(*LookupRoute)(nil),        // 49: cpstore.LookupRoute
+	(*ReplaceStripe)(nil),      // 37: cpstore.ReplaceStripe
+	(*DirectorySet)(nil),       // 38: cpstore.DirectorySet
+	(*Error)(nil),              // 39: cpstore.Error
+	(*Outcome)(nil),            // 40: cpstore.Outcome
+	(*Write)(nil),              // 41: cpstore.Write
+	(*Condition)(nil),          // 42: cpstore.Condition
+	(*Object)(nil),             // 43: cpstore.Object
+	(*Stripe)(nil),             // 44: cpstore.Stripe
+	(*Part)(nil),               // 45: cpstore.Part
+	(*Span)(nil),               // 46: cpstore.Span
+	(*Upload)(nil),             // 47: cpstore.Upload
+	(*GuardedLookup)(nil),      // 48: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 49: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 50: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	6,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -3229,39 +3247,40 @@ var file_shard_proto_depIdxs = []int32{
 	28, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
 	29, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
 	5,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	37, // 30: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	38, // 31: cpstore.CommandResult.error:type_name -> cpstore.Error
-	39, // 32: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	32, // 33: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	4,  // 34: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	40, // 35: cpstore.Commit.write:type_name -> cpstore.Write
-	41, // 36: cpstore.Commit.condition:type_name -> cpstore.Condition
-	42, // 37: cpstore.Commit.object:type_name -> cpstore.Object
-	43, // 38: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	44, // 39: cpstore.Commit.parts:type_name -> cpstore.Part
-	9,  // 40: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	45, // 41: cpstore.Commit.span:type_name -> cpstore.Span
-	40, // 42: cpstore.Delete.write:type_name -> cpstore.Write
-	41, // 43: cpstore.Delete.condition:type_name -> cpstore.Condition
-	40, // 44: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	46, // 45: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	43, // 46: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	45, // 47: cpstore.AttachAttempt.span:type_name -> cpstore.Span
-	44, // 48: cpstore.FinishPart.part:type_name -> cpstore.Part
-	40, // 49: cpstore.SetTags.write:type_name -> cpstore.Write
-	43, // 50: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	30, // 51: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	47, // 52: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	42, // 53: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	43, // 54: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	48, // 55: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	44, // 56: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	49, // 57: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	58, // [58:58] is the sub-list for method output_type
-	58, // [58:58] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	37, // 30: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
+	38, // 31: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	39, // 32: cpstore.CommandResult.error:type_name -> cpstore.Error
+	40, // 33: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	32, // 34: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	4,  // 35: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	41, // 36: cpstore.Commit.write:type_name -> cpstore.Write
+	42, // 37: cpstore.Commit.condition:type_name -> cpstore.Condition
+	43, // 38: cpstore.Commit.object:type_name -> cpstore.Object
+	44, // 39: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	45, // 40: cpstore.Commit.parts:type_name -> cpstore.Part
+	9,  // 41: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	46, // 42: cpstore.Commit.span:type_name -> cpstore.Span
+	41, // 43: cpstore.Delete.write:type_name -> cpstore.Write
+	42, // 44: cpstore.Delete.condition:type_name -> cpstore.Condition
+	41, // 45: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	47, // 46: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	44, // 47: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	46, // 48: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	45, // 49: cpstore.FinishPart.part:type_name -> cpstore.Part
+	41, // 50: cpstore.SetTags.write:type_name -> cpstore.Write
+	44, // 51: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	30, // 52: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	48, // 53: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	43, // 54: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	44, // 55: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	49, // 56: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	45, // 57: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	50, // 58: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3272,6 +3291,7 @@ func file_shard_proto_init() {
 	file_object_proto_init()
 	file_range_guard_proto_init()
 	file_retention_proto_init()
+	file_rewrite_proto_init()
 	file_rpc_proto_init()
 	file_span_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{
@@ -3302,6 +3322,7 @@ func file_shard_proto_init() {
 		(*Command_CompactIndex)(nil),
 		(*Command_RecordAudits)(nil),
 		(*Command_RecordBackup)(nil),
+		(*Command_ReplaceStripe)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

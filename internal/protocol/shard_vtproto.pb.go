@@ -297,6 +297,15 @@ func (m *Command_RecordBackup) CloneVT() isCommand_Operation {
 	return r
 }
 
+func (m *Command_ReplaceStripe) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_ReplaceStripe)(nil)
+	}
+	r := new(Command_ReplaceStripe)
+	r.ReplaceStripe = m.ReplaceStripe.CloneVT()
+	return r
+}
+
 func (m *OpenIntent) CloneVT() *OpenIntent {
 	if m == nil {
 		return (*OpenIntent)(nil)
@@ -1803,6 +1812,31 @@ func (this *Command_FenceManifest) EqualVT(thatIface isCommand_Operation) bool {
 		}
 		if q == nil {
 			q = &FenceManifest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_ReplaceStripe) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_ReplaceStripe)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReplaceStripe, that.ReplaceStripe; p != q {
+		if p == nil {
+			p = &ReplaceStripe{}
+		}
+		if q == nil {
+			q = &ReplaceStripe{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3542,6 +3576,27 @@ func (m *Command_FenceManifest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x9
 		i--
 		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_ReplaceStripe) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_ReplaceStripe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReplaceStripe != nil {
+		size, err := m.ReplaceStripe.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6070,6 +6125,18 @@ func (m *Command_FenceManifest) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_ReplaceStripe) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReplaceStripe != nil {
+		l = m.ReplaceStripe.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *OpenIntent) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -8356,6 +8423,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceStripe", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_ReplaceStripe); ok {
+				if err := oneof.ReplaceStripe.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReplaceStripe{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_ReplaceStripe{ReplaceStripe: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -84,11 +84,12 @@ func (t *transaction) releasePackRange(packID []byte, offset, storedSize uint32)
 		return t.deletePack(packID, located)
 	case slices.Equal(liveRanges, previousRanges):
 		return 0
-	case previousRanges.Contains(located.storedRanges):
+	case usage.DeadBytes == 0:
 		usage.FirstDeathMs = t.state.ShardTimeMs
 	}
 	usage.LastDeathMs = t.state.ShardTimeMs
 	usage.LiveRanges = liveRanges
+	usage.DeadBytes = located.storedRanges.Subtract(liveRanges).CountBytes()
 	if t.packUsages == nil {
 		t.packUsages = map[string]*row.PackUsage{}
 	}

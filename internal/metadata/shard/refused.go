@@ -16,6 +16,7 @@ func (t *transaction) releaseRefusedFragments() {
 		return
 	}
 	stripe := cmp.Or(t.command.GetCommit().GetStripe(), t.command.GetAttachAttempt().GetStripe())
+	stripe = cmp.Or(stripe, t.command.GetReplaceStripe().GetStripe())
 	replace := t.command.GetReplaceFragments()
 	isAccepted := t.result.Error == nil && (t.result.Outcome == nil || t.result.Outcome.Version == t.index)
 	switch {

@@ -94,13 +94,13 @@ func (t *transaction) saveRepairAttempts(previous, next *row.Attempt) {
 	}
 }
 
-// updateEmbeddedStripe updates the version row's copy of a stripe. The copy in a
+// updateEmbeddedStripe updates the version row's copy of a stripe, or removes that of a retired one. The copy in a
 // garbage row is expensive to find, so all present garbage is marked as stale instead.
 func (t *transaction) updateEmbeddedStripe(attempt *row.Attempt) {
 	bucketID := protocol.AttemptID(attempt.Stripe.AttemptId).BucketID()
 	version := t.getVersion(bucketID, attempt.Key)
 	if bytes.Equal(version.GetStripe().GetAttemptId(), attempt.Stripe.AttemptId) {
-		version.Stripe = attempt.Stripe
+		t.refreshStripe(version)
 		t.setRow(t.makeVersionKey(bucketID, attempt.Key), version)
 	} else if t.state.StaleGarbageMs <= t.state.ShardTimeMs {
 		t.state.StaleGarbageMs = t.state.ShardTimeMs + 1

@@ -16,12 +16,18 @@ type StripeRecord struct {
 	Stripe *protocol.Stripe
 	// RetiredDiskIDs hold replaced copies that readers may still use.
 	RetiredDiskIDs []protocol.DiskID
+	// PackID is that of the pack which Stripe holds or, if IsRetired, held until a rewrite.
+	PackID    protocol.AttemptID
+	IsRetired bool
 }
 
 // newStripeRecord takes ownership of attemptID and attempt.
 func newStripeRecord(attemptID []byte, attempt *row.Attempt) StripeRecord {
 	attempt.Stripe.AttemptId = attemptID
-	record := StripeRecord{Stripe: attempt.Stripe}
+	record := StripeRecord{Stripe: attempt.Stripe, PackID: protocol.AttemptID(attemptID), IsRetired: attempt.IsRetired}
+	if len(attempt.PackId) > 0 {
+		record.PackID = protocol.AttemptID(attempt.PackId)
+	}
 	for _, retired := range attempt.RetiredCopies {
 		record.RetiredDiskIDs = append(record.RetiredDiskIDs, retired.DiskId)
 	}

@@ -57,6 +57,8 @@ type Stats struct {
 	HorizonUnixMs int64
 	// RecoveryHorizonUnixMs is the lowest issue time of an attempt that a lost entry may have accepted.
 	RecoveryHorizonUnixMs int64
+	// RecoveryUnixMs is the time of the latest recovery, or 0. An attempt from before it is refused.
+	RecoveryUnixMs int64
 	// ClockUnixMs is the estimate of the wall clock at the last tick.
 	ClockUnixMs int64
 	// BackupUnixMs is the time of the latest backup, or 0.
@@ -162,6 +164,7 @@ func (s *Shard) Publish() {
 	stats := s.stats
 	stats.Revision = s.getRevision()
 	stats.RecoveryHorizonUnixMs = s.state.RecoveryHorizonUnixMs
+	stats.RecoveryUnixMs = s.state.RecoveryUnixMs
 	stats.ClockUnixMs = s.state.ClockUnixMs
 	stats.BackupUnixMs = s.state.BackupUnixMs
 	stats.IsFollowedByBackup = s.isFollowedByBackup()
@@ -296,6 +299,8 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyExtendRead(operation.ExtendRead)
 	case *protocol.Command_ReplaceFragments:
 		return t.applyReplaceFragments(operation.ReplaceFragments)
+	case *protocol.Command_ReplaceStripe:
+		return t.applyReplaceStripe(operation.ReplaceStripe)
 	case *protocol.Command_SealBucket:
 		return t.applySealBucket(operation.SealBucket)
 	case *protocol.Command_UnsealBucket:

@@ -30,6 +30,8 @@ func ValidateCommand(command *protocol.Command) error {
 		return validateAttemptIDs(operation.AbortAttempts.GetAttemptIds())
 	case *protocol.Command_ReplaceFragments:
 		return validateReplacement(operation.ReplaceFragments)
+	case *protocol.Command_ReplaceStripe:
+		return validateReplaceStripe(command, operation.ReplaceStripe)
 	case *protocol.Command_SealBucket, *protocol.Command_UnsealBucket, *protocol.Command_SyncBucket,
 		*protocol.Command_FenceDisks:
 		return nil
@@ -290,14 +292,10 @@ func validateAttemptIDs(ids [][]byte) error {
 }
 
 func validateReplacement(replace *protocol.ReplaceFragments) error {
-	id, err := protocol.ParseAttemptID(replace.GetAttemptId())
-	err = cmp.Or(err, replace.GetExpected().Validate())
+	expected := replace.GetExpected()
+	err := cmp.Or(expected.Validate(), protocol.ValidateSuccessor(expected.GetAttemptId(), replace.GetAttemptId()))
 	if err != nil {
 		return err
-	}
-	original := protocol.AttemptID(replace.Expected.AttemptId)
-	if id == original || id.BucketID() != original.BucketID() || id.KeyHash() != original.KeyHash() {
-		return newInvalidError("attempt %s is not a new attempt for the key of attempt %s", id, original)
 	}
 	if len(replace.FragmentIndexes) == 0 || len(replace.FragmentIndexes) != len(replace.DiskIds) {
 		return newInvalidError(

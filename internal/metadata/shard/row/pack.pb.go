@@ -81,8 +81,10 @@ type PackUsage struct {
 	// A rangeset.Set: the offsets of the spans that have not died. It is never empty.
 	LiveRanges []uint32 `protobuf:"varint,1,rep,packed,name=live_ranges,json=liveRanges,proto3" json:"live_ranges,omitempty"`
 	// The shard times of the first and the latest death whose bytes are still stored.
-	FirstDeathMs  uint64 `protobuf:"varint,2,opt,name=first_death_ms,json=firstDeathMs,proto3" json:"first_death_ms,omitempty"`
-	LastDeathMs   uint64 `protobuf:"varint,3,opt,name=last_death_ms,json=lastDeathMs,proto3" json:"last_death_ms,omitempty"`
+	FirstDeathMs uint64 `protobuf:"varint,2,opt,name=first_death_ms,json=firstDeathMs,proto3" json:"first_death_ms,omitempty"`
+	LastDeathMs  uint64 `protobuf:"varint,3,opt,name=last_death_ms,json=lastDeathMs,proto3" json:"last_death_ms,omitempty"`
+	// The number of stored offsets that are not live. It only schedules the rewrite.
+	DeadBytes     uint32 `protobuf:"varint,4,opt,name=dead_bytes,json=deadBytes,proto3" json:"dead_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *PackUsage) GetLastDeathMs() uint64 {
 	return 0
 }
 
+func (x *PackUsage) GetDeadBytes() uint32 {
+	if x != nil {
+		return x.DeadBytes
+	}
+	return 0
+}
+
 var File_pack_proto protoreflect.FileDescriptor
 
 const file_pack_proto_rawDesc = "" +
@@ -147,12 +156,14 @@ const file_pack_proto_rawDesc = "" +
 	"\fPackLocation\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\fR\tattemptId\x12#\n" +
-	"\rstored_ranges\x18\x02 \x03(\rR\fstoredRanges\"v\n" +
+	"\rstored_ranges\x18\x02 \x03(\rR\fstoredRanges\"\x95\x01\n" +
 	"\tPackUsage\x12\x1f\n" +
 	"\vlive_ranges\x18\x01 \x03(\rR\n" +
 	"liveRanges\x12$\n" +
 	"\x0efirst_death_ms\x18\x02 \x01(\x04R\ffirstDeathMs\x12\"\n" +
-	"\rlast_death_ms\x18\x03 \x01(\x04R\vlastDeathMsB@Z>github.com/curlew-genomics/cpstore/internal/metadata/shard/rowb\x06proto3"
+	"\rlast_death_ms\x18\x03 \x01(\x04R\vlastDeathMs\x12\x1d\n" +
+	"\n" +
+	"dead_bytes\x18\x04 \x01(\rR\tdeadBytesB@Z>github.com/curlew-genomics/cpstore/internal/metadata/shard/rowb\x06proto3"
 
 var (
 	file_pack_proto_rawDescOnce sync.Once

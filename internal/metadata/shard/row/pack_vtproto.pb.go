@@ -52,6 +52,7 @@ func (m *PackUsage) CloneVT() *PackUsage {
 	r := new(PackUsage)
 	r.FirstDeathMs = m.FirstDeathMs
 	r.LastDeathMs = m.LastDeathMs
+	r.DeadBytes = m.DeadBytes
 	if rhs := m.LiveRanges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -115,6 +116,9 @@ func (this *PackUsage) EqualVT(that *PackUsage) bool {
 		return false
 	}
 	if this.LastDeathMs != that.LastDeathMs {
+		return false
+	}
+	if this.DeadBytes != that.DeadBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -217,6 +221,11 @@ func (m *PackUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeadBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.LastDeathMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastDeathMs))
 		i--
@@ -289,6 +298,9 @@ func (m *PackUsage) SizeVT() (n int) {
 	}
 	if m.LastDeathMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastDeathMs))
+	}
+	if m.DeadBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -594,6 +606,25 @@ func (m *PackUsage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastDeathMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadBytes", wireType)
+			}
+			m.DeadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

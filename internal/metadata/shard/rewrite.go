@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/curlew-genomics/cpstore/internal/base/rangeset"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func validateReplaceStripe(command *protocol.Command, replace *protocol.ReplaceStripe) error {
+	if (command.Revision < protocol.Revision4) || (command.ObjectLayout < protocol.ObjectLayout2) {
+		return newInvalidError("a rewrite has revision %d and object layout %d, expected at least %d and %d",
+			command.Revision, command.ObjectLayout, protocol.Revision4, protocol.ObjectLayout2)
+	}
+	stripe := replace.GetStripe()
+	err := cmp.Or(
+		stripe.ValidateRanges(replace.GetRanges()),
+		protocol.ValidateSuccessor(replace.GetPackId(), stripe.GetAttemptId()),
+	)
+	if err != nil {
+		return err
+	}
+	if (stripe.HeaderSize == 0) || (len(stripe.Replacements) > 0) {
+		return newInvalidError("a rewritten stripe has header_size %d and %d replacements, expected a header and none",
+			stripe.HeaderSize, len(stripe.Replacements))
+	}
+	return nil
+}
+
+func (t *transaction) applyReplaceStripe(replace *protocol.ReplaceStripe) *protocol.Error {
+	stripe := replace.Stripe
+	if bytes.Equal(t.getAttempt(stripe.AttemptId).GetPackId(), replace.PackId) {
+		return nil
+	}
+	err := t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)
+	if err != nil {
+		return err
+	}
+	located := t.findPack(replace.PackId)
+	if (located == nil) || !bytes.Equal(located.attempt.Stripe.AttemptId, replace.ExpectedAttemptId) {
+		t.recordDeadAttempt(stripe.AttemptId)
+		return protocol.Errorf(
+			protocol.Code_PRECONDITION_FAILED, "pack %x is not in stripe %x", replace.PackId, replace.ExpectedAttemptId,
+		)
+	}
+	liveRanges := rangeset.Set(t.readPackUsage(replace.PackId, located).LiveRanges)
+	droppedRanges := liveRanges.Intersect(located.storedRanges).Subtract(replace.Ranges)
+	mayDrop := replace.MayDropLiveRanges && (t.state.RecoveryUnixMs != 0)
+	if (len(droppedRanges) > 0) && !mayDrop {
+		t.recordDeadAttempt(stripe.AttemptId)
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
+			"stripe %x lacks %d live bytes of pack %x", stripe.AttemptId, droppedRanges.CountBytes(), replace.PackId)
+	}
+	stripe.Offset = located.attempt.Stripe.Offset
+	t.saveAttempt(&row.Attempt{Stripe: stripe, PackId: replace.PackId})
+	location := &row.PackLocation{AttemptId: stripe.AttemptId, StoredRanges: replace.Ranges}
+	t.setRow(t.makePackLocationKey(replace.PackId), location)
+	t.resetPackUsage(replace.PackId, liveRanges, replace.Ranges)
+	t.retireStripe(located.attempt)
+	return nil
+}
+
+// resetPackUsage follows a rewrite. The spans that have died since its plan count as dead from now on.
+func (t *transaction) resetPackUsage(packID []byte, liveRanges, storedRanges rangeset.Set) {
+	if slices.Equal(liveRanges, storedRanges) {
+		t.deleteRow(t.makePackUsageKey(packID))
+		return
+	}
+	t.setRow(t.makePackUsageKey(packID), &row.PackUsage{
+		LiveRanges: liveRanges, FirstDeathMs: t.state.ShardTimeMs, LastDeathMs: t.state.ShardTimeMs,
+		DeadBytes: storedRanges.Subtract(liveRanges).CountBytes(),
+	})
+}
+
+// retireStripe keeps a stripe for one read lease, during which it is still repaired but no lookup returns it.
+func (t *transaction) retireStripe(attempt *row.Attempt) {
+	previous := attempt.CloneVT()
+	attempt.IsRetired = true
+	t.replaceAttempt(previous, attempt)
+	t.queueGarbage(t.index, &row.Garbage{RetiredAttemptId: attempt.Stripe.AttemptId})
+	if attempt.Key != "" {
+		t.updateEmbeddedStripe(attempt)
+	}
+}
+
+// PackRecord is the state of a pack.
+type PackRecord struct {
+	ID     protocol.AttemptID
+	Stripe *protocol.Stripe
+	// LiveRanges is a subset of StoredRanges, unless an adoption has lost spans.
+	StoredRanges, LiveRanges rangeset.Set
+}
+
+// FindPack returns nil if the pack does not exist.
+func (s *Shard) FindPack(db *pebble.DB, packID protocol.AttemptID) (*PackRecord, error) {
+	return runSnapshotQuery(s, db, func(r *reader) (*PackRecord, error) {
+		located := r.findPack(packID[:])
+		if located == nil {
+			return nil, nil
+		}
+		return &PackRecord{
+			ID: packID, Stripe: located.attempt.Stripe, StoredRanges: located.storedRanges,
+			LiveRanges: r.readPackUsage(packID[:], located).LiveRanges,
+		}, nil
+	})
+}
+
+// SparsePack is a pack whose stripe holds bytes of dead spans.
+type SparsePack struct {
+	ID                   protocol.AttemptID
+	LiveBytes, DeadBytes uint32
+	// FirstDeathMs and LastDeathMs are shard times.
+	FirstDeathMs, LastDeathMs uint64
+}
+
+// ScanSparsePacks reads up to limit rows, starting at cursor (nil at first). The next cursor is nil at the end.
+func (s *Shard) ScanSparsePacks(
+	db *pebble.DB, cursor []byte, limit int,
+) (packs []SparsePack, nextCursor []byte, err error) {
+	nextCursor, err = runQuery(s, db, func(r *reader) ([]byte, error) {
+		for key, value := range r.scanRange(r.makePackUsageKey(cursor), r.makeKey(tablePackUsages).computeEnd()) {
+			limit--
+			if limit < 0 {
+				return slices.Clone(r.trimTable(key)), nil
+			}
+			usage := &row.PackUsage{}
+			if r.decodeRow(key, value, usage) && (usage.DeadBytes > 0) {
+				packs = append(packs, SparsePack{
+					ID: protocol.AttemptID(r.trimTable(key)), LiveBytes: rangeset.Set(usage.LiveRanges).CountBytes(),
+					DeadBytes: usage.DeadBytes, FirstDeathMs: usage.FirstDeathMs, LastDeathMs: usage.LastDeathMs,
+				})
+			}
+		}
+		return nil, nil
+	})
+	return packs, nextCursor, err
+}
