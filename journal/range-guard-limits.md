@@ -43,40 +43,79 @@ The reverse case is a needless refusal, `s3/s3fs_fuse_truncation_is_refused`. [I
 the same self-copy of a prefix as `chmod` with an outdated size. The gateway refuses both, since serving both loses data.
 It also refuses both situations of pyarrow's listing if the session is not lost, since serving both [gave wrong rows](bugs/dataset-scan-refused-after-overwrite.md).
 
-The row of delta-rs has a third answer, which is safe in both situations: an error other than 412 if the key already has the request's bytes. It was not built.
-Every racer for a lock with equal content, and every repeated `--no-overwrite` of an unchanged file, would then fail instead of learning that the key exists.
-
 ### The retry of a small object
 
 The sequence HEAD, GET; W; GET also comes from two downloads, if the program gives the transfer manager the size for the second one, which then sends no HEAD. With
 `aws s3`, the sequence is HEAD, HEAD, GET; W; GET: two processes download a manifest, or the second was killed and the first retries. Refusing both
 is what the guard does above 256 KiB. Below, it would fail most downloads of a manifest with many writers, and a body of that size is seldom cut. So the threshold is a choice between the two errors.
 
-## Cases with another reason
+## Fixes that were tried for four tools
 
-Here the server can know what happened. It is not true that it cannot tell the situations apart.
+For these, the server has more evidence than in the table. Except for mc, each fix was put into a relay between the real tool and a cluster of processes. For mc, the tool's requests were traced.
+None was kept, because each misses the same wrong result, causes another, or fails a correct program.
 
-**`aws s3 sync` keeps an outdated copy** (`s3/sync_misses_overwrite_during_copy`). The tool compares only the sizes and dates of two listings. A copy B of A reads
-at time 1 and commits at time 4. A is overwritten with the same size at time 2, and a mirror C of B's earlier content is written at time 3. Then B is listed:
+### delta-rs commits an append twice
 
-| The listing is for | The date of B that gives the right result |
+deltalake 1.5.0 repeats its `PUT` with `If-None-Match: *` under the same signature, which covers the access key, the second, the key and the body. So the narrowest fix recognizes a request for an entry
+of `_delta_log/` that equals the one that committed. But **two racing processes send equal requests too**: an entry has no random ID, and its time has only milliseconds. In each race, two processes commit at the same instant.
+
+| Answer to the equal request | Lost response | Racers that set a table property to one value | Racers that append the same data file |
+|---|---|---|---|
+| 412, as now | the change feed has the row twice | one gets a conflict, in 40 of 40 | both commit, in 20 of 20 |
+| 200 | right | **both succeed** with one entry, in 39 of 40 | both succeed, in 3 of 20 **with one entry for two commits** |
+| 400 | an error | not measured | **one fails with `OSError`**, in 9 of 20 |
+
+The races for a property compared only the bodies. With 200, two increments of a counter in a property both succeed and add one. Limiting either answer to entries that add a file leaves the last column.
+Both answers also break the documented rule that the loser of a condition gets 412.
+
+### bcftools omits records
+
+The guard detects the overwrite, but bcftools 1.16 exits with 0 for a compressed VCF, [after every status and every cut response](bugs/tools-mishandle-refused-range.md). The one answer left is the version that
+the reader has opened, in place of the 412. htslib always opens a key first, so that is no stale read. But it reads the index **after** it has opened the data:
+
+| Requests | Tool | With 412 | With the opened version |
+|---|---|---|---|
+| GET data, GET index, a range; W of both; a range | bcftools, BCF | exit code 9 | all 150 records |
+| | samtools | exit code 1 | all 156 records |
+| GET data; W of both; GET index, a range | bcftools, BCF | exit code 9 | **no record, no message, exit code 0** |
+| | samtools | exit code 1 | **no record, no message, exit code 0** |
+
+The new index points into the old data. Both tools have htslib's `User-Agent`, so the fix trades a printed error of one for silent wrong answers of both. Pinning the index too would need a snapshot
+of keys that the reader has not named yet, and the old index may already be gone or the new one not yet written.
+
+### `aws s3 sync` keeps an outdated copy
+
+The tool compares only the sizes and dates of two listings. The fix refuses the completion of a copy if its source has changed. With AWS CLI 2.36 and an overwrite of equal size:
+
+| The overwrite comes | The first sync fails | A later sync leaves the old content |
+|---|---|---|
+| between the last part and the check | 5 of 5 | 0 of 5 |
+| between the check and the commit | 0 of 5 | **5 of 5** |
+| after the sync has exited, in the second of its commit | 0 of 5 | **5 of 5** |
+
+The guard already refuses each part after an overwrite, so the check removes only the time of the last part from a window that stays up to a second long. The second row needs a commit across two shards.
+The third needs finer dates than S3's: with milliseconds in listings, `sync --exact-timestamps` downloaded an unchanged file in 3 of 3 runs instead of 1. Two shards' clocks would not order the writes that finely either.
+
+Nor is an earlier date right. A copy B of A reads at time 1 and commits at time 4. A is overwritten at time 2, and a mirror C of B's earlier content is written at time 3.
+`aws s3 sync A B` then needs a date of B before 2, and `aws s3 sync B C` one after 3. Their listings of B are equal.
+
+### `mc cp --attr K K` restores the version of its HEAD
+
+These are the requests of mc 2025-08-13. The copy has the same headers in all three rows.
+
+| Command, with `--attr` | Requests | The copy of version V must be |
+|---|---|---|
+| `mc cp K K` | HEAD, HEAD; W; the copy | refused |
+| `mc cp --version-id V K K` | HEAD of V, HEAD, the copy | served |
+| `mc cp --rewind 2s K K` | two listings of versions, the copy | served |
+
+| Fix | Sequence that defeats it |
 |---|---|
-| `aws s3 sync A B` | before 2 |
-| `aws s3 sync B C` | after 3 |
+| Treat the copy as a continuation of the last HEAD | It misses HEAD; W; HEAD, the copy. It refuses `mc stat K`; W; `mc cp --rewind` |
+| Serve the copy only after a HEAD of V or a listing of versions | HEAD, HEAD; W; HEAD of V, HEAD; the copy. Either two `mc stat --no-list` precede a restoration, or they run, one with `--version-id`, while `mc cp --attr` is between its HEADs and its copy |
 
-The two requests are equal, so no date is right. The server could instead refuse the completion if A has changed. That needs A's name in a part, whose attributes have 160 bytes,
-and for an exact check a commit across two shards. It would still miss an overwrite just after the commit, since the tool skips equal dates and S3's have whole seconds.
-The guard or `If-Match` already refuses each part after the overwrite, so the check would only shorten the window from the last part and the completion to that second. It was not built.
-
-**bcftools omits records** (`s3/bcftools_loses_records`). The guard detects this overwrite, and bcftools prints the error and exits with 0. It did so
-[for every status and every cut response](bugs/tools-mishandle-refused-range.md) that was tried. Only the old bytes would give a right result. The server would have to keep each replaced version for an hour, and answer a GET
-with a version that an acknowledged write has replaced. That gives up the linearizability of a key, on which pollers and locks depend, for one tool's exit code.
-
-**`mc cp --attr K K` restores the version of its HEAD** (`s3/mc_self_copy_restores_old_version`). Its copy names that version, as a restoration does, and the overwritten put stays a noncurrent version.
-In traces, the two differ only in an earlier request: `mc cp --version-id` sends its first HEAD with the ID. So a new kind of session could separate them, until a second mc sends such a HEAD.
-Both then send a HEAD of the key, so treating the copy as a continuation would refuse an overwrite after that HEAD, but not one between the two HEADs of `--attr`.
-It would also refuse `mc cp --rewind`, which sends no HEAD, for a reader that has opened earlier content.
-Neither was built: the request is answered as written, and no data is destroyed. See [the entry](bugs/mc-self-copy-lost-write.md).
+The second fix ends the case of a single process, and leaves that of two, like the first row of the first table. It needs a new kind of session for each listed version. If that session is lost,
+the gateway must refuse a restoration, or serve the stale copy. The overwritten put stays a noncurrent version, so [no data is destroyed](bugs/mc-self-copy-lost-write.md).
 
 ## Lost sessions were no such cases
 

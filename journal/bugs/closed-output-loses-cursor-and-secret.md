@@ -14,5 +14,7 @@ the same file, flags and offset. Only `>/dev/null` differs, by its `O_WRONLY`. S
 | `put --exec`, for its input | passes it to the command | Programs pass `DEVNULL` to keep a command such as `ssh` from reading their own input. |
 
 The last two remain a known issue. A C constructor could see the descriptors before the runtime does, but needs cgo.
+So can an entry point in Go assembly, linked with `-ldflags=-E=SYMBOL`: in a trial program on linux/amd64, its `fcntl` gave `EBADF` for `>&-` and 0 for `1<>/dev/null`.
+That is not built. It needs code for each platform, and a plain `go install` would omit it.
 
 **Test.** `TestClosedOutputLosesNoCursorPositionAndNoSecret`.

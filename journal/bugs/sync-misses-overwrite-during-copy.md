@@ -6,5 +6,6 @@ Found by the tester of the S3 gateway, a model. If the source is overwritten wit
 
 **Open.** Dating an object at the start of its upload was considered, and not implemented. Version listings need dates that ascend in commit order, and
 `If-Modified-Since` and expiry use the same time. A backdated version would look unmodified, and expire early.
+A check of the source at the completion, and finer dates, [were tried](../range-guard-limits.md#aws-s3-sync-keeps-an-outdated-copy).
 
 **Test.** The known issue `s3/sync_misses_overwrite_during_copy`.

@@ -14,8 +14,8 @@ After an overwrite during `bcftools view -r` (1.16), it printed errors and 50 of
 - A connection that is closed without a response.
 - Status 206 with a body that is cut after 0 bytes or 1 byte, or that holds only zeros.
 
-So no failure reaches the exit code. The only other answers are the new version, which mixes versions, and the old one, which would be a stale
-read for [a new process](../read-sessions.md#where-the-state-is).
+So no failure reaches the exit code. The only other answers are the new version, which mixes versions, and the old one, which
+[gave silent wrong answers with a new index](../range-guard-limits.md#bcftools-omits-records). For a BCF file, bcftools exits with 9.
 
 ## pyarrow commits a partial copy
 
