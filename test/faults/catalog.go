@@ -229,7 +229,7 @@ func (f *fault) planDiskSwap(role string, isRollback bool) *host {
 	emptiedPath := f.pickDirectory(target)
 	swapDisk := func() error { return target.emptyDirectory(emptiedPath) }
 	if isRollback {
-		swapDisk, f.delay, f.duration = target.restoreDisk, f.duration, f.delay
+		swapDisk, f.delay, f.duration = target.machine.restoreDisk, f.duration, f.delay
 		f.prepare = func() error {
 			return target.runExclusively(target.stopServer, target.machine.saveDisk, target.tryStart)
 		}
