@@ -10,6 +10,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// minAbandonedSilence lets each report of caught-up replicas cover the last commit that a dead member has recorded.
+// The member can outlive its last heartbeat by 1 s, and a report covers what was committed 1 s before it.
+const minAbandonedSilence = reportLifetime + downTimeout
+
 func (d *draft) getWitnessGroup() *protocol.WitnessGroup {
 	return d.findGroup(protocol.ControlGroupID).GetWitnessGroup()
 }
@@ -32,7 +36,7 @@ func (d *draft) planWitnesses(observed *observation) {
 		set := clustermap.NewWitnessSet(nodeIDs, d.Settings.ParityFragmentCount)
 		return (len(nodeIDs) > 0) && set.IsQuorum(clustermap.MajorityQuorum, isUsable)
 	}
-	remainingIDs := d.omitAbandonedWitness(group)
+	remainingIDs := d.omitAbandonedWitness(group, observed)
 	// The member may have the only record of a commit, which needs none once every replica has it.
 	abandonsMember := hasUsableMajority(remainingIDs) && d.areReplicasCaughtUp(observed, group.GetEpoch())
 	if (slices.Equal(nodeIDs, group.GetNodeIds()) && !abandonsMember) || !hasUsableMajority(nodeIDs) {
@@ -68,7 +72,7 @@ func (d *draft) planWitnesses(observed *observation) {
 // omitAbandonedWitness returns the oldest set of group without one draining member that is down, if half of the set is
 // down and the other half still serves. Otherwise it returns nil. Such a set has no majority for a change, so the drain
 // gives up the member's state, like an empty server with its name. The result's odd size prevents a second omission.
-func (d *draft) omitAbandonedWitness(group *protocol.WitnessGroup) []protocol.NodeID {
+func (d *draft) omitAbandonedWitness(group *protocol.WitnessGroup, observed *observation) []protocol.NodeID {
 	if group.GetIsForming() {
 		return nil
 	}
@@ -78,7 +82,8 @@ func (d *draft) omitAbandonedWitness(group *protocol.WitnessGroup) []protocol.No
 	}
 	isUp := func(nodeID protocol.NodeID) bool { return !getRecord(d.Nodes, nodeID).IsDown }
 	index := slices.IndexFunc(nodeIDs, func(nodeID protocol.NodeID) bool {
-		return !isUp(nodeID) && (getRecord(d.Nodes, nodeID).State == stateDraining)
+		isSilent := !isUp(nodeID) && (observed.nodes[nodeID].silence >= minAbandonedSilence)
+		return isSilent && (getRecord(d.Nodes, nodeID).State == stateDraining)
 	})
 	set := clustermap.NewWitnessSet(nodeIDs, d.Settings.ParityFragmentCount)
 	if (index < 0) || set.IsQuorum(clustermap.MajorityQuorum, isUp) || !set.IsQuorum(clustermap.BasicQuorum, isUp) {

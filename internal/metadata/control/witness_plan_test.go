@@ -95,3 +95,37 @@ func TestWitnessGroupKeepsItsSizeInTwoRacks(t *testing.T) {
 		require.Len(t, d.chooseWitnesses(nil, observed), 2*int(d.Settings.ParityFragmentCount)+4)
 	})
 }
+
+// When a member is first marked as down, a report that all replicas have caught up can predate its last record.
+func TestDrainedWitnessIsOmittedOnlyAfterEarlierReportsHaveExpired(t *testing.T) {
+	f := newMapFixture(t)
+	f.addStorageNodes(3)
+	observed := f.observeNodes(0)
+	report := observed.nodes[1].heartbeat
+	report.MapEpoch = f.Epoch()
+	for _, group := range f.Groups() {
+		groupReport := &protocol.GroupReport{GroupId: group.Id}
+		for _, replica := range group.Replicas {
+			groupReport.HealthyVoterIds = append(groupReport.HealthyVoterIds, replica.Id)
+		}
+		report.Groups = append(report.Groups, groupReport)
+	}
+	observed.indexReports(f.View)
+	f.changeDraft(func(d *draft) {
+		const deadID, liveID = testStorageNodeID, testStorageNodeID + 1
+		d.Settings.Revision = protocol.LatestRevision
+		d.findGroup(protocol.ControlGroupID).WitnessGroup = &protocol.WitnessGroup{
+			Epoch: f.Epoch(), NodeIds: []protocol.NodeID{deadID, liveID},
+		}
+		getRecord(d.Nodes, deadID).IsDown = true
+		getRecord(d.Nodes, deadID).State = stateDraining
+
+		observed.nodes[deadID] = nodeObservation{silence: downTimeout}
+		d.planWitnesses(observed)
+		require.Empty(t, d.getWitnessGroup().OutgoingNodeIds)
+
+		observed.nodes[deadID] = nodeObservation{silence: downTimeout + reportLifetime}
+		d.planWitnesses(observed)
+		require.Equal(t, []protocol.NodeID{liveID}, d.getWitnessGroup().OutgoingNodeIds)
+	})
+}

@@ -46,6 +46,16 @@ func TestEachRuleOfTheWitnessGroupHasAFailingTest(t *testing.T) {
 			"TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed"),
 		"abandoned-count": makeRule("metadata/control/witness_plan.go",
 			" && d.areReplicasCaughtUp(observed, group.GetEpoch())", "", "TestDrainOfDownWitnessHidesNoOldDisk"),
+		"abandoned-silence": {
+			substitution{"internal/metadata/control/witness_plan.go", ">= minAbandonedSilence", ">= downTimeout"},
+			"./internal/metadata/control", "TestDrainedWitnessIsOmittedOnlyAfterEarlierReportsHaveExpired",
+		},
+		"epoch-after-poll": {
+			substitution{
+				"internal/metadata/deletion_guard.go", "s.options.Router.View().CheckDeletionEpoch(mapEpoch)", "nil",
+			},
+			"./internal/metadata", "TestDeletionGuardRefusesAfterItsPollFindsARecovery",
+		},
 		"late-term-start": makeRule("metadata/recovery/term_starts.go", "|| (len(groups) == 0) {", "|| true {",
 			"TestRecoveryRefusesWriteThatIsAbortedAfterItsAssignment"),
 		"single-replica": makeRule("metadata/membership/omitted_commits.go", "&& status.IsPassive() {",
