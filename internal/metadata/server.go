@@ -190,6 +190,7 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 		},
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID != protocol.ControlGroupID },
 		OnLeaderChange:    s.handleLeaderChange,
+		SaveTermStarts:    s.saveStartOfTerm,
 		IsStoreListed:     s.isStoreListed,
 		Witnesses:         raftWitnesses{s.options.Agent.GetWitnessClient(), s.options.Router},
 		HasLease:          func() bool { return s.checkGenerationLease() == nil },

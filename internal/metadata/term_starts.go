@@ -23,8 +23,8 @@ var errLeadershipChanged = errors.New("the leadership has changed")
 
 // abortTerms keeps a recovery from applying entries that a later leader has overwritten. They would contradict its
 // outcomes, repeat its versions, or refer to fragments that it has reclaimed. They may be in the log of a replica that
-// has missed that leader. So once in each term, before it reports an outcome, a DEAD verdict or a delete, the leader
-// saves the term starts of its log on the witnesses. See docs/recovery.md.
+// has missed that leader. So a leader saves the term starts of its log on the witnesses: before its first commit if a
+// replica is behind then, and otherwise before an outcome, a DEAD verdict or a delete. See docs/recovery.md.
 type abortTerms struct {
 	// savedTerms maps a shard ID to the termStartsSave that this server has completed last.
 	savedTerms sync.Map
@@ -86,6 +86,19 @@ func (s *Server) saveTermStarts(shardID protocol.ShardID) error {
 		"not saved, so a recovery could still change the outcome: %v", shardID, cmp.Or(err, errLeadershipChanged))
 }
 
+// saveStartOfTerm is multiraft.Options.SaveTermStarts.
+func (s *Server) saveStartOfTerm(shardID protocol.ShardID, term uint64) error {
+	if !s.isServing.Load() {
+		return errLeadershipChanged
+	}
+	err := s.abortTerms.saves.waitForRound(s.ctx)
+	value, _ := s.abortTerms.savedTerms.Load(shardID)
+	if saved, _ := value.(termStartsSave); saved.term == term {
+		return nil
+	}
+	return cmp.Or(err, errLeadershipChanged)
+}
+
 // saveAllTermStarts is a round of abortTerms.saves. It sends one batch for all shards that need a save.
 func (s *Server) saveAllTermStarts() (time.Duration, error) {
 	serversHash := s.abortTerms.hashStorageServers(s.options.Router.View())
@@ -94,7 +107,7 @@ func (s *Server) saveAllTermStarts() (time.Duration, error) {
 	terms := map[protocol.ShardID]uint64{}
 	for _, state := range s.shards {
 		status, _ := s.host.GetStatus(state.id)
-		if !status.IsLeader || !s.hasUnsavedTermStarts(state.id) {
+		if !status.IsElected || !s.hasUnsavedTermStarts(state.id) {
 			continue
 		}
 		// After an error the shard stays unsaved, which its callers report.
@@ -107,11 +120,7 @@ func (s *Server) saveAllTermStarts() (time.Duration, error) {
 	if len(batch) == 0 {
 		return 0, nil
 	}
-	err := s.options.Agent.GetWitnessClient().SaveTermStarts(s.ctx, batch)
-	if err == nil {
-		// A recovery reads the starts again after its ballot. So it finds this save, or this poll finds the recovery.
-		err = s.checkGeneration(s.ctx, appliedEpoch)
-	}
+	err := s.saveTermStartBatch(batch, appliedEpoch)
 	if err != nil {
 		delay := async.ComputeBackoff(s.abortTerms.failureCount, minTermStartsRetryDelay, maxTermStartsRetryDelay)
 		s.abortTerms.failureCount++
@@ -122,4 +131,20 @@ func (s *Server) saveAllTermStarts() (time.Duration, error) {
 		s.abortTerms.savedTerms.Store(shardID, termStartsSave{term: term, serversHash: serversHash})
 	}
 	return 0, nil
+}
+
+// saveTermStartBatch fails after a recovery that is later than appliedEpoch. A recovery reads the starts again after
+// its ballot, so it finds this save, or the poll finds the recovery. The poll writes nothing, and is not paced like
+// those of checkGeneration, because a new leader's first requests wait for it.
+func (s *Server) saveTermStartBatch(batch witness.TermStartSet, appliedEpoch uint64) error {
+	witnesses := s.options.Agent.GetWitnessClient()
+	err := witnesses.SaveTermStarts(s.ctx, batch)
+	if err != nil {
+		return err
+	}
+	err = witnesses.FetchMaps(s.ctx)
+	if err != nil {
+		return err
+	}
+	return s.options.Router.View().CheckDeletionEpoch(appliedEpoch)
 }

@@ -12,26 +12,25 @@ usually comes first: only one of the first 16 simulated seeds, the one with 256 
 | Option | Verdict |
 |---|---|
 | Give the survivor's undecided entries versions of the new generation | Some were committed and acknowledged, and would change their versions. |
-| Save before any reply to a command, and before any outcome | Chosen. It removes the distinction between outcomes. |
+| Save before any reply to a command, and before any outcome | The first fix. A reader could still see a version during the save. |
 | Also make reads wait | A read would need a write on the witnesses whenever a replica fails, also in a term that every replica has. |
-| Save before a term's first entry counts as committed | It would cover reads too, and make the checks of replies, verdicts and deletes needless. It changes the Raft host's tally, and was not built. |
+| Save before a term's first entry counts as committed | Chosen. It also covers reads, and watches on followers. |
+| Delay only the leader's establishment | Followers would apply the entries, and a watch would report their versions. |
 
-**Safety.** A version is acknowledged only by a reply to a command or by an outcome. Before either, every replica has an entry of the leader's term, and so no
-entry that the leader lacks, or the witnesses have the term's start. The fence then skips each entry of an earlier term at or above that index.
-A reader can still see a version during the save that its own put has started.
-`TestKnownIssueRecoveryRepeatsVersionThatOnlyAReaderHasSeen` makes the saves fail, which keeps that interval open, and finds one version with two write IDs.
+**Safety.** A version is visible only after a replica has applied its entry, which needs a leader's commit index. Raft advances that only to an entry of its own term.
+The tally gives Raft no acknowledgement of such an entry until every replica has one, and so no entry that the leader lacks, or the witnesses have the starts of this
+and the earlier terms. The fence then skips each entry of an earlier term at or above a start. The save begins only once a quorum has the term's first entry, and
+no rollback can undo that unnoticed. So every later leader has the entry, and a saved start excludes nothing that can commit. A delayed acknowledgement is safe in Raft.
+`TestRecoveryRepeatsNoVersionThatOnlyAReaderHasSeen` makes the saves fail, and finds one version with two write IDs without the rule.
 
-**Cost.** The first replies of a term wait for one more round of the witnesses while a replica is behind, as do those after a change of the storage servers.
-Each metadata server sends one batch for all its shards, whatever the number of storage servers. It was not measured.
+The checks before outcomes, verdicts and deletes remain. Until the witness group exists, they save again after a change of the storage servers.
 
-## An unfinished fix for readers
+**Cost.** While a replica is behind, the first reads of a term now wait for what its first replies already did: the save, and the poll for a recovery that follows it.
+Each metadata server sends one batch for all its shards, whatever the number of storage servers.
+At 1,000 servers with one metadata server down, that is one synced write and one poll on the eight witnesses for each batch of elections.
 
-The commit "Withhold a term's commits until its start is saved" builds the last option, and its successor removes it. The tally withholds a term's acknowledgements until every replica has its
-first entry, or the witnesses have its start. It closes the gap, and its mutant is detected. It still needs:
+The poll is a second round trip, but no longer waits for the deletion guard's pacing of up to 40 ms. Carrying its check in the save's response was rejected:
+the member in both the save's quorum and the recovery's second read need not be one that has the recovery's map, so the two could miss each other.
 
-- One round of the witnesses instead of two after a failover. The save's response could carry the check for a recovery.
-- Equally strict replacements for `TestRecoveryRefusesWriteThatIsAbortedAfterItsAssignment`, `TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed` and
-  `TestTermStartsOfAllShardsShareOneSave`. They fail, apparently because they assume that an election alone saves no term start.
-- A full run of `test/metadata`, and an independent reader.
-
-The checks of replies, verdicts and deletes stay until then. Before the witness group exists, they also save again after a change of the storage servers.
+Three tests assumed that an election alone saves nothing. They keep their assertions and limits, and now arrange that state: by a shutdown
+that hands the shards over, by leaving out an election that the test did not need, and by restoring the files as an election under v0.3.0 would leave them.

@@ -166,6 +166,10 @@ func TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed(t *testing.T)
 	var allowsGroup atomic.Bool
 	runSimulation(t, delayWitnessGroup(&allowsGroup), func(t *testing.T, f *fixture) {
 		survivor, others := f.stopFollowers()
+		oldDisks := map[*simcluster.Node]*filesystem.Memory{}
+		for _, storageNode := range f.ListNodes(config.RoleStorage) {
+			oldDisks[storageNode] = storageNode.GetFileSystem().Clone()
+		}
 		f.putWithoutQuorum()
 		survivor.PowerOff()
 		f.runElections(others, 1)
@@ -173,6 +177,11 @@ func TestRecoveryRefusesSurvivorThatHasBeenDownSinceTheGroupFormed(t *testing.T)
 		time.Sleep(10 * time.Second)
 		require.True(t, f.refreshView().HasWitnessGroup())
 		f.loseAllMetadataExcept(survivor)
+		// An election under v0.3.0 saved nothing.
+		for storageNode, oldDisk := range oldDisks {
+			storageNode.PowerOff()
+			f.restoreTermStarts(storageNode, oldDisk)
+		}
 		require.ErrorContains(t, f.recoverGroups(nil), "--accept-unverified-writes")
 	})
 }
@@ -321,7 +330,8 @@ func TestTermStartsOfAllShardsShareOneSave(t *testing.T) {
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		f.putObjects()
-		f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))[0].Kill()
+		// Its successors' terms begin on every replica, so none is saved before the first outcome.
+		require.NoError(t, f.listOtherMetadataNodes(f.GetLeader(protocol.ControlGroupID))[0].Shutdown())
 		time.Sleep(10 * time.Second)
 		var saveCount atomic.Int64
 		for _, storageNode := range f.ListNodes(config.RoleStorage) {
@@ -344,10 +354,9 @@ func TestTermStartsOfAllShardsShareOneSave(t *testing.T) {
 // The save arrives as it would from lost servers that still run: after the assignment, and before the activation.
 func TestRecoveryRefusesWriteThatIsAbortedAfterItsAssignment(t *testing.T) {
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
-		survivor, others := f.stopFollowers()
+		survivor, _ := f.stopFollowers()
 		f.putWithoutQuorum()
 		survivor.PowerOff()
-		f.runElections(others, 1)
 		f.loseAllMetadataExcept(survivor)
 		shardID := f.computeShardID(abortedKey)
 		result := make(chan error, 1)

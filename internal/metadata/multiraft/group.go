@@ -109,6 +109,8 @@ type GroupStatus struct {
 	GroupID   protocol.GroupID
 	ReplicaID uint64
 	Term      uint64
+	// IsElected is set for the whole leadership.
+	IsElected bool
 	// IsLeader is set once this replica leads and has applied all entries of earlier terms.
 	IsLeader bool
 	// LeaderNodeID is 0 if no leader is known.
@@ -160,7 +162,7 @@ func (g *group) getStatus() GroupStatus {
 		ReplicaIDs: view.configuration.replicaIDs, VoterIDs: view.configuration.voters,
 		HealthyVoterIDs: view.healthyVoterIDs, ConfigurationEpoch: view.configuration.completedEpoch,
 		Divergence: g.getDivergence(view.configuration), HasLostCommits: g.hasLostCommits.Load(),
-		IsDamaged: view.isDamaged,
+		IsDamaged: view.isDamaged, IsElected: view.isElected,
 	}
 }
 

@@ -30,6 +30,7 @@ type leadership struct {
 	// firstIndex is the term's empty entry; isEstablished is set once it is applied.
 	firstIndex    uint64
 	isEstablished bool
+	startState    termStartState
 
 	responseTicks     map[uint64]int64
 	sendsEmptyAppends bool

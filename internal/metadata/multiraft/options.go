@@ -106,6 +106,9 @@ type Options struct {
 	// The call with true precedes the term's first confirmed read, and the call
 	// with false precedes the removal or replacement of the group's keys.
 	OnLeaderChange func(groupID protocol.GroupID, isLeader bool)
+	// SaveTermStarts, if set, returns once the witnesses have the ListTermStarts of a shard in term. It may block.
+	// A shard commits nothing in a term until this has succeeded, or every replica has an entry of that term.
+	SaveTermStarts func(groupID protocol.GroupID, term uint64) error
 	// AllowsFollowerLag, if set, selects the groups whose state only the leader reads. Their
 	// followers apply entries in runs, up to 500 ms after the leader instead of 100 ms.
 	AllowsFollowerLag func(groupID protocol.GroupID) bool

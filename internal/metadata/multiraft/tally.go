@@ -38,8 +38,8 @@ type response struct {
 	index                           uint64
 	// syncCount covers the log write behind index. It is unverifiedCount if the witnesses cannot record it.
 	syncCount uint64
-	// Raft has received releasedIndex. The witnesses have recorded a count that covers witnessedIndex.
-	releasedIndex, witnessedIndex uint64
+	// Raft has received releasedIndex. No rollback can undo safeIndex unnoticed.
+	releasedIndex, safeIndex uint64
 }
 
 // findResponse returns nil if the replica has not responded.
@@ -95,9 +95,9 @@ func (t *tally) computeUnanimousIndex(members *configuration) uint64 {
 // getWitnessableIndex returns what r adds to a quorum if the witnesses record its count.
 func (r *response) getWitnessableIndex() uint64 {
 	if r.syncCount == unverifiedCount {
-		return r.releasedIndex
+		return r.safeIndex
 	}
-	return max(r.index, r.releasedIndex)
+	return max(r.index, r.safeIndex)
 }
 
 // computeQuorumIndex returns the highest index that gets a quorum only with the help of the witnesses, or 0.
@@ -112,16 +112,16 @@ func (t *tally) computeQuorumIndex(members *configuration) (quorumIndex uint64) 
 			quorumIndex = index
 		}
 	}
-	if t.hasReleasedQuorum(members, quorumIndex) {
+	if t.hasSafeQuorum(members, quorumIndex) {
 		return 0
 	}
 	return quorumIndex
 }
 
-func (t *tally) hasReleasedQuorum(members *configuration, index uint64) bool {
+func (t *tally) hasSafeQuorum(members *configuration, index uint64) bool {
 	return (index == 0) || members.hasQuorum(func(replicaID uint64) bool {
 		r := t.findResponse(replicaID)
-		return (r != nil) && (r.releasedIndex >= index)
+		return (r != nil) && (r.safeIndex >= index)
 	})
 }
 
@@ -181,7 +181,10 @@ func (l *eventLoop) receiveResponse(g *group, m *incomingMessage) {
 	}
 	r := g.tally.addResponse(m, index)
 	// Raft's flow control needs repeated acknowledgements too.
-	if (index <= max(r.releasedIndex, g.getDecidedIndex())) || !l.host.options.Witnesses.Exist() {
+	if (index <= g.getDecidedIndex()) || !l.host.options.Witnesses.Exist() {
+		r.safeIndex = max(r.safeIndex, index)
+	}
+	if (index <= r.releasedIndex) || (index <= min(r.safeIndex, l.getReleaseLimit(g))) {
 		r.releasedIndex = max(r.releasedIndex, index)
 		l.step(g, &m.message)
 		return
@@ -227,14 +230,18 @@ func (l *eventLoop) releaseResponses(g *group) {
 		if r.replicaID == g.ReplicaID {
 			r.syncCount = l.host.getAnnouncedCount()
 		}
-		index := max(min(r.index, safeIndex), r.witnessedIndex)
+		r.safeIndex = max(r.safeIndex, min(r.index, safeIndex))
+	}
+	l.advanceTermStart(g)
+	for _, r := range t.responses {
+		index := min(r.safeIndex, l.getReleaseLimit(g))
 		if index > r.releasedIndex {
 			r.releasedIndex = index
 			// Raft refuses only a removed replica's response.
 			_ = g.node.Step(&l.makeResponse(g, t.messageType, r.replicaID, t.term, index).message)
 		}
 	}
-	if t.hasReleasedQuorum(g.configuration, t.quorumIndex) {
+	if t.hasSafeQuorum(g.configuration, t.quorumIndex) {
 		t.quorumIndex = t.computeQuorumIndex(g.configuration)
 		t.quorumTime = l.wakeTime
 	}

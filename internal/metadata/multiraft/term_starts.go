@@ -13,12 +13,13 @@ import (
 )
 
 // ListTermStarts returns the earliest known entry of each term of a group, also in the truncated part of its log.
-// All of them are committed, because the call fails unless this host is the established leader of leaderTerm.
+// All of them are committed, because the call fails unless this host leads in leaderTerm and a quorum has its start.
 func (h *Host) ListTermStarts(groupID protocol.GroupID, leaderTerm uint64) ([]*protocol.TermStart, error) {
 	var starts []*protocol.TermStart
 	err := h.runInLoop(func() error {
 		g := h.getGroup(groupID)
-		if (g == nil) || (g.leadership == nil) || !g.leadership.isEstablished || (g.leadership.term != leaderTerm) {
+		isLeader := (g != nil) && (g.leadership != nil) && (g.leadership.term == leaderTerm)
+		if !isLeader || (g.leadership.startState == termStartPending) {
 			return protocol.Errorf(protocol.Code_NOT_LEADER,
 				"this server does not lead group %d in term %d", groupID, leaderTerm)
 		}

@@ -117,7 +117,7 @@ func (l *eventLoop) sendWitnessRequest() {
 	counts := map[uint64]uint64{}
 	for _, g := range w.groups {
 		for _, r := range g.tally.responses {
-			if r.getWitnessableIndex() > r.releasedIndex {
+			if r.getWitnessableIndex() > r.safeIndex {
 				responses = append(responses, witnessedResponse{r, r.storeID, r.index, r.syncCount})
 				counts[r.storeID] = max(counts[r.storeID], r.syncCount)
 			}
@@ -188,7 +188,7 @@ func (l *eventLoop) finishWitnessRequest(responses []witnessedResponse, recorded
 		r := sent.response
 		recordedCount, isRecorded := recordedCounts[sent.storeID]
 		if isRecorded && (raftlog.GetStartNumber(recordedCount) == raftlog.GetStartNumber(sent.syncCount)) {
-			r.witnessedIndex = max(r.witnessedIndex, sent.index)
+			r.safeIndex = max(r.safeIndex, sent.index)
 		} else if r.syncCount == sent.syncCount {
 			r.syncCount = unverifiedCount
 		}
