@@ -147,6 +147,17 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/client
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
+        mount:
+          list-mode: lax
+          files: ["!$test", "**/internal/mount/**"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/cluster
+            - github.com/curlew-genomics/cpstore/internal/client
+            - github.com/curlew-genomics/cpstore/internal/mount
+          deny:
+            - pkg: github.com/curlew-genomics/cpstore/
         node:
           list-mode: lax
           files: ["!$test", "**/internal/node/**"]

@@ -1,0 +1,104 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+// StoredRun gives random access to the files of one version of a manifest. It is safe for concurrent use.
+type StoredRun struct {
+	client   *Client
+	manifest objectio.ObjectInfo
+	// verifiedVersions maps a path to the version of a multipart object that was read and has the listed content.
+	verifiedVersions sync.Map
+}
+
+// NewStoredRun requires that manifest has Object.is_run_commit.
+func (c *Client) NewStoredRun(manifest objectio.ObjectInfo) *StoredRun {
+	return &StoredRun{client: c, manifest: manifest}
+}
+
+// NewStoredRun requires that IsRunManifest has returned true for manifest.
+func (m *ManifestCheck) NewStoredRun(manifest objectio.ObjectInfo) *StoredRun {
+	run := m.client.NewStoredRun(manifest)
+	for path, file := range m.multipartFiles {
+		run.verifiedVersions.Store(path, file.Version)
+	}
+	return run
+}
+
+// MayBeRunManifest reports whether the result of a lookup has the content type of a manifest.
+func MayBeRunManifest(info objectio.ObjectInfo) bool { return hasManifestContentType(info) }
+
+// GetManifestInfo describes the manifest's object.
+func (r *StoredRun) GetManifestInfo() objectio.ObjectInfo { return r.manifest }
+
+// ReadManifest fails with ErrVersionChanged if the manifest is no longer current.
+func (r *StoredRun) ReadManifest(ctx context.Context) (Manifest, error) {
+	run, err := r.client.readManifestVersion(ctx, r.manifest.Bucket, r.manifest.Key, 0)
+	if errors.Is(err, objectio.ErrNotFound) || ((err == nil) && (run.ManifestInfo.Version != r.manifest.Version)) {
+		return Manifest{}, objectio.WrapError("read", r.manifest.Bucket, r.manifest.Key, objectio.ErrVersionChanged)
+	}
+	return run.Manifest, err
+}
+
+// OpenFile returns a Reader of the current or a retained version with the content of file, or ErrVersionChanged.
+// It first reads a multipart object that Publish has not listed, since only its bytes show its content.
+func (r *StoredRun) OpenFile(ctx context.Context, file ManifestFile) (*objectio.Reader, error) {
+	key := getManifestDirectory(r.manifest.Key) + file.Path
+	reader, err := r.openFileVersion(ctx, key, file, 0)
+	if !errors.Is(err, objectio.ErrVersionChanged) {
+		return reader, objectio.WrapError("open", r.manifest.Bucket, key, err)
+	}
+	retained, findErr := r.client.findRetainedFile(ctx, r.manifest.Bucket, key, file, true)
+	if findErr != nil {
+		return nil, findErr
+	}
+	if retained.Version != 0 {
+		reader, err = r.openFileVersion(ctx, key, file, retained.VersionID)
+	}
+	return reader, objectio.WrapError("open", r.manifest.Bucket, key, err)
+}
+
+func (r *StoredRun) openFileVersion(
+	ctx context.Context, key string, file ManifestFile, versionID objectio.VersionID,
+) (*objectio.Reader, error) {
+	reader, err := r.client.objects.Get(ctx, r.manifest.Bucket, key, objectio.GetOptions{VersionID: versionID})
+	if err != nil {
+		return nil, checkRunObject(objectio.ObjectInfo{}, err, file)
+	}
+	err = r.checkContent(reader, file)
+	if err != nil {
+		_ = reader.Close()
+		return nil, err
+	}
+	return reader, nil
+}
+
+// checkContent may consume the stream of reader.
+func (r *StoredRun) checkContent(reader *objectio.Reader, file ManifestFile) error {
+	info := reader.Info()
+	err := checkRunObject(info, nil, file)
+	if (err != nil) || (info.PartCount == 0) {
+		return err
+	}
+	// The versions in a copied manifest, which is mutable, belong to other keys.
+	isPublishedVersion := r.manifest.IsImmutable && info.IsImmutable && (info.Version == file.Version)
+	verifiedVersion, _ := r.verifiedVersions.Load(file.Path)
+	if isPublishedVersion || (verifiedVersion == info.Version) {
+		return nil
+	}
+	verifier := newContentVerifier(file, objectio.DigestSelection{})
+	_, err = io.Copy(verifier, reader)
+	if err == nil {
+		err = verifier.checkContent()
+	}
+	if err == nil {
+		r.verifiedVersions.Store(file.Path, info.Version)
+	}
+	return err
+}

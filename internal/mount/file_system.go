@@ -1,0 +1,180 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/mount/namespace"
+)
+
+const (
+	// permanentTimeout applies to what never changes: the attributes of a node, and the names within a run.
+	permanentTimeout = 24 * time.Hour
+	// preferredReadBytes is st_blksize, and the kernel's own read-ahead.
+	preferredReadBytes = 128 << 10
+	statBlockBytes     = 512
+	maxNameBytes       = 255
+)
+
+// fileSystem translates the kernel's requests for a namespace. The mount is read-only, so the kernel refuses writes.
+type fileSystem struct {
+	fuse.RawFileSystem
+	names  *namespace.Namespace
+	logger *slog.Logger
+	owner  fuse.Owner
+	// cache may be nil.
+	cache       *diskCache
+	nodes       *nodeTable
+	files       handleTable[namespace.File]
+	directories handleTable[directoryHandle]
+}
+
+func newFileSystem(names *namespace.Namespace, logger *slog.Logger) *fileSystem {
+	return &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(), names: names, logger: logger,
+		owner: fuse.Owner{Uid: uint32(os.Geteuid()), Gid: uint32(os.Getegid())}, nodes: newNodeTable(names.GetRoot()),
+	}
+}
+
+// convertError logs the errors that the status does not explain.
+func (s *fileSystem) convertError(operation, path string, err error) fuse.Status {
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return fuse.ENOENT
+	case errors.Is(err, namespace.ErrStale):
+		// The kernel resolves the path again, and repeats the system call once.
+		return fuse.Status(syscall.ESTALE)
+	case errors.Is(err, errCallerKilled):
+		return fuse.EINTR
+	case errors.Is(err, objectio.ErrPermissionDenied):
+		return fuse.EACCES
+	}
+	s.reportFailure(operation, path, err)
+	return fuse.EIO
+}
+
+func (s *fileSystem) reportFailure(operation, path string, err error) {
+	if !errors.Is(err, context.Canceled) && !errors.Is(err, objectio.ErrClosed) {
+		s.logger.Warn("returning EIO", "operation", operation, "path", path, "error", err)
+	}
+}
+
+// computeInodeNumber is the same on every host, and after the kernel has forgotten the node.
+func computeInodeNumber(id namespace.ID) uint64 {
+	// go-fuse reserves the highest number.
+	return xxh3.HashStringSeed(id.Path, id.Version)>>1 + 1
+}
+
+func convertMode(mode fs.FileMode) uint32 {
+	switch mode.Type() {
+	case fs.ModeDir:
+		return syscall.S_IFDIR | uint32(mode.Perm())
+	case fs.ModeSymlink:
+		return syscall.S_IFLNK | uint32(mode.Perm())
+	}
+	return syscall.S_IFREG | uint32(mode.Perm())
+}
+
+func (s *fileSystem) convertAttributes(entry *namespace.Entry) fuse.Attr {
+	attributes := fuse.Attr{
+		Ino: computeInodeNumber(entry.ID), Mode: convertMode(entry.Mode), Nlink: 1, Owner: s.owner,
+		Size: uint64(entry.Size), Blocks: uint64(entry.Size+statBlockBytes-1) / statBlockBytes,
+		Blksize: preferredReadBytes,
+	}
+	attributes.SetTimes(&entry.ModifiedAt, &entry.ModifiedAt, &entry.ModifiedAt)
+	return attributes
+}
+
+// selectEntryTimeout returns how long the kernel may resolve a name to entry without a lookup.
+func selectEntryTimeout(entry *namespace.Entry) time.Duration {
+	switch {
+	case entry.IsPermanent:
+		return permanentTimeout
+	case entry.Mode.IsDir() && !entry.IsInsideRun():
+		return namespace.MaxObservationAge
+	}
+	// An open gets the current version of a plain object. The entries of a run must all change at once.
+	return 0
+}
+
+func (s *fileSystem) setEntry(out *fuse.EntryOut, entry *namespace.Entry) {
+	out.NodeId = s.nodes.addLookup(entry)
+	out.Attr = s.convertAttributes(entry)
+	out.SetEntryTimeout(selectEntryTimeout(entry))
+	out.SetAttrTimeout(permanentTimeout)
+}
+
+func (s *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	parent := s.nodes.getEntry(in.NodeId)
+	lookUp := func() (namespace.Entry, error) { return s.names.LookUp(*parent, name) }
+	entry, err := runUntilKilled(in.Pid, lookUp, nil)
+	if err != nil {
+		return s.convertError("lookup", parent.ID.Path+name, err)
+	}
+	s.setEntry(out, &entry)
+	return fuse.OK
+}
+
+func (s *fileSystem) Forget(nodeID, lookupCount uint64) { s.nodes.forgetLookups(nodeID, lookupCount) }
+
+func (s *fileSystem) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	out.Attr = s.convertAttributes(s.nodes.getEntry(in.NodeId))
+	out.SetTimeout(permanentTimeout)
+	return fuse.OK
+}
+
+func (s *fileSystem) Readlink(_ <-chan struct{}, in *fuse.InHeader) ([]byte, fuse.Status) {
+	return []byte(s.nodes.getEntry(in.NodeId).LinkTarget), fuse.OK
+}
+
+// StatFs reports no blocks, so that it answers during an outage too.
+func (s *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	*out = fuse.StatfsOut{Bsize: preferredReadBytes, Frsize: preferredReadBytes, NameLen: maxNameBytes}
+	return fuse.OK
+}
+
+func (s *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	entry := s.nodes.getEntry(in.NodeId)
+	open := func() (*namespace.File, error) { return s.names.Open(*entry) }
+	file, err := runUntilKilled(in.Pid, open, (*namespace.File).Close)
+	if err != nil {
+		return s.convertError("open", entry.ID.Path, err)
+	}
+	out.Fh = s.files.addHandle(file)
+	out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH
+	return fuse.OK
+}
+
+// Read never returns fewer bytes than the file has, which the kernel would take for its end.
+func (s *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, destination []byte) (fuse.ReadResult, fuse.Status) {
+	file := s.files.getHandle(in.Fh)
+	size := file.GetInfo().Size
+	offset := int64(min(in.Offset, uint64(size)))
+	destination = destination[:min(int64(in.Size), size-offset)]
+	var err error
+	switch {
+	case len(destination) == 0:
+	case s.cache != nil:
+		err = s.cache.readAt(file, destination, offset)
+	default:
+		err = file.ReadAt(destination, offset)
+	}
+	if err != nil {
+		s.reportFailure("read", file.GetInfo().Key, err)
+		return nil, fuse.EIO
+	}
+	return fuse.ReadResultData(destination), fuse.OK
+}
+
+func (s *fileSystem) Release(_ <-chan struct{}, in *fuse.ReleaseIn) {
+	s.files.removeHandle(in.Fh).Close()
+}

@@ -1,0 +1,116 @@
+package namespace
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+// maxConcurrentProbes bounds the subdirectories of one listing whose visibility is being checked.
+const maxConcurrentProbes = 32
+
+// List returns the entries of a directory, as LookUp resolves them, except for the manifests of runs.
+func (n *Namespace) List(directory Entry) ([]Entry, error) {
+	entries, err := n.listEntries(directory, time.Now())
+	if errors.Is(err, ErrStale) {
+		// A run was replaced between the lookup of its manifest and the read.
+		return n.listEntries(directory, time.Now())
+	}
+	return entries, err
+}
+
+func (n *Namespace) listEntries(directory Entry, minTime time.Time) ([]Entry, error) {
+	layers, err := n.loadLayers(directory, minTime)
+	if err != nil {
+		return nil, err
+	}
+	var entries []Entry
+	for index, l := range layers {
+		entries = slices.Grow(entries, len(l.directory.children))
+		for _, child := range l.directory.children {
+			if !isOwnedName(layers[:index], strings.TrimSuffix(child.name, "/")) {
+				entry := l.newEntry(child)
+				entry.IsPermanent = (index == 0) && (directory.run != nil)
+				entries = append(entries, entry)
+			}
+		}
+	}
+	if !isValidKey(directory.ID.Path) {
+		return entries, nil
+	}
+	others, err := n.listOtherEntries(directory.ID.Path, layers, minTime)
+	return append(entries, others...), err
+}
+
+func isOwnedName(layers []layer, name string) bool {
+	return slices.ContainsFunc(layers, func(l layer) bool { return l.ownsName(name) })
+}
+
+// listOtherEntries returns the subdirectories and the plain objects of prefix that belong to none of layers.
+func (n *Namespace) listOtherEntries(prefix string, layers []layer, minTime time.Time) ([]Entry, error) {
+	var files []Entry
+	var subdirectoryPrefixes []string
+	for listed, err := range n.objects.List(n.ctx, n.bucket, objectio.ListOptions{Prefix: prefix, Delimiter: "/"}) {
+		if err != nil {
+			return nil, err
+		}
+		name := strings.TrimSuffix(listed.Key[len(prefix):], "/")
+		switch {
+		case listed.Key == prefix:
+			// S3 tools create this key for an empty directory.
+		case isOwnedName(layers, name), !listed.IsPrefix && !isPlainObject(listed.ObjectInfo):
+		case !isValidName(name):
+			n.logger.Warn("omitting a key that is no valid path", "key", listed.Key)
+		case listed.IsPrefix:
+			subdirectoryPrefixes = append(subdirectoryPrefixes, listed.Key)
+		default:
+			files = append(files, newPlainFile(listed.ObjectInfo))
+		}
+	}
+	entries, err := n.lookUpDirectories(subdirectoryPrefixes, minTime)
+	if err != nil {
+		return nil, err
+	}
+	directories := entries
+	for _, file := range files {
+		_, isShadowed := slices.BinarySearchFunc(directories, file.ID.Path+"/",
+			func(directory Entry, path string) int { return strings.Compare(directory.ID.Path, path) })
+		if isShadowed {
+			n.logger.Warn("omitting an object that has the name of a directory", "key", file.ID.Path)
+		} else {
+			entries = append(entries, file)
+		}
+	}
+	return entries, nil
+}
+
+// lookUpDirectories returns the visible ones of prefixes, in the same order.
+func (n *Namespace) lookUpDirectories(prefixes []string, minTime time.Time) ([]Entry, error) {
+	entries := make([]Entry, len(prefixes))
+	group, ctx := errgroup.WithContext(n.ctx)
+	group.SetLimit(maxConcurrentProbes)
+	for index, prefix := range prefixes {
+		group.Go(func() error {
+			err := ctx.Err()
+			if err == nil {
+				entries[index], err = n.lookUpDirectory(prefix, minTime)
+			}
+			if errors.Is(err, fs.ErrNotExist) {
+				return nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(entries, func(entry Entry) bool { return !entry.Mode.IsDir() }), err
+}
+
+func isValidName(name string) bool {
+	return (name != "") && (name != ".") && (name != "..") && !strings.ContainsRune(name, 0)
+}

@@ -1,0 +1,120 @@
+// Package namespace presents the keys below a prefix as a read-only tree of directories, files and links.
+// It knows nothing about FUSE. journal/mount.md has the safety argument, which rests on three rules:
+//
+//  1. An immutable object is visible only through a committed manifest. Publish writes only immutable objects.
+//  2. An Entry never changes. One of a run belongs to one version of its manifest, and so do its descendants.
+//  3. An ID has one content. Another version of a key or of a manifest has other IDs.
+package namespace
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+)
+
+// MaxObservationAge bounds the age of the state from which a name is resolved. An absent name is never cached.
+const MaxObservationAge = 100 * time.Millisecond
+
+const (
+	defaultFileMode      fs.FileMode = 0o644
+	defaultDirectoryMode             = fs.ModeDir | 0o755
+	linkMode                         = fs.ModeSymlink | 0o777
+)
+
+// ErrStale means that an Entry's object or run has been replaced or removed. A new lookup shows the present state.
+var ErrStale = errors.New("the object or its run has been replaced or removed")
+
+// Namespace is safe for concurrent use.
+type Namespace struct {
+	// ctx governs all requests and readers.
+	ctx     context.Context
+	objects *objectio.Client
+	runs    *runs.Client
+	logger  *slog.Logger
+	bucket  string
+	root    Entry
+
+	// currentRuns and visibleDirectories are keyed by prefix. A prefix without a run has nil.
+	currentRuns        observationCache[*runs.StoredRun]
+	visibleDirectories observationCache[bool]
+	manifestChecks     manifestCheckTable
+	trees              treeCache
+	files              fileTable
+}
+
+// ID identifies an Entry.
+type ID struct {
+	// Path is relative to the bucket. That of a directory is empty or ends with a slash.
+	Path string
+	// Version is that of the run's manifest or of the plain object. It is 0 for a directory outside of runs.
+	Version uint64
+	// ManifestKey is empty outside of runs.
+	ManifestKey string
+}
+
+// Entry is a directory, a file or a symbolic link.
+type Entry struct {
+	ID         ID
+	Mode       fs.FileMode
+	Size       int64
+	ModifiedAt time.Time
+	LinkTarget string
+	// IsPermanent means that the name in its parent Entry will never resolve to another Entry.
+	IsPermanent bool
+
+	// run is nil outside of runs.
+	run *runs.StoredRun
+	// fileIndex is the index of a run's file in its manifest.
+	fileIndex int
+}
+
+// GetName returns the last element of the path.
+func (e Entry) GetName() string {
+	path := strings.TrimSuffix(e.ID.Path, "/")
+	return path[strings.LastIndexByte(path, '/')+1:]
+}
+
+// IsInsideRun reports whether a manifest lists e.
+func (e Entry) IsInsideRun() bool { return (e.run != nil) && (e.ID != getRunID(e.run)) }
+
+// New returns the tree of the keys below prefix, which need not exist yet. It fails if the client may not list them.
+// ctx must not have a deadline, and its end closes all files.
+func New(ctx context.Context, objects *objectio.Client, bucket, prefix string) (*Namespace, error) {
+	prefix = strings.TrimRight(prefix, "/")
+	if prefix != "" {
+		prefix += "/"
+	}
+	_, err := objects.ListPage(ctx, bucket, objectio.ListOptions{Prefix: prefix, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	return &Namespace{
+		ctx: admission.WithoutQueueBound(ctx), objects: objects, runs: runs.New(objects), logger: objects.GetLogger(),
+		bucket: bucket, root: Entry{ID: ID{Path: prefix}, Mode: defaultDirectoryMode, ModifiedAt: time.Now()},
+	}, nil
+}
+
+// GetRoot returns the directory of the prefix. It belongs to no run, but shows the entries of the current ones.
+func (n *Namespace) GetRoot() Entry { return n.root }
+
+func newPlainFile(info objectio.ObjectInfo) Entry {
+	return Entry{
+		ID: ID{Path: info.Key, Version: info.Version}, Mode: defaultFileMode, Size: info.Size,
+		ModifiedAt: info.ModifiedAt,
+	}
+}
+
+// isPlainObject implements rule 1.
+func isPlainObject(info objectio.ObjectInfo) bool { return !info.IsImmutable }
+
+// isAbsent reports whether err means that the client can see no such key.
+func isAbsent(err error) bool {
+	return errors.Is(err, objectio.ErrNotFound) || errors.Is(err, objectio.ErrPermissionDenied)
+}

@@ -1,0 +1,30 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
+	const namespacePath = "internal/mount/namespace"
+	makeRule := func(path, original, replacement, testName string) testedRule {
+		return testedRule{substitution{path, original, replacement}, "./" + namespacePath, testName}
+	}
+	requireFailingTests(t, map[string]testedRule{
+		"hidden-run-files": makeRule(namespacePath+"/namespace.go", "return !info.IsImmutable", "return true",
+			"TestUnfinishedPublishIsInvisible"),
+		"manifest-type": makeRule(namespacePath+"/current_run.go", " || !runs.MayBeRunManifest(manifest)", "",
+			"TestUnfinishedPublishIsInvisible"),
+		"uncached-absence": makeRule(namespacePath+"/lookup.go",
+			"if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrStale) {", "if false {",
+			"TestRunAppearsAtItsCommitAndLeavesNoDirectory"),
+		"version-in-id": makeRule(namespacePath+"/namespace.go", "Path: info.Key, Version: info.Version",
+			"Path: info.Key", "TestOpenFileKeepsItsVersion"),
+		"multipart-content": makeRule("internal/client/runs/run_open.go", "if isPublishedVersion || ",
+			"if true || isPublishedVersion || ", "TestFileWithOtherContentThanTheManifestFails"),
+		"cache-checksum": {
+			substitution{
+				"internal/mount/chunkcache/cache.go",
+				"(xxh3.Hash128Seed(destination, location.seed).Bytes() != [16]byte(record[checksumOffset:]))", "false",
+			},
+			"./internal/mount/chunkcache", "TestDamageCausesAMissUntilTheNextStore",
+		},
+	})
+}

@@ -1,0 +1,265 @@
+package mount
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+func TestMount(t *testing.T) {
+	cluster := startCluster(t, nil)
+	tests := map[string]func(*fixture){
+		"entries":       testRunKeepsItsEntries,
+		"versions":      testOpenFileKeepsItsVersion,
+		"shared-cache":  testJobsFetchAFileOnce,
+		"termination":   testTermination,
+		"bad-arguments": testBadArguments,
+		"other-users":   testOtherUsers,
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(newFixture(t, cluster, name))
+		})
+	}
+}
+
+func testRunKeepsItsEntries(f *fixture) {
+	source := f.TempDir()
+	for index := range 300 {
+		writeFile(f, filepath.Join(source, "many", fmt.Sprint("tile-", index)), testutil.GenerateBytes(index*31))
+	}
+	writeFile(f, filepath.Join(source, "5\xb5l/large"), testutil.GenerateBytes(17<<20+1))
+	writeFile(f, filepath.Join(source, "manifest.json"), []byte("the run's own"))
+	writeFile(f, filepath.Join(source, "script"), []byte("#!/bin/sh\necho executed\n"))
+	require.NoError(f, os.Chmod(filepath.Join(source, "script"), 0o750))
+	require.NoError(f, os.Mkdir(filepath.Join(source, "empty"), 0o710))
+	require.NoError(f, os.Symlink("many/tile-1", filepath.Join(source, "link")))
+	require.NoError(f, os.Symlink("/absent", filepath.Join(source, "dangling")))
+	require.NoError(f, os.Chtimes(filepath.Join(source, "empty"), time.Time{}, time.Unix(-86400, 123456789)))
+	bucketMount := f.startMount("", f.TempDir())
+	runMount := f.startMount("/lab/42", f.TempDir())
+	require.NoDirExists(f, bucketMount.joinPath("lab"))
+	require.NoFileExists(f, runMount.joinPath("script"))
+
+	f.publishRun(source, "lab/42")
+	requireSameTree(f, source, bucketMount.joinPath("lab/42"))
+	requireSameTree(f, source, runMount.directory)
+	output, err := exec.Command(runMount.joinPath("script")).Output()
+	require.NoError(f, err)
+	require.Equal(f, "executed\n", string(output))
+	require.ErrorIs(f, os.WriteFile(runMount.joinPath("script"), nil, 0o644), syscall.EROFS)
+	require.ErrorIs(f, os.Remove(runMount.joinPath("script")), syscall.EROFS)
+	var status unix.Statfs_t
+	require.NoError(f, unix.Statfs(runMount.directory, &status))
+	require.NotZero(f, status.Flags&unix.ST_RDONLY)
+
+	_, err = f.store.DeletePrefix(f.Context(), f.bucket, "lab/42", client.DeletePrefixOptions{})
+	require.NoError(f, err)
+	f.waitUntil(func(t *assert.CollectT) {
+		assert.NoDirExists(t, bucketMount.joinPath("lab"))
+		assert.NoDirExists(t, runMount.joinPath("many"))
+	})
+}
+
+func testOpenFileKeepsItsVersion(f *fixture) {
+	const size = 8 << 20
+	oldContent := testutil.GenerateBytes(size)
+	f.putObject("object", oldContent)
+	path := f.startMount("", f.TempDir(), "--cache-dir", f.TempDir()).joinPath("object")
+	oldFile, err := os.Open(path)
+	require.NoError(f, err)
+	defer oldFile.Close()
+	mapping, err := unix.Mmap(int(oldFile.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(f, err)
+	defer func() { assert.NoError(f, unix.Munmap(mapping)) }()
+	require.Equal(f, oldContent[0], mapping[0])
+
+	for range 3 {
+		newContent := testutil.GenerateBytes(size)
+		f.putObject("object", newContent)
+		requireFileContent(f, path, newContent)
+	}
+	_, err = f.store.Delete(f.Context(), f.bucket, "object", client.DeleteOptions{})
+	require.NoError(f, err)
+	require.NoFileExists(f, path)
+	require.True(f, bytes.Equal(oldContent[size/2:], mapping[size/2:]))
+	actual, err := io.ReadAll(oldFile)
+	require.NoError(f, err)
+	require.True(f, bytes.Equal(oldContent, actual))
+}
+
+func requireFileContent(t require.TestingT, path string, expected []byte) {
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "%s differs", path)
+}
+
+// measureReceivedBytes returns the sum over the open TCP connections of process.
+func (f *fixture) measureReceivedBytes(process mountProcess) (totalBytes int) {
+	output, err := exec.Command("ss", "--tcp", "--info", "--processes", "--oneline", "--numeric").Output()
+	require.NoError(f, err)
+	pattern := regexp.MustCompile(fmt.Sprintf(`pid=%d,.* bytes_received:(\d+)`, process.Process.Pid))
+	for _, match := range pattern.FindAllStringSubmatch(string(output), -1) {
+		byteCount, err := strconv.Atoi(match[1])
+		require.NoError(f, err)
+		totalBytes += byteCount
+	}
+	return totalBytes
+}
+
+func testJobsFetchAFileOnce(f *fixture) {
+	reference := testutil.GenerateBytes(32 << 20)
+	f.putObject("reference", reference)
+	process := f.startMount("", f.TempDir())
+	var jobs sync.WaitGroup
+	for range 100 {
+		jobs.Go(func() {
+			file, err := os.Open(process.joinPath("reference"))
+			if assert.NoError(f, err) {
+				defer file.Close()
+				byteCount, err := io.Copy(io.Discard, file)
+				assert.NoError(f, err)
+				assert.EqualValues(f, len(reference), byteCount)
+			}
+		})
+	}
+	jobs.Wait()
+	receivedBytes := f.measureReceivedBytes(process)
+	require.GreaterOrEqual(f, receivedBytes, len(reference))
+	// A hedge reads k fragments in place of one.
+	require.Less(f, receivedBytes, 5*len(reference))
+	requireFileContent(f, process.joinPath("reference"), reference)
+}
+
+func testTermination(f *fixture) {
+	content := testutil.GenerateBytes(1 << 20)
+	f.putObject("object", content)
+	directory := f.TempDir()
+	process := f.startMount("", directory)
+	require.FileExists(f, process.joinPath("object"))
+	require.Error(f, process.stopWithSignal(syscall.SIGKILL))
+
+	process = f.startMount("", directory)
+	file, err := os.Open(process.joinPath("object"))
+	require.NoError(f, err)
+	defer file.Close()
+	require.NoError(f, process.stopWithSignal(syscall.SIGTERM))
+	names, err := os.ReadDir(directory)
+	require.NoError(f, err)
+	require.Empty(f, names)
+	_, err = io.ReadAll(file)
+	require.Error(f, err)
+
+	process = f.startMount("", directory)
+	require.NoError(f, exec.Command("umount", directory).Run())
+	require.NoError(f, process.Wait())
+}
+
+func testBadArguments(f *fixture) {
+	occupied := f.TempDir()
+	writeFile(f, filepath.Join(occupied, "file"), nil)
+	mounted := f.startMount("", f.TempDir()).directory
+	cases := []struct {
+		arguments []string
+		exitCode  int
+		message   string
+	}{
+		{[]string{"absent", f.TempDir()}, 3, "bucket not found"},
+		{[]string{f.bucket, occupied}, 1, "expected an empty directory"},
+		{[]string{f.bucket, filepath.Join(occupied, "file")}, 1, "not a directory"},
+		{[]string{f.bucket, filepath.Join(occupied, "absent")}, 1, "no such file"},
+		{[]string{f.bucket, mounted}, 1, "already the mount point"},
+		{[]string{f.bucket, f.TempDir(), "--cache-size", "1"}, 2, "--cache-size is 1 bytes"},
+		{[]string{f.bucket, f.TempDir(), "--cache-dir", filepath.Join(occupied, "file")}, 1, "open the cache"},
+	}
+	for _, c := range cases {
+		output := f.cluster.Run(nil, append([]string{"mount"}, c.arguments...)...)
+		assert.Equal(f, c.exitCode, output.ExitCode, output.Stderr)
+		assert.Contains(f, output.Stderr, c.message)
+	}
+}
+
+func testOtherUsers(f *fixture) {
+	if os.Geteuid() != 0 {
+		f.Skip("changes the user")
+	}
+	source := f.TempDir()
+	writeFile(f, filepath.Join(source, "public"), []byte("public"))
+	writeFile(f, filepath.Join(source, "private"), []byte("private"))
+	require.NoError(f, os.Chmod(filepath.Join(source, "private"), 0o600))
+	f.publishRun(source, "42")
+	isReadable := func(process mountProcess, name string) bool {
+		// The descriptor spares the user the test's private directories.
+		directory, err := os.Open(process.directory)
+		require.NoError(f, err)
+		defer directory.Close()
+		command := exec.Command("cat", "/proc/self/fd/3/"+name)
+		command.ExtraFiles = []*os.File{directory}
+		const nobodyID = 65534
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobodyID, Gid: nobodyID}}
+		return testcluster.RunCommand(f, command).Stdout == name
+	}
+	require.False(f, isReadable(f.startMount("/42", f.TempDir()), "public"))
+	shared := f.startMount("/42", f.TempDir(), "--allow-other")
+	require.True(f, isReadable(shared, "public"))
+	require.False(f, isReadable(shared, "private"))
+}
+
+func TestOutage(t *testing.T) {
+	f := newFixture(t, startCluster(t, nil), "runs")
+	content := testutil.GenerateBytes(3<<20 + 1)
+	f.putObject("cached", content)
+	f.putObject("uncached", content)
+	flags := []string{"--cache-dir", t.TempDir(), "--cache-size", "16MiB"}
+	first := f.startMount("", t.TempDir(), flags...)
+	requireFileContent(t, first.joinPath("cached"), content)
+	require.NoError(t, first.stopWithSignal(syscall.SIGTERM))
+	waiting := f.startMount("", t.TempDir(), "--request-timeout", "1h")
+	failing := f.startMount("", t.TempDir(), append(flags, "--request-timeout", "3s")...)
+	files := map[string]*os.File{}
+	for _, name := range []string{"cached", "uncached"} {
+		file, err := os.Open(failing.joinPath(name))
+		require.NoError(t, err)
+		defer file.Close()
+		files[name] = file
+	}
+
+	f.cluster.Stop()
+	job := exec.Command("cat", waiting.joinPath("cached"))
+	require.NoError(t, job.Start())
+	actual, err := io.ReadAll(files["cached"])
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, actual))
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		_, err := os.Stat(failing.joinPath("cached"))
+		assert.ErrorIs(t, err, syscall.EIO)
+		assert.NotErrorIs(t, err, fs.ErrNotExist)
+	})
+	_, err = io.ReadAll(files["uncached"])
+	assert.ErrorIs(t, err, syscall.EIO)
+	calls.Wait()
+
+	// A job that waits for the cluster can be terminated.
+	require.NoError(t, job.Process.Signal(syscall.SIGTERM))
+	require.ErrorContains(t, job.Wait(), "terminated")
+}
