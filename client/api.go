@@ -1264,6 +1264,20 @@ func (c *Client) Publish(
 	return c.runs.Publish(ctx, directory, bucket, prefix, options)
 }
 
+// PublishInPlace makes a run of the objects below PREFIX/, such as those of an S3 tool, and writes only the manifest.
+// The run lists exactly the objects that the prefix has held during the call, and makes them immutable.
+// It reads each multipart object, whose stored checksum is not that of its content. A create grant suffices.
+// An empty object whose key ends with a slash becomes a directory. Repeating the call succeeds.
+//
+// It fails with ErrFileChanged if an object is added, replaced or deleted during the call, or if a multipart upload is
+// unfinished. It fails with ErrUnavailable during a Publish to the prefix, and with ErrPreconditionFailed if the prefix
+// has a manifest of other files. It lists the keys that cannot be paths in a *RunError.
+func (c *Client) PublishInPlace(
+	ctx context.Context, bucket, prefix string, options PublishInPlaceOptions,
+) (RunInfo, error) {
+	return c.runs.PublishInPlace(ctx, bucket, prefix, options)
+}
+
 // UndeletePrefix gives every deleted key below PREFIX/ its newest retained version. The files of a run get the content
 // that its manifest describes instead, even if they were overwritten. Keys that were deleted before
 // the manifest above them was written belong to an earlier run, and stay deleted.
@@ -1430,6 +1444,22 @@ type Progress = runs.Progress
 //
 //	func (e *PublishConflictError) Unwrap() error
 type PublishConflictError = runs.PublishConflictError
+
+// PublishInPlaceOptions are the options of PublishInPlace.
+//
+//	type PublishInPlaceOptions struct {
+//		// Exclude is as in PublishOptions. The omitted objects stay below the prefix, and stay mutable.
+//		Exclude []string
+//		// Digests adds hashes of each file to the manifest, which needs a read of every object.
+//		Digests DigestSelection
+//		// IsDryRun only checks the listing. The result's Manifest has the entries, without hashes.
+//		IsDryRun bool
+//		// Concurrency, Progress and OnWait are as in PublishOptions.
+//		Concurrency int
+//		Progress    func(Progress)
+//		OnWait      func()
+//	}
+type PublishInPlaceOptions = runs.PublishInPlaceOptions
 
 // PublishOptions are the options of Publish.
 //

@@ -26,10 +26,7 @@ func (a *application) newPublishCommand() *cobra.Command {
 	publishRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 		bar := a.newProgressBar("publish")
 		options.Progress = bar.setRunProgress
-		options.OnWait = func() {
-			fmt.Fprintln(a.stderr, "cpstore: waiting until a publish of other files to the same or an overlapping "+
-				"prefix ends; the claim of an interrupted one times out")
-		}
+		options.OnWait = a.reportPublishWait
 		run, err := store.Publish(ctx, arguments[0], bucket, prefix, options)
 		bar.close()
 		if err != nil {
@@ -61,7 +58,13 @@ func (a *application) newPublishCommand() *cobra.Command {
 	flags.BoolVar(&options.Digests.MD5, "md5", false, "record each file's MD5 in the manifest and the object")
 	flags.BoolVar(&options.Digests.SHA256, "sha256", false, "record each file's SHA-256 likewise")
 	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
+	a.addInPlaceMode(command, &options, &isDryRun)
 	return command
+}
+
+func (a *application) reportPublishWait() {
+	fmt.Fprintln(a.stderr, "cpstore: waiting until a publish of other files to the same or an overlapping "+
+		"prefix ends; the claim of an interrupted one times out")
 }
 
 // planPublish runs publish --dry-run, which reads no configuration.

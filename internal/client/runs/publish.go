@@ -81,18 +81,23 @@ type publication struct {
 func (c *Client) Publish(
 	ctx context.Context, directory, bucket, prefix string, options PublishOptions,
 ) (RunInfo, error) {
-	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
 	ctx = admission.WithoutQueueBound(ctx)
-	p.getRecoveryView = async.OnceValues(func() (*clustermap.View, bool) {
-		view, isCurrent, err := c.objects.GetRecentView(ctx)
-		return view, (err == nil) && isCurrent
-	})
+	p := c.newPublication(ctx, bucket, prefix, options)
 	run, err := p.publishRun(ctx, directory)
 	if err != nil {
 		return RunInfo{}, objectio.WrapError("publish", bucket, prefix, err)
 	}
 	run.TransferredCount = int(p.uploadedCount.Load())
 	return run, nil
+}
+
+func (c *Client) newPublication(ctx context.Context, bucket, prefix string, options PublishOptions) *publication {
+	p := &publication{client: c, bucket: bucket, prefix: prefix, options: options}
+	p.getRecoveryView = async.OnceValues(func() (*clustermap.View, bool) {
+		view, isCurrent, err := c.objects.GetRecentView(ctx)
+		return view, (err == nil) && isCurrent
+	})
+	return p
 }
 
 func (p *publication) getFullPath(file ManifestFile) string {
@@ -269,6 +274,10 @@ func (p *publication) checkPublishedStructure(published Manifest) error {
 			objectio.ErrPreconditionFailed, "the prefix is already published, with other entries", differences,
 		)
 	}
+	return p.checkPublishedDigests(published)
+}
+
+func (p *publication) checkPublishedDigests(published Manifest) error {
 	requested := p.options.Digests
 	for _, file := range published.Files {
 		if (requested.MD5 && file.MD5 == "") || (requested.SHA256 && file.SHA256 == "") {

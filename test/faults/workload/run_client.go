@@ -59,6 +59,7 @@ func (c *runClient) runGroups() {
 		for raceCount := 0; (raceCount < racesPerRunGroup) && c.pause(); raceCount++ {
 			g.raceCommands(c.random)
 		}
+		g.racePublishInPlace(forkRandom(c.random))
 		isKept := (groupCount%4 == 0) && (len(c.keptGroups) < maxKeptRunGroupCount)
 		if isKept || !c.retireBeforeStop(g) {
 			c.keptGroups = append(c.keptGroups, g)

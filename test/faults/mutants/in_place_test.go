@@ -1,0 +1,29 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfPublishInPlaceHasAFailingTest(t *testing.T) {
+	const inPlacePath = runsDirectory + "in_place.go"
+	requireFailingTests(t, map[string]testedRule{
+		"final-listing": {
+			substitution{inPlacePath, "return p.checkUnchanged(ctx)", "return nil"},
+			"./client", "TestPublishInPlaceDetectsAChangeAfterTheRenewals",
+		},
+		"listing-before-renewals": {
+			substitution{inPlacePath, "err = p.checkUnchanged(ctx)", ""},
+			"./client", "TestPublishInPlaceLeavesObjectsMutableWhileAWriterIsActive",
+		},
+		"intent": {
+			substitution{inPlacePath, "commitManifest(ctx, condition)", "commitManifest(ctx, objectio.Condition{})"},
+			"./client", "TestRemovalBeforeTheCommitInPlaceLeavesNoRun",
+		},
+		"immutable-files": {
+			substitution{inPlacePath, "renewVersion(ctx, info, true)", "renewVersion(ctx, info, false)"},
+			"./client", "TestRunPublishedInPlaceIsLikeAnyOther",
+		},
+		"claim": {
+			substitution{inPlacePath, "const inPlaceSourceID = 2", "const inPlaceSourceID = 0"},
+			"./client", "TestPublishInPlaceRefusesUnfinishedUploads",
+		},
+	})
+}
