@@ -12,7 +12,7 @@ import (
 func (a *application) addInPlaceMode(command *cobra.Command, options *client.PublishOptions, isDryRun *bool) {
 	isInPlace := command.Flags().Bool("in-place", false, "take no DIR, and publish the objects below the prefix")
 	command.MarkFlagsMutuallyExclusive("in-place", "follow-links")
-	command.Long += "\n\nWith --in-place, make a run of the objects that are already below the prefix, and copy nothing."
+	command.Long += "\n\nWith --in-place, make a run of the objects that are below the prefix, without a copy."
 	command.Example += "\n  cpstore publish --in-place runs/43"
 
 	validateDirectoryArguments := command.Args
@@ -25,7 +25,9 @@ func (a *application) addInPlaceMode(command *cobra.Command, options *client.Pub
 		}
 		return nil
 	}
-	command.ValidArgsFunction = func(_ *cobra.Command, earlier []string, _ string) ([]string, cobra.ShellCompDirective) {
+	command.ValidArgsFunction = func(
+		_ *cobra.Command, earlier []string, _ string,
+	) ([]string, cobra.ShellCompDirective) {
 		if *isInPlace || (len(earlier) > 0) {
 			return nil, cobra.ShellCompDirectiveNoFileComp
 		}

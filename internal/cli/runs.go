@@ -151,7 +151,7 @@ func (a *application) newDownloadCommand() *cobra.Command {
 		bar := a.newProgressBar("download")
 		options.Progress = bar.setRunProgress
 		options.OnMissingFile = func(key string) {
-			fmt.Fprintf(a.stderr, "cpstore: the manifest is a copy; waiting for its files, such as %s\n", quoteText(key))
+			fmt.Fprintf(a.stderr, "cpstore: the manifest is a copy; waiting for its files, such as %q\n", key)
 		}
 		run, err := store.Download(ctx, bucket, prefix, arguments[1], options)
 		bar.close()

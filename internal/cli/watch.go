@@ -26,6 +26,7 @@ const (
 
 func (a *application) newWatchCommand() *cobra.Command {
 	var options client.WatchOptions
+	var triggerOptions triggerFlags
 	command := &cobra.Command{
 		Use:   "watch BUCKET[/PREFIX]",
 		Short: "Print the objects under a prefix, and then each commit",
@@ -34,7 +35,6 @@ No version that stays current is missed. Deletes are not printed.
 
 With --cursor-file, the command resumes where it stopped. After a crash, it may repeat its last lines.`,
 		Example: "  cpstore watch runs/2027/ --runs --cursor-file runs.cursor --json",
-		Args:    cobra.ExactArgs(1),
 		// A watch that waits through an outage is silent otherwise.
 		PreRun: func(*cobra.Command, []string) {
 			a.logger = slog.New(slog.NewTextHandler(a.stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
@@ -42,7 +42,7 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 		RunE: a.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 			bucket, prefix, _ := strings.Cut(arguments[0], "/")
 			options.Prefix = prefix
-			err := a.runWatch(ctx, store, bucket, options)
+			err := a.runWatchWithFlags(ctx, store, bucket, options, triggerOptions)
 			if errors.Is(err, client.ErrInvalidCursor) && (options.CursorFile != "") {
 				return fmt.Errorf("%w; to start a new watch, remove %q or name another --cursor-file",
 					err, options.CursorFile)
@@ -56,6 +56,7 @@ With --cursor-file, the command resumes where it stopped. After a crash, it may 
 	flags.StringVar(&options.CursorFile, "cursor-file", "", "save the position in `FILE`, and resume from it")
 	flags.BoolVar(&options.SkipExisting, "skip-existing", false, "without a saved position, print only later commits")
 	command.MarkFlagsMutuallyExclusive("runs", "suffix")
+	a.addTriggerFlags(command, &options, &triggerOptions)
 	return command
 }
 

@@ -108,7 +108,7 @@ func WriteDirectory(ctx context.Context, path string, content Content) error {
 }
 
 func writeAbsentDirectory(ctx context.Context, path string, content Content) (err error) {
-	directory, err := resolveLinks(path)
+	directory, err := ResolveLinks(path)
 	if err != nil {
 		return err
 	}

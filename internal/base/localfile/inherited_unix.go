@@ -44,7 +44,7 @@ func MayBeClosedStream(path string) bool {
 
 // findOwnDescriptor returns the descriptor of this process that path names. It need not be open.
 func findOwnDescriptor(path string) (descriptor uintptr, isDescriptor bool) {
-	path, err := resolveLinks(path)
+	path, err := ResolveLinks(path)
 	match := descriptorPattern.FindStringSubmatch(path)
 	if (err != nil) || (match == nil) {
 		return 0, false

@@ -110,9 +110,9 @@ func splitPath(path string) (parent, name string) {
 	return parent, name
 }
 
-// resolveLinks returns the path, free of symbolic links, that a rename must target to replace or create the
+// ResolveLinks returns the path, free of symbolic links, that a rename must target to replace or create the
 // file that path names. Its parent must exist. It stops at a file descriptor, whose link is not a name to replace.
-func resolveLinks(path string) (string, error) {
+func ResolveLinks(path string) (string, error) {
 	for range maxLinkCount {
 		parent, name := splitPath(path)
 		parent, err := filepath.EvalSymlinks(parent)

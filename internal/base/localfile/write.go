@@ -17,7 +17,7 @@ const temporaryFilePrefix = ".cpstore-get-"
 // A regular or absent file is replaced atomically and durably, and keeps its access rights; isTemporary is then
 // true. A symbolic link is followed. A device, a FIFO or a file descriptor such as /dev/stdout is written in place.
 func WriteFile(ctx context.Context, path string, write func(file *os.File, isTemporary bool) error) error {
-	// Unlike resolveLinks, Stat is subject to the kernel's restrictions on following links.
+	// Unlike ResolveLinks, Stat is subject to the kernel's restrictions on following links.
 	existing, err := os.Stat(path)
 	_, name := filepath.Split(path)
 	if err != nil && (name == "" || !errors.Is(err, fs.ErrNotExist)) {
@@ -33,7 +33,7 @@ func WriteFile(ctx context.Context, path string, write func(file *os.File, isTem
 			return err
 		})
 	}
-	path, err = resolveLinks(path)
+	path, err = ResolveLinks(path)
 	if err != nil {
 		return err
 	}

@@ -85,7 +85,9 @@ func (p *inPlacePublication) isSelected(key string) bool {
 }
 
 // getLocalPathOfKey maps only the key of a run's own manifest.json, since every other key is a valid local path.
-func getLocalPathOfKey(keyPath string) string { return unescapeText(keyPath, keyPath == escapedManifestName) }
+func getLocalPathOfKey(keyPath string) string {
+	return unescapeText(keyPath, keyPath == escapedManifestName)
+}
 
 // listObjects yields the selected objects. It fails if the caller may read only a part of the prefix.
 func (p *inPlacePublication) listObjects(ctx context.Context) iter.Seq2[objectio.ObjectInfo, error] {
