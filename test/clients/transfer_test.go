@@ -61,6 +61,7 @@ func testAWSCLI(f *fixture, executable string) {
 	aws.requireFailure("NotImplemented", "s3", "cp", "--sse", "AES256", "run/b%az", f.getURL("encrypted"))
 	f.requireRefusedOverwrites(aws)
 	f.requirePublishedDigests(aws, run)
+	f.requireRunInPlace(aws, run)
 	aws.requireFailure("BucketNotEmpty", "s3", "rb", f.getURL(""))
 
 	aws.run("s3", "rm", "--recursive", f.getURL(""))
