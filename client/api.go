@@ -766,6 +766,13 @@ func WithLogger(logger *slog.Logger) Option {
 	return objectio.WithLogger(logger)
 }
 
+// WithMapCache keeps a copy of the cluster map in directory, so that the next client there fetches only its changes.
+// Processes may share the directory. The copy has no secrets, is verified before each use, and is skipped after any
+// error. It suits short-lived programs on a large cluster.
+func WithMapCache(directory string) Option {
+	return objectio.WithMapCache(directory)
+}
+
 // WithMaxQueueDelay sets how long operations may wait for a saturated cluster before a queue that keeps growing
 // causes ErrOverloaded. With a delay above the timeout of the calls, none is refused.
 func WithMaxQueueDelay(delay time.Duration) Option {

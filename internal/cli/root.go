@@ -9,6 +9,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -148,7 +149,12 @@ func (a *application) runWithClient(
 		if err != nil {
 			return err
 		}
-		store, err := client.New(clientConfig, append(a.tracing.getClientOptions(), client.WithLogger(a.logger))...)
+		options := append(a.tracing.getClientOptions(), client.WithLogger(a.logger))
+		cacheDirectory, err := os.UserCacheDir()
+		if err == nil {
+			options = append(options, client.WithMapCache(filepath.Join(cacheDirectory, "cpstore", "maps")))
+		}
+		store, err := client.New(clientConfig, options...)
 		if err != nil {
 			return err
 		}

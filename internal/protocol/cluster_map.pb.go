@@ -208,8 +208,12 @@ type ClusterMap struct {
 	// In a reply to GET_MAP: the leader lacks the generation lease, so a recovery may have replaced it.
 	// It is not part of the map.
 	IsGenerationUnconfirmed bool `protobuf:"varint,81,opt,name=is_generation_unconfirmed,json=isGenerationUnconfirmed,proto3" json:"is_generation_unconfirmed,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Only in a reply with MapForm.is_compressed: the Zstandard frame of a ClusterMap with the nodes, disks and groups.
+	CompressedTopology []byte `protobuf:"bytes,600,opt,name=compressed_topology,json=compressedTopology,proto3" json:"compressed_topology,omitempty"`
+	// Only in a delta after MapForm.cached_epoch: clustermap.CompactDigest.ComputeChecksum of the resulting map.
+	Checksum      []byte `protobuf:"bytes,601,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -338,6 +342,20 @@ func (x *ClusterMap) GetIsGenerationUnconfirmed() bool {
 		return x.IsGenerationUnconfirmed
 	}
 	return false
+}
+
+func (x *ClusterMap) GetCompressedTopology() []byte {
+	if x != nil {
+		return x.CompressedTopology
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetChecksum() []byte {
+	if x != nil {
+		return x.Checksum
+	}
+	return nil
 }
 
 // AuditedChange is an administrative change, as each replica of the control group writes it to its audit log.
@@ -2281,6 +2299,7 @@ type WatchMapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KnownEpoch    uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	WaitMs        uint32                 `protobuf:"varint,2,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	Form          *MapForm               `protobuf:"bytes,3,opt,name=form,proto3" json:"form,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2329,18 +2348,90 @@ func (x *WatchMapRequest) GetWaitMs() uint32 {
 	return 0
 }
 
+func (x *WatchMapRequest) GetForm() *MapForm {
+	if x != nil {
+		return x.Form
+	}
+	return nil
+}
+
+// MapForm selects the form of a reply with the map. v0.4.0 ignores it.
+type MapForm struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	IsCompressed bool                   `protobuf:"varint,1,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	// See clustermap.View.GetCompactDelta.
+	IsCompact bool `protobuf:"varint,2,opt,name=is_compact,json=isCompact,proto3" json:"is_compact,omitempty"`
+	// With is_compact and a known_epoch of 0: the client has an unverified map of this epoch. The reply is either
+	// complete, or a delta of that map with a checksum.
+	CachedEpoch   uint64 `protobuf:"varint,3,opt,name=cached_epoch,json=cachedEpoch,proto3" json:"cached_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapForm) Reset() {
+	*x = MapForm{}
+	mi := &file_cluster_map_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapForm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapForm) ProtoMessage() {}
+
+func (x *MapForm) ProtoReflect() protoreflect.Message {
+	mi := &file_cluster_map_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapForm.ProtoReflect.Descriptor instead.
+func (*MapForm) Descriptor() ([]byte, []int) {
+	return file_cluster_map_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *MapForm) GetIsCompressed() bool {
+	if x != nil {
+		return x.IsCompressed
+	}
+	return false
+}
+
+func (x *MapForm) GetIsCompact() bool {
+	if x != nil {
+		return x.IsCompact
+	}
+	return false
+}
+
+func (x *MapForm) GetCachedEpoch() uint64 {
+	if x != nil {
+		return x.CachedEpoch
+	}
+	return 0
+}
+
 type GetMapRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	KnownEpoch uint64                 `protobuf:"varint,1,opt,name=known_epoch,json=knownEpoch,proto3" json:"known_epoch,omitempty"`
 	// The reply also follows the bucket changes that are in the log but not yet committed. Ignored before v0.4.0.
-	FollowsBucketChanges bool `protobuf:"varint,2,opt,name=follows_bucket_changes,json=followsBucketChanges,proto3" json:"follows_bucket_changes,omitempty"`
+	FollowsBucketChanges bool     `protobuf:"varint,2,opt,name=follows_bucket_changes,json=followsBucketChanges,proto3" json:"follows_bucket_changes,omitempty"`
+	Form                 *MapForm `protobuf:"bytes,3,opt,name=form,proto3" json:"form,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetMapRequest) Reset() {
 	*x = GetMapRequest{}
-	mi := &file_cluster_map_proto_msgTypes[20]
+	mi := &file_cluster_map_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2352,7 +2443,7 @@ func (x *GetMapRequest) String() string {
 func (*GetMapRequest) ProtoMessage() {}
 
 func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cluster_map_proto_msgTypes[20]
+	mi := &file_cluster_map_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2365,7 +2456,7 @@ func (x *GetMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMapRequest.ProtoReflect.Descriptor instead.
 func (*GetMapRequest) Descriptor() ([]byte, []int) {
-	return file_cluster_map_proto_rawDescGZIP(), []int{20}
+	return file_cluster_map_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetMapRequest) GetKnownEpoch() uint64 {
@@ -2382,11 +2473,18 @@ func (x *GetMapRequest) GetFollowsBucketChanges() bool {
 	return false
 }
 
+func (x *GetMapRequest) GetForm() *MapForm {
+	if x != nil {
+		return x.Form
+	}
+	return nil
+}
+
 var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\x1a\trpc.proto\x1a\x0fretention.proto\"\xc6\x04\n" +
+	"\x11cluster_map.proto\x12\acpstore\x1a\trpc.proto\x1a\x0fretention.proto\"\x95\x05\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -2405,7 +2503,9 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x0fcluster_unix_ms\x18\v \x01(\x03R\rclusterUnixMs\x12(\n" +
 	"\x10pruned_key_epoch\x18F \x01(\x04R\x0eprunedKeyEpoch\x12?\n" +
 	"\x0faudited_changes\x18P \x03(\v2\x16.cpstore.AuditedChangeR\x0eauditedChanges\x12:\n" +
-	"\x19is_generation_unconfirmed\x18Q \x01(\bR\x17isGenerationUnconfirmed\"\xca\x01\n" +
+	"\x19is_generation_unconfirmed\x18Q \x01(\bR\x17isGenerationUnconfirmed\x120\n" +
+	"\x13compressed_topology\x18\xd8\x04 \x01(\fR\x12compressedTopology\x12\x1b\n" +
+	"\bchecksum\x18\xd9\x04 \x01(\fR\bchecksum\"\xca\x01\n" +
 	"\rAuditedChange\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\x12'\n" +
@@ -2602,15 +2702,22 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\bcan_read\x18\x02 \x01(\bR\acanRead\x12\x1b\n" +
 	"\tcan_write\x18\x03 \x01(\bR\bcanWrite\x12\x1d\n" +
 	"\n" +
-	"can_create\x18\x04 \x01(\bR\tcanCreate\"K\n" +
+	"can_create\x18\x04 \x01(\bR\tcanCreate\"q\n" +
 	"\x0fWatchMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x12\x17\n" +
-	"\await_ms\x18\x02 \x01(\rR\x06waitMs\"f\n" +
+	"\await_ms\x18\x02 \x01(\rR\x06waitMs\x12$\n" +
+	"\x04form\x18\x03 \x01(\v2\x10.cpstore.MapFormR\x04form\"p\n" +
+	"\aMapForm\x12#\n" +
+	"\ris_compressed\x18\x01 \x01(\bR\fisCompressed\x12\x1d\n" +
+	"\n" +
+	"is_compact\x18\x02 \x01(\bR\tisCompact\x12!\n" +
+	"\fcached_epoch\x18\x03 \x01(\x04R\vcachedEpoch\"\x8c\x01\n" +
 	"\rGetMapRequest\x12\x1f\n" +
 	"\vknown_epoch\x18\x01 \x01(\x04R\n" +
 	"knownEpoch\x124\n" +
-	"\x16follows_bucket_changes\x18\x02 \x01(\bR\x14followsBucketChanges*S\n" +
+	"\x16follows_bucket_changes\x18\x02 \x01(\bR\x14followsBucketChanges\x12$\n" +
+	"\x04form\x18\x03 \x01(\v2\x10.cpstore.MapFormR\x04form*S\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_STORAGE\x10\x01\x12\x11\n" +
@@ -2640,7 +2747,7 @@ func file_cluster_map_proto_rawDescGZIP() []byte {
 }
 
 var file_cluster_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_cluster_map_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_cluster_map_proto_goTypes = []any{
 	(Role)(0),                      // 0: cpstore.Role
 	(State)(0),                     // 1: cpstore.State
@@ -2665,9 +2772,10 @@ var file_cluster_map_proto_goTypes = []any{
 	(*Grant)(nil),                  // 20: cpstore.Grant
 	(*PrefixGrant)(nil),            // 21: cpstore.PrefixGrant
 	(*WatchMapRequest)(nil),        // 22: cpstore.WatchMapRequest
-	(*GetMapRequest)(nil),          // 23: cpstore.GetMapRequest
-	(*Caller)(nil),                 // 24: cpstore.Caller
-	(*RetentionPolicy)(nil),        // 25: cpstore.RetentionPolicy
+	(*MapForm)(nil),                // 23: cpstore.MapForm
+	(*GetMapRequest)(nil),          // 24: cpstore.GetMapRequest
+	(*Caller)(nil),                 // 25: cpstore.Caller
+	(*RetentionPolicy)(nil),        // 26: cpstore.RetentionPolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -2677,7 +2785,7 @@ var file_cluster_map_proto_depIdxs = []int32{
 	13, // 4: cpstore.ClusterMap.buckets:type_name -> cpstore.Bucket
 	19, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	4,  // 6: cpstore.ClusterMap.audited_changes:type_name -> cpstore.AuditedChange
-	24, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
+	25, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
 	0,  // 8: cpstore.Node.role:type_name -> cpstore.Role
 	1,  // 9: cpstore.Node.state:type_name -> cpstore.State
 	1,  // 10: cpstore.Disk.state:type_name -> cpstore.State
@@ -2687,18 +2795,20 @@ var file_cluster_map_proto_depIdxs = []int32{
 	9,  // 14: cpstore.Group.witness_group:type_name -> cpstore.WitnessGroup
 	11, // 15: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
 	17, // 16: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	25, // 17: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	26, // 17: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
 	15, // 18: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
 	14, // 19: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
 	16, // 20: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
 	18, // 21: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
 	20, // 22: cpstore.AccessKey.grants:type_name -> cpstore.Grant
 	21, // 23: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 24: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
+	23, // 25: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2714,7 +2824,7 @@ func file_cluster_map_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cluster_map_proto_rawDesc), len(file_cluster_map_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -716,7 +716,7 @@ type Handshake struct {
 	Proof     []byte                 `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The server's refusal, after which it closes the connection.
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	// Unless call_id is 0, the server runs method with an empty message once it has accepted the client.
+	// Unless call_id is 0, the server runs method with call_message once it has accepted the client.
 	Method Method `protobuf:"varint,6,opt,name=method,proto3,enum=cpstore.Method" json:"method,omitempty"`
 	CallId uint64 `protobuf:"varint,7,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// The client accepts answers that carry the server's queue and service time.
@@ -729,8 +729,10 @@ type Handshake struct {
 	TunnelOrigin string `protobuf:"bytes,11,opt,name=tunnel_origin,json=tunnelOrigin,proto3" json:"tunnel_origin,omitempty"`
 	// The server has accepted tunnel_target or tunnel_origin, which v0.4.0 ignores.
 	IsTunnelAccepted bool `protobuf:"varint,12,opt,name=is_tunnel_accepted,json=isTunnelAccepted,proto3" json:"is_tunnel_accepted,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// v0.4.0 ignores it, and runs method with an empty message.
+	CallMessage   []byte `protobuf:"bytes,60,opt,name=call_message,json=callMessage,proto3" json:"call_message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Handshake) Reset() {
@@ -847,6 +849,13 @@ func (x *Handshake) GetIsTunnelAccepted() bool {
 	return false
 }
 
+func (x *Handshake) GetCallMessage() []byte {
+	if x != nil {
+		return x.CallMessage
+	}
+	return nil
+}
+
 // Caller is the origin of a request. In a request, it names the S3 client on whose behalf a gateway sends it,
 // and is ignored unless the sender is a node.
 type Caller struct {
@@ -925,7 +934,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +
 	"\fAnnouncement\x12\"\n" +
 	"\rled_group_ids\x18\x01 \x03(\rR\vledGroupIds\"\a\n" +
-	"\x05Empty\"\xa7\x03\n" +
+	"\x05Empty\"\xca\x03\n" +
 	"\tHandshake\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x15\n" +
@@ -941,7 +950,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\rtunnel_target\x18\n" +
 	" \x01(\tR\ftunnelTarget\x12#\n" +
 	"\rtunnel_origin\x18\v \x01(\tR\ftunnelOrigin\x12,\n" +
-	"\x12is_tunnel_accepted\x18\f \x01(\bR\x10isTunnelAcceptedB\r\n" +
+	"\x12is_tunnel_accepted\x18\f \x01(\bR\x10isTunnelAccepted\x12!\n" +
+	"\fcall_message\x18< \x01(\fR\vcallMessageB\r\n" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +

@@ -149,6 +149,11 @@ func (m *Handshake) CloneVT() *Handshake {
 		tmpVal := *rhs
 		r.GenesisId = &tmpVal
 	}
+	if rhs := m.CallMessage; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.CallMessage = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -349,6 +354,9 @@ func (this *Handshake) EqualVT(that *Handshake) bool {
 		return false
 	}
 	if this.IsTunnelAccepted != that.IsTunnelAccepted {
+		return false
+	}
+	if string(this.CallMessage) != string(that.CallMessage) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -698,6 +706,15 @@ func (m *Handshake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CallMessage) > 0 {
+		i -= len(m.CallMessage)
+		copy(dAtA[i:], m.CallMessage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CallMessage)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.IsTunnelAccepted {
 		i--
 		if m.IsTunnelAccepted {
@@ -984,6 +1001,10 @@ func (m *Handshake) SizeVT() (n int) {
 	}
 	if m.IsTunnelAccepted {
 		n += 2
+	}
+	l = len(m.CallMessage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2013,6 +2034,40 @@ func (m *Handshake) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsTunnelAccepted = bool(v != 0)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallMessage", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CallMessage = append(m.CallMessage[:0], dAtA[iNdEx:postIndex]...)
+			if m.CallMessage == nil {
+				m.CallMessage = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -69,7 +69,7 @@ func parsePrefix(encoded *[prefixBytes]byte) (prefix, error) {
 
 func (p *prefix) validate() error {
 	messageLimit := uint(MaxMessageBytes)
-	if p.kind == kindReply {
+	if (p.kind == kindReply) || carriesClusterMap(p.method) {
 		messageLimit = MaxReplyBytes
 	}
 	isAnswer := (p.kind == kindReply) || (p.kind == kindError)
@@ -94,6 +94,13 @@ func (p *prefix) validate() error {
 		)
 	}
 	return nil
+}
+
+// carriesClusterMap reports whether a request of method may have a complete map. Only nodes may send those, and the
+// body of a refused request is not buffered.
+func carriesClusterMap(method protocol.Method) bool {
+	return (method == protocol.Method_INSTALL_MAP) || (method == protocol.Method_ACCEPT_BALLOT) ||
+		(method == protocol.Method_DECIDE_BALLOT)
 }
 
 func (p *prefix) getBodyBytes() int { return p.messageBytes + p.payloadBytes }

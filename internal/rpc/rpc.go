@@ -9,7 +9,7 @@ import (
 // Limits of one frame.
 const (
 	MaxMessageBytes = 4 << 20
-	// MaxReplyBytes replaces MaxMessageBytes in a reply, for the map and the status of the largest cluster.
+	// MaxReplyBytes replaces MaxMessageBytes in a reply and in a request with the map, for the largest cluster.
 	MaxReplyBytes = 32 << 20
 	// MaxPayloadBytes holds the largest fragment with its checksums, or the largest message inside a Raft batch.
 	MaxPayloadBytes = 5 << 20

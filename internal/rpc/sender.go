@@ -336,6 +336,16 @@ func (s *sender) withdraw(f *frame) (mayArrive bool) {
 	return false
 }
 
+// copyBody returns the message of a queued frame without a payload, or nil if the frame has been dropped.
+func (s *sender) copyBody(f *frame) []byte {
+	s.ioMutex.Lock()
+	defer s.ioMutex.Unlock()
+	if f.head == nil {
+		return nil
+	}
+	return append([]byte(nil), f.head.Bytes[prefixBytes:]...)
+}
+
 // close drops the queued frames, and all later ones.
 func (s *sender) close() {
 	s.ioMutex.Lock()

@@ -66,10 +66,11 @@ type serverConnection struct {
 	drained  chan struct{}
 
 	// Owned by the read goroutine.
-	embeddedCall  *prefix
-	isCorked      bool
-	keepAliveTime time.Time
-	arrival       arrival
+	embeddedCall    *prefix
+	embeddedMessage []byte
+	isCorked        bool
+	keepAliveTime   time.Time
+	arrival         arrival
 }
 
 func newServerConnection(server *Server, conn net.Conn) *serverConnection {
@@ -166,13 +167,14 @@ func (c *serverConnection) authenticateClient(ctx context.Context, stream io.Rea
 	if hello.CallId != 0 {
 		// A method has 16 bits, as in a frame.
 		c.embeddedCall = &prefix{kind: kindRequest, method: protocol.Method(uint16(hello.Method)), callID: hello.CallId}
+		c.embeddedMessage = hello.CallMessage
 	}
 	acceptance, err := verifyClient(ctx, stream, hello, c.getSecrets)
 	request := tunnelRequest{target: hello.TunnelTarget, origin: hello.TunnelOrigin}
 	if (err != nil) || (request == tunnelRequest{}) {
 		return acceptance, err
 	}
-	c.embeddedCall = nil
+	c.embeddedCall, c.embeddedMessage = nil, nil
 	acceptance.IsTunnelAccepted = true
 	return acceptance, c.acceptTunnel(request)
 }
@@ -184,6 +186,7 @@ func (c *serverConnection) readPrefix() (prefix, error) {
 		return c.reader.readPrefix()
 	}
 	c.embeddedCall = nil
+	embeddedCall.messageBytes = len(c.embeddedMessage)
 	return *embeddedCall, nil
 }
 
@@ -300,9 +303,13 @@ func (c *serverConnection) finishRequest() (err error) {
 	call := c.arrival.call
 	handler := c.arrival.handler
 	var message, payload *buffer.Buffer
-	if call == nil {
+	switch {
+	case len(c.embeddedMessage) > 0:
+		message = buffer.Wrap(c.embeddedMessage)
+		c.embeddedMessage = nil
+	case call == nil:
 		err = c.reader.discardBody(c.arrival.prefix)
-	} else {
+	default:
 		message, payload, err = c.reader.readBody(c.arrival.prefix)
 	}
 	if errors.Is(err, errWouldBlock) {

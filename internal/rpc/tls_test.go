@@ -59,6 +59,18 @@ func downgradeTLS(config *tls.Config) {
 	config.SessionTicketsDisabled = true
 }
 
+func TestEmbeddedCallHasItsMessage(t *testing.T) {
+	runTLSCluster(t, func(t *testing.T, c *tlsCluster) {
+		f := c.startServer("embedded", "a")
+		for _, epoch := range []uint64{7, 0, 9} {
+			response := new(testMessage)
+			message := &testMessage{KnownEpoch: epoch}
+			c.countRoundTrips(f, Request{Method: methodEcho, Message: message, Response: response, IsEmbeddable: true})
+			require.Equal(t, epoch, response.KnownEpoch)
+		}
+	})
+}
+
 func TestRoundTripsOfFirstCall(t *testing.T) {
 	runTLSCluster(t, func(t *testing.T, c *tlsCluster) {
 		echo := Request{Method: methodEcho}

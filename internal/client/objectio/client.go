@@ -51,8 +51,9 @@ type Client struct {
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	// ownsRouter is false after WithRouter.
-	ownsRouter bool
-	fullShards fullShards
+	ownsRouter        bool
+	mapCacheDirectory string
+	fullShards        fullShards
 	// stagingSwaps maps a swapKey to its *stagingSwap.
 	stagingSwaps sync.Map
 	signer       awssign.Credential
@@ -79,6 +80,13 @@ func WithLogger(logger *slog.Logger) Option {
 	return func(c *Client) { c.logger = cmp.Or(logger, c.logger) }
 }
 
+// WithMapCache keeps a copy of the cluster map in directory, so that the next client there fetches only its changes.
+// Processes may share the directory. The copy has no secrets, is verified before each use, and is skipped after any
+// error. It suits short-lived programs on a large cluster.
+func WithMapCache(directory string) Option {
+	return func(c *Client) { c.mapCacheDirectory = directory }
+}
+
 // WithRouter makes the client use a server's connections and cluster map, and leave them open at Close.
 func WithRouter(router *routing.Router) Option {
 	return func(c *Client) { c.router = router }
@@ -98,7 +106,7 @@ func New(config Config, options ...Option) (*Client, error) {
 	var err error
 	c.ownsRouter = c.router == nil
 	if c.ownsRouter {
-		c.router, err = config.newRouter(c.logger)
+		c.router, err = config.newRouter(c.logger, c.mapCacheDirectory)
 	}
 	if err != nil {
 		return nil, &Error{Operation: "create client", Err: fmt.Errorf("%w: %w", ErrInvalidArgument, err)}

@@ -39,6 +39,10 @@ func LoadConfig(path string) (Config, error) {
 // Validate checks that the required fields are present and well-formed. New does so too.
 func (c Config) Validate() error { return config.Client(c).Validate() }
 
-func (c Config) newRouter(logger *slog.Logger) (*routing.Router, error) {
-	return config.Client(c).NewRouter(logger)
+func (c Config) newRouter(logger *slog.Logger, mapCacheDirectory string) (*routing.Router, error) {
+	router, err := config.Client(c).NewRouter(logger)
+	if err == nil {
+		router.UseCompactMap(mapCacheDirectory)
+	}
+	return router, err
 }

@@ -26,7 +26,6 @@ import (
 )
 
 const (
-	mapFileName     = "cluster-map"
 	witnessFileName = "witness"
 	// The mean intervals between writes of a file whose content keeps changing. A power loss hides
 	// the rollback of a metadata store to any sync count that was not saved.
@@ -106,6 +105,7 @@ type Agent struct {
 	saveMutex            sync.Mutex
 	savedEpoch           uint64
 	savedWitnessRevision uint64
+	completeMap          completeMapFile
 }
 
 // Open installs the cached map in the router, and starts to serve GET_WITNESS and to save changes.
@@ -214,7 +214,6 @@ func (a *Agent) loadState() error {
 		return err
 	}
 	counts := new(protocol.HeartbeatResponse)
-	clusterMap := new(protocol.ClusterMap)
 	hasCounts, err := a.loadFile(witnessFileName, counts)
 	if err != nil {
 		return err
@@ -223,7 +222,7 @@ func (a *Agent) loadState() error {
 		a.heardCounts.record(counts.SyncCounts)
 		_, a.savedWitnessRevision = a.heardCounts.listCounts()
 	}
-	hasMap, err := a.loadFile(mapFileName, clusterMap)
+	clusterMap, err := a.loadMap()
 	if errors.Is(err, syscall.EIO) && hasCounts && a.fetchSupersedingMap() {
 		a.options.Logger.Warn("replacing the unreadable cluster-map file with the control group's map")
 		err = a.saveMap()
@@ -231,7 +230,7 @@ func (a *Agent) loadState() error {
 	if err != nil {
 		return err
 	}
-	if hasMap {
+	if clusterMap != nil {
 		a.savedEpoch = clusterMap.Epoch
 		a.durableEpoch.Store(clusterMap.Epoch)
 		a.options.Router.Install(clusterMap)
@@ -273,7 +272,7 @@ func (a *Agent) saveMap() error {
 	defer a.saveMutex.Unlock()
 	view := a.options.Router.View()
 	if view.Epoch() > a.savedEpoch {
-		err := a.saveFile(mapFileName, view.Delta(0))
+		err := a.writeMapLocked(view)
 		if err != nil {
 			return err
 		}

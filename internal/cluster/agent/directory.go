@@ -38,7 +38,7 @@ func (a *Agent) restoreLostDirectory() error {
 	view := a.options.Router.View()
 	isGenesisReplaced := a.savedEpoch == math.MaxUint64
 	if (err == nil) && (view != nil) && !isGenesisReplaced {
-		err = a.saveFile(mapFileName, view.Delta(0))
+		err = a.writeCompleteMapLocked(view.Delta(0))
 	}
 	if err != nil {
 		return err

@@ -82,7 +82,7 @@ func (a *Agent) handleInstallMap(
 func (a *Agent) replaceGenesis(clusterMap *protocol.ClusterMap) error {
 	a.saveMutex.Lock()
 	defer a.saveMutex.Unlock()
-	err := a.saveFile(mapFileName, clusterMap)
+	err := a.writeCompleteMapLocked(clusterMap)
 	if err != nil {
 		return err
 	}

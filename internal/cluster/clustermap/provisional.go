@@ -9,6 +9,10 @@ func (v *View) IsProvisional(diskID protocol.DiskID) bool { return v.provisional
 // HasProvisionalDisks reports whether IsProvisional is true for any disk.
 func (v *View) HasProvisionalDisks() bool { return len(v.provisionalDisks) > 0 }
 
+func isReplacedButListed(disk *protocol.Disk) bool {
+	return disk.IsReplaced && (disk.State != protocol.State_STATE_REMOVED)
+}
+
 func findProvisionalDisks(disks []*protocol.Disk) map[protocol.DiskID]bool {
 	type location struct {
 		nodeID protocol.NodeID
@@ -16,7 +20,7 @@ func findProvisionalDisks(disks []*protocol.Disk) map[protocol.DiskID]bool {
 	}
 	replacedLocations := map[location]bool{}
 	for _, disk := range disks {
-		if disk.IsReplaced && (disk.State != protocol.State_STATE_REMOVED) {
+		if isReplacedButListed(disk) {
 			replacedLocations[location{disk.NodeId, disk.Path}] = true
 		}
 	}

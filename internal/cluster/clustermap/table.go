@@ -40,6 +40,10 @@ func (t *table[ID, Record]) update(changes []Record, viewEpoch uint64) table[ID,
 	slices.SortStableFunc(changes, func(a, b Record) int { return cmp.Compare(a.GetId(), b.GetId()) })
 	records := slices.Clone(t.records)
 	for _, change := range changes {
+		if (len(records) == 0) || (records[len(records)-1].GetId() < change.GetId()) {
+			records = append(records, change)
+			continue
+		}
 		index, isFound := findRecord(records, change.GetId())
 		if isFound {
 			records[index] = change

@@ -29,7 +29,10 @@ type View struct {
 
 	shardRecoveryEpoch uint64
 	hasUncheckedRuns   bool
-	provisionalDisks   map[protocol.DiskID]bool
+	// revocationEpoch is that of the latest revoked key.
+	revocationEpoch  uint64
+	hasReplacedDisks bool
+	provisionalDisks map[protocol.DiskID]bool
 }
 
 // New indexes a complete map and retains its records.
@@ -96,8 +99,16 @@ func (v *View) merge(delta *protocol.ClusterMap) *View {
 		next.hasUncheckedRuns = slices.ContainsFunc(next.Groups(), (*protocol.Group).HasUncheckedRuns)
 	}
 	next.provisionalDisks = v.provisionalDisks
-	if len(delta.Disks) > 0 {
+	next.hasReplacedDisks = v.hasReplacedDisks
+	if (len(delta.Disks) > 0) && (v.hasReplacedDisks || slices.ContainsFunc(delta.Disks, isReplacedButListed)) {
+		next.hasReplacedDisks = slices.ContainsFunc(next.Disks(), isReplacedButListed)
 		next.provisionalDisks = findProvisionalDisks(next.Disks())
+	}
+	next.revocationEpoch = v.revocationEpoch
+	for _, key := range delta.Keys {
+		if key.IsRevoked {
+			next.revocationEpoch = max(next.revocationEpoch, key.Epoch)
+		}
 	}
 	if delta.Settings != nil {
 		next.settings = delta.Settings
@@ -153,6 +164,9 @@ func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
 	}
 	return delta
 }
+
+// CountChangedDisks returns the number of disks that have changed after afterEpoch.
+func (v *View) CountChangedDisks(afterEpoch uint64) int { return len(v.disks.listChanges(afterEpoch)) }
 
 // Epoch returns the map's epoch, or 0 for a nil view.
 func (v *View) Epoch() uint64 {
@@ -248,8 +262,7 @@ func (v *View) Key(id string) *protocol.AccessKey { return v.keys.get(id) }
 
 // MayHaveRevocationAfter reports whether a key that was valid at epoch may be revoked or dropped in v.
 func (v *View) MayHaveRevocationAfter(epoch uint64) bool {
-	isRevokedLater := func(key *protocol.AccessKey) bool { return key.IsRevoked && (key.Epoch > epoch) }
-	return (v.prunedKeyEpoch > epoch) || slices.ContainsFunc(v.Keys(), isRevokedLater)
+	return max(v.prunedKeyEpoch, v.revocationEpoch) > epoch
 }
 
 // Keys returns every access key, recently revoked ones included.

@@ -67,7 +67,8 @@ func (r *Router) refresh(ctx context.Context, requiresLease bool) (*clustermap.V
 // WaitForBucketChanges returns once each change of a bucket that entered the control group's log before the call is
 // applied, or never can be. A later Refresh includes them.
 func (r *Router) WaitForBucketChanges(ctx context.Context) error {
-	message := &protocol.GetMapRequest{KnownEpoch: r.View().Epoch(), FollowsBucketChanges: true}
+	query := r.newMapQuery(r.View())
+	message := &protocol.GetMapRequest{KnownEpoch: query.knownEpoch, Form: query.form, FollowsBucketChanges: true}
 	return r.CallGroup(ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_MAP, Message: message})
 }
 
@@ -132,8 +133,8 @@ func (r *Router) fetchMap(round *refreshRound) error {
 	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
 	defer cancel()
 	delta := new(protocol.ClusterMap)
-	message := &protocol.GetMapRequest{KnownEpoch: r.view.Load().Epoch()}
-	sentAt := time.Now()
+	query := r.newMapQuery(r.view.Load())
+	message := &protocol.GetMapRequest{KnownEpoch: query.knownEpoch, Form: query.form}
 	err := r.CallGroup(
 		ctx, protocol.ControlGroupID, rpc.Request{Method: protocol.Method_GET_MAP, Message: message, Response: delta},
 	)
@@ -147,8 +148,10 @@ func (r *Router) fetchMap(round *refreshRound) error {
 	}
 	round.isUnconfirmed = delta.IsGenerationUnconfirmed
 	delta.IsGenerationUnconfirmed = false
-	r.recordClusterTime(delta, sentAt)
-	r.Install(delta)
+	err = r.installReply(query, delta)
+	if err != nil {
+		return err
+	}
 	if r.view.Load() == nil {
 		return protocol.Errorf(
 			protocol.Code_INTERNAL, "GET_MAP returned epoch %d and base_epoch %d, expected a complete map", delta.Epoch,

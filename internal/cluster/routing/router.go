@@ -55,6 +55,9 @@ type Router struct {
 	// firstMapCalls holds the requests for the first map, which belong to no operation.
 	firstMapCalls tracing.CallLog
 	retryCount    atomic.Int64
+	// UseCompactMap sets isCompact and the path of mapCache.
+	isCompact bool
+	mapCache  mapCache
 	// monotonicClocks serves proposal deadlines.
 	monotonicClocks *monotonicClocks
 

@@ -119,13 +119,14 @@ func (r *Router) listWatchAddresses(view *clustermap.View, lastAddress string) [
 // pollMap long-polls one server after another until one answers, and returns its address.
 // An unresponsive server's request stays open.
 func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, error) {
-	startTime := time.Now()
+	query := r.newMapQuery(view)
 	addresses := r.listWatchAddresses(view, lastAddress)
 	ctx, cancel := context.WithTimeout(r.ctx, watchTimeout)
 	defer cancel()
 	tries := newTrySet(r.pool)
 	defer tries.cancelAll()
-	message := &protocol.WatchMapRequest{KnownEpoch: view.Epoch(), WaitMs: uint32(watchWait.Milliseconds())}
+	message := &protocol.WatchMapRequest{KnownEpoch: query.knownEpoch, Form: query.form}
+	message.WaitMs = uint32(watchWait.Milliseconds())
 	request := rpc.Request{Method: protocol.Method_WATCH_MAP, Message: message, IsBackground: true}
 	if view == nil {
 		request.IsEmbeddable = true
@@ -135,9 +136,9 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 	var refusals []error
 	for nextIndex, isHedgeDue := 0, false; ; {
 		for _, ended := range tries.takeEnded() {
-			err := r.installAnswer(ended, startTime)
-			if err == nil {
-				return ended.address, nil
+			err := r.installAnswer(ended, query)
+			if (err == nil) || errors.Is(err, errCacheMismatch) {
+				return ended.address, err
 			}
 			if (view == nil) && (protocol.FindUnformedClusterError(err) != nil) {
 				// The missing server may delay the end of this poll beyond a caller's deadline.
@@ -182,14 +183,15 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 	}
 }
 
-func (r *Router) installAnswer(ended try, sentAt time.Time) error {
+func (r *Router) installAnswer(ended try, query mapQuery) error {
 	delta := new(protocol.ClusterMap)
 	err := ended.decodeResult(delta)
+	if err == nil {
+		err = r.installReply(query, delta)
+	}
 	if err != nil {
 		return err
 	}
-	r.recordClusterTime(delta, sentAt)
-	r.Install(delta)
 	if r.view.Load() == nil {
 		return protocol.Errorf(protocol.Code_UNAVAILABLE, "metadata server %s has no cluster map yet", ended.address)
 	}

@@ -75,7 +75,7 @@ func BenchmarkSendMap(b *testing.B) {
 				if !isShared {
 					current = newPublication(view)
 				}
-				message, err := current.encodeDelta(0, protocol.NodeKeyID)
+				message, err := current.encodeDelta(0, nil, protocol.NodeKeyID)
 				require.NoError(b, err)
 				_, err = message.MarshalToSizedBufferVT(buffer[:message.SizeVT()])
 				require.NoError(b, err)

@@ -137,13 +137,14 @@ func (s *Service) registerNode(
 		listed.OpenedUnixMs = s.options.WallClock().UnixMilli()
 	}
 	var response *protocol.RegisterNodeResponse
-	epoch, err := s.commit(ctx, &change{isRegistration: true, apply: func(d *draft) (err error) {
+	register := func(d *draft) (err error) {
 		response, err = d.registerNode(request)
 		if response.GetNodeId() != 0 {
 			s.observer.recordRegistration(response.NodeId, response.DiskIds)
 		}
 		return err
-	}})
+	}
+	epoch, err := s.commit(ctx, &change{isRegistration: true, sizeBytes: request.SizeVT(), apply: register})
 	if err != nil {
 		return nil, err
 	}
@@ -176,7 +177,7 @@ func (s *Service) getMap(ctx context.Context, call *rpc.Call, request *protocol.
 	if err != nil {
 		return nil, err
 	}
-	reply, err := s.publisher.publish(view).encodeDelta(request.KnownEpoch, call.KeyID())
+	reply, err := s.publisher.publish(view).encodeDelta(request.KnownEpoch, request.Form, call.KeyID())
 	if err != nil {
 		return nil, err
 	}

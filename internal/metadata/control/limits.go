@@ -3,24 +3,24 @@ package control
 import (
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // Limits of the cluster map. Removed nodes and disks and revoked keys count only toward MaxMapBytes.
 const (
 	MaxNodeCount    = 4096
-	MaxDiskCount    = 20_000
+	MaxDiskCount    = 50_000
 	MaxDisksPerNode = 256
 	// MaxBucketCount includes the tombstones that addBucket has not dropped.
 	MaxBucketCount  = 20_000
-	MaxKeyCount     = 10_000
+	MaxKeyCount     = 32_000
 	MaxGrantsPerKey = 64
-	// MaxTopologyBytes bounds the nodes, disks and groups, so that a change to all of them fits in one log entry.
-	MaxTopologyBytes = 7 << 19
+	// MaxTopologyBytes bounds the nodes, disks and groups.
+	MaxTopologyBytes = 10 << 20
 	// MaxAccessBytes bounds the buckets and keys.
-	MaxAccessBytes = 3 << 19
-	// MaxMapBytes bounds the encoded map, so that it fits in one RPC reply together with a status.
-	MaxMapBytes = 16 << 20
+	MaxAccessBytes = 8 << 20
+	MaxMapBytes    = clustermap.MaxBytes
 
 	maxLabelBytes = 255
 	maxPathBytes  = 1024

@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,7 +63,7 @@ func (f *mapFixture) addFleet(state protocol.State) {
 		for index := range protocol.DiskID(MaxDiskCount) {
 			mountPoint := fmt.Sprintf("/srv/disks/wwn-0x5000c500%08x", index)
 			d.Disks = append(d.Disks, &protocol.Disk{
-				Id: index + 1, NodeId: firstNodeID + protocol.NodeID(index/12), StoreId: uint64(index) + 1000,
+				Id: index + 1, NodeId: firstNodeID + protocol.NodeID(index/24), StoreId: uint64(index) + 1000,
 				State: state,
 				Path:  mountPoint + "/cpstore", MountPoint: mountPoint,
 				CapacityBytes: 16e12, FreeBytes: 8e12, StoredBytes: 8e12,
@@ -80,14 +81,13 @@ func TestRemovedNodesAndDisksDoNotCountTowardLimits(t *testing.T) {
 	f = newMapFixture(t)
 	f.addFleet(stateActive)
 	_, err := f.send(f.newRegistration(newStorageNode(MaxNodeCount+1), newDisk("/data", 1)))
-	require.ErrorContains(t, err, "limit of 20000 disks")
+	require.ErrorContains(t, err, "limit of 50000 disks")
 }
 
 func TestStatusOfLargestClusterFitsInOneReply(t *testing.T) {
 	f := newMapFixture(t)
 	f.addFleet(stateActive)
 	require.NoError(t, newDraft(f.Delta(0)).checkTopologyCapacity(0, 0, 0))
-	require.Less(t, f.Delta(0).SizeVT(), multiraft.MaxProposalBytes)
 	observed := newObservation()
 	for _, node := range f.Nodes() {
 		observed.nodes[node.Id] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{
@@ -109,6 +109,71 @@ func TestStatusOfLargestClusterFitsInOneReply(t *testing.T) {
 	require.Greater(t, details.SizeVT(), rpc.MaxMessageBytes)
 	require.Less(t, details.SizeVT()+MaxMapBytes, rpc.MaxReplyBytes)
 	require.EqualValues(t, MaxDiskCount*16e12, admin.Summarize(details).Capacity.TotalBytes)
+}
+
+// A change of all disks exceeds a log entry.
+func TestPlansOfLargestClusterFitInLogEntries(t *testing.T) {
+	f := newMapFixture(t)
+	f.addFleet(stateActive)
+	observed := newObservation()
+	for _, disk := range f.Disks() {
+		if observed.nodes[disk.NodeId].heartbeat == nil {
+			observed.nodes[disk.NodeId] = nodeObservation{heartbeat: &protocol.HeartbeatRequest{}}
+		}
+		heartbeat := observed.nodes[disk.NodeId].heartbeat
+		heartbeat.Disks = append(heartbeat.Disks, &protocol.DiskReport{DiskId: disk.Id, IsOffline: true})
+	}
+	isOnline := func(disk *protocol.Disk) bool { return !disk.IsOffline }
+	for planCount := 0; slices.ContainsFunc(f.Disks(), isOnline); planCount++ {
+		require.Less(t, planCount, 10)
+		epoch := f.Epoch()
+		f.plan(observed)
+		require.Less(t, f.Delta(epoch).SizeVT(), multiraft.MaxProposalBytes/2)
+	}
+}
+
+func TestSpaceUpdatesTakeTurns(t *testing.T) {
+	const diskCount = 2 * maxSpaceUpdateCount
+	f := newMapFixture(t)
+	f.addStorageNodes(1)
+	nodeID := f.Disk(1).NodeId
+	f.modify(func(d *draft) {
+		for id := protocol.DiskID(2); id <= diskCount; id++ {
+			d.Disks = append(d.Disks, &protocol.Disk{Id: id, NodeId: nodeID})
+		}
+	})
+	firstEpoch := f.Epoch()
+	for planIndex := range uint64(2) {
+		heartbeat := &protocol.HeartbeatRequest{}
+		for _, disk := range f.Disks() {
+			heartbeat.Disks = append(heartbeat.Disks, &protocol.DiskReport{
+				DiskId: disk.Id, StoredBytes: (planIndex + 1) * gibibyte, FreeBytes: disk.FreeBytes,
+			})
+		}
+		observed := newObservation()
+		observed.nodes[nodeID] = nodeObservation{heartbeat: heartbeat}
+		observed.isSpaceUpdateDue = true
+		f.plan(observed)
+		require.Equal(t, maxSpaceUpdateCount, f.CountChangedDisks(f.Epoch()-1))
+	}
+	require.Equal(t, diskCount, f.CountChangedDisks(firstEpoch))
+}
+
+func TestMapHoldsAKeyForEachOfTwiceTheClients(t *testing.T) {
+	f := newMapFixture(t)
+	f.addFleet(stateActive)
+	f.modify(func(d *draft) {
+		for number := range 30_000 {
+			key := newNumberedKey(number)
+			key.Name, key.CreatedUnixMs = fmt.Sprintf("pipeline-worker-%05d.genomics.example.org", number), 1<<41
+			key.Grants = []*protocol.Grant{
+				{Bucket: "sequencing-runs", CanRead: true},
+				{Bucket: "analysis-results", PrefixGrant: &protocol.PrefixGrant{Prefix: key.Name, CanWrite: true}},
+			}
+			d.Keys = append(d.Keys, key)
+		}
+		require.NoError(t, d.createKey(newNumberedKey(30_000), 1))
+	})
 }
 
 func TestDelayedMaintenanceRequestHasNoEffect(t *testing.T) {

@@ -54,7 +54,7 @@ func computeCheckpointAge(graceAge time.Duration) time.Duration {
 }
 
 // recordOutages clears the outages that have ended. It extends those of active nodes and disks if shouldExtend is set.
-func (d *draft) recordOutages(observed *observation, shouldExtend bool) {
+func (d *draft) recordOutages(observed *observation, shouldExtend bool, budgetBytes *int) {
 	extendOutage := func(recordedMs uint64, inherited, measured time.Duration) uint64 {
 		measured -= observed.checkpointAge
 		if !shouldExtend || (measured < downTimeout) {
@@ -70,7 +70,7 @@ func (d *draft) recordOutages(observed *observation, shouldExtend bool) {
 			node.OutageMs = extendOutage(node.OutageMs, observed.inherited.nodes[node.Id], state.silence)
 		}
 	}
-	for _, disk := range d.Disks {
+	d.updateDisksWithin(budgetBytes, func(disk *protocol.Disk) {
 		report := observed.diskReports[disk.Id]
 		if observed.nodes[disk.NodeId].isReachable && (report != nil) && !report.IsOffline {
 			disk.OutageMs = 0
@@ -78,5 +78,5 @@ func (d *draft) recordOutages(observed *observation, shouldExtend bool) {
 			inherited := observed.inherited.disks[disk.Id]
 			disk.OutageMs = extendOutage(disk.OutageMs, inherited, observed.diskOutages[disk.Id])
 		}
-	}
+	})
 }

@@ -81,12 +81,14 @@ func (d *draft) plan(observed *observation) {
 			candidates = append(candidates, node)
 		}
 	}
-	for _, disk := range d.Disks {
-		if disk.State != stateRemoved {
-			updateDisk(disk, observed, getLostTimeout(disk.NodeId, observed.inherited.disks[disk.Id]))
-		}
+	budgetBytes := maxPlannedDiskBytes
+	d.updateDisksWithin(&budgetBytes, func(disk *protocol.Disk) {
+		updateDisk(disk, observed, getLostTimeout(disk.NodeId, observed.inherited.disks[disk.Id]))
+	})
+	d.recordOutages(observed, !isSuspended, &budgetBytes)
+	if observed.isSpaceUpdateDue {
+		d.updateOldestSpaces(observed)
 	}
-	d.recordOutages(observed, !isSuspended)
 	d.markSlowNodes(observed.slowNodeIDs, len(candidates))
 	candidates = slices.DeleteFunc(candidates, func(node *protocol.Node) bool {
 		return observed.nodes[node.Id].heartbeat.MetadataSpace.IsFull()
@@ -146,10 +148,8 @@ func updateDisk(disk *protocol.Disk, observed *observation, lostTimeout time.Dur
 			disk.State = stateActive
 			disk.IsReplaced = false
 		}
-		if isSpaceUpdateNeeded(disk, report, observed.isSpaceUpdateDue) {
-			disk.CapacityBytes = report.CapacityBytes
-			disk.FreeBytes = report.FreeBytes
-			disk.StoredBytes = report.StoredBytes
+		if isSpaceUpdateNeeded(disk, report, false) {
+			copySpace(disk, report)
 		}
 		return
 	}

@@ -14,6 +14,9 @@ const (
 	proposalTimeout  = 5 * time.Second
 	// registrationInterval follows an epoch that registered a node, so that nodes which start together share epochs.
 	registrationInterval = 200 * time.Millisecond
+	// These keep a batch within one log entry, and within proposalTimeout at the largest map.
+	maxBatchLength = 128
+	maxBatchBytes  = 1 << 20
 )
 
 // change is one queued modification of the map.
@@ -21,6 +24,8 @@ type change struct {
 	// apply runs on the proposer's goroutine. If it fails, it has left the draft unchanged.
 	apply          func(*draft) error
 	isRegistration bool
+	// sizeBytes estimates the changed records, if they can be many.
+	sizeBytes int
 	// deadline, if set, is the request's proposal deadline.
 	deadline *protocol.ClockReading
 	// audited is nil for a change that the cluster makes by itself.
@@ -69,8 +74,9 @@ func (s *Service) runProposer() {
 		case <-s.ctx.Done():
 			return
 		}
-		for range len(s.changes) {
+		for sizeBytes := batch[0].sizeBytes; (len(s.changes) > 0) && !isBatchFull(batch, sizeBytes); {
 			batch = append(batch, <-s.changes)
+			sizeBytes += batch[len(batch)-1].sizeBytes
 		}
 		epoch, isChanged, err := s.proposeBatch(batch)
 		hasRegistration := false
@@ -83,10 +89,14 @@ func (s *Service) runProposer() {
 			}
 			close(queued.done)
 		}
-		if isChanged && hasRegistration {
+		if isChanged && hasRegistration && (len(s.changes) < maxBatchLength) {
 			_ = async.Sleep(s.ctx, registrationInterval)
 		}
 	}
+}
+
+func isBatchFull(batch []*change, sizeBytes int) bool {
+	return (len(batch) >= maxBatchLength) || (sizeBytes >= maxBatchBytes)
 }
 
 func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, err error) {

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,7 +15,7 @@ import (
 const (
 	maxWatchTimeout = time.Minute
 	// maxCachedDeltas bounds the encodings kept per epoch. Most watchers are one epoch behind, or have no map.
-	maxCachedDeltas = 16
+	maxCachedDeltas = 32
 )
 
 // publisher hands the latest known map to its watchers.
@@ -31,6 +32,7 @@ type publication struct {
 	superseded chan struct{}
 	mutex      sync.Mutex
 	deltas     map[deltaKey]*sharedDelta
+	getDigest  func() clustermap.CompactDigest
 }
 
 // audience determines what a caller may see of the map.
@@ -45,12 +47,14 @@ const (
 )
 
 type deltaKey struct {
-	knownEpoch uint64
-	audience   audience
+	knownEpoch              uint64
+	audience                audience
+	isCompact, isCompressed bool
 }
 
 type sharedDelta struct {
-	encoded []byte
+	encoded    []byte
+	isComplete bool
 	// restrictedBuckets are the changed buckets that encoded omits, for audienceClient.
 	restrictedBuckets []*protocol.Bucket
 }
@@ -60,7 +64,10 @@ func newPublisher() *publisher {
 }
 
 func newPublication(view *clustermap.View) *publication {
-	return &publication{view: view, superseded: make(chan struct{}), deltas: map[deltaKey]*sharedDelta{}}
+	return &publication{
+		view: view, superseded: make(chan struct{}), deltas: map[deltaKey]*sharedDelta{},
+		getDigest: sync.OnceValue(view.ComputeCompactDigest),
+	}
 }
 
 // run publishes the router's views until ctx ends.
@@ -98,7 +105,7 @@ func (p *publisher) watch(ctx context.Context, request *protocol.WatchMapRequest
 		// good.
 		if current.view.Epoch() > request.KnownEpoch &&
 			(keyID == protocol.NodeKeyID || current.view.Key(keyID) != nil) {
-			return current.encodeDelta(request.KnownEpoch, keyID)
+			return current.encodeDelta(request.KnownEpoch, request.Form, keyID)
 		}
 		select {
 		case <-current.superseded:
@@ -119,8 +126,13 @@ func (p *publisher) watch(ctx context.Context, request *protocol.WatchMapRequest
 }
 
 // encodeDelta returns the changes after knownEpoch that keyID may see.
-func (p *publication) encodeDelta(knownEpoch uint64, keyID string) (*mapMessage, error) {
+func (p *publication) encodeDelta(knownEpoch uint64, form *protocol.MapForm, keyID string) (*mapMessage, error) {
 	key := deltaKey{knownEpoch: min(knownEpoch, p.view.Epoch())}
+	key.isCompact, key.isCompressed = form.GetIsCompact(), form.GetIsCompressed()
+	usesCache := (knownEpoch == 0) && key.isCompact && p.isCacheUseful(form.CachedEpoch)
+	if usesCache {
+		key.knownEpoch = form.CachedEpoch
+	}
 	accessKey := p.view.Key(keyID)
 	switch {
 	case keyID == protocol.NodeKeyID:
@@ -136,14 +148,34 @@ func (p *publication) encodeDelta(knownEpoch uint64, keyID string) (*mapMessage,
 	}
 	// A key's grants never change, so the buckets omitted from one delta are omitted from all.
 	message := &mapMessage{shared: shared.encoded, ClusterMap: new(protocol.ClusterMap)}
-	for _, bucket := range shared.restrictedBuckets {
-		if slices.ContainsFunc(p.view.Key(keyID).Grants, func(grant *protocol.Grant) bool {
-			return grant.Bucket == bucket.Name || grant.Bucket == clustermap.AllBuckets
-		}) {
-			message.Buckets = append(message.Buckets, bucket)
+	message.Buckets = selectGrantedBuckets(shared.restrictedBuckets, accessKey)
+	if usesCache && !shared.isComplete {
+		buckets := p.view.Buckets()
+		if key.audience == audienceClient {
+			buckets = selectGrantedBuckets(buckets, accessKey)
 		}
+		message.Checksum = p.getDigest().ComputeChecksum(buckets)
 	}
 	return message, nil
+}
+
+// isCacheUseful is false if most disks have changed. Such clients share the encoding of the complete map instead.
+func (p *publication) isCacheUseful(cachedEpoch uint64) bool {
+	if (cachedEpoch == 0) || (cachedEpoch > p.view.Epoch()) {
+		return false
+	}
+	return 2*p.view.CountChangedDisks(cachedEpoch) <= len(p.view.Disks())
+}
+
+func selectGrantedBuckets(buckets []*protocol.Bucket, accessKey *protocol.AccessKey) (granted []*protocol.Bucket) {
+	for _, bucket := range buckets {
+		if slices.ContainsFunc(accessKey.Grants, func(grant *protocol.Grant) bool {
+			return grant.Bucket == bucket.Name || grant.Bucket == clustermap.AllBuckets
+		}) {
+			granted = append(granted, bucket)
+		}
+	}
+	return granted
 }
 
 func (p *publication) getSharedDelta(key deltaKey) (*sharedDelta, error) {
@@ -153,8 +185,15 @@ func (p *publication) getSharedDelta(key deltaKey) (*sharedDelta, error) {
 	if shared != nil {
 		return shared, nil
 	}
-	delta := p.view.Delta(key.knownEpoch)
-	shared = new(sharedDelta)
+	getDelta := p.view.Delta
+	if key.isCompact {
+		getDelta = p.view.GetCompactDelta
+	}
+	delta := getDelta(key.knownEpoch)
+	if key.isCompressed {
+		clustermap.CompressTopology(delta)
+	}
+	shared = &sharedDelta{isComplete: delta.BaseEpoch == 0}
 	switch key.audience {
 	case audienceClient:
 		shared.restrictedBuckets = delta.Buckets
@@ -171,8 +210,8 @@ func (p *publication) getSharedDelta(key deltaKey) (*sharedDelta, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(p.deltas) == maxCachedDeltas {
-		clear(p.deltas)
+	if len(p.deltas) >= maxCachedDeltas {
+		maps.DeleteFunc(p.deltas, func(key deltaKey, _ *sharedDelta) bool { return key.knownEpoch != 0 })
 	}
 	p.deltas[key] = shared
 	return shared, nil

@@ -108,6 +108,20 @@ func findStore(disks []*protocol.Disk, storeID uint64) *protocol.Disk {
 	return findRecord(disks, func(disk *protocol.Disk) bool { return storeID != 0 && disk.StoreId == storeID })
 }
 
+// listStores returns the disks that have the store of one of listedDisks.
+func (d *draft) listStores(listedDisks []*protocol.Disk) (disks []*protocol.Disk) {
+	isListed := map[uint64]bool{}
+	for _, listed := range listedDisks {
+		isListed[listed.StoreId] = true
+	}
+	for _, disk := range d.Disks {
+		if isListed[disk.StoreId] {
+			disks = append(disks, disk)
+		}
+	}
+	return disks
+}
+
 // checkRegistration compares a request with the map. node is nil for a new name.
 func (d *draft) checkRegistration(node *protocol.Node, request *protocol.RegisterNodeRequest) error {
 	listed := request.Node
@@ -116,8 +130,9 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 		return err
 	}
 	newDiskCount := 0
+	knownDisks := d.listStores(request.Disks)
 	for _, listedDisk := range request.Disks {
-		disk := findStore(d.Disks, listedDisk.StoreId)
+		disk := findStore(knownDisks, listedDisk.StoreId)
 		if disk != nil && disk.NodeId != node.GetId() {
 			return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 				"disk %q of node %q belongs to node %q; empty it or move it back",

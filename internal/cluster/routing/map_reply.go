@@ -1,0 +1,65 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// UseCompactMap makes the router fetch the map of clustermap.View.GetCompactDelta, which suffices for objects and
+// buckets. Unless cacheDirectory is empty, it keeps a copy there. The call must precede every other.
+func (r *Router) UseCompactMap(cacheDirectory string) {
+	r.isCompact = true
+	r.mapCache.path = getCachePath(cacheDirectory, r.options)
+}
+
+// mapQuery is the router's state when it sent a request for the map.
+type mapQuery struct {
+	knownEpoch uint64
+	form       *protocol.MapForm
+	// cached is nil unless the router had no map, and has read one from its cache.
+	cached *clustermap.View
+	sentAt time.Time
+}
+
+// newMapQuery takes the router's view, which may be nil.
+func (r *Router) newMapQuery(view *clustermap.View) mapQuery {
+	query := mapQuery{knownEpoch: view.Epoch()}
+	if view == nil {
+		query.cached = r.mapCache.getView()
+	}
+	query.form = &protocol.MapForm{IsCompressed: true, IsCompact: r.isCompact, CachedEpoch: query.cached.Epoch()}
+	query.sentAt = time.Now()
+	return query
+}
+
+// installReply takes the reply to query.
+func (r *Router) installReply(query mapQuery, reply *protocol.ClusterMap) error {
+	isWorthSaving := (r.mapCache.path != "") && (r.view.Load() == nil) && (reply.SizeVT() > maxUnsavedBytes)
+	err := clustermap.ExpandTopology(reply)
+	if err != nil {
+		return err
+	}
+	delta, err := r.mapCache.completeMap(query.cached, reply)
+	if err != nil {
+		return err
+	}
+	r.recordClusterTime(reply, query.sentAt)
+	r.Install(delta)
+	view := r.view.Load()
+	if view == nil {
+		return nil
+	}
+	r.mapCache.releaseView()
+	if isWorthSaving {
+		// The caller is one of r.goroutines, so Close waits for this one too.
+		r.goroutines.Go(func() {
+			err := r.mapCache.saveView(view)
+			if err != nil {
+				r.options.Logger.Debug("cannot cache the cluster map", "error", err)
+			}
+		})
+	}
+	return nil
+}
