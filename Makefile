@@ -49,6 +49,7 @@ test-clients: install-clients
 	.tools/boto3/bin/mypy --strict --ignore-missing-imports --cache-dir .tools/mypy-cache test/clients
 	.tools/js/node_modules/.bin/tsc --project test/clients
 	go test -tags clients -count 1 -timeout 20m ./test/clients
+	go test -tags clients -count 1 -run Pipeline ./test/mount
 
 # Measures cpstore beside MinIO and SeaweedFS; see docs/comparison.md. COMPARE_FLAGS=--help lists the flags.
 compare: build tools .tools/peers

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the S3 clients: conda-forge's and npm's into the directory $1, and Debian's system-wide.
+# Installs the S3 clients and the programs that read the mount: conda-forge's and npm's into the directory $1, and Debian's system-wide.
 set -euo pipefail
 tools_directory=$(realpath -m "$1")
 
@@ -30,8 +30,11 @@ command -v npm >/dev/null || fail "npm is not on PATH; it is needed to install t
 cp -r "$(dirname "$0")/js" "$tools_directory"
 npm ci --prefix "$tools_directory/js" --loglevel error --no-audit --no-fund --ignore-scripts
 
-debian_packages=(awscli bcftools chromium curl restic s3cmd s3fs samtools)
-if ! ls /usr/bin/{aws,bcftools,chromium,curl,restic,s3cmd,s3fs,samtools} >/dev/null 2>&1; then
+snakemake_dependencies=(python3-{appdirs,configargparse,connection-pool,datrie,docutils,git,humanfriendly,jinja2,jsonschema}
+	python3-{nbformat,pkg-resources,psutil,pulp,requests,retry,stopit,tabulate,throttler,toposort,wrapt,yaml})
+debian_packages=(awscli bcftools bwa chromium curl fuse3 restic s3cmd s3fs samtools "${snakemake_dependencies[@]}")
+if ! ls /usr/bin/{aws,bcftools,bwa,chromium,curl,fusermount3,restic,s3cmd,s3fs,samtools} \
+	"$tools_directory/snakemake/usr/bin/snakemake" >/dev/null 2>&1; then
 	command -v apt-get >/dev/null || fail "apt-get is not on PATH; install ${debian_packages[*]} into /usr/bin"
 	apt_get=(apt-get -o DPkg::Lock::Timeout=300)
 	if [[ $EUID -ne 0 ]]; then
@@ -39,4 +42,12 @@ if ! ls /usr/bin/{aws,bcftools,chromium,curl,restic,s3cmd,s3fs,samtools} >/dev/n
 	fi
 	"${apt_get[@]}" update
 	DEBIAN_FRONTEND=noninteractive "${apt_get[@]}" install --yes --no-install-recommends "${debian_packages[@]}"
+	# These two are only unpacked, since an installation would add 1.2 GB of optional cloud SDKs.
+	mkdir -p "$tools_directory/snakemake"
+	cd "$tools_directory/snakemake"
+	apt-get download snakemake python3-smart-open
+	for archive in *.deb; do
+		dpkg --extract "$archive" .
+		rm "$archive"
+	done
 fi

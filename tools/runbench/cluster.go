@@ -30,7 +30,7 @@ const (
 
 const devOptionsFormat = `
 tls = true
-gateways = 0
+gateways = %d
 base_port = %d
 storage_nodes = %d
 
@@ -54,7 +54,7 @@ func startCluster(t testing.TB, o options) *cluster {
 	c.Directory = t.TempDir()
 	// The coding has no flag, so the options go into the file that `cpstore dev` reads.
 	storageCount := o.dataFragmentCount + o.parityFragmentCount + spareServerCount
-	text := fmt.Sprintf(devOptionsFormat,
+	text := fmt.Sprintf(devOptionsFormat, o.gatewayCount,
 		testcluster.ReservePorts(t), storageCount, o.dataFragmentCount, o.parityFragmentCount, o.shardCount)
 	require.NoError(t, os.WriteFile(devcluster.GetOptionsPath(c.Directory), []byte(text), 0o600))
 
@@ -79,7 +79,11 @@ func startCluster(t testing.TB, o options) *cluster {
 
 // newCommand returns a command line of the measured binary, restricted to cores unless that is empty.
 func (c *cluster) newCommand(cores string, arguments ...string) *exec.Cmd {
-	arguments = slices.Concat([]string{testcluster.Executable}, arguments)
+	return c.newProgramCommand(cores, slices.Concat([]string{testcluster.Executable}, arguments)...)
+}
+
+// newProgramCommand is newCommand for the program arguments[0].
+func (c *cluster) newProgramCommand(cores string, arguments ...string) *exec.Cmd {
 	if cores != "" {
 		arguments = slices.Concat([]string{"taskset", "--cpu-list", cores}, arguments)
 	}
@@ -139,13 +143,21 @@ func samplePeakBytes(processID int, exited <-chan error) (peakBytes uint64, _ er
 // measureServerCPUTime returns the sum over all servers since their start. It fails if one has exited.
 func (c *cluster) measureServerCPUTime() (total time.Duration) {
 	for _, node := range c.Nodes {
-		process, err := procfs.NewProc(node.PID)
-		require.NoError(c.t, err, "node %s", node.Name)
-		statistics, err := process.Stat()
-		require.NoError(c.t, err, "node %s", node.Name)
-		total += time.Duration(statistics.CPUTime() * float64(time.Second))
+		cpuTime, _ := c.measureProcess(node.PID)
+		total += cpuTime
 	}
 	return total
+}
+
+// measureProcess returns the CPU time and the peak RSS of a running process.
+func (c *cluster) measureProcess(processID int) (cpuTime time.Duration, peakBytes uint64) {
+	process, err := procfs.NewProc(processID)
+	require.NoError(c.t, err, "process %d", processID)
+	statistics, err := process.Stat()
+	require.NoError(c.t, err, "process %d", processID)
+	status, err := process.NewStatus()
+	require.NoError(c.t, err, "process %d", processID)
+	return time.Duration(statistics.CPUTime() * float64(time.Second)), status.VmHWM
 }
 
 func (c *cluster) measureDiskBytes(role string) int64 {

@@ -26,6 +26,12 @@ type options struct {
 	filesDirectory string
 	// serverCores and clientCores are arguments of taskset --cpu-list, or empty for all cores.
 	serverCores, clientCores string
+	// gatewayCount has no flag. Only the S3 mounts need a gateway.
+	gatewayCount int
+	// fileSystemNames selects among fileSystems, and roundCount is the number of measurements of each.
+	fileSystemNames []string
+	roundCount      int
+	rclonePath      string
 }
 
 func main() {
@@ -39,6 +45,9 @@ func main() {
 	pflag.StringVar(&o.filesDirectory, "files-dir", os.TempDir(), "directory for the sources and the downloads")
 	pflag.StringVar(&o.serverCores, "server-cores", "", "cores of the servers, such as 0-7 (default all)")
 	pflag.StringVar(&o.clientCores, "client-cores", "", "cores of the client commands (default all)")
+	pflag.StringSliceVar(&o.fileSystemNames, "file-systems", listFileSystemNames(), "what Mount/* compares")
+	pflag.IntVar(&o.roundCount, "rounds", 3, "measurements of each file system")
+	pflag.StringVar(&o.rclonePath, "rclone", ".tools/clients/bin/rclone", "the rclone program")
 
 	var benchmarks []runner.Benchmark
 	for _, shape := range shapes {
@@ -50,6 +59,11 @@ func main() {
 				reportResults(b, measureOneObject(b, o, shape))
 			}},
 		)
+	}
+	for _, workload := range mountWorkloads {
+		benchmarks = append(benchmarks, runner.Benchmark{Name: "Mount/" + workload.name, F: func(b *testing.B) {
+			reportResults(b, measureFileSystems(b, o, workload))
+		}})
 	}
 	runner.RunBenchmarks(benchmarks...)
 }

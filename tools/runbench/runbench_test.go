@@ -47,6 +47,22 @@ func TestOneObjectIsMeasured(t *testing.T) {
 	requireResults(t, measureOneObject(t, newTinyOptions(t), shapes[0]), "publish", "verify", "download", "rm")
 }
 
+// The other file systems, and samtools, may not be installed.
+func TestTarOfAMountIsMeasured(t *testing.T) {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("FUSE is not available: %v", err)
+	}
+	require.NoError(t, device.Close())
+	o := newTinyOptions(t)
+	o.fileSystemNames = []string{"cpstore"}
+	o.roundCount = 1
+	index := slices.IndexFunc(mountWorkloads, func(workload mountWorkload) bool { return workload.name == "TarTiles" })
+	results := measureFileSystems(t, o, mountWorkloads[index])
+	require.Len(t, results, 1)
+	require.Positive(t, results[0].clientPeakBytes)
+}
+
 func TestSeedSelectsSizesButNotContent(t *testing.T) {
 	generateFiles := func(seed uint64) []file { return slices.Concat(shapes[0].generateRuns(seed, 0.01)...) }
 	first, second := generateFiles(1), generateFiles(1)
