@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
-	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -21,8 +20,8 @@ import (
 const (
 	bucket    = "runs"
 	smallSize = 64 << 10
-	// stripeSize is that of a full stripe with 4+2 coding.
-	stripeSize = 16 << 20
+	// stripeSize is the plaintext size of a full stripe with 4+2 coding.
+	stripeSize = 16<<20 - protocol.ChunkBytes
 	// These are the default timers, and the promised bound on reclamation.
 	stageTimeout, readLease, reclamationBound = 5 * time.Minute, 5 * time.Minute, 15 * time.Minute
 )
@@ -153,17 +152,9 @@ func (f *fixture) killFragmentHolders(key string) (killedNodes []*simcluster.Nod
 		}
 		return nil
 	})
-	store := f.NewObjectClient("operator")
-	var stripe *protocol.Stripe
-	require.NoError(f.t, store.RunWithKey(f.ctx, "look up", bucket, key, func(target objectio.Target) error {
-		response, err := store.LookUpKey(f.ctx, target, &protocol.LookupRequest{Length: 1}, nil)
-		if err == nil {
-			stripe = response.Stripes[0].CloneVT()
-		}
-		return err
-	}))
+	stripe := f.LookUpSpans(router, bucket, key)[0].Stripe
 	for _, diskID := range stripe.DiskIds[stripe.DataFragmentCount-1:] {
-		node := f.GetNode(store.GetRouter().View().NodeByDisk(diskID).Name)
+		node := f.GetNode(router.View().NodeByDisk(diskID).Name)
 		node.Kill()
 		killedNodes = append(killedNodes, node)
 	}

@@ -28,6 +28,7 @@ func (a *application) newSettingsCommand() *cobra.Command {
 			applyFlags := func(current *protocol.Settings) {
 				flagErr = loadUnderFlags(flags, func() error {
 					settings = config.NewSettingsFromProto(current)
+					settings.ObjectLayout = current.GetEffectiveObjectLayout()
 					return nil
 				})
 				if flagErr == nil {
@@ -87,6 +88,10 @@ func addSettingsFlags(flags *pflag.FlagSet, settings *config.Settings) {
 	)
 	flags.Var(&settings.RepairRate, "repair-rate", "bytes per second that each storage server may rebuild")
 	flags.Var(&settings.ScrubRate, "scrub-rate", "bytes per second that each disk may scrub")
+	flags.Uint32Var(
+		&settings.ObjectLayout, "object-layout", settings.ObjectLayout,
+		"2 encrypts new objects, for good; clients before v0.5.0 cannot read them",
+	)
 }
 
 // loadUnderFlags calls load, which overwrites the flags' variables, and then restores the flags that the user gave.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 func (a *application) newStatusCommand() *cobra.Command {
@@ -124,6 +125,10 @@ func formatStatus(status *admin.Status) string {
 	fmt.Fprintf(&text, "\nobjects:      %d, %s\n", status.ObjectCount, humanize.IBytes(status.ObjectBytes))
 	if len(status.LeaderlessShardIDs) > 0 {
 		fmt.Fprintf(&text, "              not counting %d shards without a leader\n", len(status.LeaderlessShardIDs))
+	}
+	if status.ObjectLayout == protocol.ObjectLayout1 {
+		fmt.Fprintln(&text, "              new objects are not encrypted; once every node and client runs v0.5.0, run")
+		fmt.Fprintln(&text, "              'cpstore settings --object-layout 2'")
 	}
 	writeClientActivity(&text, status.Clients)
 	fmt.Fprintf(

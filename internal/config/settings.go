@@ -23,6 +23,8 @@ type Settings struct {
 	MinFragmentSize     ByteCount `toml:"min_fragment_size" json:"min_fragment_size"`
 	RepairRate          ByteCount `toml:"repair_rate" json:"repair_rate"`
 	ScrubRate           ByteCount `toml:"scrub_rate" json:"scrub_rate"`
+	// ObjectLayout 0 selects the latest layout for a new cluster, and leaves that of an existing one.
+	ObjectLayout uint32 `toml:"object_layout,omitempty" json:"object_layout,omitempty"`
 }
 
 // NewFleetSettings returns the defaults of an inventory.
@@ -76,6 +78,7 @@ func (s Settings) CopyTo(target *protocol.Settings) {
 	target.MinFragmentBytes = uint32(min(s.MinFragmentSize, math.MaxUint32))
 	target.RepairBytesPerSecond = uint64(s.RepairRate)
 	target.ScrubBytesPerSecond = uint64(s.ScrubRate)
+	target.ObjectLayout = s.ObjectLayout
 }
 
 // NewSettingsFromProto is the inverse of ToProto.
@@ -96,5 +99,6 @@ func NewSettingsFromProto(s *protocol.Settings) Settings {
 		MinFragmentSize:     ByteCount(s.MinFragmentBytes),
 		RepairRate:          ByteCount(s.RepairBytesPerSecond),
 		ScrubRate:           ByteCount(s.ScrubBytesPerSecond),
+		ObjectLayout:        s.ObjectLayout,
 	}
 }

@@ -176,24 +176,35 @@ func (c *lookupCall) checkSessions() {
 
 // sendProvisionalStripes sends nothing if no lookup has a stripe to prefetch.
 func (c *lookupCall) sendProvisionalStripes() {
-	stripes := make([]*protocol.Stripe, len(c.lookups))
-	hasStripe := false
+	spans := make([]*protocol.LocatedSpan, len(c.lookups))
+	hasSpan := false
 	for index := range c.lookups {
-		l := &c.lookups[index]
-		isSmall := l.err == nil && min(l.request.Length, l.response.Object.Size) <= protocol.MaxPrefetchBytes
-		if l.request.AcceptsProvisional && isSmall && len(l.response.Stripes) == 1 {
-			stripes[index] = l.response.Stripes[0]
-			hasStripe = true
-		}
+		spans[index] = c.lookups[index].selectProvisionalSpan()
+		hasSpan = hasSpan || (spans[index].Span != nil)
 	}
-	if hasStripe {
-		c.server.sendProvisionalReply(c.call, stripes)
+	if hasSpan {
+		c.server.sendProvisionalReply(c.call, spans)
 	}
 }
 
-func (s *Server) sendProvisionalReply(call *rpc.Call, stripes []*protocol.Stripe) {
+// selectProvisionalSpan returns a span without its key, which only a confirmed reply may carry.
+// If there is nothing to prefetch, the result has only an empty stripe.
+func (l *lookup) selectProvisionalSpan() *protocol.LocatedSpan {
+	isSmall := l.err == nil && min(l.request.Length, l.response.Object.Size) <= protocol.MaxPrefetchBytes
+	spans := protocol.DecodeLocations(l.response)
+	if !l.request.AcceptsProvisional || !isSmall || (len(spans) != 1) {
+		return &protocol.LocatedSpan{Stripe: &protocol.Stripe{}}
+	}
+	provisional := spans[0].CloneVT()
+	provisional.Span.Key = nil
+	return provisional
+}
+
+func (s *Server) sendProvisionalReply(call *rpc.Call, spans []*protocol.LocatedSpan) {
 	s.forwarding.provisionalReplies.Inc()
-	call.SendProvisional(&protocol.ProvisionalStripes{Stripes: stripes})
+	provisional := &protocol.ProvisionalStripes{}
+	provisional.Stripes, provisional.Spans = protocol.EncodeLocations(spans)
+	call.SendProvisional(provisional)
 }
 
 // sendResults answers the call with rows that are known to be current.
@@ -225,6 +236,9 @@ func (c *lookupCall) sendResults() {
 // buildResult adds the shard's route. Exactly one result is nil.
 func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
 	err := l.err
+	if err == nil {
+		err = protocol.CheckAcceptsSpans(l.request.AcceptsSpans, l.response)
+	}
 	if (err == nil) && !l.request.IsRunCheck {
 		err = checkManifestAccess(l.server.options.Router.View(), l.request.Key)
 	}

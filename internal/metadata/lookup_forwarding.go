@@ -181,13 +181,14 @@ func (f *lookupForwarder) callLeader(batch *lookupBatch) ([]*protocol.LookupResu
 func (f *lookupForwarder) relayProvisionalStripes(batch *lookupBatch, encoded []byte) {
 	provisional := &protocol.ProvisionalStripes{}
 	err := provisional.UnmarshalVT(encoded)
-	if err != nil || len(provisional.Stripes) != len(batch.lookups) || f.server.host.IsBusy() {
+	spans := protocol.DecodeLocations(provisional)
+	if err != nil || len(spans) != len(batch.lookups) || f.server.host.IsBusy() {
 		return
 	}
 	for _, forwarded := range batch.calls {
 		index := forwarded.lookupIndex
-		if batch.lookups[index].Request.AcceptsProvisional && provisional.Stripes[index].Size > 0 {
-			f.server.sendProvisionalReply(forwarded.call, provisional.Stripes[index:index+1])
+		if batch.lookups[index].Request.AcceptsProvisional && spans[index].Span.GetSize() > 0 {
+			f.server.sendProvisionalReply(forwarded.call, spans[index:index+1])
 		}
 	}
 }

@@ -35,6 +35,7 @@ type metrics struct {
 	lookupLatency    prometheus.Histogram
 	deletedFragments prometheus.Counter
 	deleteFailures   prometheus.Counter
+	plaintextStripes prometheus.Counter
 }
 
 // registerMetrics requires s.shards.
@@ -52,6 +53,9 @@ func (s *Server) registerMetrics() {
 		}),
 		deleteFailures: factory.NewCounter(prometheus.CounterOpts{
 			Name: prefix + "delete_failures_total", Help: "Batches of fragment deletes that failed.",
+		}),
+		plaintextStripes: factory.NewCounter(prometheus.CounterOpts{
+			Name: prefix + "plaintext_stripes_total", Help: "Stripes that writers left unencrypted in object layout 2.",
 		}),
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "waiters", Help: "Lookups that wait for a key."},

@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -90,10 +91,10 @@ func (s *Server) handleListParts(
 	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
 		response, err := machine.ListParts(s.host.DB(), request)
 		if (err == nil) && (len(request.PartId) > 0) && (response.Upload.OwnerKeyId != call.KeyID()) {
-			// A stripe's descriptor gives access to its fragments.
+			// A located span gives access to its plaintext.
 			_, err = s.admitKey(call, request.BucketId, request.Key, clustermap.Read)
 		}
-		return response, err
+		return response, cmp.Or(err, protocol.CheckAcceptsSpans(request.AcceptsSpans, response))
 	})
 }
 

@@ -28,7 +28,22 @@ const (
 )
 
 // GetEffectiveObjectLayout returns the layout of new objects. The field is 0 in the map of an upgraded cluster.
-func (s *Settings) GetEffectiveObjectLayout() uint32 { return max(s.GetObjectLayout(), ObjectLayout1) }
+func (s *Settings) GetEffectiveObjectLayout() uint32 {
+	if s.GetRevision() < Revision4 {
+		return ObjectLayout1
+	}
+	return max(s.ObjectLayout, ObjectLayout1)
+}
+
+// CheckObjectLayoutRevision fails if the cluster's revision does not allow layout.
+func (s *Settings) CheckObjectLayoutRevision(layout uint32) error {
+	if (layout >= ObjectLayout2) && (s.Revision < Revision4) {
+		return Errorf(Code_INVALID_ARGUMENT,
+			"object_layout %d needs revision %d, but the cluster is at revision %d; upgrade every node to v0.5.0 first",
+			layout, Revision4, s.Revision)
+	}
+	return nil
+}
 
 // ComputeMaxPackBytes returns the largest number of stored bytes in a new pack.
 func (s *Settings) ComputeMaxPackBytes() int {
@@ -39,6 +54,11 @@ func (s *Settings) ComputeMaxPackBytes() int {
 	return stripeBytes - MaxStripeHeaderBytes
 }
 
+// ComputeMaxSpanBytes returns the plaintext size of a span that fills a new pack with whole chunks.
+func (s *Settings) ComputeMaxSpanBytes() int {
+	return s.ComputeMaxPackBytes() / ChunkBytes * ChunkBytes
+}
+
 // ComputeEncryptedSize returns the bytes that an encrypted span of plaintextSize bytes takes in its pack.
 func ComputeEncryptedSize(plaintextSize int) int {
 	return plaintextSize + (max(plaintextSize, 1)-1)/ChunkBytes*ChunkTagBytes
@@ -47,6 +67,17 @@ func ComputeEncryptedSize(plaintextSize int) int {
 // NewPlaintextSpan returns the span that a stripe of ObjectLayout1 stands for.
 func NewPlaintextSpan(attemptID []byte, size uint32) *Span {
 	return &Span{PackId: attemptID, Size: size}
+}
+
+// ResolveStagedSpan returns the span of a Commit or AttachAttempt with a stripe and span, which may be nil, as a row
+// holds it.
+func ResolveStagedSpan(stripe *Stripe, span *Span) *Span {
+	if span == nil {
+		return NewPlaintextSpan(stripe.AttemptId, stripe.Size)
+	}
+	return &Span{
+		PackId: stripe.AttemptId, PackOffset: span.PackOffset, Size: span.Size, Key: span.Key, LastTag: span.LastTag,
+	}
 }
 
 // IsEncrypted reports whether s, which may be nil, is stored as chunks. A provisional reply has its tag, but no key.
@@ -94,7 +125,10 @@ func (l *LocatedSpan) GetEndOffset() uint64 {
 
 // Validate checks that the span lies within a valid stripe.
 func (l *LocatedSpan) Validate() error {
-	err := l.GetStripe().Validate()
+	if l.Stripe == nil {
+		return Errorf(Code_CORRUPT, "no stripe holds the span at offset %d", l.ObjectOffset)
+	}
+	err := l.Stripe.Validate()
 	if err != nil {
 		return err
 	}
@@ -109,7 +143,7 @@ func (l *LocatedSpan) Validate() error {
 
 // isPlaintextStripe reports whether the stripe alone, with the span's offset, describes the span.
 func (l *LocatedSpan) isPlaintextStripe() bool {
-	return !l.Span.IsEncrypted() && bytes.Equal(l.Span.PackId, l.Stripe.GetAttemptId())
+	return !l.Span.IsEncrypted() && (l.Stripe != nil) && bytes.Equal(l.Span.GetPackId(), l.Stripe.AttemptId)
 }
 
 // EncodeLocations returns the stripes and the spans field of a reply, of which at most one is set. It prefers
@@ -124,6 +158,16 @@ func EncodeLocations(spans []*LocatedSpan) ([]*Stripe, []*LocatedSpan) {
 		stripes = append(stripes, located.Stripe)
 	}
 	return stripes, nil
+}
+
+// CheckAcceptsSpans returns the error for a client without accepts_spans whose reply would have spans. To a client of
+// v0.4.0, its code means neither that the object is absent or damaged, nor that a retry could succeed.
+func CheckAcceptsSpans(acceptsSpans bool, reply Locations) error {
+	if acceptsSpans || (len(reply.GetSpans()) == 0) {
+		return nil
+	}
+	return Errorf(Code_INVALID_ARGUMENT,
+		"the object is stored in object layout 2, which this client cannot read; upgrade the client to v0.5.0 or later")
 }
 
 // Locations is a reply with the fields of EncodeLocations.

@@ -137,8 +137,10 @@ type ReadFragmentRequest struct {
 	HasAlternative bool `protobuf:"varint,61,opt,name=has_alternative,json=hasAlternative,proto3" json:"has_alternative,omitempty"`
 	// If byte_count is positive, the payload is only this range of the blocks, counted from the start of first_block,
 	// and the reply has no checksum table. The reader verifies it by its GCM tags. It needs ObjectLayout2.
-	ByteOffset    uint32 `protobuf:"varint,7,opt,name=byte_offset,json=byteOffset,proto3" json:"byte_offset,omitempty"`
-	ByteCount     uint32 `protobuf:"varint,8,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	ByteOffset uint32 `protobuf:"varint,7,opt,name=byte_offset,json=byteOffset,proto3" json:"byte_offset,omitempty"`
+	ByteCount  uint32 `protobuf:"varint,8,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	// The client is likely to read the rest of the fragment next. A read of 16 aligned blocks implies it.
+	IsStreamed    bool `protobuf:"varint,9,opt,name=is_streamed,json=isStreamed,proto3" json:"is_streamed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *ReadFragmentRequest) GetByteCount() uint32 {
 		return x.ByteCount
 	}
 	return 0
+}
+
+func (x *ReadFragmentRequest) GetIsStreamed() bool {
+	if x != nil {
+		return x.IsStreamed
+	}
+	return false
 }
 
 type ReadFragmentResponse struct {
@@ -1021,7 +1030,7 @@ const file_storage_proto_rawDesc = "" +
 	"\x0echecksum_table\x18\x04 \x01(\fR\rchecksumTable\x12#\n" +
 	"\ris_background\x18< \x01(\bR\fisBackground\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x122\n" +
-	"\x15limits_hideable_disks\x18G \x01(\bR\x13limitsHideableDisks\"\xdb\x02\n" +
+	"\x15limits_hideable_disks\x18G \x01(\bR\x13limitsHideableDisks\"\xfc\x02\n" +
 	"\x13ReadFragmentRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1f\n" +
 	"\vfragment_id\x18\x02 \x01(\fR\n" +
@@ -1038,7 +1047,9 @@ const file_storage_proto_rawDesc = "" +
 	"\vbyte_offset\x18\a \x01(\rR\n" +
 	"byteOffset\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\b \x01(\rR\tbyteCount\"\xa0\x01\n" +
+	"byte_count\x18\b \x01(\rR\tbyteCount\x12\x1f\n" +
+	"\vis_streamed\x18\t \x01(\bR\n" +
+	"isStreamed\"\xa0\x01\n" +
 	"\x14ReadFragmentResponse\x12%\n" +
 	"\x0echecksum_table\x18\x01 \x01(\fR\rchecksumTable\x12\x1d\n" +
 	"\n" +

@@ -65,6 +65,7 @@ func (m *ReadFragmentRequest) CloneVT() *ReadFragmentRequest {
 	r.HasAlternative = m.HasAlternative
 	r.ByteOffset = m.ByteOffset
 	r.ByteCount = m.ByteCount
+	r.IsStreamed = m.IsStreamed
 	if rhs := m.FragmentId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -454,6 +455,9 @@ func (this *ReadFragmentRequest) EqualVT(that *ReadFragmentRequest) bool {
 		return false
 	}
 	if this.ByteCount != that.ByteCount {
+		return false
+	}
+	if this.IsStreamed != that.IsStreamed {
 		return false
 	}
 	if this.IsBackground != that.IsBackground {
@@ -970,6 +974,16 @@ func (m *ReadFragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.IsStreamed {
+		i--
+		if m.IsStreamed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ByteCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteCount))
@@ -1794,6 +1808,9 @@ func (m *ReadFragmentRequest) SizeVT() (n int) {
 	if m.ByteCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteCount))
 	}
+	if m.IsStreamed {
+		n += 2
+	}
 	if m.IsBackground {
 		n += 3
 	}
@@ -2476,6 +2493,26 @@ func (m *ReadFragmentRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStreamed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStreamed = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsBackground", wireType)

@@ -43,10 +43,11 @@ func (s *Stripe) Validate() error {
 			fragmentCount, len(s.Checksums),
 		)
 	}
-	if s.Size == 0 || s.FragmentSize() > MaxFragmentBytes || s.Offset > MaxObjectBytes {
+	if s.Size == 0 || s.FragmentSize() > MaxFragmentBytes || s.Offset > MaxObjectBytes ||
+		s.HeaderSize > MaxStripeHeaderBytes {
 		return Errorf(
-			Code_INVALID_ARGUMENT, "stripe has size %d at offset %d with data_fragment_count %d", s.Size, s.Offset,
-			s.DataFragmentCount,
+			Code_INVALID_ARGUMENT, "stripe has size %d at offset %d with data_fragment_count %d and header_size %d",
+			s.Size, s.Offset, s.DataFragmentCount, s.HeaderSize,
 		)
 	}
 	for index, diskID := range s.DiskIds {

@@ -174,6 +174,8 @@ func (c *fragmentCache) fetchBlocks(key readKey) (table, data []byte, err error)
 			FragmentId: key.fragmentID[:],
 			FirstBlock: key.blocks.First,
 			BlockCount: key.blocks.Count,
+			ByteOffset: key.blocks.ByteOffset,
+			ByteCount:  key.blocks.ByteCount,
 		},
 		Response: &response,
 		IsBulk:   key.blocks.Count > maxInlineBlockCount,

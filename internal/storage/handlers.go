@@ -95,8 +95,11 @@ func (s *Server) readFragment(call *rpc.Call, request *protocol.ReadFragmentRequ
 	if !request.IsBackground {
 		s.clientActivity.RecordRequest()
 	}
-	blocks := segment.BlockRange{First: request.FirstBlock, Count: request.BlockCount}
-	key := readKey{diskID: request.DiskId, fragmentID: id, blocks: blocks}
+	blocks := segment.BlockRange{
+		First: request.FirstBlock, Count: request.BlockCount,
+		ByteOffset: request.ByteOffset, ByteCount: request.ByteCount,
+	}
+	key := readKey{diskID: request.DiskId, fragmentID: id, blocks: blocks, isStreamed: request.IsStreamed}
 	response := s.readRates.recordRead(key, request.CopyCount)
 	if response.IsRedirect {
 		call.Reply(response)

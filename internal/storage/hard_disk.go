@@ -41,7 +41,8 @@ func (d *disk) startDeviceRead(call *rpc.Call, key readKey, response *protocol.R
 
 // readAheadIfStreamed spares a hard disk one seek for each further read of the fragment.
 func (d *disk) readAheadIfStreamed(key readKey) {
-	if d.isHardDisk() && (key.blocks.Count >= streamBlockCount) && (key.blocks.First%streamBlockCount == 0) {
+	isAligned := (key.blocks.ByteCount == 0) && (key.blocks.First%streamBlockCount == 0)
+	if d.isHardDisk() && (key.isStreamed || (isAligned && (key.blocks.Count >= streamBlockCount))) {
 		d.store.ReadAhead(key.fragmentID)
 	}
 }

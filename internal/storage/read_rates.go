@@ -30,6 +30,8 @@ type readKey struct {
 	diskID     protocol.DiskID
 	blocks     segment.BlockRange
 	fragmentID protocol.FragmentID
+	// isStreamed is ReadFragmentRequest.is_streamed, which a client derives from the range.
+	isStreamed bool
 }
 
 // readRates detects hot fragments in constant memory. Keys that share an element

@@ -97,7 +97,8 @@ func createArchive(t *testing.T) (archive []byte) {
 
 func TestCurrentVersionOpensItsOwnFixture(t *testing.T) {
 	archive := createArchive(t)
-	require.Less(t, len(archive), 1<<20)
+	// Half of it is ciphertext, which does not compress.
+	require.Less(t, len(archive), 2<<20)
 	synctest.Test(t, func(t *testing.T) { verifyFixture(t, archive) })
 	if *fixtureName != "" {
 		require.NoError(t, os.MkdirAll("testdata", 0o755))

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -95,7 +96,8 @@ func TestStatusCountsAbortedWriteUntilItsSpaceIsFree(t *testing.T) {
 			environment.FS.(*filesystem.Memory).SetBlockSize(1 << 30)
 		}
 	}, func(t *testing.T, f *fixture) {
-		const size, codedSize = 4 << 20, 6 << 20
+		const size = 4 << 20
+		codedSize := 6 * protocol.ComputeFragmentSize(protocol.ComputeEncryptedSize(size), 4)
 		f.putObjects()
 		initialBytes := f.MeasureStorageBytes()
 		f.abandonWrite(size)

@@ -117,7 +117,8 @@ func TestRecoveryAdoptsNoCorruptFragment(t *testing.T) {
 		require.NoError(t, admin.DrainNode(t.Context(), f.router, originalNames[0]))
 		f.waitForHealthyStatus()
 		f.GetNode(originalNames[0]).Kill()
-		require.True(t, holder.FlipBit(f.contents["key-0"][:64]))
+		stripe := f.LookUpSpans(f.router, bucketName, "key-0")[0].Stripe
+		require.Same(t, holder, f.FlipFragmentBit(f.router, stripe, 0))
 		// Without two more fragments, repair cannot rebuild the missing one.
 		others := []*simcluster.Node{f.GetNode(originalNames[1]), f.GetNode(originalNames[2])}
 		powerOffNodes(others)

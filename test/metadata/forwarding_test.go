@@ -60,7 +60,9 @@ func (f *fixture) getNodeID(node *simcluster.Node) protocol.NodeID {
 
 // newForwardedLookup returns a lookup of "key" that any server forwards to leader.
 func (f *fixture) newForwardedLookup(leader *simcluster.Node) *protocol.LookupRequest {
-	return &protocol.LookupRequest{BucketId: f.bucketID, Key: "key", Length: 1, LeaderNodeId: f.getNodeID(leader)}
+	return &protocol.LookupRequest{
+		BucketId: f.bucketID, Key: "key", Length: 1, LeaderNodeId: f.getNodeID(leader), AcceptsSpans: true,
+	}
 }
 
 // lookUpAt makes one try at node, and returns the version.
@@ -196,8 +198,11 @@ func TestForwarderRelaysProvisionalReply(t *testing.T) {
 			OnProvisional: func(message []byte) { assert.NoError(t, provisional.UnmarshalVT(message)) },
 		})
 		require.NoError(t, err)
-		require.Len(t, provisional.Stripes, 1)
-		require.True(t, provisional.Stripes[0].EqualVT(response.Stripes[0]))
+		require.Len(t, provisional.Spans, 1)
+		// Only the confirmed reply has the key.
+		require.Len(t, response.Spans[0].Span.Key, protocol.SpanKeyBytes)
+		response.Spans[0].Span.Key = nil
+		require.True(t, provisional.Spans[0].EqualVT(response.Spans[0]))
 	})
 }
 

@@ -18,7 +18,7 @@ func (f *fixture) lookUpInSession(step protocol.ReadStep) error {
 }
 
 func (f *fixture) lookUpWithGuard(guard *protocol.GuardedLookup) error {
-	lookup := &protocol.LookupRequest{BucketId: f.bucketID, Key: "key", Length: 100, Guard: guard}
+	lookup := &protocol.LookupRequest{BucketId: f.bucketID, Key: "key", Length: 100, Guard: guard, AcceptsSpans: true}
 	return f.router.CallGroup(f.newContext(time.Minute), f.computeShardID("key"), rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: lookup, Response: &protocol.LookupResponse{},
 	})

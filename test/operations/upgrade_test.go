@@ -67,6 +67,7 @@ func TestRollingUpgrade(t *testing.T) {
 		t.Log("upgrade", name)
 		// Meanwhile the upgraded servers must renew their generation leases at the released storage servers.
 		downtime := d.fetchView().GetGenerationLease() + time.Second
+		require.NotZero(t, d.run("settings", "--object-layout", "2").ExitCode)
 		d.processes[name].Stop()
 		time.Sleep(downtime)
 		load.waitForCalls(callsPerStep)
@@ -81,6 +82,7 @@ func TestRollingUpgrade(t *testing.T) {
 		checkStep()
 	}
 	for _, name := range d.listNames(config.RoleGateway) {
+		require.Contains(t, d.run("settings", "--object-layout", "2").Stderr, "needs v0.5.0 on every node")
 		t.Log("upgrade", name)
 		s3Client.removeGateway(d.getServer(name).Address)
 		d.restartNode(name)
@@ -107,6 +109,45 @@ func TestRollingUpgrade(t *testing.T) {
 		assert.Empty(t, alarmingLogLine.FindAllString(d.readLog(name), 10), "log of %s", name)
 	}
 	t.Log(load.callCount.Load(), "checked calls")
+	d.raiseObjectLayout(releasedExecutable)
+}
+
+// raiseObjectLayout is the last step of an upgrade. It checks what the released command can and cannot do afterwards.
+func (d *deployment) raiseObjectLayout(releasedExecutable string) {
+	content := newRandomContent(1 << 20)
+	sourcePath, outputPath := d.joinPath("content"), d.joinPath("downloaded")
+	require.NoError(d.t, os.WriteFile(sourcePath, content, 0o600))
+	d.runSuccessfully("put", sourcePath, bucketName+"/before")
+	require.Contains(d.t, d.run("status").Stdout, "--object-layout 2")
+	d.runSuccessfully("settings", "--object-layout", "2")
+	require.NotContains(d.t, d.run("status").Stdout, "--object-layout 2")
+	require.Zero(d.t, d.runWithExecutable(releasedExecutable, "settings", "--scrub-rate", "1MiB").ExitCode)
+	d.runSuccessfully("put", sourcePath, bucketName+"/encrypted")
+	require.Zero(d.t, d.runWithExecutable(releasedExecutable, "put", sourcePath, bucketName+"/released").ExitCode)
+
+	requireContent := func(executable, key string) {
+		require.Zero(d.t, d.runWithExecutable(executable, "get", bucketName+"/"+key, outputPath).ExitCode, key)
+		downloaded, err := os.ReadFile(outputPath)
+		require.NoError(d.t, err)
+		require.Equal(d.t, content, downloaded)
+		require.NoError(d.t, os.Remove(outputPath))
+	}
+	for _, key := range []string{"before", "released"} {
+		requireContent(releasedExecutable, key)
+		requireContent(testcluster.Executable, key)
+	}
+	requireContent(testcluster.Executable, "encrypted")
+	// A range read checks no object checksum, so it would deliver ciphertext without an error.
+	refused := d.runWithExecutable(releasedExecutable, "get", "--range", "5-99", bucketName+"/encrypted", "-")
+	require.NotZero(d.t, refused.ExitCode)
+	require.Empty(d.t, refused.Stdout)
+	require.Contains(d.t, refused.Stderr, "upgrade the client to v0.5.0")
+
+	name := d.listNames(config.RoleStorage)[0]
+	d.processes[name].Stop()
+	d.executable = releasedExecutable
+	d.launchNodes(name)
+	d.waitForLog(name, "does not support the cluster's object_layout 2")
 }
 
 func buildRelease(t *testing.T, releasedCommit string) string {

@@ -98,7 +98,8 @@ func (l *load) lookUpKey(ctx context.Context, index int) error {
 	response := new(protocol.LookupResponse)
 	err := l.callShard(ctx, index, key, func(protocol.ShardID) rpc.Request {
 		return rpc.Request{
-			Method: protocol.Method_LOOKUP, Message: &protocol.LookupRequest{BucketId: l.bucketID, Key: key, Length: 1},
+			Method:   protocol.Method_LOOKUP,
+			Message:  &protocol.LookupRequest{BucketId: l.bucketID, Key: key, Length: 1, AcceptsSpans: true},
 			Response: response,
 		}
 	})

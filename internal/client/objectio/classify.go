@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/stripe/encryption"
 )
 
 // refusalsOutsideLog may be given without reading the recorded outcomes, so they do not resolve an earlier try.
@@ -49,6 +50,9 @@ func classifyRefusal(refusal error, state writeState) error {
 func ConvertError(ctx context.Context, err, undecided error) error {
 	if (err == nil) || errors.Is(err, ErrUnreadable) {
 		return err
+	}
+	if errors.Is(err, encryption.ErrTagMismatch) {
+		return &remoteError{sentinel: ErrChecksumMismatch, message: err.Error()}
 	}
 	converted := &remoteError{sentinel: undecided, message: err.Error()}
 	refusal, isRefused := sentinelsByCode[protocol.GetCode(err)]

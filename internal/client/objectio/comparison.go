@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
@@ -21,8 +20,8 @@ import (
 
 const (
 	// maxComparisonCount allows for repairs of the staged stripes, and for racing writers with other part boundaries.
-	maxComparisonCount    = 4
-	comparisonExtentBytes = 2 << 20
+	maxComparisonCount  = 4
+	comparisonReadBytes = 2 << 20
 )
 
 // comparisonError is the shard's request for a comparison.
@@ -110,7 +109,8 @@ func (c *Client) copyStagedContent(
 ) error {
 	switch {
 	case commit.Stripe != nil:
-		return c.copyStagedStripe(ctx, destination, commit.Stripe)
+		span := protocol.ResolveStagedSpan(commit.Stripe, commit.Span)
+		return c.copyStagedSpan(ctx, destination, &protocol.LocatedSpan{Span: span, Stripe: commit.Stripe})
 	case len(commit.UploadId) == 0:
 		_, err := destination.Write(commit.InlineData)
 		return err
@@ -127,38 +127,39 @@ func (c *Client) copyStagedContent(
 func (c *Client) copyStagedPart(
 	ctx context.Context, destination io.Writer, t Target, uploadID []byte, part *protocol.Part,
 ) error {
-	var stripes []*protocol.Stripe
-	for offset := uint64(0); offset < part.Size; stripes = stripes[1:] {
-		if len(stripes) == 0 {
+	var spans []*protocol.LocatedSpan
+	for offset := uint64(0); offset < part.Size; spans = spans[1:] {
+		if len(spans) == 0 {
 			request := &protocol.ListPartsRequest{
 				BucketId: t.bucketID, Key: t.Key, UploadId: uploadID, PartId: part.PartId, Offset: offset,
+				AcceptsSpans: true,
 			}
 			response := &protocol.ListPartsResponse{}
 			err := c.queryShard(ctx, t, protocol.Method_LIST_PARTS, request, response)
 			if err != nil {
 				return err
 			}
-			stripes = response.Stripes
+			spans = protocol.DecodeLocations(response)
 		}
-		if (len(stripes) == 0) || (stripes[0].Offset != offset) {
-			return fmt.Errorf("%w: part %d has no stripe at offset %d", ErrInvalidPart, part.Number, offset)
+		if (len(spans) == 0) || (spans[0].ObjectOffset != offset) {
+			return fmt.Errorf("%w: part %d has no span at offset %d", ErrInvalidPart, part.Number, offset)
 		}
-		err := c.copyStagedStripe(ctx, destination, stripes[0])
+		err := c.copyStagedSpan(ctx, destination, spans[0])
 		if err != nil {
 			return err
 		}
-		offset += uint64(stripes[0].Size)
+		offset = spans[0].GetEndOffset()
 	}
 	return nil
 }
 
-func (c *Client) copyStagedStripe(ctx context.Context, destination io.Writer, stripe *protocol.Stripe) error {
-	err := stripe.Validate()
-	for offset := 0; (err == nil) && (offset < int(stripe.Size)); {
-		extent := erasure.PlanExtent(stripe, offset, int(stripe.Size), comparisonExtentBytes)
-		offset += extent.Length
+func (c *Client) copyStagedSpan(ctx context.Context, destination io.Writer, located *protocol.LocatedSpan) error {
+	err := located.Validate()
+	for offset := 0; (err == nil) && (offset < int(located.Span.Size)); {
+		selected := stripeio.PlanSpanRange(located, offset, int(located.Span.Size), comparisonReadBytes)
+		offset = selected.End
 		err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-			pieces, err := c.transfer.ReadExtent(ctx, stripe, extent)
+			pieces, err := c.transfer.NewSpanRead(ctx, selected).ReadPieces(ctx)
 			defer stripeio.ReleaseAll(pieces)
 			for index := 0; (err == nil) && (index < len(pieces)); index++ {
 				_, err = destination.Write(pieces[index].Bytes)

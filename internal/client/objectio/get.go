@@ -150,7 +150,7 @@ func (c *Client) openReader(
 	if r.isInline {
 		err = verifyInlineData(info, r.inlineData)
 	} else {
-		err = r.locations.addWindow(window{response.Stripes, response.requestedAt})
+		r.locations.addWindow(window{protocol.DecodeLocations(response), response.requestedAt})
 	}
 	if err != nil {
 		return nil, err
@@ -241,7 +241,7 @@ func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 	if r.isInline {
 		copy(destination, r.inlineData[offset:])
 	} else {
-		err := r.readStripes(destination[:readCount], offset)
+		err := r.readSpans(destination[:readCount], offset)
 		if err != nil {
 			return 0, r.wrapError(err)
 		}
@@ -252,11 +252,11 @@ func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 	return readCount, nil
 }
 
-// readStripes fills destination. The last extent is read on the calling goroutine.
-func (r *Reader) readStripes(destination []byte, start int64) (err error) {
+// readSpans fills destination. The last read runs on the calling goroutine.
+func (r *Reader) readSpans(destination []byte, start int64) (err error) {
 	copyRead := func(read plannedRead) error {
 		pieces, err := r.locations.executeRead(r.ctx, read)
-		copyPieces(destination[read.offset-start:], pieces)
+		copyPieces(destination[read.getObjectOffset()-start:], pieces)
 		return err
 	}
 	var group errgroup.Group
@@ -267,7 +267,7 @@ func (r *Reader) readStripes(destination []byte, start int64) (err error) {
 		if err != nil {
 			break
 		}
-		offset += int64(read.extent.Length)
+		offset += int64(read.CountBytes())
 		isInBackground := false
 		if offset != end {
 			isInBackground = group.TryGo(func() error { return copyRead(read) })

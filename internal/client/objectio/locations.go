@@ -11,13 +11,13 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
+	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
 // maxWindowCount bounds the lookup replies that one reader keeps.
 const maxWindowCount = 64
 
-// locations holds the read lease of one version, and the descriptors of its stripes.
+// locations holds the read lease of one version, and the locations of its spans.
 type locations struct {
 	client  *Client
 	target  Target
@@ -32,7 +32,7 @@ type locations struct {
 	windows []window
 	// leaseStart is when the latest request that granted a lease was sent.
 	leaseStart time.Time
-	// lastOffset is the offset last located. A renewal fetches the stripes from there.
+	// lastOffset is the offset last located. A renewal fetches the spans from there.
 	lastOffset int64
 	isRenewing bool
 	// isSuperseded is set once a lookup has shown that the version is not current.
@@ -42,19 +42,19 @@ type locations struct {
 	lookupDuration time.Duration
 }
 
-// window holds consecutive stripes, whose fragments stay in place for one lease from requestedAt.
+// window holds consecutive spans, whose fragments stay in place for one lease from requestedAt.
 type window struct {
-	stripes     []*protocol.Stripe
+	spans       []*protocol.LocatedSpan
 	requestedAt time.Time
 }
 
-func (w window) findStripe(offset int64) *protocol.Stripe {
-	index, isFound := slices.BinarySearchFunc(w.stripes, uint64(offset),
-		func(stripe *protocol.Stripe, offset uint64) int {
+func (w window) findSpan(offset int64) *protocol.LocatedSpan {
+	index, isFound := slices.BinarySearchFunc(w.spans, uint64(offset),
+		func(located *protocol.LocatedSpan, offset uint64) int {
 			switch {
-			case offset < stripe.Offset:
+			case offset < located.ObjectOffset:
 				return 1
-			case offset >= stripe.Offset+uint64(stripe.Size):
+			case offset >= located.GetEndOffset():
 				return -1
 			}
 			return 0
@@ -62,58 +62,56 @@ func (w window) findStripe(offset int64) *protocol.Stripe {
 	if !isFound {
 		return nil
 	}
-	return w.stripes[index]
+	return w.spans[index]
 }
 
-func (l *locations) addWindow(added window) error {
-	for _, stripe := range added.stripes {
-		err := stripe.Validate()
-		if err != nil {
-			return fmt.Errorf("%w: invalid descriptor: %s", ErrUnreadable, err.Error())
-		}
-	}
+func (l *locations) addWindow(added window) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.windows = slices.Insert(l.windows[:min(len(l.windows), maxWindowCount-1)], 0, added)
 	if added.requestedAt.After(l.leaseStart) {
 		l.leaseStart = added.requestedAt
 	}
-	return nil
 }
 
-// locateStripe returns the stripe that holds offset. If its lease has run out, it renews first.
-func (l *locations) locateStripe(ctx context.Context, offset int64) (*protocol.Stripe, error) {
+// locateSpan returns the valid span that holds offset. If its lease has run out, it renews first.
+func (l *locations) locateSpan(ctx context.Context, offset int64) (*protocol.LocatedSpan, error) {
 	lease := l.client.GetSettings().ReadLease()
 	l.mutex.Lock()
 	l.lastOffset = offset
 	for _, window := range l.windows {
-		stripe := window.findStripe(offset)
-		if stripe != nil && time.Since(window.requestedAt) < lease {
+		located := window.findSpan(offset)
+		if located != nil && time.Since(window.requestedAt) < lease {
 			l.mutex.Unlock()
-			return stripe, nil
+			return located, validateLocation(located)
 		}
 	}
 	l.mutex.Unlock()
-	return l.fetchStripe(ctx, offset)
+	return l.fetchSpan(ctx, offset)
 }
 
-// fetchStripe renews the lease, and returns the present descriptor of the stripe that holds offset.
-func (l *locations) fetchStripe(ctx context.Context, offset int64) (*protocol.Stripe, error) {
+// fetchSpan renews the lease, and returns the valid span that holds offset, at its present location.
+func (l *locations) fetchSpan(ctx context.Context, offset int64) (*protocol.LocatedSpan, error) {
 	requestedAt := time.Now()
 	response, err := l.lookUpVersion(ctx, uint64(offset), uint64(l.size-offset))
 	if err != nil {
 		return nil, err
 	}
-	fetched := window{response.GetStripes(), requestedAt}
-	err = l.addWindow(fetched)
+	fetched := window{protocol.DecodeLocations(response), requestedAt}
+	l.addWindow(fetched)
+	located := fetched.findSpan(offset)
+	if located == nil {
+		return nil, fmt.Errorf("%w: version %d has no span at offset %d", ErrUnreadable, l.version, offset)
+	}
+	return located, validateLocation(located)
+}
+
+func validateLocation(located *protocol.LocatedSpan) error {
+	err := located.Validate()
 	if err != nil {
-		return nil, err
+		return fmt.Errorf("%w: invalid descriptor: %s", ErrUnreadable, err.Error())
 	}
-	stripe := fetched.findStripe(offset)
-	if stripe != nil {
-		return stripe, nil
-	}
-	return nil, fmt.Errorf("%w: version %d has no stripe at offset %d", ErrUnreadable, l.version, offset)
+	return nil
 }
 
 // lookUpVersion uses a lookup, which writes nothing, while that finds the version, and ExtendRead afterwards.
@@ -132,7 +130,7 @@ func (l *locations) lookUpVersion(ctx context.Context, offset, length uint64) (*
 		}
 	}
 	operation := &protocol.Command_ExtendRead{
-		ExtendRead: &protocol.ExtendRead{Version: l.version, Offset: offset, Length: length},
+		ExtendRead: &protocol.ExtendRead{Version: l.version, Offset: offset, Length: length, AcceptsSpans: true},
 	}
 	result, err := l.client.ProposeCommand(ctx, l.target, &protocol.Command{Operation: operation}, ErrUnavailable)
 	l.mutex.Lock()
@@ -158,7 +156,7 @@ func (l *locations) renewLease(ctx context.Context) {
 	l.mutex.Lock()
 	offset := l.lastOffset
 	l.mutex.Unlock()
-	_, err := l.fetchStripe(ctx, offset)
+	_, err := l.fetchSpan(ctx, offset)
 	if err != nil && ctx.Err() == nil {
 		l.client.logger.Warn(
 			"read lease renewal failed", "bucket", l.target.bucket, "key", l.target.Key, "version", l.version, "error",
@@ -170,43 +168,40 @@ func (l *locations) renewLease(ctx context.Context) {
 	l.mutex.Unlock()
 }
 
-// plannedRead is one extent of one stripe.
-type plannedRead struct {
-	stripe *protocol.Stripe
-	extent erasure.Extent
-	// offset is that of the extent's first byte in the object.
-	offset int64
-}
+// plannedRead is a range of one span. It holds no stripe offset, so it stays correct if the span gets another stripe.
+type plannedRead struct{ stripeio.SpanRange }
+
+// getObjectOffset returns the offset of the read's first byte in the object.
+func (r plannedRead) getObjectOffset() int64 { return int64(r.Located.ObjectOffset) + int64(r.Offset) }
 
 // planRead returns the first read of the non-empty range [offset, end) of the object.
 func (l *locations) planRead(ctx context.Context, offset, end int64) (plannedRead, error) {
-	stripe, err := l.locateStripe(ctx, offset)
+	located, err := l.locateSpan(ctx, offset)
 	if err != nil {
 		return plannedRead{}, err
 	}
-	return planStripeRead(stripe, offset, end, BaseTransferBytes), nil
+	return planSpanRead(located, offset, end, BaseTransferBytes), nil
 }
 
-// planStripeRead is planRead for the stripe that holds offset, with blocks of at most maxBytes.
-func planStripeRead(stripe *protocol.Stripe, offset, end int64, maxBytes int) plannedRead {
-	stripeOffset := int64(stripe.Offset)
-	endInStripe := min(end-stripeOffset, int64(stripe.Size))
-	extent := erasure.PlanExtent(stripe, int(offset-stripeOffset), int(endInStripe), maxBytes)
-	return plannedRead{stripe, extent, offset}
+// planSpanRead is planRead for the span that holds offset, with blocks or chunks of at most maxBytes.
+func planSpanRead(located *protocol.LocatedSpan, offset, end int64, maxBytes int) plannedRead {
+	spanOffset := int64(located.ObjectOffset)
+	endInSpan := min(end-spanOffset, int64(located.Span.Size))
+	return plannedRead{stripeio.PlanSpanRange(located, int(offset-spanOffset), int(endInSpan), maxBytes)}
 }
 
 // executeRead returns the verified bytes of read, in buffers that the caller releases.
-// After a failure it fetches the descriptor again, since repair may have moved the fragments.
+// After a failure it locates the span again, since a repair or a rewrite may have moved it.
 func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffer.Buffer, error) {
 	startedAt := time.Now()
 	var previousErr error
 	for retryIndex := 0; ; retryIndex++ {
 		hasRead := l.hasRead.Swap(true)
-		pieces, err := runInWindow(ctx, read.extent.Length, func() ([]*buffer.Buffer, error) {
-			return l.client.readExtent(ctx, read, !hasRead)
+		pieces, err := runInWindow(ctx, read.CountBytes(), func() ([]*buffer.Buffer, error) {
+			return l.client.readPieces(ctx, read, !hasRead)
 		})
 		if err == nil {
-			l.recordRead(read.extent.Length, time.Since(startedAt), !hasRead)
+			l.recordRead(read.CountBytes(), time.Since(startedAt), !hasRead)
 		}
 		err = ConvertError(ctx, err, ErrUnavailable)
 		if !errors.Is(err, ErrUnreadable) && !errors.Is(err, ErrUnavailable) {
@@ -217,7 +212,7 @@ func (l *locations) executeRead(ctx context.Context, read plannedRead) ([]*buffe
 			return nil, selectReadError(ctx, err, previousErr)
 		}
 		previousErr = err
-		read.stripe, err = l.fetchStripe(ctx, read.offset)
+		read.Located, err = l.fetchSpan(ctx, read.getObjectOffset())
 		if err != nil {
 			return nil, selectReadError(ctx, err, previousErr)
 		}

@@ -149,16 +149,17 @@ func (p *partPipeline) attachStripe(ctx context.Context, data stripeData) error 
 	if len(data.Bytes) == 0 {
 		return nil
 	}
+	pack, span := data.encodePack(ctx)
 	for stageCount := 1; ; stageCount++ {
-		stripe, err := runInWindow(ctx, len(data.Bytes), func() (*protocol.Stripe, error) {
-			return p.client.stageStripe(ctx, p.target, data.Bytes, 1)
+		stripe, err := runInWindow(ctx, len(pack), func() (*protocol.Stripe, error) {
+			return p.client.stageStripe(ctx, p.target, pack, 1)
 		})
 		if err != nil {
 			return err
 		}
 		stripe.Offset = uint64(data.offset)
 		operation := &protocol.Command_AttachAttempt{
-			AttachAttempt: &protocol.AttachAttempt{UploadId: p.uploadID, PartId: p.partID, Stripe: stripe},
+			AttachAttempt: &protocol.AttachAttempt{UploadId: p.uploadID, PartId: p.partID, Stripe: stripe, Span: span},
 		}
 		_, err = p.client.ProposeCommand(ctx, p.target, &protocol.Command{Operation: operation}, ErrUnavailable)
 		if err == nil {

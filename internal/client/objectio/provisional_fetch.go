@@ -9,8 +9,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
-// provisionalFetch reads a small range from the stripe in a lookup's provisional reply, while the shard's leader
-// confirms the lookup. Its data is used only if the confirmed reply has the same stripe.
+// provisionalFetch reads a small range from the span in a lookup's provisional reply, while the shard's leader
+// confirms the lookup. Its data is used only if the confirmed reply has the same span and location.
 type provisionalFetch struct {
 	client *Client
 	ctx    context.Context
@@ -18,12 +18,12 @@ type provisionalFetch struct {
 	offset, end int64
 
 	mutex sync.Mutex
-	// isClosed is set once no fetch may start any more. read and extentRead do not change afterwards.
+	// isClosed is set once no fetch may start any more. Then only the caller that claims the fetch uses it.
 	isClosed bool
 	// isInProgress holds from the start of a fetch until claimRead.
 	isInProgress bool
 	read         plannedRead
-	extentRead   stripeio.ExtentRead
+	spanRead     *stripeio.SpanRead
 }
 
 // start is an rpc.Request.OnProvisional. It ignores all errors: the confirmed lookup and the regular read report them.
@@ -33,8 +33,8 @@ func (f *provisionalFetch) start(message []byte) {
 	if err != nil {
 		return
 	}
-	stripe := window{stripes: provisional.Stripes}.findStripe(f.offset)
-	if stripe == nil || stripe.Validate() != nil {
+	located := window{spans: protocol.DecodeLocations(provisional)}.findSpan(f.offset)
+	if located == nil || located.Validate() != nil {
 		return
 	}
 	f.mutex.Lock()
@@ -44,12 +44,12 @@ func (f *provisionalFetch) start(message []byte) {
 	}
 	f.isClosed = true
 	f.isInProgress = true
-	f.read = planStripeRead(stripe, f.offset, f.end, BaseTransferBytes)
-	f.extentRead = f.client.transfer.NewExtentRead(f.ctx, stripe, f.read.extent)
-	f.extentRead.StartRequests()
+	f.read = planSpanRead(located, f.offset, f.end, BaseTransferBytes)
+	f.spanRead = f.client.transfer.NewSpanRead(f.ctx, f.read.SpanRange)
+	f.spanRead.StartRequests()
 }
 
-// claimRead prevents a later start, and reports whether the caller must end extentRead.
+// claimRead prevents a later start, and reports whether the caller must end spanRead.
 func (f *provisionalFetch) claimRead() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
@@ -65,20 +65,22 @@ func (f *provisionalFetch) takePieces(ctx context.Context, read plannedRead) []*
 	if !isClaimed {
 		return nil
 	}
-	if f.read.extent != read.extent || !f.read.stripe.EqualVT(read.stripe) {
-		f.extentRead.CancelRequests()
+	// Only the confirmed reply has the key.
+	f.read.Located.Span.Key = read.Located.Span.Key
+	if (f.read.Offset != read.Offset) || (f.read.End != read.End) || !f.read.Located.EqualVT(read.Located) {
+		f.spanRead.CancelRequests()
 		return nil
 	}
 	// The slot is taken only now, so that a Reader that is not being read holds none.
 	step := f.client.limiter.StartStep(ctx, fragmentReads)
-	pieces, err := f.extentRead.ReadPieces(ctx)
-	endStep(step, read.extent.Length, err)
+	pieces, err := f.spanRead.ReadPieces(ctx)
+	endStep(step, read.CountBytes(), err)
 	return pieces
 }
 
 func (f *provisionalFetch) stop() {
 	isClaimed := f.claimRead()
 	if isClaimed {
-		f.extentRead.CancelRequests()
+		f.spanRead.CancelRequests()
 	}
 }

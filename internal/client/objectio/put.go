@@ -140,7 +140,9 @@ type StagedObject struct {
 	// stageDuration is the part of the reported latency that precedes the commit.
 	stageDuration time.Duration
 	stripe        *protocol.Stripe
-	uploadID      []byte
+	// span belongs to stripe, if that is encrypted.
+	span     *protocol.Span
+	uploadID []byte
 	// parts belongs to uploadID.
 	parts []*protocol.Part
 
@@ -245,7 +247,9 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 	if len(data.Bytes) <= int(reader.settings.InlineLimitBytes) {
 		s.inlineData = append(s.inlineData, data.Bytes...)
 	} else {
-		err := s.probeAndStage(ctx, data.Bytes)
+		var pack []byte
+		pack, s.span = data.encodePack(ctx)
+		err := s.probeAndStage(ctx, pack)
 		if err != nil {
 			return err
 		}
@@ -351,7 +355,7 @@ func (s *StagedObject) commitContent(ctx context.Context, request CommitRequest)
 	}
 	commit := &protocol.Commit{
 		Write: s.write, Condition: s.options.encode(), Object: object, InlineData: s.inlineData, Stripe: s.stripe,
-		UploadId: s.uploadID,
+		Span: s.span, UploadId: s.uploadID,
 	}
 	if !request.IssuedAt.IsZero() {
 		commit.Write = &protocol.Write{Id: s.write.Id, IssuedUnixMs: request.IssuedAt.UnixMilli()}

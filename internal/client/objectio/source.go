@@ -10,12 +10,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/stripe/encryption"
 )
 
 const (
 	unknownSize = -1
-	// maxStripeBytes bounds a stripe when k is above 8.
-	maxStripeBytes = 32 << 20
 	// maxEmptyReadCount is the number of consecutive empty reads after which a source counts as broken.
 	maxEmptyReadCount = 100
 )
@@ -25,6 +24,20 @@ type stripeData struct {
 	*buffer.Buffer
 	offset        int64
 	reservedBytes int
+	// needsEncryption implies that the capacity of Bytes suffices for its ciphertext.
+	needsEncryption bool
+}
+
+// encodePack returns the bytes to stage and, if they are encrypted, their span. It overwrites Bytes, which must not be
+// empty, and so is called once.
+func (d stripeData) encodePack(ctx context.Context) (pack []byte, span *protocol.Span) {
+	if !d.needsEncryption {
+		return d.Bytes, nil
+	}
+	traced := tracing.StartSpan(ctx, "encrypt")
+	defer traced.End()
+	pack = d.Bytes[:protocol.ComputeEncryptedSize(len(d.Bytes))]
+	return pack, encryption.EncryptSpan(pack, len(d.Bytes))
 }
 
 // interruptibleSource is a source whose blocked Read the client can end.
@@ -77,13 +90,13 @@ func (r *sourceReader) allocateStripe(isOnlyStripe bool) (stripeData, bool) {
 	}
 	for {
 		if isOnlyStripe && size <= BaseTransferBytes {
-			return stripeData{Buffer: buffer.Get(size), offset: r.offset}, true
+			return r.newStripe(size, 0), true
 		}
 		dataCount := int(r.settings.DataFragmentCount)
 		codedBytes := size / dataCount * (dataCount + int(r.settings.ParityFragmentCount))
 		isReserved := r.memory.tryReserve(codedBytes, isOnlyStripe)
 		if isReserved {
-			return stripeData{Buffer: buffer.Get(size), offset: r.offset, reservedBytes: codedBytes}, true
+			return r.newStripe(size, codedBytes), true
 		}
 		// A further stripe in flight is not worth a smaller one, which costs metadata for as long as the object exists.
 		if !isOnlyStripe {
@@ -93,9 +106,19 @@ func (r *sourceReader) allocateStripe(isOnlyStripe bool) (stripeData, bool) {
 	}
 }
 
-func (r *sourceReader) getFullStripeBytes() int {
-	return min(int(r.settings.DataFragmentCount)*protocol.MaxFragmentBytes, maxStripeBytes)
+func (r *sourceReader) newStripe(size, reservedBytes int) stripeData {
+	data := stripeData{offset: r.offset, reservedBytes: reservedBytes}
+	data.needsEncryption = r.settings.GetEffectiveObjectLayout() >= protocol.ObjectLayout2
+	if data.needsEncryption {
+		data.Buffer = buffer.Get(protocol.ComputeEncryptedSize(size))
+		data.Bytes = data.Bytes[:size]
+	} else {
+		data.Buffer = buffer.Get(size)
+	}
+	return data
 }
+
+func (r *sourceReader) getFullStripeBytes() int { return r.settings.ComputeMaxSpanBytes() }
 
 func (r *sourceReader) releaseStripe(data stripeData) {
 	data.Release()
@@ -109,7 +132,7 @@ func (r *sourceReader) readFirstStripe(ctx context.Context) (stripeData, error) 
 		data, _ := r.allocateStripe(true)
 		return data, r.fillStripe(ctx, data, 0)
 	}
-	start := stripeData{Buffer: buffer.Get(BaseTransferBytes)}
+	start := r.newStripe(BaseTransferBytes, 0)
 	err := r.fillStripe(ctx, start, 0)
 	if err != nil || r.isAtEnd {
 		return start, err

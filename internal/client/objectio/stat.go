@@ -31,6 +31,7 @@ func (c *Client) LookUpKey(
 ) (response *protocol.LookupResponse, err error) {
 	request.BucketId = t.bucketID
 	request.Key = t.Key
+	request.AcceptsSpans = true
 	err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
 		response, err = c.router.CallLookup(ctx, c.GetShardID(t), request, onProvisional)
 		return err

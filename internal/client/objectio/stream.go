@@ -188,9 +188,9 @@ func (s *stream) fetchNextExtent() ([]*buffer.Buffer, error) {
 	}
 	isLimited := (s.end-s.plannedOffset > smallReadBytes) && !s.tryAcquireLargeReads()
 	if isLimited {
-		read = planStripeRead(read.stripe, s.plannedOffset, s.end, smallReadBytes)
+		read = planSpanRead(read.Located, s.plannedOffset, s.end, smallReadBytes)
 	}
-	s.plannedOffset += int64(read.extent.Length)
+	s.plannedOffset += int64(read.CountBytes())
 	if !isLimited {
 		err = s.startPrefetches(0)
 	}
@@ -216,7 +216,7 @@ func (s *stream) startPrefetches(awaitedCount int) error {
 		if err != nil || !s.startPrefetch(read, awaitedCount) {
 			return err
 		}
-		s.plannedOffset += int64(read.extent.Length)
+		s.plannedOffset += int64(read.CountBytes())
 	}
 	return nil
 }
@@ -231,7 +231,7 @@ func (s *stream) startPrefetch(read plannedRead, awaitedCount int) bool {
 	started := &prefetch{done: make(chan struct{})}
 	// One read ahead of the consumer needs no reservation.
 	if len(s.prefetches) > awaitedCount {
-		started.reservedBytes = read.extent.Length
+		started.reservedBytes = read.CountBytes()
 		isReserved := r.client.memory.tryReserve(started.reservedBytes, false)
 		if !isReserved {
 			return false

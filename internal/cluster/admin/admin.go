@@ -142,6 +142,11 @@ func UpdateSettings(
 		}
 		settings := current.CloneVT()
 		modify(settings)
+		// A leader of v0.4.0 would store the field without any check.
+		err = current.CheckObjectLayoutRevision(settings.ObjectLayout)
+		if err != nil {
+			return nil, err
+		}
 		settings.Epoch = current.Epoch
 		request := &protocol.UpdateSettingsRequest{Settings: settings}
 		_, err = changeMap(ctx, router, protocol.Method_UPDATE_SETTINGS, request)

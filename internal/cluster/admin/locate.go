@@ -51,16 +51,18 @@ func (s *Status) LocateObject(ctx context.Context, router *routing.Router, bucke
 		}
 	}
 	response := new(protocol.LookupResponse)
-	request := &protocol.LookupRequest{BucketId: bucket.Id, Key: key, Length: protocol.MaxObjectBytes}
+	request := &protocol.LookupRequest{
+		BucketId: bucket.Id, Key: key, Length: protocol.MaxObjectBytes, AcceptsSpans: true,
+	}
 	err := router.CallGroup(ctx, location.ShardID, rpc.Request{
 		Method: protocol.Method_LOOKUP, Message: request, Response: response,
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, stripe := range response.Stripes {
-		located := StripeLocation{Offset: stripe.Offset, DataFragmentCount: int(stripe.DataFragmentCount)}
-		for _, diskID := range stripe.DiskIds {
+	for _, span := range protocol.DecodeLocations(response) {
+		located := StripeLocation{Offset: span.ObjectOffset, DataFragmentCount: int(span.Stripe.GetDataFragmentCount())}
+		for _, diskID := range span.Stripe.GetDiskIds() {
 			located.Nodes = append(located.Nodes, view.NodeByDisk(diskID).GetName())
 		}
 		location.Stripes = append(location.Stripes, located)

@@ -50,6 +50,8 @@ type Status struct {
 	BalancingShardCount uint32 `json:"balancing_shard_count"`
 	// PlannedDownNodeCount counts the nodes of DownNodeCount that are in maintenance.
 	PlannedDownNodeCount int `json:"planned_down_node_count"`
+	// ObjectLayout is that of new objects. They are encrypted from layout 2 on.
+	ObjectLayout uint32 `json:"object_layout"`
 	// IsRebalancingPaused is set by an operator, and during any maintenance.
 	IsRebalancingPaused bool `json:"is_rebalancing_paused"`
 	// Divergences has an element for each metadata replica whose state differs from another's.
@@ -220,6 +222,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			}
 		}
 	}
+	status.ObjectLayout = view.Settings().GetEffectiveObjectLayout()
 	status.IsRebalancingPaused = clustermap.IsRebalancingPaused(view.Settings(), view.Nodes())
 	status.MissingMounts = view.ListMissingMounts()
 	disks := status.addDisks(view, drainedShardCounts)

@@ -16,8 +16,8 @@ const (
 
 const (
 	// maxFlashFragmentBytes is the largest fragment that belongs on flash. A hard disk transfers that in a fifth of
-	// the time of one seek.
-	maxFlashFragmentBytes = 256 << 10
+	// the time of one seek. The tags of four chunks come on top.
+	maxFlashFragmentBytes = 4 * (protocol.ChunkBytes + protocol.ChunkTagBytes)
 	// A disk with less than 1/spillFreeSpaceRatio of its capacity free is not preferred for its class.
 	// On flash, the rest is left to the indexes of the hard disks.
 	spillFreeSpaceRatio = 20

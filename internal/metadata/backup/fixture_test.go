@@ -191,7 +191,7 @@ func (f *fixture) countFragments() (storedCount, missingCount int) {
 	f.t.Helper()
 	nodeRouter := f.newRouterWithKey(protocol.NodeKeyID, f.ListNodes("")[0].Config.NodeSecrets[0])
 	for _, object := range f.lookUpObjects(f.openBackup()) {
-		stripe := object.Stripes[0]
+		stripe := protocol.DecodeLocations(object)[0].Stripe
 		for index, diskID := range stripe.DiskIds {
 			fragmentID := stripe.FragmentID(index)
 			message := &protocol.CheckFragmentsRequest{DiskId: diskID, FragmentIds: fragmentID[:]}

@@ -31,6 +31,7 @@ func NewGenesis(
 
 	d := &draft{ClusterMap: genesis}
 	d.raiseRevision()
+	d.setInitialObjectLayout()
 	balancer := newBalancer(d, genesis.Nodes)
 	leaderCounts := map[protocol.NodeID]int{}
 	links := linkSet{}

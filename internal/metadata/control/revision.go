@@ -14,12 +14,13 @@ func (d *draft) raiseRevision() {
 	d.Settings.Revision = max(d.Settings.Revision, revision)
 }
 
-// checkRevision refuses a metadata server that could not apply the cluster's log entries.
+// checkRevision refuses a metadata server that could not apply the cluster's log entries, and any node that could not
+// serve its objects.
 func (d *draft) checkRevision(node *protocol.Node) error {
 	if node.Role == protocol.Role_ROLE_METADATA && node.Revision < d.Settings.Revision {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"metadata server %q supports revision %d, but the cluster is at revision %d; install a newer release",
 			node.Name, node.Revision, d.Settings.Revision)
 	}
-	return nil
+	return d.checkObjectLayout(node)
 }

@@ -15,6 +15,10 @@ func (d *draft) updateSettings(settings *protocol.Settings) error {
 	if err != nil {
 		return err
 	}
+	updated.ObjectLayout, err = d.chooseObjectLayout(updated.ObjectLayout)
+	if err != nil {
+		return err
+	}
 	updated.Epoch = current.Epoch
 	updated.Revision = current.Revision
 	if updated.EqualVT(current) && (settings.Epoch != current.Epoch) {

@@ -16,7 +16,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/node"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/rpc"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
@@ -82,15 +81,8 @@ func (f tieredFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 // listDisks returns the disks of an object's first stripe.
 func (f *fixture) listDisks(key string) (disks []*protocol.Disk) {
-	view, err := f.router.Refresh(f.t.Context())
-	require.NoError(f.t, err)
-	request := &protocol.LookupRequest{BucketId: view.BucketByName(bucket).Id, Key: key, Length: 1}
-	shardID := protocol.ComputeShardID(request.BucketId, key, view.Settings().ShardCount)
-	var response protocol.LookupResponse
-	call := rpc.Request{Method: protocol.Method_LOOKUP, Message: request, Response: &response}
-	require.NoError(f.t, f.router.CallGroup(f.t.Context(), shardID, call))
-	for _, diskID := range response.Stripes[0].DiskIds {
-		disks = append(disks, view.Disk(diskID))
+	for _, diskID := range f.lookUpStripe(key).DiskIds {
+		disks = append(disks, f.router.View().Disk(diskID))
 	}
 	return disks
 }

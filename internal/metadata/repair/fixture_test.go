@@ -13,7 +13,6 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
-	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -141,11 +140,4 @@ func (f *fixture) getFragmentCounts() map[string]uint64 {
 }
 
 // flipBit corrupts the stored copy of an object's first bytes.
-func (f *fixture) flipBit(key string) {
-	for _, node := range f.ListNodes(config.RoleStorage) {
-		if node.FlipBit(f.objects[key][:64]) {
-			return
-		}
-	}
-	require.FailNow(f.t, "no file holds the object's first bytes", key)
-}
+func (f *fixture) flipBit(key string) { f.FlipFragmentBit(f.router, f.lookUpStripe(key), 0) }

@@ -2,9 +2,11 @@ package repair_test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -250,18 +252,7 @@ func TestFlippedBitIsRepaired(t *testing.T) {
 }
 
 func (f *fixture) lookUpStripe(key string) *protocol.Stripe {
-	view, err := f.router.Refresh(f.t.Context())
-	require.NoError(f.t, err)
-	request := &protocol.LookupRequest{BucketId: view.BucketByName(bucket).Id, Key: key, Length: 1}
-	response := &protocol.LookupResponse{}
-	shardID := protocol.ComputeShardID(request.BucketId, key, view.Settings().ShardCount)
-	require.NoError(
-		f.t,
-		f.router.CallGroup(f.t.Context(), shardID, rpc.Request{
-			Method: protocol.Method_LOOKUP, Message: request, Response: response,
-		}),
-	)
-	return response.Stripes[0]
+	return f.LookUpSpans(f.router, bucket, key)[0].Stripe
 }
 
 func TestReportsAreAuthorizedAndVerified(t *testing.T) {
@@ -405,6 +396,26 @@ func TestCommitAfterTheAuditOfARolledBackDiskIsRepaired(t *testing.T) {
 	})
 }
 
+// listStagedStripe returns the first stripe of an open upload's first part.
+func (f *fixture) listStagedStripe(key, uploadID string) *protocol.Stripe {
+	view, err := f.router.Refresh(f.t.Context())
+	require.NoError(f.t, err)
+	request := &protocol.ListPartsRequest{
+		BucketId: view.BucketByName(bucket).Id, Key: key, Limit: 1, AcceptsSpans: true,
+	}
+	request.UploadId, err = hex.DecodeString(strings.ReplaceAll(uploadID, "-", ""))
+	require.NoError(f.t, err)
+	listParts := func() *protocol.ListPartsResponse {
+		response := &protocol.ListPartsResponse{}
+		call := rpc.Request{Method: protocol.Method_LIST_PARTS, Message: request, Response: response}
+		shardID := protocol.ComputeShardID(request.BucketId, key, view.Settings().ShardCount)
+		require.NoError(f.t, f.router.CallGroup(f.t.Context(), shardID, call))
+		return response
+	}
+	request.PartId = listParts().Parts[0].PartId
+	return protocol.DecodeLocations(listParts())[0].Stripe
+}
+
 // An operator takes the next disk out after a clean check, so the check must cover what is not visible yet.
 func TestCheckCoversOpenUploads(t *testing.T) {
 	runWithCluster(t, nil, func(t *testing.T, f *fixture) {
@@ -418,7 +429,7 @@ func TestCheckCoversOpenUploads(t *testing.T) {
 		require.NoError(t, err)
 		_, err = staged.Finish(t.Context(), client.CommitOptions{})
 		require.NoError(t, err)
-		f.flipBit("upload")
+		f.FlipFragmentBit(f.router, f.listStagedStripe("upload", upload.UploadID), 0)
 		result := f.checkCluster(true)
 		require.EqualValues(t, objectCount, result.ObjectCount)
 		require.EqualValues(t, 1, result.DegradedStripeCount)

@@ -22,13 +22,10 @@ func TestRepeatedReportsOfUnrepairableFragmentAreNotVerified(t *testing.T) {
 	}, func(t *testing.T, f *fixture) {
 		stripe := f.lookUpStripe("object-0")
 		var readCount atomic.Int64
-		corruptCount := 0
+		for fragmentIndex := range 3 {
+			f.FlipFragmentBit(f.router, stripe, fragmentIndex)
+		}
 		for _, node := range f.ListNodes(config.RoleStorage) {
-			for fragmentIndex := range 3 {
-				if node.FlipBit(f.objects["object-0"][fragmentIndex*objectBytes/4:][:64]) {
-					corruptCount++
-				}
-			}
 			node.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
 				if (operation == filesystem.OperationRead) && strings.Contains(path, "/segments/") {
 					readCount.Add(1)
@@ -36,7 +33,6 @@ func TestRepeatedReportsOfUnrepairableFragmentAreNotVerified(t *testing.T) {
 				return nil
 			})
 		}
-		require.Equal(t, 3, corruptCount)
 		fragmentID := stripe.FragmentID(0)
 		for range reportCount {
 			require.NoError(t, f.router.CallGroup(t.Context(), 0, rpc.Request{

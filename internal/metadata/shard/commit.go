@@ -109,6 +109,9 @@ func (t *transaction) acceptContent(commit *protocol.Commit, completion *complet
 	}
 	version := &row.Version{Object: object, InlineData: commit.InlineData, Stripe: commit.Stripe}
 	version.ModifiedMs = t.newTimeStamp()
+	if commit.Span != nil {
+		version.Span = protocol.ResolveStagedSpan(commit.Stripe, commit.Span)
+	}
 	if commit.Stripe != nil {
 		t.saveAttempt(&row.Attempt{Stripe: commit.Stripe, Key: t.command.Key})
 	}

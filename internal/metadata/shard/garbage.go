@@ -157,13 +157,13 @@ func (t *transaction) processReleases() {
 			return true
 		}
 		rows := t.makeContentKey(contentID, sectionStripes).addBytes(partID)
-		for key, attemptID := range t.scanRange(slices.Concat(rows, t.state.ReleasePosition), rows.computeEnd()) {
+		for key, value := range t.scanRange(slices.Concat(rows, t.state.ReleasePosition), rows.computeEnd()) {
 			if *budget <= 0 {
 				t.state.ReleasePosition = slices.Clone(key[len(rows):])
 				return false
 			}
 			*budget--
-			*budget -= t.queueAttemptDeletion(t.getAttempt(attemptID))
+			*budget -= t.releaseContentSpan(key, value)
 		}
 		t.state.ReleasePosition = nil
 		if len(partID) == 0 {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -143,7 +144,9 @@ func (s *Shard) ListParts(db *pebble.DB, request *protocol.ListPartsRequest) (*p
 		}
 		response := &protocol.ListPartsResponse{Upload: upload.Upload}
 		if len(request.PartId) > 0 {
-			response.Stripes = r.listStagedStripes(upload, request.PartId, request.Offset)
+			response.Stripes, response.Spans = protocol.EncodeLocations(r.locatePartSpans(
+				upload.ContentId, request.PartId, request.Offset, math.MaxUint64, protocol.MaxLookupStripes,
+			))
 		}
 		start := r.makeContentKey(upload.ContentId, sectionPartNumbers).addUint32(request.AfterNumber).computeEnd()
 		for key, value := range r.scanRange(

@@ -1,15 +1,13 @@
 package shard
 
 import (
-	"encoding/binary"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Lookup returns the selected version of a key with the stripes that overlap the
+// Lookup returns the selected version of a key with the spans that overlap the
 // requested range; a range beyond the end has none. It ignores wait_ms and after_version.
 func (s *Shard) Lookup(db *pebble.DB, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	// Most lookups read one row, and need no snapshot.
@@ -70,6 +68,10 @@ func (s *Shard) lookUpKey(
 		version.Object = r.inferSuccession(request.BucketId, request.Key, version.Object)
 	}
 	response := r.readRange(version, request.Offset, request.Length)
+	// A span never changes, so its pack may be read at a later index. Only a snapshot shows that the pack lacks it.
+	if !isSnapshot && (len(response.Spans) > 0) && (response.Spans[0].Stripe == nil) {
+		return nil, nil
+	}
 	if request.IncludeParts {
 		response.Parts = r.listCommittedParts(version)
 	}
@@ -99,42 +101,6 @@ func (r *reader) readRange(version *row.Version, offset, length uint64) *protoco
 		return response
 	}
 	response.InlineData = version.InlineData
-	size := version.Object.Size
-	switch {
-	case offset >= size:
-	case version.Stripe != nil:
-		response.Stripes = []*protocol.Stripe{version.Stripe}
-	case version.ContentId != 0:
-		response.Stripes = r.readStripes(version.ContentId, offset, offset+min(length, size-offset))
-	}
+	response.Stripes, response.Spans = protocol.EncodeLocations(r.locateRange(version, offset, length))
 	return response
-}
-
-// readStripes returns the first MaxLookupStripes stripes that overlap [offset, endOffset) of a committed content.
-func (r *reader) readStripes(contentID, offset, endOffset uint64) (stripes []*protocol.Stripe) {
-	extents := r.makeContentKey(contentID, sectionExtents)
-	for key, value := range r.scanRange(
-		r.makeContentKey(contentID, sectionExtents).addUint64(offset+1), extents.computeEnd(),
-	) {
-		part := &protocol.Part{}
-		r.decodeRow(key, value, part)
-		partOffset := binary.BigEndian.Uint64(key[len(extents):]) - part.Size
-		for _, attemptID := range r.scanRange(r.makeStripeBounds(
-			contentID, part.PartId, offset-min(offset, partOffset),
-		)) {
-			stripe := r.getAttempt(attemptID).GetStripe()
-			if stripe == nil {
-				r.recordError(protocol.Errorf(
-					protocol.Code_INTERNAL, "content %d references attempt %x, which has no row", contentID, attemptID,
-				))
-				return nil
-			}
-			stripe.Offset += partOffset
-			stripes = append(stripes, stripe)
-			if stripe.Offset+uint64(stripe.Size) >= endOffset || len(stripes) == protocol.MaxLookupStripes {
-				return stripes
-			}
-		}
-	}
-	return stripes
 }

@@ -78,30 +78,6 @@ func (p keyspace) makeStripeBounds(contentID uint64, partID []byte, offset uint6
 	return start.addUint64(offset + 1), end
 }
 
-// listStagedStripes returns the first MaxLookupStripes stripes of a part that end above offset.
-func (r *reader) listStagedStripes(upload *row.Upload, partID []byte, offset uint64) (stripes []*protocol.Stripe) {
-	for _, attemptID := range r.scanRange(r.makeStripeBounds(upload.ContentId, partID, offset)) {
-		stripe := r.getAttempt(attemptID).GetStripe()
-		if (stripe == nil) || (len(stripes) == protocol.MaxLookupStripes) {
-			break
-		}
-		stripes = append(stripes, stripe)
-	}
-	return stripes
-}
-
-// findOverlap returns the first attached attempt that overlaps stripe, or nil.
-func (t *transaction) findOverlap(upload *row.Upload, partID []byte, stripe *protocol.Stripe) *row.Attempt {
-	for _, attemptID := range t.scanRange(t.makeStripeBounds(upload.ContentId, partID, stripe.Offset)) {
-		attempt := t.getAttempt(attemptID)
-		if attempt.GetStripe().GetOffset() < stripe.Offset+uint64(stripe.Size) {
-			return attempt
-		}
-		break
-	}
-	return nil
-}
-
 // applyAttachAttempt lets a new attempt replace an attached one of the same range,
 // because a client that got no reply may have staged the stripe again.
 func (t *transaction) applyAttachAttempt(attach *protocol.AttachAttempt) *protocol.Error {
@@ -114,31 +90,34 @@ func (t *transaction) applyAttachAttempt(attach *protocol.AttachAttempt) *protoc
 		return err
 	}
 	stripe := attach.Stripe
-	overlap := t.findOverlap(upload, attach.PartId, stripe)
-	isSameRange := overlap != nil && overlap.Stripe.Offset == stripe.Offset && overlap.Stripe.Size == stripe.Size
+	span := protocol.ResolveStagedSpan(stripe, attach.Span)
+	endOffset := stripe.Offset + uint64(span.Size)
+	var overlap *protocol.LocatedSpan
+	for _, located := range t.locatePartSpans(upload.ContentId, attach.PartId, stripe.Offset, endOffset, 1) {
+		overlap = located
+	}
+	isSameRange := overlap != nil && overlap.ObjectOffset == stripe.Offset && overlap.Span.Size == span.Size
 	switch {
-	case isSameRange && bytes.Equal(overlap.Stripe.AttemptId, stripe.AttemptId):
+	case isSameRange && bytes.Equal(overlap.Span.PackId, stripe.AttemptId):
 		return nil
 	case part.Number != 0 || (overlap != nil && !isSameRange):
 		return protocol.Errorf(
 			protocol.Code_INVALID_PART, "part %x is finished, or has a stripe that overlaps %d bytes at offset %d",
-			attach.PartId, stripe.Size, stripe.Offset,
+			attach.PartId, span.Size, stripe.Offset,
 		)
 	}
 	err = t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)
 	if err != nil {
 		return err
 	}
-	t.queueAttemptDeletion(overlap)
-	endOffset := stripe.Offset + uint64(stripe.Size)
+	t.releaseSpan(overlap.GetSpan())
 	if overlap == nil {
-		part.AttachedBytes += uint64(stripe.Size)
+		part.AttachedBytes += uint64(span.Size)
 		part.EndOffset = max(part.EndOffset, endOffset)
 	}
 	t.saveAttempt(&row.Attempt{Stripe: stripe})
-	t.setBytes(
-		t.makeContentKey(upload.ContentId, sectionStripes).addBytes(attach.PartId).addUint64(endOffset),
-		stripe.AttemptId,
+	t.setContentSpan(
+		t.makeContentKey(upload.ContentId, sectionStripes).addBytes(attach.PartId).addUint64(endOffset), span,
 	)
 	t.renewPart(upload, attach.PartId, part)
 	t.renewUpload(upload)

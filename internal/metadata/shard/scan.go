@@ -76,6 +76,8 @@ type ObjectRecord struct {
 	// RetainedVersionID is 0 for a current version.
 	RetainedVersionID uint64
 	Stripes           []*protocol.Stripe
+	// HasLostSpan means that no stripe holds one of its spans.
+	HasLostSpan bool
 }
 
 // ScanObjects reads whole objects of all buckets from one snapshot, starting at
@@ -125,11 +127,18 @@ func (r *reader) decodeObjectRecord(key, value []byte) (record ObjectRecord, isV
 	}
 	record.Version = version.Object.Version
 	for offset := uint64(0); ; {
-		stripes := r.readRange(version, offset, version.Object.Size).Stripes
-		if len(stripes) == 0 {
+		spans := r.locateRange(version, offset, version.Object.Size)
+		if len(spans) == 0 {
 			return record, !version.Object.IsDeleteMarker
 		}
-		record.Stripes = append(record.Stripes, stripes...)
-		offset = stripes[len(stripes)-1].Offset + uint64(stripes[len(stripes)-1].Size)
+		for _, located := range spans {
+			offset = located.GetEndOffset()
+			if located.Stripe == nil {
+				record.HasLostSpan = true
+				continue
+			}
+			located.Stripe.Offset = located.ObjectOffset
+			record.Stripes = append(record.Stripes, located.Stripe)
+		}
 	}
 }

@@ -219,6 +219,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 		if err != nil {
 			t.err = err
 		} else {
+			discardSpanFields(t.command)
 			err = ValidateCommand(t.command)
 			if err != nil {
 				t.result.Error = newInvalidError("%v", err)

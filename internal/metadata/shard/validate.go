@@ -84,7 +84,7 @@ func validateKeyOperation(command *protocol.Command) error {
 		attach := operation.AttachAttempt
 		return cmp.Or(
 			validateUploadID(attach.GetUploadId()), validatePartID(attach.GetPartId()),
-			validateNewStripe(command, attach.GetStripe()),
+			validateStagedStripe(command, attach.GetStripe(), attach.GetSpan()),
 		)
 	case *protocol.Command_FinishPart:
 		return cmp.Or(
@@ -212,6 +212,11 @@ func validateNewStripe(command *protocol.Command, stripe *protocol.Stripe) error
 	if len(stripe.Replacements) > 0 {
 		return newInvalidError("a new stripe has %d replacements, expected none", len(stripe.Replacements))
 	}
+	if (stripe.HeaderSize > 0) || (stripe.SpanCount > 0) {
+		return newInvalidError(
+			"a new stripe has header_size %d and span_count %d, expected 0", stripe.HeaderSize, stripe.SpanCount,
+		)
+	}
 	id := protocol.AttemptID(stripe.AttemptId)
 	if id.BucketID() != command.BucketId || id.KeyHash() != protocol.HashKey(command.BucketId, command.Key) {
 		return newInvalidError(
@@ -244,18 +249,20 @@ func validateContent(command *protocol.Command, commit *protocol.Commit) error {
 	switch {
 	case hasUpload && (commit.Stripe != nil || hasInlineData), commit.Stripe != nil && hasInlineData:
 		return newInvalidError("commit has more than one of inline_data, stripe and upload_id")
+	case (commit.Span != nil) && (commit.Stripe == nil):
+		return newInvalidError("commit has a span and no stripe")
 	case hasUpload:
 		return cmp.Or(validateUploadID(commit.UploadId), validateCommitParts(commit))
 	case len(commit.Parts) > 0 || (object.PartCount > 0 && !isProbe(commit)):
 		return newInvalidError("commit has parts and no upload_id")
 	case commit.Stripe != nil:
-		if uint64(commit.Stripe.Size) != object.Size || commit.Stripe.Offset != 0 {
+		size := protocol.ResolveStagedSpan(commit.Stripe, commit.Span).Size
+		if uint64(size) != object.Size || commit.Stripe.Offset != 0 {
 			return newInvalidError(
-				"stripe has size %d at offset %d in an object of size %d", commit.Stripe.Size, commit.Stripe.Offset,
-				object.Size,
+				"stripe holds %d bytes at offset %d in an object of size %d", size, commit.Stripe.Offset, object.Size,
 			)
 		}
-		return validateNewStripe(command, commit.Stripe)
+		return validateStagedStripe(command, commit.Stripe, commit.Span)
 	case hasInlineData && uint64(len(commit.InlineData)) != object.Size:
 		return newInvalidError("inline_data has %d bytes in an object of size %d", len(commit.InlineData), object.Size)
 	}

@@ -8,14 +8,31 @@ import (
 )
 
 // BlockRange selects whole checksum blocks of a fragment. Count is clamped to the fragment's end.
-type BlockRange struct{ First, Count uint32 }
+type BlockRange struct {
+	First, Count uint32
+	// A positive ByteCount narrows the selection to that many bytes, from ByteOffset in block First.
+	// No checksum covers such a range, so its read returns no table.
+	ByteOffset, ByteCount uint32
+}
 
 var allBlocks = BlockRange{Count: protocol.MaxFragmentBytes / checksum.BlockSize}
 
 // locate returns the range's extent in the segment. size is not positive if the range is empty.
 func (r BlockRange) locate(l location) (offset, size int64) {
 	start := int64(r.First) * checksum.BlockSize
-	return getOffset(l.dataPage) + start, min(int64(r.Count)*checksum.BlockSize, int64(l.size)-start)
+	size = min(int64(r.Count)*checksum.BlockSize, int64(l.size)-start)
+	if r.ByteCount > 0 {
+		start += int64(r.ByteOffset)
+		size = min(size-int64(r.ByteOffset), int64(r.ByteCount))
+	}
+	return getOffset(l.dataPage) + start, size
+}
+
+func (r BlockRange) selectTable(found entry) []byte {
+	if r.ByteCount > 0 {
+		return nil
+	}
+	return found.table
 }
 
 // ReadCached is Read for callers that must not block. data is nil if the read
@@ -34,7 +51,7 @@ func (s *Store) ReadCached(id protocol.FragmentID, blocks BlockRange) (table []b
 	defer file.release()
 	data = buffer.Get(int(size))
 	if file.ReadCachedAt(data.Bytes, offset) && removalCount == s.index.removalCount.Load() {
-		return found.table, data
+		return blocks.selectTable(found), data
 	}
 	data.Release()
 	return nil, nil
@@ -45,7 +62,7 @@ func (s *Store) ReadCached(id protocol.FragmentID, blocks BlockRange) (table []b
 // A read that races a delete returns the data or NOT_FOUND.
 func (s *Store) Read(id protocol.FragmentID, blocks BlockRange) (table []byte, data *buffer.Buffer, err error) {
 	found, data, err := s.readBlocks(id, blocks, true)
-	return found.table, data, err
+	return blocks.selectTable(found), data, err
 }
 
 // CachedBlocks is a range of an open segment that is in the page cache.
@@ -75,7 +92,7 @@ func (s *Store) Prefetch(id protocol.FragmentID, selected BlockRange) (table []b
 		file.release()
 		return nil, nil
 	}
-	return found.table, &CachedBlocks{
+	return selected.selectTable(found), &CachedBlocks{
 		Descriptor: cached.GetDescriptor(), Offset: offset, Length: size, Release: file.release,
 	}
 }
@@ -101,8 +118,8 @@ func (s *Store) readBlocks(id protocol.FragmentID, blocks BlockRange, shouldCach
 		offset, size := blocks.locate(found.location)
 		if size <= 0 {
 			return entry{}, nil, protocol.Errorf(protocol.Code_INVALID_RANGE,
-				"fragment %s has %d bytes, so %d blocks from block %d select nothing",
-				id, found.size, blocks.Count, blocks.First)
+				"fragment %s has %d bytes, so %d blocks from block %d, with byte_offset %d, select nothing",
+				id, found.size, blocks.Count, blocks.First, blocks.ByteOffset)
 		}
 		data, err := s.readExtent(found.segmentID, offset, size, shouldCache)
 		if s.hasMoved(id, found, removalCount) {

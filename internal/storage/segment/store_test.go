@@ -133,17 +133,28 @@ func TestReadSelectsBlocks(t *testing.T) {
 		fragment := newFragment(1, 2*checksum.BlockSize+10)
 		writeEach(t, store, fragment)
 		for blocks, expected := range map[BlockRange][]byte{
-			{0, 1}: fragment.Data[:checksum.BlockSize], {1, 1 << 31}: fragment.Data[checksum.BlockSize:],
-			{2, 1}: fragment.Data[2*checksum.BlockSize:],
+			{Count: 1}:                 fragment.Data[:checksum.BlockSize],
+			{First: 1, Count: 1 << 31}: fragment.Data[checksum.BlockSize:],
+			{First: 2, Count: 1}:       fragment.Data[2*checksum.BlockSize:],
+			{First: 1, Count: 1, ByteOffset: 7, ByteCount: 100}: fragment.Data[checksum.BlockSize+7:][:100],
+			{First: 2, Count: 1, ByteOffset: 7, ByteCount: 100}: fragment.Data[2*checksum.BlockSize+7:],
 		} {
 			_, data, err := store.Read(fragment.ID, blocks)
 			require.NoError(t, err)
 			require.Equal(t, expected, data.Bytes)
 			table, cached := store.ReadCached(fragment.ID, blocks)
 			require.Equal(t, expected, cached.GetBytes())
-			require.Equal(t, fragment.ChecksumTable, table)
+			if blocks.ByteCount > 0 {
+				require.Nil(t, table)
+			} else {
+				require.Equal(t, fragment.ChecksumTable, table)
+			}
 		}
-		for _, blocks := range []BlockRange{{0, 0}, {3, 1}, {1<<32 - 1, 1<<32 - 1}} {
+		for _, blocks := range []BlockRange{
+			{}, {First: 3, Count: 1}, {First: 1<<32 - 1, Count: 1<<32 - 1},
+			{Count: 1, ByteOffset: checksum.BlockSize, ByteCount: 1},
+			{Count: 3, ByteOffset: 1<<32 - 1, ByteCount: 1<<32 - 1},
+		} {
 			_, _, err := store.Read(fragment.ID, blocks)
 			testutil.RequireCode(t, protocol.Code_INVALID_RANGE, err)
 			_, cached := store.ReadCached(fragment.ID, blocks)

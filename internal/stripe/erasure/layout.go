@@ -1,6 +1,8 @@
 package erasure
 
 import (
+	"math"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
@@ -22,17 +24,20 @@ func ChooseDataFragmentCount(size int, settings *protocol.Settings) int {
 type Extent struct {
 	FirstFragment, FragmentCount int
 	FirstBlock, BlockCount       int
-	// The range is the concatenation of the blocks, after Skip bytes, cut to Length bytes.
+	// The range starts after Skip bytes of the first fragment's blocks, and after the header of each further fragment.
 	Skip, Length int
+	// IsByteRange means that only the range itself is fetched, from one fragment. No block checksum can verify it.
+	IsByteRange bool
 }
 
 // PlanExtent returns the first extent of the non-empty range [offset, end) of a
 // stripe. Its blocks hold at most maxBytes, which must be at least one block.
 func PlanExtent(stripe *protocol.Stripe, offset, end, maxBytes int) Extent {
-	fragmentSize := stripe.FragmentSize()
-	start := offset % fragmentSize
+	headerSize, fragmentSize := int(stripe.HeaderSize), stripe.FragmentSize()
+	shareSize := fragmentSize - headerSize
+	start := headerSize + offset%shareSize
 	extent := Extent{
-		FirstFragment: offset / fragmentSize,
+		FirstFragment: offset / shareSize,
 		FragmentCount: 1,
 		FirstBlock:    start / checksum.BlockSize,
 		Skip:          start % checksum.BlockSize,
@@ -43,12 +48,34 @@ func PlanExtent(stripe *protocol.Stripe, offset, end, maxBytes int) Extent {
 	// Further fragments join while the range needs every block of each.
 	blocksPerFragment := checksum.CountBlocks(fragmentSize)
 	for extent.BlockCount == blocksPerFragment && (extent.FragmentCount+1)*fragmentSize <= maxBytes {
-		nextLength := min(end-offset-extent.Length, fragmentSize)
-		if checksum.CountBlocks(nextLength) != blocksPerFragment {
+		nextLength := min(end-offset-extent.Length, shareSize)
+		if (nextLength == 0) || (checksum.CountBlocks(headerSize+nextLength) != blocksPerFragment) {
 			break
 		}
 		extent.FragmentCount++
 		extent.Length += nextLength
 	}
 	return extent
+}
+
+// PlanExactExtent is PlanExtent for a reader that verifies the bytes itself, and so fetches none outside the range but
+// headers and padding. The extent has either whole fragments or a byte range of one.
+func PlanExactExtent(stripe *protocol.Stripe, offset, end int) Extent {
+	shareSize := stripe.FragmentSize() - int(stripe.HeaderSize)
+	wholeFragmentsEnd := end
+	if end < int(stripe.Size) {
+		wholeFragmentsEnd -= end % shareSize
+	}
+	if (offset%shareSize != 0) || (wholeFragmentsEnd <= offset) {
+		extent := PlanExtent(stripe, offset, min(end, offset-offset%shareSize+shareSize), math.MaxInt32)
+		extent.IsByteRange = true
+		return extent
+	}
+	return Extent{
+		FirstFragment: offset / shareSize,
+		FragmentCount: (wholeFragmentsEnd - offset + shareSize - 1) / shareSize,
+		BlockCount:    checksum.CountBlocks(stripe.FragmentSize()),
+		Skip:          int(stripe.HeaderSize),
+		Length:        wholeFragmentsEnd - offset,
+	}
 }

@@ -18,7 +18,11 @@ type ExtentRead struct {
 // NewExtentRead requires a valid stripe, and sends nothing. ctx provides only the deadline of the requests.
 func (t *Transfer) NewExtentRead(ctx context.Context, stripe *protocol.Stripe, extent erasure.Extent) ExtentRead {
 	required := protocol.FragmentSet(1<<extent.FragmentCount-1) << extent.FirstFragment
-	r := t.newReading(ctx, stripe, required, extent.FirstBlock, extent.BlockCount)
+	selected := fragmentRange{firstBlock: extent.FirstBlock, blockCount: extent.BlockCount}
+	if extent.IsByteRange {
+		selected.byteOffset, selected.byteCount = extent.Skip, extent.Length
+	}
+	r := t.newReading(ctx, stripe, required, selected)
 	r.enableSpreading()
 	return ExtentRead{reading: r, extent: extent}
 }
@@ -36,17 +40,19 @@ func (e ExtentRead) StartRequests() { e.reading.startReads() }
 // CancelRequests also releases the replies that have arrived.
 func (e ExtentRead) CancelRequests() { e.reading.close() }
 
-// ReadPieces returns the verified bytes of the extent, in order. The caller releases the buffers.
+// ReadPieces returns the bytes of the extent, in order. They are verified unless it is a byte range.
+// The caller releases the buffers.
 func (e ExtentRead) ReadPieces(ctx context.Context) ([]*buffer.Buffer, error) {
 	blocks, err := e.reading.readBlocks(ctx)
 	if err != nil {
 		return nil, err
 	}
 	pieces := blocks[e.extent.FirstFragment:][:e.extent.FragmentCount]
-	pieces[0].Bytes = pieces[0].Bytes[e.extent.Skip:]
+	skip := e.extent.Skip - e.reading.byteOffset
 	remainingBytes := e.extent.Length
 	for _, piece := range pieces {
-		piece.Bytes = piece.Bytes[:min(len(piece.Bytes), remainingBytes)]
+		piece.Bytes = piece.Bytes[skip:min(len(piece.Bytes), skip+remainingBytes)]
+		skip = int(e.reading.stripe.HeaderSize)
 		remainingBytes -= len(piece.Bytes)
 	}
 	return pieces, nil

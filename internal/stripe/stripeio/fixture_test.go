@@ -123,6 +123,9 @@ func (f *fixture) startServer(id protocol.NodeID) {
 					data := stored.data[request.FirstBlock*checksum.BlockSize : min(
 						int(request.FirstBlock+request.BlockCount)*checksum.BlockSize, len(stored.data),
 					)]
+					if request.ByteCount > 0 {
+						data = data[request.ByteOffset:][:request.ByteCount]
+					}
 					f.readBytes += len(data)
 					stored.readCount++
 					call.ReplyPayload(

@@ -20,13 +20,17 @@ import (
 // ErrUnreadable means that fewer than k fragments of a stripe could be read intact.
 var ErrUnreadable = errors.New("too few intact fragments are reachable")
 
-// reading is the state of one read of the same blocks from several fragments.
+// fragmentRange selects bytes of a fragment, as in protocol.ReadFragmentRequest.
+type fragmentRange struct{ firstBlock, blockCount, byteOffset, byteCount int }
+
+// reading is the state of one read of the same range from several fragments.
 type reading struct {
 	batch
-	transfer               *Transfer
-	view                   *clustermap.View
-	stripe                 *protocol.Stripe
-	firstBlock, blockCount int
+	transfer *Transfer
+	view     *clustermap.View
+	stripe   *protocol.Stripe
+	fragmentRange
+	isStreamed bool
 	// isSpread lets the read use parity fragments and caches to spread load, although no server is failing.
 	isSpread bool
 	// isTiered means that the cluster has both flash and hard disks.
@@ -35,7 +39,7 @@ type reading struct {
 	// It is 0 if the read must not use a cache.
 	copyCount int
 	caches    placement.CacheRing
-	// blocks holds the verified blocks of each received fragment.
+	// blocks holds the range of each received fragment. It is verified unless byteCount is positive.
 	blocks             []*buffer.Buffer
 	required, received protocol.FragmentSet
 	// These concern only the requests to a fragment's own disk. A redirect removes the fragment from started.
@@ -61,7 +65,8 @@ func (t *Transfer) ReadFragments(
 		}
 		required |= 1 << index
 	}
-	blocks, err := t.newReading(ctx, stripe, required, 0, checksum.CountBlocks(stripe.FragmentSize())).readBlocks(ctx)
+	allBlocks := fragmentRange{blockCount: checksum.CountBlocks(stripe.FragmentSize())}
+	blocks, err := t.newReading(ctx, stripe, required, allBlocks).readBlocks(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -90,20 +95,27 @@ func ReleaseAll(buffers []*buffer.Buffer) {
 }
 
 func (t *Transfer) newReading(
-	ctx context.Context, stripe *protocol.Stripe, required protocol.FragmentSet, firstBlock, blockCount int,
+	ctx context.Context, stripe *protocol.Stripe, required protocol.FragmentSet, selected fragmentRange,
 ) *reading {
 	r := &reading{
 		transfer: t, view: t.router.View(), stripe: stripe,
-		required: required, firstBlock: firstBlock, blockCount: blockCount,
+		required: required, fragmentRange: selected,
 		blocks: make([]*buffer.Buffer, len(stripe.DiskIds)),
 	}
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
+	requestBytes = cmp.Or(r.byteCount, requestBytes)
 	r.isTiered = t.getPickers().primary.IsTiered()
 	r.initialize(r.transfer.router.Pool(), r.selectTracker(), r.required.CountFragments(), requestBytes)
 	r.callLog = tracing.NewCallLog(ctx)
 	deadline, _ := ctx.Deadline()
 	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
 	return r
+}
+
+// excludeFragment treats a fragment as failed. It must precede the first request.
+func (r *reading) excludeFragment(fragmentIndex int) {
+	r.started |= 1 << fragmentIndex
+	r.failed |= 1 << fragmentIndex
 }
 
 // readBlocks returns a slice indexed by fragment, in which the required elements are set.
@@ -228,6 +240,9 @@ func (r *reading) startRead(chosen source) {
 			FragmentId:     read.fragmentID[:],
 			FirstBlock:     uint32(r.firstBlock),
 			BlockCount:     uint32(r.blockCount),
+			ByteOffset:     uint32(r.byteOffset),
+			ByteCount:      uint32(r.byteCount),
+			IsStreamed:     r.isStreamed,
 			CopyCount:      uint32(r.copyCount),
 			UseCache:       read.cacheNode != nil,
 			HasAlternative: read.hasAlternative,
@@ -258,7 +273,7 @@ func (r *reading) recordCall(read *call) {
 	if read.err == nil && len(data) != r.requestBytes {
 		read.err = protocol.Errorf(protocol.Code_CORRUPT, "reply has %d bytes, expected %d", len(data), r.requestBytes)
 	}
-	if read.err == nil {
+	if (read.err == nil) && (r.byteCount == 0) {
 		read.err = verifyBlocks(r.stripe, read.fragmentIndex, r.firstBlock, read.response.ChecksumTable, data)
 	}
 	if read.err == nil {

@@ -14,8 +14,8 @@ import (
 const (
 	// MaxCopyCount bounds the servers over which the reads of one fragment are spread. It is also a bit mask.
 	MaxCopyCount = 1<<6 - 1
-	// MaxCachedBlockCount bounds one read from a cache.
-	MaxCachedBlockCount = 16
+	// MaxCachedBlockCount bounds one read from a cache. The chunks of 1 MiB can overlap this many blocks.
+	MaxCachedBlockCount = 18
 )
 
 var extentHashSeed = maphash.MakeSeed()
@@ -40,7 +40,9 @@ func (c *copyCounts) setCount(extentHash uint64, copyCount int) {
 }
 
 func (r *reading) hashExtent() uint64 {
-	extent := [...]uint64{r.stripe.Checksums[0], uint64(r.required), uint64(r.firstBlock), uint64(r.blockCount)}
+	extent := [...]uint64{
+		r.stripe.Checksums[0], uint64(r.required), uint64(r.firstBlock), uint64(r.blockCount), uint64(r.byteOffset),
+	}
 	return maphash.Comparable(extentHashSeed, extent)
 }
 

@@ -19,7 +19,7 @@ const (
 	// DefaultTimeout is the initial Transfer.Timeout.
 	DefaultTimeout = 30 * time.Second
 	// A payload above bulkBytes uses the bulk connection, so that it delays no small request.
-	bulkBytes = 256 << 10
+	bulkBytes = 4 * (protocol.ChunkBytes + protocol.ChunkTagBytes)
 	// Reports of bad fragments are hints, so those above this rate are dropped.
 	reportsPerSecond = 20
 	// maxPreconnectedServers bounds the handshakes that a client which reads one small object makes in vain.

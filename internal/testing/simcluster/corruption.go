@@ -12,10 +12,15 @@ import (
 
 // FlipBit corrupts the first occurrence of pattern in the node's data directory, and reports whether there is one.
 func (n *Node) FlipBit(pattern []byte) bool {
-	return n.flipBitUnder(n.GetFileSystem(), DataDirectory, pattern)
+	return n.findBytesUnder(n.GetFileSystem(), DataDirectory, pattern, true)
 }
 
-func (n *Node) flipBitUnder(fileSystem vfs.FS, name string, pattern []byte) bool {
+// ContainsBytes reports whether a file in the node's data directory contains pattern.
+func (n *Node) ContainsBytes(pattern []byte) bool {
+	return n.findBytesUnder(n.GetFileSystem(), DataDirectory, pattern, false)
+}
+
+func (n *Node) findBytesUnder(fileSystem vfs.FS, name string, pattern []byte, flipsBit bool) bool {
 	info, err := fileSystem.Stat(name)
 	if os.IsNotExist(err) {
 		return false
@@ -25,7 +30,7 @@ func (n *Node) flipBitUnder(fileSystem vfs.FS, name string, pattern []byte) bool
 		children, err := fileSystem.List(name)
 		require.NoError(n.cluster.t, err)
 		for _, child := range children {
-			if n.flipBitUnder(fileSystem, path.Join(name, child), pattern) {
+			if n.findBytesUnder(fileSystem, path.Join(name, child), pattern, flipsBit) {
 				return true
 			}
 		}
@@ -37,7 +42,7 @@ func (n *Node) flipBitUnder(fileSystem vfs.FS, name string, pattern []byte) bool
 	content, err := io.ReadAll(file)
 	require.NoError(n.cluster.t, err)
 	offset := bytes.Index(content, pattern)
-	if offset >= 0 {
+	if flipsBit && (offset >= 0) {
 		_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
 		require.NoError(n.cluster.t, err)
 	}

@@ -162,12 +162,13 @@ var mutants = []mutant{
 		faultKinds:       "flipped-bits",
 		simulatedFlags:   []string{"-duration=4m"},
 		expectedPromises: []history.Promise{history.Integrity},
-		// The checksum of the whole object goes too, so that only the harness's own comparison can notice.
+		// The tags and the checksum of the whole object go too, so that only the harness's own comparison can notice.
 		substitutions: []substitution{
 			{
 				"internal/stripe/stripeio/verify.go",
 				"table, data []byte) error {", "table, data []byte) error { if true { return nil }",
 			},
+			tagCheckRemoval,
 			{
 				"internal/client/objectio/verify.go",
 				"verifyNext(data []byte) error {", "verifyNext(data []byte) error { if true { return nil }",
