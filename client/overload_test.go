@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -52,19 +54,40 @@ func (f *fixture) runOpenLoop(ratesBySecond ...int) (results []*putResult) {
 	return results
 }
 
-// limitPutRate caps the packet rate of the storage servers, so that they can stage putsPerSecond.
+// limitPutRate caps the packet rate of the storage servers.
 func (f *fixture) limitPutRate(putsPerSecond int) {
 	nodes := f.listStorageNodes()
-	// Each metadata server polls each witness once a second.
-	pollRate := len(f.ListNodes(config.RoleMetadata))
 	for _, node := range nodes {
-		f.Network.SetPacketRate(node.Config.Name, 3*putsPerSecond/len(nodes)+pollRate)
+		f.Network.SetPacketRate(node.Config.Name, 3*putsPerSecond/len(nodes))
 	}
+}
+
+// exemptLeasePolls counts the polls of the witnesses apart from limitPutRate. Each metadata server may send each
+// witness one per second; any further one counts toward the rate.
+func (f *fixture) exemptLeasePolls() {
+	nextPollTimes := map[[2]string]time.Time{}
+	f.Network.ExemptPackets(func(from, to string, packet []byte) bool {
+		link := [2]string{from, to}
+		if !isWitnessPoll(packet) || time.Now().Before(nextPollTimes[link]) {
+			return false
+		}
+		nextPollTimes[link] = time.Now().Truncate(time.Second).Add(time.Second)
+		return true
+	})
+}
+
+// isWitnessPoll reports whether packet is exactly one request frame of GET_WITNESS.
+func isWitnessPoll(packet []byte) bool {
+	const prefixBytes, requestKind = 20, 1
+	return (len(packet) >= prefixBytes) && (binary.BigEndian.Uint16(packet) == requestKind) &&
+		(protocol.Method(binary.BigEndian.Uint16(packet[2:])) == protocol.Method_GET_WITNESS) &&
+		(len(packet) == prefixBytes+int(binary.BigEndian.Uint32(packet[4:])))
 }
 
 func TestOverloadIsRefusedAndEndsPromptly(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		const capacity = 240
+		f.exemptLeasePolls()
 		f.limitPutRate(capacity)
 		results := f.runOpenLoop(100, 480, 480, 480, 480, 480, 480, 480, 480, 100, 100, 100)
 		var committedKeys []string
@@ -117,6 +140,7 @@ func TestClosedLoopIsNotRefusedBySaturatedCluster(t *testing.T) {
 
 func TestFailoverUnderOpenLoopFailsNoOperation(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.exemptLeasePolls()
 		f.limitPutRate(400)
 		for _, node := range f.ListNodes(config.RoleMetadata) {
 			f.Network.SetPacketRate(node.Config.Name, 2000)
@@ -131,6 +155,7 @@ func TestFailoverUnderOpenLoopFailsNoOperation(t *testing.T) {
 
 func TestStallBelowCapacityFailsNoOperation(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.exemptLeasePolls()
 		f.limitPutRate(240)
 		time.AfterFunc(5*time.Second, func() { f.limitPutRate(40) })
 		time.AfterFunc(8*time.Second, func() { f.limitPutRate(240) })

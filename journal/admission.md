@@ -152,3 +152,18 @@ during a run still counts as congestion, and got worse: 31 s instead of 25.
 of three. They had 0, 7 and 1,514 late refusals, so the recovery is not reliable. In the worst run, gets that were sent over 2 s after the overload
 had a p99 of 27 s; the cause is not known. 30 leader changes recurred in one run of nine, and the benchmark cannot tell elections from transfers.
 500 conditional writers had 498 to 503 writes a second, against 771 to 790 for one.
+
+## A stall lasts longer for the client
+
+`TestStallBelowCapacityFailsNoOperation` limits each storage server to 15 packets a second for 3 s. It began to fail when the witness group added its requests, and its limit was raised to 18, which made it weaker.
+It now has 15 again, and counts only the lease polls apart. A trace showed the cause: the stall leaves about 1.2 s of requests in the network, so the client's queue grows for 4.2 s, and the bound allowed 4.
+
+| Variant, with the lease polls counted apart | Failed runs |
+|---|---|
+| No change; v0.4.0 for comparison | 5 of 80; 0 of 100 |
+| No early pings for the witnesses' requests | 6 of 240 |
+| That, and a deletion guard that pauses for its poll's latency | 6 of 180 |
+| The periodic sync counts are counted apart too; with no early pings as well | 1 of 300; 4 of 300 |
+| **The queue may grow for one more latency, 0.5 s at most** | 0 of 402 |
+
+Less traffic only made the failure rarer. The chosen rule detects an overload up to 0.7 s later while steps are slow. The model's overload tests pass with it; the overload benchmark was not repeated.

@@ -210,11 +210,14 @@ func (l *Limiter) detectOverloadLocked(keyID string, now time.Time) {
 	if (keyID == unboundedKeyID) || bound.isOverloaded(now) {
 		return
 	}
-	var queueDelay time.Duration
+	var queueDelay, latency time.Duration
 	for _, w := range l.windows {
 		queueDelay = max(queueDelay, w.waiters.getDelay(keyID, now))
+		if w.waiters.length > 0 {
+			latency = max(latency, w.latestLatency)
+		}
 	}
-	bound.updateBound(now, queueDelay < l.MaxQueueDelay)
+	bound.updateBound(now, queueDelay < l.MaxQueueDelay, latency)
 	if bound.openCount <= bound.maxOpenCount {
 		return
 	}

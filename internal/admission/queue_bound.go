@@ -8,6 +8,9 @@ const (
 	DefaultMaxQueueDelay = time.Second
 	// burstDuration is how long a queue may grow freely.
 	burstDuration = 3 * time.Second
+	// maxDrainDuration bounds how much longer it may grow while steps are slow. After a stall, a server first works
+	// off the requests that are queued before it, so the client sees the stall end one latency later.
+	maxDrainDuration = 500 * time.Millisecond
 	// silentBurstDuration applies instead while no request at all is answered.
 	silentBurstDuration = 2 * burstDuration
 	// An overload lasts until overloadRetention after its latest refusal.
@@ -39,13 +42,13 @@ func (b *queueBound) isOverloaded(now time.Time) bool {
 	return now.Sub(b.refusalTime) < overloadRetention
 }
 
-// updateBound precedes the wait of an operation that openCount includes.
-func (b *queueBound) updateBound(now time.Time, isDelayAcceptable bool) {
+// updateBound precedes the wait of an operation that openCount includes. latency is that of the slowest window.
+func (b *queueBound) updateBound(now time.Time, isDelayAcceptable bool, latency time.Duration) {
 	if b.waitingCount == 0 {
 		b.queueStartTime = now
 		b.maxOpenCount = 0
 	}
-	growthDuration := burstDuration
+	growthDuration := burstDuration + min(latency, maxDrainDuration)
 	if now.Sub(b.answerTime) > DefaultMaxQueueDelay {
 		growthDuration = silentBurstDuration
 	}

@@ -60,18 +60,21 @@ type pipe struct {
 	idleTime time.Time
 }
 
-// scheduleArrivalLocked returns when byteCount bytes that are written to p now can be read.
-func (n *Network) scheduleArrivalLocked(p *pipe, byteCount int) time.Time {
+// scheduleArrivalLocked returns when a packet that is written to p now can be read.
+func (n *Network) scheduleArrivalLocked(p *pipe, packet []byte) time.Time {
 	departureTime := time.Now()
 	bytesPerSecond := n.bandwidths[p.link]
 	if bytesPerSecond > 0 {
-		transmissionTime := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
+		transmissionTime := time.Duration(len(packet)) * time.Second / time.Duration(bytesPerSecond)
 		departureTime = departureTime.Add(max(time.Until(p.idleTime), 0) + transmissionTime)
 		p.idleTime = departureTime
 	}
 	queue := n.packetQueues[p.link.to]
 	if queue != nil {
-		departureTime = departureTime.Add(max(queue.idleTime.Sub(departureTime), 0) + queue.packetTime)
+		departureTime = departureTime.Add(max(queue.idleTime.Sub(departureTime), 0))
+		if (n.isPacketExempt == nil) || !n.isPacketExempt(p.link.from, p.link.to, packet) {
+			departureTime = departureTime.Add(queue.packetTime)
+		}
 		queue.idleTime = departureTime
 	}
 	return departureTime.Add(n.getDelayLocked(p.link))
@@ -184,8 +187,8 @@ func (c *connection) Write(data []byte) (writeCount int, err error) {
 			p.changed.wait(&n.mutex, nil, c.writeDeadline)
 			continue
 		}
-		arrivalTime := n.scheduleArrivalLocked(p, byteCount)
-		p.segments = append(p.segments, segment{slices.Clone(data[writeCount:][:byteCount]), arrivalTime})
+		packet := slices.Clone(data[writeCount:][:byteCount])
+		p.segments = append(p.segments, segment{packet, n.scheduleArrivalLocked(p, packet)})
 		p.byteCount += byteCount
 		c.host.sentBytes += byteCount
 		writeCount += byteCount

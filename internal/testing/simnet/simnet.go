@@ -33,6 +33,8 @@ type Network struct {
 	defaultDelay    time.Duration
 	bandwidths      map[link]int // in bytes per second
 	packetQueues    map[string]*packetQueue
+	// isPacketExempt is nil, or the argument of ExemptPackets.
+	isPacketExempt func(from, to string, packet []byte) bool
 	// faultsChanged wakes blocked dials.
 	faultsChanged signal
 }
@@ -125,6 +127,12 @@ type packetQueue struct {
 // SetPacketRate limits how many writes per second reach a host, from all others together. The rest queue.
 func (n *Network) SetPacketRate(name string, packetsPerSecond int) {
 	n.update(func() { n.packetQueues[name] = &packetQueue{packetTime: time.Second / time.Duration(packetsPerSecond)} })
+}
+
+// ExemptPackets selects writes that wait in the queue of SetPacketRate, but do not count toward its rate.
+// isExempt runs under the network's mutex, once for each write to a host with such a queue.
+func (n *Network) ExemptPackets(isExempt func(from, to string, packet []byte) bool) {
+	n.update(func() { n.isPacketExempt = isExempt })
 }
 
 // ResetConnections breaks a host's connections and drops their undelivered data.
