@@ -86,6 +86,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Large transfers](large-transfers.md)
 - [Hedging reads and writes](hedging.md)
 - [Hot objects](hot-objects.md)
+- [Batches, and publishing small files in packs](packs.md)
 - [What success means for publish, download and get](runs-and-local-files.md)
 - [Ctrl-C against the end of the input](interrupted-input.md)
 - [Running out of descriptors](descriptor-limit.md)

@@ -44,7 +44,7 @@ func selectAuditAction(command *protocol.Command, result *protocol.CommandResult
 
 // logAppliedCommand runs on the apply goroutine.
 func (s *Server) logAppliedCommand(
-	shardID protocol.ShardID, index uint64, command *protocol.Command, result *protocol.CommandResult,
+	shardID protocol.ShardID, index uint64, memberIndex int, command *protocol.Command, result *protocol.CommandResult,
 ) {
 	outcome := result.Outcome
 	// A refused write has no version, and a retry has that of an earlier entry.
@@ -56,7 +56,7 @@ func (s *Server) logAppliedCommand(
 		return
 	}
 	record := &auditlog.Record{
-		GroupID: shardID, LogIndex: index, UnixMs: command.LeaderUnixMs, Action: action,
+		GroupID: shardID, LogIndex: index, ChangeIndex: memberIndex, UnixMs: command.LeaderUnixMs, Action: action,
 		BucketID: command.BucketId, Key: command.Key, WriteID: uuid.UUID(command.GetWrite().Id),
 		Version: index, VersionID: outcome.VersionId,
 		PreviousVersion: cmp.Or(outcome.PreviousVersion, result.ReplacedNullVersion),

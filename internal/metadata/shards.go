@@ -85,8 +85,8 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 		GetBucket: func(bucketID protocol.BucketID) *protocol.Bucket {
 			return s.options.Router.View().Bucket(bucketID)
 		},
-		OnApplied: func(index uint64, command *protocol.Command, result *protocol.CommandResult) {
-			s.logAppliedCommand(groupID, index, command, result)
+		OnApplied: func(index uint64, memberIndex int, command *protocol.Command, result *protocol.CommandResult) {
+			s.logAppliedCommand(groupID, index, memberIndex, command, result)
 		},
 	})
 	state.machine.Store(recorder.Shard)

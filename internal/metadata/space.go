@@ -46,7 +46,8 @@ func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
 		return protocol.Errorf(protocol.Code_DISK_FULL,
 			"the metadata disks of shard %d are full: delete objects or add metadata servers", request.ShardId)
 	}
-	isDelete := (request.Command.GetDelete() != nil) || (request.Command.GetDeleteVersion() != nil)
+	command := request.Command
+	isDelete := (command.GetDelete() != nil) || (command.GetDeleteBatch() != nil) || (command.GetDeleteVersion() != nil)
 	if isDelete && s.host.IsWaitingForCompaction(request.ShardId) {
 		return protocol.Errorf(protocol.Code_OVERLOADED,
 			"the metadata disks of shard %d are full, and are compacting earlier deletes", request.ShardId)
@@ -57,6 +58,11 @@ func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
 // mayUseReserve reports whether a full shard accepts a command.
 func (s *Server) mayUseReserve(request *protocol.ProposeRequest) bool {
 	command := request.Command
+	for range command.SelectMembers() {
+		if !s.mayUseReserve(request) {
+			return false
+		}
+	}
 	switch command.Operation.(type) {
 	case *protocol.Command_Commit, *protocol.Command_CreateUpload, *protocol.Command_AttachAttempt,
 		*protocol.Command_FinishPart, *protocol.Command_SetTags, *protocol.Command_Undelete,

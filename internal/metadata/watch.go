@@ -264,7 +264,8 @@ func (q *watchQuery) waitForPosition(
 	return err
 }
 
-// readWindow adds the matching commits from position on, as far as they fit.
+// readWindow adds the matching commits from position on, as far as they fit. A position is an index, so the
+// commits of one entry are added together, even beyond the page.
 func (q *watchQuery) readWindow(position *protocol.WatchPosition, window *changelog.Window) error {
 	if position.NextIndex >= window.EndIndex {
 		return nil
@@ -276,15 +277,17 @@ func (q *watchQuery) readWindow(position *protocol.WatchPosition, window *change
 		return err
 	}
 	changes := window.ListChanges(max(position.NextIndex, firstVersion))
+	var addedVersion uint64
 	for index := range changes {
 		change := &changes[index]
 		if !q.filter.MatchesChange(change) || !q.scope.ContainsKey(change.Key) {
 			continue
 		}
-		if q.remainingBytes <= 0 {
+		if (q.remainingBytes <= 0) && (change.Version != addedVersion) {
 			position.NextIndex = change.Version
 			return nil
 		}
+		addedVersion = change.Version
 		err = q.addEvent(read.machine, change.Key, change.Version, change.EncodedObject)
 		err = read.checkResult(err)
 		if err != nil {

@@ -76,7 +76,8 @@ func (u *BucketUsage) AddUsage(other *BucketUsage) {
 // GetWrite returns the write of a command that changes a key's versions, or nil.
 func (c *Command) GetWrite() *Write {
 	return cmp.Or(c.GetCommit().GetWrite(), c.GetDelete().GetWrite(),
-		c.GetUndelete().GetWrite(), c.GetDeleteVersion().GetWrite(), c.GetSetTags().GetWrite())
+		c.GetUndelete().GetWrite(), c.GetDeleteVersion().GetWrite(), c.GetSetTags().GetWrite(),
+		c.GetCommitPack().GetWrite(), c.GetDeleteBatch().GetWrite())
 }
 
 // MergeRetentionPolicy returns the retention and the versioning that r makes of previous, which may be nil.

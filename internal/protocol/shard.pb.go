@@ -70,6 +70,11 @@ type Command struct {
 	//	*Command_OpenIntent
 	//	*Command_RenewVersion
 	//	*Command_FenceManifest
+	//	*Command_CommitPack
+	//	*Command_DeleteBatch
+	//	*Command_RenewBatch
+	//	*Command_ResolveBatch
+	//	*Command_FenceBatch
 	//	*Command_ExtendRead
 	//	*Command_AbortAttempts
 	//	*Command_ReplaceFragments
@@ -357,6 +362,51 @@ func (x *Command) GetFenceManifest() *FenceManifest {
 	return nil
 }
 
+func (x *Command) GetCommitPack() *CommitPack {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CommitPack); ok {
+			return x.CommitPack
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetDeleteBatch() *DeleteBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_DeleteBatch); ok {
+			return x.DeleteBatch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRenewBatch() *RenewBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RenewBatch); ok {
+			return x.RenewBatch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResolveBatch() *ResolveBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_ResolveBatch); ok {
+			return x.ResolveBatch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetFenceBatch() *FenceBatch {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FenceBatch); ok {
+			return x.FenceBatch
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetExtendRead() *ExtendRead {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_ExtendRead); ok {
@@ -544,6 +594,27 @@ type Command_FenceManifest struct {
 	FenceManifest *FenceManifest `protobuf:"bytes,153,opt,name=fence_manifest,json=fenceManifest,proto3,oneof"`
 }
 
+type Command_CommitPack struct {
+	// Each member needs the grant of its own operation.
+	CommitPack *CommitPack `protobuf:"bytes,300,opt,name=commit_pack,json=commitPack,proto3,oneof"`
+}
+
+type Command_DeleteBatch struct {
+	DeleteBatch *DeleteBatch `protobuf:"bytes,301,opt,name=delete_batch,json=deleteBatch,proto3,oneof"`
+}
+
+type Command_RenewBatch struct {
+	RenewBatch *RenewBatch `protobuf:"bytes,302,opt,name=renew_batch,json=renewBatch,proto3,oneof"`
+}
+
+type Command_ResolveBatch struct {
+	ResolveBatch *ResolveBatch `protobuf:"bytes,303,opt,name=resolve_batch,json=resolveBatch,proto3,oneof"`
+}
+
+type Command_FenceBatch struct {
+	FenceBatch *FenceBatch `protobuf:"bytes,304,opt,name=fence_batch,json=fenceBatch,proto3,oneof"`
+}
+
 type Command_ExtendRead struct {
 	// Needs a read grant.
 	ExtendRead *ExtendRead `protobuf:"bytes,19,opt,name=extend_read,json=extendRead,proto3,oneof"`
@@ -630,6 +701,16 @@ func (*Command_OpenIntent) isCommand_Operation() {}
 func (*Command_RenewVersion) isCommand_Operation() {}
 
 func (*Command_FenceManifest) isCommand_Operation() {}
+
+func (*Command_CommitPack) isCommand_Operation() {}
+
+func (*Command_DeleteBatch) isCommand_Operation() {}
+
+func (*Command_RenewBatch) isCommand_Operation() {}
+
+func (*Command_ResolveBatch) isCommand_Operation() {}
+
+func (*Command_FenceBatch) isCommand_Operation() {}
 
 func (*Command_ExtendRead) isCommand_Operation() {}
 
@@ -787,150 +868,6 @@ func (x *RenewVersion) GetMakesImmutable() bool {
 	return false
 }
 
-// FenceManifest aborts the intent of the key, which is a run's manifest, and describes the key. Needs Revision3.
-type FenceManifest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The intent is only reported. The leader sets it unless the caller has a create grant on the key.
-	KeepsIntent bool `protobuf:"varint,1,opt,name=keeps_intent,json=keepsIntent,proto3" json:"keeps_intent,omitempty"`
-	// Empty, or a path relative to the manifest's directory that ends with a slash. The sender removes
-	// only objects below it, so an intent that has no file there is neither aborted nor reported.
-	Subdirectory string `protobuf:"bytes,2,opt,name=subdirectory,proto3" json:"subdirectory,omitempty"`
-	// If not 0, only this OpenIntent.holder_id is removed, and the intent is aborted if it has no other.
-	HolderId      uint64 `protobuf:"fixed64,3,opt,name=holder_id,json=holderId,proto3" json:"holder_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FenceManifest) Reset() {
-	*x = FenceManifest{}
-	mi := &file_shard_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FenceManifest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FenceManifest) ProtoMessage() {}
-
-func (x *FenceManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FenceManifest.ProtoReflect.Descriptor instead.
-func (*FenceManifest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *FenceManifest) GetKeepsIntent() bool {
-	if x != nil {
-		return x.KeepsIntent
-	}
-	return false
-}
-
-func (x *FenceManifest) GetSubdirectory() string {
-	if x != nil {
-		return x.Subdirectory
-	}
-	return ""
-}
-
-func (x *FenceManifest) GetHolderId() uint64 {
-	if x != nil {
-		return x.HolderId
-	}
-	return 0
-}
-
-// FenceResult is the state of a key after a FenceManifest.
-type FenceResult struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	HasIntent bool                   `protobuf:"varint,1,opt,name=has_intent,json=hasIntent,proto3" json:"has_intent,omitempty"`
-	// These are the fields of the current Object, or 0 if the key is absent.
-	Version        uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	RenewalIndex   uint64 `protobuf:"varint,3,opt,name=renewal_index,json=renewalIndex,proto3" json:"renewal_index,omitempty"`
-	ModifiedUnixMs int64  `protobuf:"varint,4,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
-	// The intent has been idle for its OpenIntent.claim_timeout_ms. It still admits a commit.
-	IsClaimIdle   bool `protobuf:"varint,5,opt,name=is_claim_idle,json=isClaimIdle,proto3" json:"is_claim_idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FenceResult) Reset() {
-	*x = FenceResult{}
-	mi := &file_shard_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FenceResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FenceResult) ProtoMessage() {}
-
-func (x *FenceResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FenceResult.ProtoReflect.Descriptor instead.
-func (*FenceResult) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *FenceResult) GetHasIntent() bool {
-	if x != nil {
-		return x.HasIntent
-	}
-	return false
-}
-
-func (x *FenceResult) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *FenceResult) GetRenewalIndex() uint64 {
-	if x != nil {
-		return x.RenewalIndex
-	}
-	return 0
-}
-
-func (x *FenceResult) GetModifiedUnixMs() int64 {
-	if x != nil {
-		return x.ModifiedUnixMs
-	}
-	return 0
-}
-
-func (x *FenceResult) GetIsClaimIdle() bool {
-	if x != nil {
-		return x.IsClaimIdle
-	}
-	return false
-}
-
 // RecordBackup records a ReportBackupRequest. It needs Revision2.
 type RecordBackup struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -944,7 +881,7 @@ type RecordBackup struct {
 
 func (x *RecordBackup) Reset() {
 	*x = RecordBackup{}
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +893,7 @@ func (x *RecordBackup) String() string {
 func (*RecordBackup) ProtoMessage() {}
 
 func (x *RecordBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[5]
+	mi := &file_shard_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +906,7 @@ func (x *RecordBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordBackup.ProtoReflect.Descriptor instead.
 func (*RecordBackup) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{5}
+	return file_shard_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecordBackup) GetUnixMs() int64 {
@@ -1005,7 +942,7 @@ type BucketStamp struct {
 
 func (x *BucketStamp) Reset() {
 	*x = BucketStamp{}
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +954,7 @@ func (x *BucketStamp) String() string {
 func (*BucketStamp) ProtoMessage() {}
 
 func (x *BucketStamp) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[6]
+	mi := &file_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +967,7 @@ func (x *BucketStamp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketStamp.ProtoReflect.Descriptor instead.
 func (*BucketStamp) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{6}
+	return file_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BucketStamp) GetEpoch() uint64 {
@@ -1074,13 +1011,15 @@ type CommandResult struct {
 	Fence *FenceResult `protobuf:"bytes,151,opt,name=fence,proto3" json:"fence,omitempty"`
 	// SyncBucket with expires_versions: the entry has reached its limit, so further versions may be due.
 	HasDueVersions bool `protobuf:"varint,170,opt,name=has_due_versions,json=hasDueVersions,proto3" json:"has_due_versions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A batch without error: one for each member.
+	MemberResults []*MemberResult `protobuf:"bytes,300,rep,name=member_results,json=memberResults,proto3" json:"member_results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1031,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[7]
+	mi := &file_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1044,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{7}
+	return file_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommandResult) GetError() *Error {
@@ -1171,6 +1110,13 @@ func (x *CommandResult) GetHasDueVersions() bool {
 	return false
 }
 
+func (x *CommandResult) GetMemberResults() []*MemberResult {
+	if x != nil {
+		return x.MemberResults
+	}
+	return nil
+}
+
 // Commit installs a version. Its content is inline_data, stripe, or the parts of upload_id.
 type Commit struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1197,7 +1143,7 @@ type Commit struct {
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1155,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[8]
+	mi := &file_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1168,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{8}
+	return file_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Commit) GetWrite() *Write {
@@ -1314,7 +1260,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1272,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[9]
+	mi := &file_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1285,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{9}
+	return file_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Comparison) GetRequiredChecksum() []byte {
@@ -1367,7 +1313,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1325,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[10]
+	mi := &file_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1338,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{10}
+	return file_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Delete) GetWrite() *Write {
@@ -1421,7 +1367,7 @@ type ResolveWrite struct {
 
 func (x *ResolveWrite) Reset() {
 	*x = ResolveWrite{}
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1379,7 @@ func (x *ResolveWrite) String() string {
 func (*ResolveWrite) ProtoMessage() {}
 
 func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[11]
+	mi := &file_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1392,7 @@ func (x *ResolveWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveWrite.ProtoReflect.Descriptor instead.
 func (*ResolveWrite) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{11}
+	return file_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResolveWrite) GetWrite() *Write {
@@ -1472,7 +1418,7 @@ type CreateUpload struct {
 
 func (x *CreateUpload) Reset() {
 	*x = CreateUpload{}
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1430,7 @@ func (x *CreateUpload) String() string {
 func (*CreateUpload) ProtoMessage() {}
 
 func (x *CreateUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[12]
+	mi := &file_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1443,7 @@ func (x *CreateUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateUpload.ProtoReflect.Descriptor instead.
 func (*CreateUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{12}
+	return file_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreateUpload) GetUpload() *Upload {
@@ -1521,7 +1467,7 @@ type AttachAttempt struct {
 
 func (x *AttachAttempt) Reset() {
 	*x = AttachAttempt{}
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1533,7 +1479,7 @@ func (x *AttachAttempt) String() string {
 func (*AttachAttempt) ProtoMessage() {}
 
 func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[13]
+	mi := &file_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1546,7 +1492,7 @@ func (x *AttachAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachAttempt.ProtoReflect.Descriptor instead.
 func (*AttachAttempt) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{13}
+	return file_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AttachAttempt) GetUploadId() []byte {
@@ -1588,7 +1534,7 @@ type FinishPart struct {
 
 func (x *FinishPart) Reset() {
 	*x = FinishPart{}
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1546,7 @@ func (x *FinishPart) String() string {
 func (*FinishPart) ProtoMessage() {}
 
 func (x *FinishPart) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[14]
+	mi := &file_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1559,7 @@ func (x *FinishPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishPart.ProtoReflect.Descriptor instead.
 func (*FinishPart) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{14}
+	return file_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FinishPart) GetUploadId() []byte {
@@ -1641,7 +1587,7 @@ type RenewUpload struct {
 
 func (x *RenewUpload) Reset() {
 	*x = RenewUpload{}
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1599,7 @@ func (x *RenewUpload) String() string {
 func (*RenewUpload) ProtoMessage() {}
 
 func (x *RenewUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[15]
+	mi := &file_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1612,7 @@ func (x *RenewUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewUpload.ProtoReflect.Descriptor instead.
 func (*RenewUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{15}
+	return file_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RenewUpload) GetUploadId() []byte {
@@ -1692,7 +1638,7 @@ type AbortUpload struct {
 
 func (x *AbortUpload) Reset() {
 	*x = AbortUpload{}
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1650,7 @@ func (x *AbortUpload) String() string {
 func (*AbortUpload) ProtoMessage() {}
 
 func (x *AbortUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[16]
+	mi := &file_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1663,7 @@ func (x *AbortUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortUpload.ProtoReflect.Descriptor instead.
 func (*AbortUpload) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{16}
+	return file_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AbortUpload) GetUploadId() []byte {
@@ -1746,7 +1692,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1704,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[17]
+	mi := &file_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1717,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{17}
+	return file_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SetTags) GetVersion() uint64 {
@@ -1834,7 +1780,7 @@ type ExtendRead struct {
 
 func (x *ExtendRead) Reset() {
 	*x = ExtendRead{}
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1792,7 @@ func (x *ExtendRead) String() string {
 func (*ExtendRead) ProtoMessage() {}
 
 func (x *ExtendRead) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[18]
+	mi := &file_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1805,7 @@ func (x *ExtendRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendRead.ProtoReflect.Descriptor instead.
 func (*ExtendRead) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{18}
+	return file_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExtendRead) GetVersion() uint64 {
@@ -1909,7 +1855,7 @@ type AbortAttempts struct {
 
 func (x *AbortAttempts) Reset() {
 	*x = AbortAttempts{}
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1867,7 @@ func (x *AbortAttempts) String() string {
 func (*AbortAttempts) ProtoMessage() {}
 
 func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[19]
+	mi := &file_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1880,7 @@ func (x *AbortAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortAttempts.ProtoReflect.Descriptor instead.
 func (*AbortAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{19}
+	return file_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AbortAttempts) GetAttemptIds() [][]byte {
@@ -1965,7 +1911,7 @@ type ReplaceFragments struct {
 
 func (x *ReplaceFragments) Reset() {
 	*x = ReplaceFragments{}
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +1923,7 @@ func (x *ReplaceFragments) String() string {
 func (*ReplaceFragments) ProtoMessage() {}
 
 func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[20]
+	mi := &file_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +1936,7 @@ func (x *ReplaceFragments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceFragments.ProtoReflect.Descriptor instead.
 func (*ReplaceFragments) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{20}
+	return file_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplaceFragments) GetExpected() *Stripe {
@@ -2033,7 +1979,7 @@ type SealBucket struct {
 
 func (x *SealBucket) Reset() {
 	*x = SealBucket{}
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2045,7 +1991,7 @@ func (x *SealBucket) String() string {
 func (*SealBucket) ProtoMessage() {}
 
 func (x *SealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[21]
+	mi := &file_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2058,7 +2004,7 @@ func (x *SealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealBucket.ProtoReflect.Descriptor instead.
 func (*SealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{21}
+	return file_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SealBucket) GetGeneration() uint64 {
@@ -2092,7 +2038,7 @@ type SyncBucket struct {
 
 func (x *SyncBucket) Reset() {
 	*x = SyncBucket{}
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2104,7 +2050,7 @@ func (x *SyncBucket) String() string {
 func (*SyncBucket) ProtoMessage() {}
 
 func (x *SyncBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[22]
+	mi := &file_shard_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2117,7 +2063,7 @@ func (x *SyncBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncBucket.ProtoReflect.Descriptor instead.
 func (*SyncBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{22}
+	return file_shard_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SyncBucket) GetMinPolicyEpoch() uint64 {
@@ -2150,7 +2096,7 @@ type UnsealBucket struct {
 
 func (x *UnsealBucket) Reset() {
 	*x = UnsealBucket{}
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2108,7 @@ func (x *UnsealBucket) String() string {
 func (*UnsealBucket) ProtoMessage() {}
 
 func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[23]
+	mi := &file_shard_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2121,7 @@ func (x *UnsealBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnsealBucket.ProtoReflect.Descriptor instead.
 func (*UnsealBucket) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{23}
+	return file_shard_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UnsealBucket) GetGeneration() uint64 {
@@ -2203,7 +2149,7 @@ type Tick struct {
 
 func (x *Tick) Reset() {
 	*x = Tick{}
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2215,7 +2161,7 @@ func (x *Tick) String() string {
 func (*Tick) ProtoMessage() {}
 
 func (x *Tick) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[24]
+	mi := &file_shard_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2228,7 +2174,7 @@ func (x *Tick) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tick.ProtoReflect.Descriptor instead.
 func (*Tick) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{24}
+	return file_shard_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Tick) GetPreviousIndex() uint64 {
@@ -2297,7 +2243,7 @@ type FenceDisks struct {
 
 func (x *FenceDisks) Reset() {
 	*x = FenceDisks{}
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2309,7 +2255,7 @@ func (x *FenceDisks) String() string {
 func (*FenceDisks) ProtoMessage() {}
 
 func (x *FenceDisks) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[25]
+	mi := &file_shard_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2322,7 +2268,7 @@ func (x *FenceDisks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceDisks.ProtoReflect.Descriptor instead.
 func (*FenceDisks) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{25}
+	return file_shard_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FenceDisks) GetDrainingDiskIds() []DiskID {
@@ -2364,7 +2310,7 @@ type AcknowledgeDeletes struct {
 
 func (x *AcknowledgeDeletes) Reset() {
 	*x = AcknowledgeDeletes{}
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2322,7 @@ func (x *AcknowledgeDeletes) String() string {
 func (*AcknowledgeDeletes) ProtoMessage() {}
 
 func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[26]
+	mi := &file_shard_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2335,7 @@ func (x *AcknowledgeDeletes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcknowledgeDeletes.ProtoReflect.Descriptor instead.
 func (*AcknowledgeDeletes) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{26}
+	return file_shard_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AcknowledgeDeletes) GetDiskIds() []DiskID {
@@ -2417,7 +2363,7 @@ type IndexAttempts struct {
 
 func (x *IndexAttempts) Reset() {
 	*x = IndexAttempts{}
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2375,7 @@ func (x *IndexAttempts) String() string {
 func (*IndexAttempts) ProtoMessage() {}
 
 func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[27]
+	mi := &file_shard_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2388,7 @@ func (x *IndexAttempts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexAttempts.ProtoReflect.Descriptor instead.
 func (*IndexAttempts) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{27}
+	return file_shard_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IndexAttempts) GetEndUnixMs() int64 {
@@ -2463,7 +2409,7 @@ type CompactIndex struct {
 
 func (x *CompactIndex) Reset() {
 	*x = CompactIndex{}
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2475,7 +2421,7 @@ func (x *CompactIndex) String() string {
 func (*CompactIndex) ProtoMessage() {}
 
 func (x *CompactIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[28]
+	mi := &file_shard_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2488,7 +2434,7 @@ func (x *CompactIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactIndex.ProtoReflect.Descriptor instead.
 func (*CompactIndex) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{28}
+	return file_shard_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CompactIndex) GetDiskId() DiskID {
@@ -2519,7 +2465,7 @@ type RecordAudits struct {
 
 func (x *RecordAudits) Reset() {
 	*x = RecordAudits{}
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2531,7 +2477,7 @@ func (x *RecordAudits) String() string {
 func (*RecordAudits) ProtoMessage() {}
 
 func (x *RecordAudits) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[29]
+	mi := &file_shard_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2544,7 +2490,7 @@ func (x *RecordAudits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordAudits.ProtoReflect.Descriptor instead.
 func (*RecordAudits) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{29}
+	return file_shard_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecordAudits) GetAuditedDisks() []*AuditedDisk {
@@ -2579,7 +2525,7 @@ type AuditedDisk struct {
 
 func (x *AuditedDisk) Reset() {
 	*x = AuditedDisk{}
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2537,7 @@ func (x *AuditedDisk) String() string {
 func (*AuditedDisk) ProtoMessage() {}
 
 func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[30]
+	mi := &file_shard_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2550,7 @@ func (x *AuditedDisk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedDisk.ProtoReflect.Descriptor instead.
 func (*AuditedDisk) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{30}
+	return file_shard_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *AuditedDisk) GetDiskId() DiskID {
@@ -2660,7 +2606,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2618,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
+	mi := &file_shard_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2631,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
+	return file_shard_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LookupRequest) GetBucketId() BucketID {
@@ -2822,7 +2768,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2780,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
+	mi := &file_shard_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2793,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
+	return file_shard_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LookupResponse) GetObject() *Object {
@@ -2910,8 +2856,8 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\n" +
-	"span.proto\"\xe7\x11\n" +
+	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\n" +
+	"span.proto\"\x8d\x14\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2945,7 +2891,15 @@ const file_shard_proto_rawDesc = "" +
 	"\vopen_intent\x18\x97\x01 \x01(\v2\x13.cpstore.OpenIntentH\x00R\n" +
 	"openIntent\x12=\n" +
 	"\rrenew_version\x18\x98\x01 \x01(\v2\x15.cpstore.RenewVersionH\x00R\frenewVersion\x12@\n" +
-	"\x0efence_manifest\x18\x99\x01 \x01(\v2\x16.cpstore.FenceManifestH\x00R\rfenceManifest\x126\n" +
+	"\x0efence_manifest\x18\x99\x01 \x01(\v2\x16.cpstore.FenceManifestH\x00R\rfenceManifest\x127\n" +
+	"\vcommit_pack\x18\xac\x02 \x01(\v2\x13.cpstore.CommitPackH\x00R\n" +
+	"commitPack\x12:\n" +
+	"\fdelete_batch\x18\xad\x02 \x01(\v2\x14.cpstore.DeleteBatchH\x00R\vdeleteBatch\x127\n" +
+	"\vrenew_batch\x18\xae\x02 \x01(\v2\x13.cpstore.RenewBatchH\x00R\n" +
+	"renewBatch\x12=\n" +
+	"\rresolve_batch\x18\xaf\x02 \x01(\v2\x15.cpstore.ResolveBatchH\x00R\fresolveBatch\x127\n" +
+	"\vfence_batch\x18\xb0\x02 \x01(\v2\x13.cpstore.FenceBatchH\x00R\n" +
+	"fenceBatch\x126\n" +
 	"\vextend_read\x18\x13 \x01(\v2\x13.cpstore.ExtendReadH\x00R\n" +
 	"extendRead\x12?\n" +
 	"\x0eabort_attempts\x18\x1e \x01(\v2\x16.cpstore.AbortAttemptsH\x00R\rabortAttempts\x12H\n" +
@@ -2973,18 +2927,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x10claim_timeout_ms\x18\x04 \x01(\x04R\x0eclaimTimeoutMs\"Q\n" +
 	"\fRenewVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"s\n" +
-	"\rFenceManifest\x12!\n" +
-	"\fkeeps_intent\x18\x01 \x01(\bR\vkeepsIntent\x12\"\n" +
-	"\fsubdirectory\x18\x02 \x01(\tR\fsubdirectory\x12\x1b\n" +
-	"\tholder_id\x18\x03 \x01(\x06R\bholderId\"\xb9\x01\n" +
-	"\vFenceResult\x12\x1d\n" +
-	"\n" +
-	"has_intent\x18\x01 \x01(\bR\thasIntent\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12#\n" +
-	"\rrenewal_index\x18\x03 \x01(\x04R\frenewalIndex\x12(\n" +
-	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12\"\n" +
-	"\ris_claim_idle\x18\x05 \x01(\bR\visClaimIdle\"n\n" +
+	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"n\n" +
 	"\fRecordBackup\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12!\n" +
 	"\fis_following\x18\x02 \x01(\bR\visFollowing\x12\"\n" +
@@ -2992,7 +2935,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
-	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\x86\x03\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xc5\x03\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
@@ -3003,7 +2946,8 @@ const file_shard_proto_rawDesc = "" +
 	"\fis_immutable\x18\x06 \x01(\bR\visImmutable\x12\"\n" +
 	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\x12+\n" +
 	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\x12)\n" +
-	"\x10has_due_versions\x18\xaa\x01 \x01(\bR\x0ehasDueVersions\"\xb7\x03\n" +
+	"\x10has_due_versions\x18\xaa\x01 \x01(\bR\x0ehasDueVersions\x12=\n" +
+	"\x0emember_results\x18\xac\x02 \x03(\v2\x15.cpstore.MemberResultR\rmemberResults\"\xb7\x03\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -3162,125 +3106,137 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_shard_proto_goTypes = []any{
 	(*Command)(nil),            // 0: cpstore.Command
 	(*OpenIntent)(nil),         // 1: cpstore.OpenIntent
 	(*RenewVersion)(nil),       // 2: cpstore.RenewVersion
-	(*FenceManifest)(nil),      // 3: cpstore.FenceManifest
-	(*FenceResult)(nil),        // 4: cpstore.FenceResult
-	(*RecordBackup)(nil),       // 5: cpstore.RecordBackup
-	(*BucketStamp)(nil),        // 6: cpstore.BucketStamp
-	(*CommandResult)(nil),      // 7: cpstore.CommandResult
-	(*Commit)(nil),             // 8: cpstore.Commit
-	(*Comparison)(nil),         // 9: cpstore.Comparison
-	(*Delete)(nil),             // 10: cpstore.Delete
-	(*ResolveWrite)(nil),       // 11: cpstore.ResolveWrite
-	(*CreateUpload)(nil),       // 12: cpstore.CreateUpload
-	(*AttachAttempt)(nil),      // 13: cpstore.AttachAttempt
-	(*FinishPart)(nil),         // 14: cpstore.FinishPart
-	(*RenewUpload)(nil),        // 15: cpstore.RenewUpload
-	(*AbortUpload)(nil),        // 16: cpstore.AbortUpload
-	(*SetTags)(nil),            // 17: cpstore.SetTags
-	(*ExtendRead)(nil),         // 18: cpstore.ExtendRead
-	(*AbortAttempts)(nil),      // 19: cpstore.AbortAttempts
-	(*ReplaceFragments)(nil),   // 20: cpstore.ReplaceFragments
-	(*SealBucket)(nil),         // 21: cpstore.SealBucket
-	(*SyncBucket)(nil),         // 22: cpstore.SyncBucket
-	(*UnsealBucket)(nil),       // 23: cpstore.UnsealBucket
-	(*Tick)(nil),               // 24: cpstore.Tick
-	(*FenceDisks)(nil),         // 25: cpstore.FenceDisks
-	(*AcknowledgeDeletes)(nil), // 26: cpstore.AcknowledgeDeletes
-	(*IndexAttempts)(nil),      // 27: cpstore.IndexAttempts
-	(*CompactIndex)(nil),       // 28: cpstore.CompactIndex
-	(*RecordAudits)(nil),       // 29: cpstore.RecordAudits
-	(*AuditedDisk)(nil),        // 30: cpstore.AuditedDisk
-	(*LookupRequest)(nil),      // 31: cpstore.LookupRequest
-	(*LookupResponse)(nil),     // 32: cpstore.LookupResponse
-	(*RetentionPolicy)(nil),    // 33: cpstore.RetentionPolicy
-	(*Caller)(nil),             // 34: cpstore.Caller
-	(*Undelete)(nil),           // 35: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 36: cpstore.DeleteVersion
-	(*ReplaceStripe)(nil),      // 37: cpstore.ReplaceStripe
-	(*DirectorySet)(nil),       // 38: cpstore.DirectorySet
-	(*Error)(nil),              // 39: cpstore.Error
-	(*Outcome)(nil),            // 40: cpstore.Outcome
-	(*Write)(nil),              // 41: cpstore.Write
-	(*Condition)(nil),          // 42: cpstore.Condition
-	(*Object)(nil),             // 43: cpstore.Object
-	(*Stripe)(nil),             // 44: cpstore.Stripe
-	(*Part)(nil),               // 45: cpstore.Part
-	(*Span)(nil),               // 46: cpstore.Span
-	(*Upload)(nil),             // 47: cpstore.Upload
-	(*GuardedLookup)(nil),      // 48: cpstore.GuardedLookup
-	(*LocatedSpan)(nil),        // 49: cpstore.LocatedSpan
-	(*LookupRoute)(nil),        // 50: cpstore.LookupRoute
+	(*RecordBackup)(nil),       // 3: cpstore.RecordBackup
+	(*BucketStamp)(nil),        // 4: cpstore.BucketStamp
+	(*CommandResult)(nil),      // 5: cpstore.CommandResult
+	(*Commit)(nil),             // 6: cpstore.Commit
+	(*Comparison)(nil),         // 7: cpstore.Comparison
+	(*Delete)(nil),             // 8: cpstore.Delete
+	(*ResolveWrite)(nil),       // 9: cpstore.ResolveWrite
+	(*CreateUpload)(nil),       // 10: cpstore.CreateUpload
+	(*AttachAttempt)(nil),      // 11: cpstore.AttachAttempt
+	(*FinishPart)(nil),         // 12: cpstore.FinishPart
+	(*RenewUpload)(nil),        // 13: cpstore.RenewUpload
+	(*AbortUpload)(nil),        // 14: cpstore.AbortUpload
+	(*SetTags)(nil),            // 15: cpstore.SetTags
+	(*ExtendRead)(nil),         // 16: cpstore.ExtendRead
+	(*AbortAttempts)(nil),      // 17: cpstore.AbortAttempts
+	(*ReplaceFragments)(nil),   // 18: cpstore.ReplaceFragments
+	(*SealBucket)(nil),         // 19: cpstore.SealBucket
+	(*SyncBucket)(nil),         // 20: cpstore.SyncBucket
+	(*UnsealBucket)(nil),       // 21: cpstore.UnsealBucket
+	(*Tick)(nil),               // 22: cpstore.Tick
+	(*FenceDisks)(nil),         // 23: cpstore.FenceDisks
+	(*AcknowledgeDeletes)(nil), // 24: cpstore.AcknowledgeDeletes
+	(*IndexAttempts)(nil),      // 25: cpstore.IndexAttempts
+	(*CompactIndex)(nil),       // 26: cpstore.CompactIndex
+	(*RecordAudits)(nil),       // 27: cpstore.RecordAudits
+	(*AuditedDisk)(nil),        // 28: cpstore.AuditedDisk
+	(*LookupRequest)(nil),      // 29: cpstore.LookupRequest
+	(*LookupResponse)(nil),     // 30: cpstore.LookupResponse
+	(*RetentionPolicy)(nil),    // 31: cpstore.RetentionPolicy
+	(*Caller)(nil),             // 32: cpstore.Caller
+	(*Undelete)(nil),           // 33: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 34: cpstore.DeleteVersion
+	(*FenceManifest)(nil),      // 35: cpstore.FenceManifest
+	(*CommitPack)(nil),         // 36: cpstore.CommitPack
+	(*DeleteBatch)(nil),        // 37: cpstore.DeleteBatch
+	(*RenewBatch)(nil),         // 38: cpstore.RenewBatch
+	(*ResolveBatch)(nil),       // 39: cpstore.ResolveBatch
+	(*FenceBatch)(nil),         // 40: cpstore.FenceBatch
+	(*ReplaceStripe)(nil),      // 41: cpstore.ReplaceStripe
+	(*DirectorySet)(nil),       // 42: cpstore.DirectorySet
+	(*Error)(nil),              // 43: cpstore.Error
+	(*Outcome)(nil),            // 44: cpstore.Outcome
+	(*FenceResult)(nil),        // 45: cpstore.FenceResult
+	(*MemberResult)(nil),       // 46: cpstore.MemberResult
+	(*Write)(nil),              // 47: cpstore.Write
+	(*Condition)(nil),          // 48: cpstore.Condition
+	(*Object)(nil),             // 49: cpstore.Object
+	(*Stripe)(nil),             // 50: cpstore.Stripe
+	(*Part)(nil),               // 51: cpstore.Part
+	(*Span)(nil),               // 52: cpstore.Span
+	(*Upload)(nil),             // 53: cpstore.Upload
+	(*GuardedLookup)(nil),      // 54: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 55: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 56: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
-	6,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	33, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
-	34, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
-	8,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
-	10, // 4: cpstore.Command.delete:type_name -> cpstore.Delete
-	11, // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	12, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	13, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	14, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	15, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	16, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	17, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	35, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	36, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	4,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
+	31, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
+	32, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
+	6,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
+	8,  // 4: cpstore.Command.delete:type_name -> cpstore.Delete
+	9,  // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	10, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	11, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	12, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	13, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	14, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	15, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	33, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	34, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
 	1,  // 14: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
 	2,  // 15: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
-	3,  // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
-	18, // 17: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	19, // 18: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	20, // 19: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	21, // 20: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	23, // 21: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	24, // 22: cpstore.Command.tick:type_name -> cpstore.Tick
-	25, // 23: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	26, // 24: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	22, // 25: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	27, // 26: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	28, // 27: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	29, // 28: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	5,  // 29: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	37, // 30: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
-	38, // 31: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	39, // 32: cpstore.CommandResult.error:type_name -> cpstore.Error
-	40, // 33: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	32, // 34: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	4,  // 35: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	41, // 36: cpstore.Commit.write:type_name -> cpstore.Write
-	42, // 37: cpstore.Commit.condition:type_name -> cpstore.Condition
-	43, // 38: cpstore.Commit.object:type_name -> cpstore.Object
-	44, // 39: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	45, // 40: cpstore.Commit.parts:type_name -> cpstore.Part
-	9,  // 41: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	46, // 42: cpstore.Commit.span:type_name -> cpstore.Span
-	41, // 43: cpstore.Delete.write:type_name -> cpstore.Write
-	42, // 44: cpstore.Delete.condition:type_name -> cpstore.Condition
-	41, // 45: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	47, // 46: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	44, // 47: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	46, // 48: cpstore.AttachAttempt.span:type_name -> cpstore.Span
-	45, // 49: cpstore.FinishPart.part:type_name -> cpstore.Part
-	41, // 50: cpstore.SetTags.write:type_name -> cpstore.Write
-	44, // 51: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	30, // 52: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	48, // 53: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	43, // 54: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	44, // 55: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	49, // 56: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	45, // 57: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	50, // 58: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	35, // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
+	36, // 17: cpstore.Command.commit_pack:type_name -> cpstore.CommitPack
+	37, // 18: cpstore.Command.delete_batch:type_name -> cpstore.DeleteBatch
+	38, // 19: cpstore.Command.renew_batch:type_name -> cpstore.RenewBatch
+	39, // 20: cpstore.Command.resolve_batch:type_name -> cpstore.ResolveBatch
+	40, // 21: cpstore.Command.fence_batch:type_name -> cpstore.FenceBatch
+	16, // 22: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	17, // 23: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	18, // 24: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	19, // 25: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	21, // 26: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	22, // 27: cpstore.Command.tick:type_name -> cpstore.Tick
+	23, // 28: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	24, // 29: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	20, // 30: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	25, // 31: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	26, // 32: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	27, // 33: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	3,  // 34: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
+	41, // 35: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
+	42, // 36: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	43, // 37: cpstore.CommandResult.error:type_name -> cpstore.Error
+	44, // 38: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	30, // 39: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	45, // 40: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	46, // 41: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
+	47, // 42: cpstore.Commit.write:type_name -> cpstore.Write
+	48, // 43: cpstore.Commit.condition:type_name -> cpstore.Condition
+	49, // 44: cpstore.Commit.object:type_name -> cpstore.Object
+	50, // 45: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	51, // 46: cpstore.Commit.parts:type_name -> cpstore.Part
+	7,  // 47: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	52, // 48: cpstore.Commit.span:type_name -> cpstore.Span
+	47, // 49: cpstore.Delete.write:type_name -> cpstore.Write
+	48, // 50: cpstore.Delete.condition:type_name -> cpstore.Condition
+	47, // 51: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	53, // 52: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	50, // 53: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	52, // 54: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	51, // 55: cpstore.FinishPart.part:type_name -> cpstore.Part
+	47, // 56: cpstore.SetTags.write:type_name -> cpstore.Write
+	50, // 57: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	28, // 58: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	54, // 59: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	49, // 60: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	50, // 61: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	55, // 62: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	51, // 63: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	56, // 64: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3288,11 +3244,13 @@ func file_shard_proto_init() {
 	if File_shard_proto != nil {
 		return
 	}
+	file_batch_proto_init()
 	file_object_proto_init()
 	file_range_guard_proto_init()
 	file_retention_proto_init()
 	file_rewrite_proto_init()
 	file_rpc_proto_init()
+	file_run_fence_proto_init()
 	file_span_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
@@ -3309,6 +3267,11 @@ func file_shard_proto_init() {
 		(*Command_OpenIntent)(nil),
 		(*Command_RenewVersion)(nil),
 		(*Command_FenceManifest)(nil),
+		(*Command_CommitPack)(nil),
+		(*Command_DeleteBatch)(nil),
+		(*Command_RenewBatch)(nil),
+		(*Command_ResolveBatch)(nil),
+		(*Command_FenceBatch)(nil),
 		(*Command_ExtendRead)(nil),
 		(*Command_AbortAttempts)(nil),
 		(*Command_ReplaceFragments)(nil),
@@ -3330,7 +3293,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,11 @@ type messageContents struct {
 	unknownBytes int
 }
 
+// ComputeElementLimit returns how many nested messages, strings, byte strings and packed lists a request may have.
+func ComputeElementLimit(messageBytes int) int {
+	return min(baseElementCount+messageBytes/minElementBytes, maxElementCount)
+}
+
 // checkExpansion refuses an encoding of message that would take far more memory than its size.
 func checkExpansion(message Message, encoded []byte) error {
 	if len(encoded) <= uncheckedMessageBytes {
@@ -42,7 +47,7 @@ func checkExpansion(message Message, encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	limit := min(baseElementCount+len(encoded)/minElementBytes, maxElementCount)
+	limit := ComputeElementLimit(len(encoded))
 	if contents.elementCount > limit {
 		return fmt.Errorf(
 			"it has %d elements in %d bytes, the limit for that size is %d", contents.elementCount, len(encoded), limit,

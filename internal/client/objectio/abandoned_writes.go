@@ -20,19 +20,42 @@ const (
 
 // abandonedWrite is a write that has ended with ErrOutcomeUnknown.
 type abandonedWrite struct {
-	client  *Client
+	client *Client
+	// target has the first of keys. Only a batch has several.
 	target  Target
+	keys    []string
 	write   *protocol.Write
 	failure *Error
-	// addsManifest is set if the write's commit completes a run.
-	addsManifest bool
+	// addsVersions is unset for a delete.
+	addsVersions bool
+}
+
+// addsManifest reports whether the write's commit of key completes a run.
+func (w abandonedWrite) addsManifest(key string) bool {
+	return w.addsVersions && runfence.IsManifestKey(key)
 }
 
 // resolveOutcome reports whether the write is still undecided, or has added a manifest.
 func (w abandonedWrite) resolveOutcome(ctx context.Context) (mustReport bool) {
-	outcome, err := w.client.resolveWrite(ctx, w.target, &protocol.ResolveWrite{Write: w.write})
-	isCommitted := outcome.GetKind() == protocol.OutcomeKind_OUTCOME_KIND_COMMITTED
-	return (err != nil) || (isCommitted && w.addsManifest)
+	for keys := w.keys; len(keys) > 0; {
+		var budget batchBudget
+		request := &protocol.ResolveBatch{Write: w.write}
+		for (len(keys) > 0) && budget.tryAddMember(len(keys[0]), 1) {
+			request.Keys = append(request.Keys, keys[0])
+			keys = keys[1:]
+		}
+		w.target.Key = request.Keys[0]
+		command := &protocol.Command{Operation: &protocol.Command_ResolveBatch{ResolveBatch: request}}
+		results, err := w.client.sendBatch(ctx, w.target, command, ErrOutcomeUnknown)
+		if err != nil {
+			return true
+		}
+		for index, result := range results {
+			isCommitted := result.Outcome.GetKind() == protocol.OutcomeKind_OUTCOME_KIND_COMMITTED
+			mustReport = mustReport || (result.Error != nil) || (isCommitted && w.addsManifest(request.Keys[index]))
+		}
+	}
+	return mustReport
 }
 
 // abandonedWrites is the value that TrackAbandonedWrites adds to a context.
@@ -54,12 +77,15 @@ func (c *Client) recordAbandonedWrite(ctx context.Context, t Target, command *pr
 	if !isTracked {
 		return
 	}
-	addsVersion := (command.GetCommit() != nil) || (command.GetUndelete() != nil)
+	keys := []string{t.Key}
+	for index := 1; index < command.CountMembers(); index++ {
+		keys = append(keys, command.GetMember(index).Key)
+	}
+	addsVersions := (command.GetCommit() != nil) || (command.GetCommitPack() != nil) || (command.GetUndelete() != nil)
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	tracker.writes = append(tracker.writes, abandonedWrite{
-		client: c, target: t, write: command.GetWrite(), failure: failure,
-		addsManifest: addsVersion && runfence.IsManifestKey(t.Key),
+		client: c, target: t, keys: keys, write: command.GetWrite(), failure: failure, addsVersions: addsVersions,
 	})
 }
 
@@ -94,7 +120,7 @@ func ResolveAbandonedWrites(ctx context.Context) error {
 			continue
 		}
 		reportCount++
-		if (reported == nil) || abandoned.addsManifest {
+		if (reported == nil) || abandoned.addsManifest(abandoned.target.Key) {
 			reported = abandoned.failure
 		}
 	}

@@ -212,7 +212,8 @@ func (c *Client) ProposeCommand(
 
 func getStageName(command *protocol.Command) string {
 	switch command.Operation.(type) {
-	case *protocol.Command_Commit, *protocol.Command_Delete:
+	case *protocol.Command_Commit, *protocol.Command_CommitPack, *protocol.Command_Delete,
+		*protocol.Command_DeleteBatch:
 		return "commit"
 	case *protocol.Command_AttachAttempt:
 		return "attach_stripe"

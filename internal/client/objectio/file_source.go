@@ -1,6 +1,7 @@
 package objectio
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,6 +71,25 @@ func (s *FileSource) Read(destination []byte) (int, error) {
 		s.earlyBytes += int64(readCount)
 	}
 	return readCount, err
+}
+
+// ReadWhole fills destination, which has the initial size, and returns its checksum. It includes VerifyUnchanged.
+func (s *FileSource) ReadWhole(ctx context.Context, destination []byte) (Checksum, error) {
+	_, err := io.ReadFull(s, destination)
+	if err == nil {
+		var excess [1]byte
+		_, err = io.ReadFull(s, excess[:])
+		if errors.Is(err, io.EOF) {
+			checksum := Checksum(xxh3.Hash128(destination).Bytes())
+			return checksum, s.VerifyUnchanged(ctx, checksum)
+		}
+	}
+	if (err != nil) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		return Checksum{}, err
+	}
+	_, err = s.checkState()
+	sizeErr := fmt.Errorf("%w: %q does not have %d bytes", ErrSourceSize, s.Name(), len(destination))
+	return Checksum{}, cmp.Or(err, sizeErr)
 }
 
 // NewFileChangedError returns an ErrFileChanged that names path.

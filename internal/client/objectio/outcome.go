@@ -121,8 +121,28 @@ func (c *Client) proposeWrite(
 	default:
 		step.ReleaseSlots()
 	}
+	var failure *Error
+	if err == nil {
+		outcome, failure = c.convertWriteResult(operation, t, write, result, command.GetSetTags() != nil)
+	} else {
+		failure = &Error{Operation: operation, Bucket: t.bucket, Key: t.Key, WriteID: outcome.WriteID, Err: err}
+	}
+	if failure == nil {
+		return outcome, nil
+	}
+	if errors.Is(failure, ErrOutcomeUnknown) {
+		c.recordAbandonedWrite(ctx, t, command, failure)
+	}
+	return Outcome{}, failure
+}
+
+// convertWriteResult returns the outcome of a committed write, or else its failure.
+func (c *Client) convertWriteResult(
+	operation string, t Target, write *protocol.Write, result *protocol.CommandResult, isTagsWrite bool,
+) (Outcome, *Error) {
+	outcome := newOutcome(write, result.GetOutcome())
+	var err error
 	switch {
-	case err != nil:
 	case outcome.Kind == OutcomeCommitted:
 		outcome.isReplayed = result.IsReplayed
 		outcome.isImmutable = result.IsImmutable
@@ -136,16 +156,12 @@ func (c *Client) proposeWrite(
 	case outcome.Kind != OutcomePreconditionFailed:
 		err = fmt.Errorf("%w: the shard reported the outcome %s", ErrOutcomeUnknown, outcome.Kind)
 	default:
-		err = c.ConvertFailedOutcome(t, result.Outcome, command.GetSetTags() != nil)
+		err = c.ConvertFailedOutcome(t, result.Outcome, isTagsWrite)
 	}
-	failure := &Error{
+	return Outcome{}, &Error{
 		Operation: operation, Bucket: t.bucket, Key: t.Key, WriteID: outcome.WriteID,
 		CurrentVersion: outcome.PreviousVersion, Err: err,
 	}
-	if errors.Is(err, ErrOutcomeUnknown) {
-		c.recordAbandonedWrite(ctx, t, command, failure)
-	}
-	return Outcome{}, failure
 }
 
 // ConvertFailedOutcome returns the error for an outcome of kind OutcomePreconditionFailed.

@@ -51,6 +51,8 @@ func newLine(record *Record) line {
 	id := fmt.Sprintf("%d-%d", record.GroupID, record.LogIndex)
 	if record.GroupID == protocol.ControlGroupID {
 		id = fmt.Sprintf("control-%d-%d", record.LogIndex, record.ChangeIndex)
+	} else if record.ChangeIndex > 0 {
+		id = fmt.Sprintf("%s-%d", id, record.ChangeIndex)
 	}
 	timestamp := time.UnixMilli(record.UnixMs).UTC().Format(timeLayout)
 	return line{Time: timestamp, ID: id, Record: record, FormatVersion: formatVersion}

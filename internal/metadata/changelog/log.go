@@ -36,6 +36,7 @@ func (c *Change) computeSize() int64 {
 // Window is an immutable view of one replica's recent commits.
 type Window struct {
 	// Changes holds every commit with a version in [FirstIndex, EndIndex), in order of version.
+	// The commits of a batch share one, so an eviction may leave some with the version FirstIndex-1.
 	Changes    []Change
 	FirstIndex uint64
 	// Every entry below EndIndex is applied to the database.

@@ -99,7 +99,7 @@ func (c *checker) checkRowDeletion(key rowKey) {
 func (c *checker) checkEntry() {
 	t := c.transaction
 	bucket := t.buckets[t.command.BucketId]
-	c.assert(bucket.GetObjectCount() <= min(t.stats.ObjectCount, t.index),
+	c.assert(bucket.GetObjectCount() <= min(t.stats.ObjectCount, t.index*protocol.MaxBatchMembers),
 		"bucket %d has %d of the shard's %d objects", t.command.BucketId, bucket.GetObjectCount(), t.stats.ObjectCount)
 	version := c.getVersion(t.command.BucketId, t.command.Key)
 	if bucket.GetObjectCount() == 0 {

@@ -22,7 +22,35 @@ func (r *reader) getVersion(bucketID protocol.BucketID, key string) *row.Version
 	return version
 }
 
+// commitContent connects decideCommit to the staged content of a commit.
+type commitContent struct {
+	// check fences the content. It is not called for a write that has an outcome.
+	check func() *protocol.Error
+	// accept makes version, which has its object, the owner of the content. It is nil for a probe.
+	accept func(version *row.Version)
+}
+
 func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
+	var completion *completion
+	content := commitContent{check: func() (err *protocol.Error) {
+		completion, err = t.checkContent(commit)
+		return err
+	}}
+	if !isProbe(commit) {
+		content.accept = func(version *row.Version) { t.acceptContent(commit, completion, version) }
+	}
+	err := t.decideCommit(commit, content)
+	outcome := t.result.Outcome
+	isDecided := (err == nil) && (outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_UNRECORDED)
+	if isDecided && (outcome.Version != t.index) {
+		t.releaseStagedContent(commit)
+	}
+	return err
+}
+
+// decideCommit holds the rules of a put of the command's key, wherever its content is. It sets the result's outcome,
+// and has called content.accept if that has the version t.index. Otherwise the content stays with the caller.
+func (t *transaction) decideCommit(commit *protocol.Commit, content commitContent) *protocol.Error {
 	write := t.locateWrite(t.command.BucketId, t.command.Key, commit.Write)
 	fingerprint := computeFingerprint(commit.Object, commit.Condition)
 	isDecided, err := t.replayOutcome(write, fingerprint)
@@ -32,10 +60,12 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 		t.result.IsReplayed = true
 		current := t.getVersion(t.command.BucketId, t.command.Key).GetObject()
 		t.result.IsImmutable = current.GetIsImmutable() && (current.Version == t.result.Outcome.GetVersion())
-		t.releaseStagedContent(commit)
 		return nil
 	}
-	completion, err := t.checkContent(commit)
+	err = t.checkBucket()
+	if err == nil {
+		err = content.check()
+	}
 	if err != nil {
 		return err
 	}
@@ -47,15 +77,13 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 		refusal := t.addReceipt(newFailedOutcome(previous), commit)
 		refusal.LacksWriteGrant = true
 		t.recordOutcome(write, fingerprint, refusal)
-		t.releaseStagedContent(commit)
 	case !isConditionMet || isViolation:
 		outcome := t.addReceipt(newFailedOutcome(previous), commit)
 		outcome.ViolatesImmutability = isConditionMet && (t.getRevision() >= protocol.Revision2)
 		t.recordOutcome(write, fingerprint, outcome)
-		t.releaseStagedContent(commit)
 	case uncompared != nil:
 		t.result.Outcome = &protocol.Outcome{RequiredContent: uncompared}
-	case isProbe(commit):
+	case content.accept == nil:
 		t.result.Outcome = &protocol.Outcome{PreviousVersion: previous.GetObject().GetVersion()}
 	default:
 		if previous.GetObject().GetIsImmutable() && (t.getRevision() >= protocol.Revision2) {
@@ -69,7 +97,9 @@ func (t *transaction) applyCommit(commit *protocol.Commit) *protocol.Error {
 		}
 		t.result.IsImmutable = commit.Object.IsImmutable
 		t.inheritTags(previous, commit)
-		t.replaceVersion(previous, t.acceptContent(commit, completion))
+		version := t.newVersion(commit)
+		content.accept(version)
+		t.replaceVersion(previous, version)
 		t.recordOutcome(write, fingerprint, t.addReceipt(t.newCommittedOutcome(previous, commit.Object), commit))
 	}
 	return nil
@@ -85,10 +115,6 @@ func (t *transaction) addReceipt(outcome *protocol.Outcome, commit *protocol.Com
 
 // checkContent fences a commit. For an upload it returns the parts to install.
 func (t *transaction) checkContent(commit *protocol.Commit) (*completion, *protocol.Error) {
-	err := t.checkBucket()
-	if err != nil {
-		return nil, err
-	}
 	if commit.Stripe != nil {
 		return nil, t.fenceAttempt(commit.Stripe.AttemptId, commit.Stripe.DiskIds)
 	}
@@ -98,8 +124,8 @@ func (t *transaction) checkContent(commit *protocol.Commit) (*completion, *proto
 	return nil, nil
 }
 
-// acceptContent takes ownership of the commit's staged data and returns the new version.
-func (t *transaction) acceptContent(commit *protocol.Commit, completion *completion) *row.Version {
+// newVersion returns the row of a committed object, without staged content.
+func (t *transaction) newVersion(commit *protocol.Commit) *row.Version {
 	object := commit.Object
 	object.Version = t.index
 	object.ModifiedUnixMs = t.getEventUnixMs()
@@ -107,8 +133,12 @@ func (t *transaction) acceptContent(commit *protocol.Commit, completion *complet
 	if t.getRevision() >= protocol.Revision4 {
 		object.OriginVersion = 0
 	}
-	version := &row.Version{Object: object, InlineData: commit.InlineData, Stripe: commit.Stripe}
-	version.ModifiedMs = t.newTimeStamp()
+	return &row.Version{Object: object, InlineData: commit.InlineData, ModifiedMs: t.newTimeStamp()}
+}
+
+// acceptContent makes version the owner of the commit's staged data.
+func (t *transaction) acceptContent(commit *protocol.Commit, completion *completion, version *row.Version) {
+	version.Stripe = commit.Stripe
 	if commit.Span != nil {
 		version.Span = protocol.ResolveStagedSpan(commit.Stripe, commit.Span)
 	}
@@ -118,7 +148,6 @@ func (t *transaction) acceptContent(commit *protocol.Commit, completion *complet
 	if completion != nil {
 		t.completeUpload(completion, version)
 	}
-	return version
 }
 
 // releaseStagedContent frees the data of a commit whose write is decided. Data

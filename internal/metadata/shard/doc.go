@@ -16,6 +16,7 @@
 //
 // [Shard.Apply] validates one command, runs it as a transaction on a batch, and returns its result. A refusal is a
 // result, and may write rows too. An error means that the store has failed or that the entry needs a newer release.
+// A command may have several members (batch.go), each of which runs as the command for its key.
 // After the batch is committed, [Shard.Publish] makes the in-memory state visible to queries. That state only
 // caches rows: [Shard.Load] rebuilds it after a restart or a snapshot.
 //
@@ -58,7 +59,7 @@
 //  1. Determinism. The result and the written bytes depend only on the rows and the entry. A new rule applies from
 //     a protocol revision on, so replicas of two releases agree, and an old log replays as it first ran.
 //  2. One commit point. A single entry checks the condition, records the outcome, installs the version and retires
-//     the previous one. The version is that entry's log index, so it never repeats.
+//     the previous one. The version is that entry's log index, so it never repeats for a key.
 //  3. One outcome. A write ID keeps its first outcome. Every command may be duplicated or delayed.
 //  4. Dead is final. Verdicts change only along the arrows above, so the first of a commit and an abort wins.
 //  5. Retention. The fragments of a version are kept while it is current or retained, and for a read lease after

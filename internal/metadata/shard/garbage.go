@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Garbage is keyed by (slot, version), where a slot is shard time rounded down.
+// Garbage is keyed by (slot, version, key digest), where a slot is shard time rounded down.
 // The rounding lets ExtendRead find a version by probing each slot, so an
 // overwrite needs no index row.
 const slotsPerLease = 256
@@ -36,7 +36,15 @@ func (t *transaction) makeGarbageKey(slot, id uint64) rowKey {
 	return t.makeKey(tableGarbage).addUint64(slot).addUint64(id)
 }
 
-// queueGarbage starts a read lease. id is a version, or the log index of a replacement.
+// addBatchDigest ends a row key that holds a version. From Revision4, several keys may have that version.
+func (t *transaction) addBatchDigest(position rowKey, key string) rowKey {
+	if t.getRevision() < protocol.Revision4 {
+		return position
+	}
+	return position.addKeyDigest(key)
+}
+
+// queueGarbage starts the read lease of replaced copies. id is the log index of the replacement.
 func (t *transaction) queueGarbage(id uint64, garbage *row.Garbage) {
 	t.setRow(t.makeGarbageKey(t.computeCurrentSlot(), id), garbage)
 }
@@ -59,11 +67,12 @@ func (t *transaction) matchesScope(scope []byte) bool {
 
 // retireVersion passes the reference of a removed row to a garbage row.
 func (t *transaction) retireVersion(bucketID protocol.BucketID, key string, version *row.Version) {
-	if version.IsShared && t.getRow(t.makeGarbageKey(t.computeCurrentSlot(), version.Object.Version), nil) {
+	position := t.addBatchDigest(t.makeGarbageKey(t.computeCurrentSlot(), version.Object.Version), key)
+	if version.IsShared && t.getRow(position, nil) {
 		// The new row overwrites that one.
 		t.releaseReference(version)
 	}
-	t.queueGarbage(version.Object.Version, &row.Garbage{Version: version, Scope: t.makeScope(bucketID, key)})
+	t.setRow(position, &row.Garbage{Version: version, Scope: t.makeScope(bucketID, key)})
 }
 
 func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Error {
@@ -91,12 +100,16 @@ func (t *transaction) applyExtendRead(extend *protocol.ExtendRead) *protocol.Err
 func (t *transaction) takeRetiredVersion(versionNumber uint64) *row.Version {
 	widthMs := t.computeSlotWidthMs()
 	firstSlot := t.subtractFromShardTime(t.computeGarbageDelayMs())
+	digest := rowKey{}.addKeyDigest(t.command.Key)
 	for slot := t.computeCurrentSlot(); slot >= firstSlot; slot -= widthMs {
-		key := t.makeGarbageKey(slot, versionNumber)
-		garbage := &row.Garbage{}
-		if t.getRow(key, garbage) && t.matchesScope(garbage.Scope) {
-			t.deleteRow(key)
-			return garbage.Version
+		// A row from before Revision4 has no digest.
+		for _, suffix := range []rowKey{digest, nil} {
+			key := t.makeGarbageKey(slot, versionNumber).addBytes(suffix)
+			garbage := &row.Garbage{}
+			if t.getRow(key, garbage) && t.matchesScope(garbage.Scope) {
+				t.deleteRow(key)
+				return garbage.Version
+			}
 		}
 		if slot == 0 {
 			break

@@ -41,6 +41,11 @@ type writeRecord struct {
 	keyWithoutDigest rowKey
 }
 
+// getRecentID returns the ID of a UUIDv7's row in recentIDs. It has the key's scope, since a batch shares its write ID.
+func (p keyspace) getRecentID(write writeRecord) []byte {
+	return p.trimTable(write.key)[:protocol.UUIDSize+hashedScopeSize]
+}
+
 func (t *transaction) locateWrite(bucketID protocol.BucketID, key string, write *protocol.Write) writeRecord {
 	return t.locateWriteAtRevision(bucketID, key, write, t.getRevision())
 }
@@ -106,7 +111,7 @@ func (t *transaction) findOutcome(write writeRecord) (*row.Outcome, *protocol.Er
 		return nil, newWriteExpiredError(write)
 	}
 	futureError := t.checkIssueTime("write", write.id, write.issuedUnixMs)
-	if write.isV7 && !t.recentWrites.mayHaveRow(write.id) {
+	if write.isV7 && !t.recentWrites.mayHaveRow(t.getRecentID(write)) {
 		return nil, futureError
 	}
 	recorded := &row.Outcome{}
@@ -143,7 +148,7 @@ func (t *transaction) recordOutcome(write writeRecord, fingerprint uint64, outco
 	t.result.Outcome = outcome
 	recorded := &row.Outcome{Outcome: outcome, Fingerprint: fingerprint}
 	if write.isV7 {
-		t.recentWrites.addID(write.id)
+		t.recentWrites.addID(t.getRecentID(write))
 	} else {
 		recorded.IssuedUnixMs = write.issuedUnixMs
 		if t.getRevision() >= protocol.Revision1 {

@@ -225,7 +225,8 @@ func (t *transaction) addRetained(version *row.Version) {
 	if versionID != sequence {
 		t.setRow(t.makeSequenceKey(bucketID, key, versionID), &row.Number{Value: sequence})
 	}
-	t.setBytes(t.makeRetirementKey(bucketID, retained.RetiredMs).addUint64(sequence), []byte(key))
+	retirement := t.makeRetirementKey(bucketID, retained.RetiredMs).addUint64(sequence)
+	t.setBytes(t.addBatchDigest(retirement, key), []byte(key))
 	t.updateBucket(bucketID, func(bucket *row.Bucket) {
 		if version.Object.IsDeleteMarker {
 			bucket.DeleteMarkerCount++
@@ -245,7 +246,12 @@ func (t *transaction) removeRetained(bucketID protocol.BucketID, key string, ret
 	if versionID != sequence {
 		t.deleteRow(t.makeSequenceKey(bucketID, key, versionID))
 	}
-	t.deleteRow(t.makeRetirementKey(bucketID, retained.RetiredMs).addUint64(sequence))
+	retirement := t.makeRetirementKey(bucketID, retained.RetiredMs).addUint64(sequence)
+	// A row from before Revision4 has no digest, and no other key has its sequence.
+	if !t.getRow(retirement, nil) {
+		retirement = t.addBatchDigest(retirement, key)
+	}
+	t.deleteRow(retirement)
 	if version.Object.IsDeleteMarker {
 		t.updateBucket(bucketID, func(bucket *row.Bucket) { bucket.DeleteMarkerCount-- })
 		return

@@ -36,8 +36,9 @@ type Options struct {
 	CachedDeleteBytes int
 	// OnKeysChanged, if set, is called from Publish. It must neither block nor retain the slice.
 	OnKeysChanged func([]ChangedKey)
-	// OnApplied, if set, is called from Apply for each valid command. It must neither block nor modify its arguments.
-	OnApplied func(index uint64, command *protocol.Command, result *protocol.CommandResult)
+	// OnApplied, if set, is called from Apply for each valid command, and before that for each member of a batch.
+	// It must not block, and neither modify nor retain its arguments.
+	OnApplied func(index uint64, memberIndex int, command *protocol.Command, result *protocol.CommandResult)
 	// GetBucket returns a bucket's record in the server's map, or nil. Queries about a bucket require it;
 	// Apply never calls it.
 	GetBucket func(bucketID protocol.BucketID) *protocol.Bucket
@@ -88,7 +89,7 @@ type Shard struct {
 	id              protocol.ShardID
 	keyPrefix       keyspace
 	onKeysChanged   func([]ChangedKey)
-	onApplied       func(uint64, *protocol.Command, *protocol.CommandResult)
+	onApplied       func(uint64, int, *protocol.Command, *protocol.CommandResult)
 	getBucket       func(bucketID protocol.BucketID) *protocol.Bucket
 	cachedRowCount  int
 	published       atomic.Pointer[Stats]
@@ -229,16 +230,10 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 				t.applyBucketStamp()
 				t.applyRetentionPolicy()
 				t.result.Error = t.dispatchCommand()
-				t.closeCommittedIntent()
 				t.releaseRefusedFragments()
 				t.flushPackUsages()
 				t.flushDeletes()
-				if invariants.Enabled {
-					t.newChecker().checkEntry()
-				}
-				if (s.onApplied != nil) && (t.err == nil) {
-					s.onApplied(index, t.command, t.result)
-				}
+				t.finishCommand(0)
 			}
 		}
 	}
@@ -246,6 +241,17 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 		return nil, fmt.Errorf("apply entry %d to shard %d: %w", index, s.id, t.err)
 	}
 	return t.result, nil
+}
+
+// finishCommand follows the operation of an entry's command, or of one member of a batch.
+func (t *transaction) finishCommand(memberIndex int) {
+	t.closeCommittedIntent()
+	if invariants.Enabled {
+		t.newChecker().checkEntry()
+	}
+	if (t.onApplied != nil) && (t.err == nil) {
+		t.onApplied(t.index, memberIndex, t.command, t.result)
+	}
 }
 
 func (t *transaction) raiseRevision() {
@@ -269,6 +275,11 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyCommit(operation.Commit)
 	case *protocol.Command_Delete:
 		return t.applyDelete(operation.Delete)
+	case *protocol.Command_CommitPack:
+		return t.applyCommitPack(operation.CommitPack)
+	case *protocol.Command_DeleteBatch, *protocol.Command_RenewBatch, *protocol.Command_FenceBatch,
+		*protocol.Command_ResolveBatch:
+		return t.applyBatch()
 	case *protocol.Command_Undelete:
 		return t.applyUndelete(operation.Undelete)
 	case *protocol.Command_DeleteVersion:

@@ -64,6 +64,9 @@ func validateIndexCommand(command *protocol.Command) error {
 }
 
 func validateKeyOperation(command *protocol.Command) error {
+	if command.IsBatch() {
+		return validateBatch(command)
+	}
 	switch operation := command.GetOperation().(type) {
 	case *protocol.Command_Commit:
 		return validateCommit(command, operation.Commit)

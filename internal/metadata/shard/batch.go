@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// A batch applies each of its members as the command for that key alone, so every rule is written once. The members
+// share the entry's log index. Therefore a row that is keyed by a version also needs the key's digest.
+
+func validateBatch(command *protocol.Command) error {
+	memberCount := command.CountMembers()
+	switch {
+	case command.Revision < protocol.Revision4:
+		return newInvalidError("a batch needs v0.5.0 on every metadata server")
+	case (memberCount == 0) || (memberCount > protocol.MaxBatchMembers):
+		return newInvalidError("batch has %d members, expected 1 to %d", memberCount, protocol.MaxBatchMembers)
+	case command.Key != command.GetMember(0).Key:
+		return newInvalidError("batch has key %.100q, expected that of its first member", command.Key)
+	}
+	previousKey := ""
+	for range command.SelectMembers() {
+		err := cmp.Or(protocol.ValidateKey(command.Key), validateKeyOperation(command))
+		if err != nil {
+			return err
+		}
+		if command.Key <= previousKey {
+			return newInvalidError("member %.100q follows %.100q, expected ascending keys", command.Key, previousKey)
+		}
+		previousKey = command.Key
+	}
+	return validatePack(command, command.GetCommitPack().GetStripe(), command.GetCommitPack().GetMembers())
+}
+
+// applyBatch is the operation of a batch whose members need nothing but their own commands.
+func (t *transaction) applyBatch() *protocol.Error {
+	for index := range t.command.CountMembers() {
+		t.applyMember(t.command.GetMember(index), t.dispatchCommand)
+	}
+	return t.findBatchError()
+}
+
+// applyMember calls apply while t.command and t.result are those of member, and adds the result to the batch's.
+// The members of one entry must have distinct keys.
+func (t *transaction) applyMember(member protocol.Member, apply func() *protocol.Error) *protocol.MemberResult {
+	batch := t.command.SelectMember(member)
+	batchResult := t.result
+	t.result = &protocol.CommandResult{}
+	t.minEventUnixMs = 0
+	t.result.Error = apply()
+	t.finishCommand(len(batchResult.MemberResults))
+	result := protocol.NewMemberResult(t.result)
+	t.command.SelectMember(batch)
+	t.result = batchResult
+	t.result.MemberResults = append(t.result.MemberResults, result)
+	return result
+}
+
+// findBatchError returns the refusal of the first member, if all were refused for reasons other than their keys.
+// So a batch gets the refusal of a fence, and its sender reacts as for one key.
+func (t *transaction) findBatchError() *protocol.Error {
+	results := t.result.MemberResults
+	hasOwnResult := func(result *protocol.MemberResult) bool {
+		switch result.Error.GetCode() {
+		case protocol.Code_NOT_FOUND, protocol.Code_PRECONDITION_FAILED, protocol.Code_WRITE_ID_CONFLICT:
+			return true
+		default:
+			return result.Error == nil
+		}
+	}
+	if (len(results) == 0) || slices.ContainsFunc(results, hasOwnResult) {
+		return nil
+	}
+	t.result.MemberResults = nil
+	return results[0].Error
+}

@@ -1,0 +1,93 @@
+package protocol
+
+import "iter"
+
+// The limits of a batch. batch.proto defines the term.
+const (
+	MaxBatchMembers = 1024
+	MaxBatchBytes   = 1 << 20
+)
+
+// Member holds the fields of a Command in which the members of a batch differ.
+type Member struct {
+	Key          string
+	IsCreateOnly bool
+	Operation    isCommand_Operation
+}
+
+// SelectMember makes c the command of member, and returns what it has replaced.
+func (c *Command) SelectMember(member Member) (previous Member) {
+	previous = Member{Key: c.Key, IsCreateOnly: c.IsCreateOnly, Operation: c.Operation}
+	c.Key = member.Key
+	c.IsCreateOnly = member.IsCreateOnly
+	c.Operation = member.Operation
+	return previous
+}
+
+// IsBatch reports whether c has members.
+func (c *Command) IsBatch() bool {
+	switch c.GetOperation().(type) {
+	case *Command_CommitPack, *Command_DeleteBatch, *Command_RenewBatch, *Command_FenceBatch, *Command_ResolveBatch:
+		return true
+	}
+	return false
+}
+
+// CountMembers returns 0 unless c is a batch.
+func (c *Command) CountMembers() int {
+	return len(c.GetCommitPack().GetMembers()) + len(c.GetDeleteBatch().GetMembers()) +
+		len(c.GetRenewBatch().GetMembers()) + len(c.GetFenceBatch().GetMembers()) + len(c.GetResolveBatch().GetKeys())
+}
+
+// GetMember returns a member of a batch. Its operation shares the batch's messages, and lacks the span of a pack.
+func (c *Command) GetMember(index int) Member {
+	switch operation := c.Operation.(type) {
+	case *Command_CommitPack:
+		member := operation.CommitPack.Members[index]
+		// The empty comparison keeps a CRC from proving equal content.
+		commit := &Commit{
+			Write: operation.CommitPack.Write, Condition: member.Condition, Object: member.Object,
+			InlineData: member.InlineData, Comparison: &Comparison{},
+		}
+		return Member{Key: member.Key, IsCreateOnly: member.IsCreateOnly, Operation: &Command_Commit{Commit: commit}}
+	case *Command_DeleteBatch:
+		member := operation.DeleteBatch.Members[index]
+		deletion := &Delete{Write: operation.DeleteBatch.Write, Condition: member.Condition}
+		return Member{Key: member.Key, Operation: &Command_Delete{Delete: deletion}}
+	case *Command_FenceBatch:
+		member := operation.FenceBatch.Members[index]
+		if member.Fence == nil {
+			member.Fence = &FenceManifest{}
+		}
+		return Member{Key: member.Key, Operation: &Command_FenceManifest{FenceManifest: member.Fence}}
+	case *Command_ResolveBatch:
+		resolve := &ResolveWrite{Write: operation.ResolveBatch.Write}
+		return Member{Key: operation.ResolveBatch.Keys[index], Operation: &Command_ResolveWrite{ResolveWrite: resolve}}
+	}
+	batch := c.GetRenewBatch()
+	renewal := &RenewVersion{Version: batch.Members[index].Version, MakesImmutable: batch.MakesImmutable}
+	return Member{Key: batch.Members[index].Key, Operation: &Command_RenewVersion{RenewVersion: renewal}}
+}
+
+// NewMemberResult converts the result of a member's command.
+func NewMemberResult(result *CommandResult) *MemberResult {
+	return &MemberResult{
+		Error: result.Error, Outcome: result.Outcome, IsReplayed: result.IsReplayed, IsImmutable: result.IsImmutable,
+		Fence: result.Fence,
+	}
+}
+
+// SelectMembers makes c the command of each of its members in turn, and yields the member's index.
+// c is the batch again when the loop ends.
+func (c *Command) SelectMembers() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for index := range c.CountMembers() {
+			batch := c.SelectMember(c.GetMember(index))
+			continues := yield(index)
+			c.SelectMember(batch)
+			if !continues {
+				return
+			}
+		}
+	}
+}
