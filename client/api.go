@@ -1478,7 +1478,7 @@ type PublishInPlaceOptions = runs.PublishInPlaceOptions
 //		FollowsLinks bool
 //		// Digests adds hashes of each file to the manifest, and to the metadata of the objects that the call uploads.
 //		Digests DigestSelection
-//		// Concurrency is the number of small files in flight. 0 selects the default.
+//		// Concurrency bounds the uploads in flight, and the small files that share one. 0 selects the default.
 //		Concurrency int
 //		// Progress is never called concurrently.
 //		Progress func(Progress)

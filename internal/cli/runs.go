@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	concurrencyUsage = "files in flight (default: automatic)"
+	concurrencyUsage = "transfers in flight, and small files in each (default: automatic)"
 	excludeUsage     = "omit what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
 	includeUsage     = "take only what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
 	followLinksUsage = "treat a symbolic link to a regular file as that file"

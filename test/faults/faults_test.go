@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
+	"github.com/curlew-genomics/cpstore/test/faults/workload"
 )
 
 const shortLease = 15 * time.Second
@@ -109,11 +110,14 @@ func runSimulation(t *testing.T, seed uint64) {
 	if (lease == 0) && (seed%5 == 4) {
 		lease = shortLease
 	}
-	simulateFaults(t, options, lease)
+	report := simulateFaults(t, options, lease)
+	if (options.Duration >= time.Minute) && (len(report.Violations) == 0) {
+		require.Positive(t, report.Counts[workload.PackedRunEvent])
+	}
 }
 
 // simulateFaults uses the default timers if lease is 0.
-func simulateFaults(t *testing.T, options Options, lease time.Duration) {
+func simulateFaults(t *testing.T, options Options, lease time.Duration) Report {
 	options.WorkerCount = 8
 	options.ThinkTime = 4 * time.Second
 	if *outputDirectory != "" {
@@ -129,6 +133,7 @@ func simulateFaults(t *testing.T, options Options, lease time.Duration) {
 		require.NoError(t, os.WriteFile(filepath.Join(options.Directory, "report.json"), encoded, 0o600))
 	}
 	requireNoViolation(t, report)
+	return report
 }
 
 func TestProcessCluster(t *testing.T) {

@@ -28,7 +28,7 @@ type PublishOptions struct {
 	FollowsLinks bool
 	// Digests adds hashes of each file to the manifest, and to the metadata of the objects that the call uploads.
 	Digests objectio.DigestSelection
-	// Concurrency is the number of small files in flight. 0 selects the default.
+	// Concurrency bounds the uploads in flight, and the small files that share one. 0 selects the default.
 	Concurrency int
 	// Progress is never called concurrently.
 	Progress func(Progress)
@@ -210,7 +210,7 @@ func (p *publication) storeFiles(ctx context.Context) error {
 	if p.isWriteOnce() {
 		return p.storeWriteOnceFiles(ctx)
 	}
-	return processFiles(ctx, p.manifest.Files, p.options.Concurrency, p.options.Progress, p.storeFile)
+	return p.storeFileList(ctx, p.manifest.Files, p.options.Progress)
 }
 
 // confirmManifest renews an existing manifest, and rewrites it if it lacks the content type that a watch selects.
@@ -256,6 +256,10 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 		}
 		// The manifest may be a copy, whose versions belong to other keys.
 		file.Version = 0
+		if file.Size < objectio.MaxMemberBytes {
+			// verifyRun looks these up in batches.
+			return nil
+		}
 		_, err = p.findOrUpload(ctx, file, addBytes)
 		return err
 	}
@@ -286,15 +290,6 @@ func (p *publication) checkPublishedDigests(published Manifest) error {
 		}
 	}
 	return nil
-}
-
-// verifyRun checks the objects and then the directory again, since hours may have passed since the first file.
-func (p *publication) verifyRun(ctx context.Context) error {
-	err := processFiles(ctx, p.manifest.Files, p.options.Concurrency, nil, p.ensureStored)
-	if err != nil {
-		return err
-	}
-	return p.verifyDirectory(ctx)
 }
 
 // storeFile uploads a file if its key is absent, accepts an object with the same
@@ -371,8 +366,7 @@ func (p *publication) ensureStored(ctx context.Context, file *ManifestFile, addB
 func (p *publication) protectObject(
 	ctx context.Context, file *ManifestFile, info objectio.ObjectInfo,
 ) (isProtected bool, err error) {
-	writtenVersion, _ := p.writtenVersions.Load(file.Path)
-	if writtenVersion == info.Version {
+	if p.isWrittenSinceIntent(file.Path, info.Version) {
 		return true, nil
 	}
 	isLost, err := p.isLostByRecovery(ctx, info)
@@ -467,9 +461,18 @@ func (p *publication) uploadFile(
 	if err != nil {
 		return objectio.ObjectInfo{}, err
 	}
-	p.uploadedCount.Add(1)
-	p.writtenVersions.Store(file.Path, info.Version)
+	p.recordUpload(file.Path, info.Version)
 	return info, nil
+}
+
+func (p *publication) recordUpload(path string, version uint64) {
+	p.uploadedCount.Add(1)
+	p.writtenVersions.Store(path, version)
+}
+
+func (p *publication) isWrittenSinceIntent(path string, version uint64) bool {
+	writtenVersion, _ := p.writtenVersions.Load(path)
+	return writtenVersion == version
 }
 
 // isKeyOccupied reports whether a put with IfAbsent failed because the key has a version.

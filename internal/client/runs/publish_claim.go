@@ -5,9 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -122,16 +121,30 @@ func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 		return err
 	}
 	prefix := joinKey(p.prefix, "")
-	nestedDirectories := map[string]ManifestFile{}
+	var members []*protocol.FenceMember
+	previousKey := prefix
 	for _, file := range p.scan.manifest.Files {
-		for directory := range runfence.ListDirectories(prefix + file.Path) {
-			if len(directory) > len(prefix) {
-				nestedDirectories[directory] = ManifestFile{Path: directory}
+		key := prefix + file.Path
+		for directory := range runfence.ListDirectories(key) {
+			// The keys below a directory are adjacent.
+			if !strings.HasPrefix(previousKey, directory) {
+				request := &protocol.FenceManifest{KeepsIntent: true}
+				members = append(members, &protocol.FenceMember{Key: directory + ManifestName, Fence: request})
 			}
 		}
+		previousKey = key
 	}
-	waitForEntry := func(ctx context.Context, entry *ManifestFile) error { return p.waitForIntent(ctx, entry.Path) }
-	return forEachFile(ctx, slices.Collect(maps.Values(nestedDirectories)), p.options.Concurrency, waitForEntry)
+	fences, err := p.client.objects.FenceBatch(ctx, p.bucket, members)
+	for index := 0; (err == nil) && (index < len(fences)); index++ {
+		if isIntentActive(fences[index]) {
+			err = p.waitForIntent(ctx, getManifestDirectory(members[index].Key))
+		}
+	}
+	return err
+}
+
+func isIntentActive(fence *protocol.FenceResult) bool {
+	return fence.GetHasIntent() && !fence.GetIsClaimIdle()
 }
 
 // waitForIntent returns once the manifest of directory has no active intent.
@@ -155,7 +168,7 @@ func (p *publication) waitForIntent(ctx context.Context, directory string) error
 func (p *publication) hasIntent(ctx context.Context, directory, subdirectory string) (bool, error) {
 	request := &protocol.FenceManifest{KeepsIntent: true, Subdirectory: subdirectory}
 	fence, err := p.client.proposeFence(ctx, p.bucket, directory+ManifestName, request)
-	return fence.GetHasIntent() && !fence.GetIsClaimIdle(), err
+	return isIntentActive(fence), err
 }
 
 // releaseClaim spares another source a wait. After an interruption, the claim times out instead.

@@ -78,6 +78,11 @@ func (p *publication) findConflict(ctx context.Context, file *ManifestFile) erro
 	if err != nil {
 		return err
 	}
+	return p.compareObject(ctx, file, info)
+}
+
+// compareObject completes the entry of a file from the object at its key, and records a conflict if they differ.
+func (p *publication) compareObject(ctx context.Context, file *ManifestFile, info objectio.ObjectInfo) (err error) {
 	*file, err = p.describeObject(ctx, *file, info)
 	if err != nil {
 		return err

@@ -7,11 +7,15 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
+func (p *publication) mayPredateRecovery(info objectio.ObjectInfo) bool {
+	view, isCurrent := p.getRecoveryView()
+	return !isCurrent || objectio.MayPredateRecovery(view, info)
+}
+
 // isLostByRecovery reads an object that may predate a recovery, and reports whether that fails for lack of fragments.
 // It is false if the key no longer has the version of info.
 func (p *publication) isLostByRecovery(ctx context.Context, info objectio.ObjectInfo) (bool, error) {
-	view, isCurrent := p.getRecoveryView()
-	if isCurrent && !objectio.MayPredateRecovery(view, info) {
+	if !p.mayPredateRecovery(info) {
 		return false, nil
 	}
 	err := p.client.objects.ReadAndDiscard(ctx, info.Bucket, info.Key, objectio.GetOptions{IfVersion: info.Version})

@@ -22,31 +22,42 @@ func (p *publication) storeWriteOnceFiles(ctx context.Context) error {
 	if (err != nil) || p.hasConflicts() {
 		return err
 	}
-	err = processFiles(ctx, otherFiles, p.options.Concurrency, p.newPartialReporter(deletedFiles), p.storeFile)
+	err = p.storeFileList(ctx, otherFiles, p.newPartialReporter(deletedFiles))
 	p.manifest.Files = slices.Concat(deletedFiles, otherFiles)
 	slices.SortFunc(p.manifest.Files, func(a, b ManifestFile) int { return compareFilePath(a, b.Path) })
 	return err
 }
 
-// partitionFiles separates the files whose keys have a tombstone, and calls findConflict for those with an object.
+// storedFile is a file whose key has an object.
+type storedFile struct {
+	file *ManifestFile
+	info objectio.ObjectInfo
+}
+
+// partitionFiles separates the files whose keys have a tombstone, and calls compareObject for those with an object.
 func (p *publication) partitionFiles(ctx context.Context) (deletedFiles, otherFiles []ManifestFile, err error) {
-	var deletedPaths sync.Map
-	lookUpFile := func(ctx context.Context, file *ManifestFile) error {
-		err := p.lookUpWriteOnceKey(ctx, file.Path)
-		switch {
-		case err == nil:
-			return p.findConflict(ctx, file)
-		case errors.Is(err, objectio.ErrPreconditionFailed):
-			deletedPaths.Store(file.Path, true)
-		case !errors.Is(err, objectio.ErrNotFound):
-			return err
+	files := p.manifest.Files
+	isDeleted := make([]bool, len(files))
+	var mutex sync.Mutex
+	var storedFiles []storedFile
+	err = p.client.objects.StatBatch(ctx, p.bucket, p.listKeys(files), true, func(index int, state objectio.KeyState) {
+		isDeleted[index] = state.HasTombstone
+		if state.Info.Version != 0 {
+			mutex.Lock()
+			defer mutex.Unlock()
+			storedFiles = append(storedFiles, storedFile{&files[index], state.Info})
 		}
-		return nil
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	err = forEachFile(ctx, p.manifest.Files, p.options.Concurrency, lookUpFile)
-	for _, file := range p.manifest.Files {
-		_, isDeleted := deletedPaths.Load(file.Path)
-		if isDeleted {
+	getSize := func(stored *storedFile) int64 { return stored.file.Size }
+	compare := func(ctx context.Context, stored *storedFile) error {
+		return p.compareObject(ctx, stored.file, stored.info)
+	}
+	err = forEachTransfer(ctx, storedFiles, getSize, p.options.Concurrency, compare)
+	for index, file := range files {
+		if isDeleted[index] {
 			deletedFiles = append(deletedFiles, file)
 		} else {
 			otherFiles = append(otherFiles, file)

@@ -56,47 +56,75 @@ type Progress struct {
 	DoneFileCount, TotalFileCount int
 }
 
-// processFiles calls process for each file in parallel, the largest first, and stops at the first error.
-// process reports transferred bytes through addBytes. The calls of report are serialized.
-func processFiles(parent context.Context, files []ManifestFile, concurrency int, report func(Progress),
-	process func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error,
-) error {
-	var mutex sync.Mutex
-	progress := Progress{TotalBytes: sumSizes(files), TotalFileCount: len(files)}
-	addProgress := func(byteCount int64, fileCount int) {
-		if report != nil {
-			mutex.Lock()
-			defer mutex.Unlock()
-			progress.DoneBytes += byteCount
-			progress.DoneFileCount += fileCount
-			report(progress)
-		}
-	}
-	addProgress(0, 0)
+// fileProcessor handles one file, and reports transferred bytes through addBytes.
+type fileProcessor func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error
 
+// progressCounter serializes the calls of report, which may be nil.
+type progressCounter struct {
+	report   func(Progress)
+	mutex    sync.Mutex
+	progress Progress
+}
+
+// newProgressCounter reports that none of files is done.
+func newProgressCounter(files []ManifestFile, report func(Progress)) *progressCounter {
+	c := &progressCounter{report: report, progress: Progress{TotalBytes: sumSizes(files), TotalFileCount: len(files)}}
+	c.addProgress(0, 0)
+	return c
+}
+
+func (c *progressCounter) addProgress(byteCount int64, fileCount int) {
+	if c.report != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.progress.DoneBytes += byteCount
+		c.progress.DoneFileCount += fileCount
+		c.report(c.progress)
+	}
+}
+
+// processFile calls process, and after its success counts the bytes that it has not reported.
+func (c *progressCounter) processFile(ctx context.Context, file *ManifestFile, process fileProcessor) error {
+	var unreportedBytes atomic.Int64
+	unreportedBytes.Store(file.Size)
+	err := process(ctx, file, func(byteCount int64) {
+		unreportedBytes.Add(-byteCount)
+		c.addProgress(byteCount, 0)
+	})
+	if err == nil {
+		c.addProgress(unreportedBytes.Load(), 1)
+	}
+	return err
+}
+
+// processFiles calls process for each file in parallel, the largest first, and stops at the first error.
+// The calls of report are serialized.
+func processFiles(
+	parent context.Context, files []ManifestFile, concurrency int, report func(Progress), process fileProcessor,
+) error {
+	progress := newProgressCounter(files, report)
 	return forEachFile(parent, files, concurrency, func(ctx context.Context, file *ManifestFile) error {
-		var unreportedBytes atomic.Int64
-		unreportedBytes.Store(file.Size)
-		err := process(ctx, file, func(byteCount int64) {
-			unreportedBytes.Add(-byteCount)
-			addProgress(byteCount, 0)
-		})
-		if err == nil {
-			addProgress(unreportedBytes.Load(), 1)
-		}
-		return err
+		return progress.processFile(ctx, file, process)
 	})
 }
 
-// forEachFile is processFiles without progress. An explicit concurrency allows BaseTransferBytes for each file.
+// forEachFile is processFiles without progress.
 func forEachFile(
 	parent context.Context, files []ManifestFile, concurrency int, process func(context.Context, *ManifestFile) error,
 ) error {
-	queue := make([]*ManifestFile, len(files))
-	for index := range files {
-		queue[index] = &files[index]
+	return forEachTransfer(parent, files, func(file *ManifestFile) int64 { return file.Size }, concurrency, process)
+}
+
+// forEachTransfer is forEachFile for any items. An explicit concurrency allows BaseTransferBytes for each one.
+func forEachTransfer[Item any](
+	parent context.Context, items []Item, getSize func(*Item) int64, concurrency int,
+	process func(context.Context, *Item) error,
+) error {
+	queue := make([]*Item, len(items))
+	for index := range items {
+		queue[index] = &items[index]
 	}
-	slices.SortStableFunc(queue, func(a, b *ManifestFile) int { return cmp.Compare(b.Size, a.Size) })
+	slices.SortStableFunc(queue, func(a, b *Item) int { return cmp.Compare(getSize(b), getSize(a)) })
 	inFlightBytes := int64(min(concurrency, maxManifestEntryCount)) * objectio.BaseTransferBytes
 	workerCount := concurrency
 	if concurrency <= 0 {
@@ -115,7 +143,7 @@ func forEachFile(
 			if index >= len(queue) {
 				return nil
 			}
-			weight := min(queue[index].Size, maxFileWeightBytes, inFlightBytes)
+			weight := min(getSize(queue[index]), maxFileWeightBytes, inFlightBytes)
 			err := budget.Acquire(ctx, weight)
 			if err != nil {
 				return objectio.ConvertError(parent, err, objectio.ErrUnavailable)

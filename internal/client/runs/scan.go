@@ -237,6 +237,17 @@ func (s *directoryScan) useFile(
 	return objectio.ConvertLocalError(ctx, err)
 }
 
+// readFile fills destination with a scanned file, and sets the checksum and the selected digests of its entry.
+func (s *directoryScan) readFile(
+	ctx context.Context, entry *ManifestFile, digests objectio.DigestSelection, destination []byte,
+) error {
+	return s.useFile(ctx, entry.GetLocalPath(), digests, func(source *objectio.FileSource) (err error) {
+		entry.Checksum, err = source.ReadWhole(ctx, destination)
+		entry.Digests = source.GetDigests()
+		return err
+	})
+}
+
 // describeFile reads a scanned file, and returns entry with that file's size, checksum and selected digests.
 // If the size differs from that of entry, it reads nothing, and returns only that size.
 func (s *directoryScan) describeFile(

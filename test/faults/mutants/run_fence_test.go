@@ -23,8 +23,8 @@ var runFenceMutants = map[string]substitution{
 	"publish-intent": {runsDirectory + "publish.go", "condition.IfAbsent = true",
 		"condition = objectio.Condition{IfAbsent: true}"},
 	"undelete-intent": {runsDirectory + "undelete_commit.go", "objectio.RequireIntent(&condition, intent)", ""},
-	"publish-renewal": {runsDirectory + "publish.go", "if writtenVersion == info.Version {",
-		"if writtenVersion != 0 {"},
+	"publish-renewal": {runsDirectory + "publish.go", "return writtenVersion == version",
+		"return writtenVersion != 0"},
 	"undelete-renewal": {
 		runsDirectory + "undelete_commit.go", "isRenewed, err = r.client.renewVersion(ctx, info, false)",
 		"isRenewed = true",

@@ -15,6 +15,9 @@ import (
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 
+// PackedRunEvent is the name of a count in Report.Counts.
+const PackedRunEvent = "run with a pack"
+
 // runCaller makes and records calls on one run of a runGroup, through one client.
 type runCaller struct {
 	*runGroup
@@ -100,7 +103,30 @@ func (c runCaller) publishRun(source runSource, options client.PublishOptions) e
 	}
 	c.checkRunWriteError(operation, err)
 	c.recordRunCall(variant, operation, err)
+	c.countPack(run)
 	return err
+}
+
+// countPack counts a run in which two files above the inline limit have one write ID, and so share a stripe.
+func (c runCaller) countPack(run client.RunInfo) {
+	keysByVersion := map[uint64]string{}
+	for _, file := range run.Manifest.Files {
+		if file.Size <= int64(c.options.Settings.InlineLimit) {
+			continue
+		}
+		fileKey := c.prefix + "/" + file.Path
+		otherKey, isShared := keysByVersion[file.Version]
+		keysByVersion[file.Version] = fileKey
+		if !isShared {
+			continue
+		}
+		info, err := c.store.Stat(c.ctx, c.bucket.name, fileKey)
+		other, otherErr := c.store.Stat(c.ctx, c.bucket.name, otherKey)
+		if (err == nil) && (otherErr == nil) && (info.WriteID == other.WriteID) {
+			c.countEvent(PackedRunEvent)
+		}
+		return
+	}
 }
 
 func (c runCaller) removeRun(options client.DeletePrefixOptions) error {

@@ -100,7 +100,9 @@ func (g *runGroup) raceRemovalWithCommit(random *rand.Rand) {
 			startRemoval()
 		}
 	}
-	_ = publisher.publishRun(g.sources[0], client.PublishOptions{Concurrency: 1, Progress: onProgress})
+	// Only a concurrency above 1 allows packs.
+	options := client.PublishOptions{Concurrency: 1 + random.IntN(2), Progress: onProgress}
+	_ = publisher.publishRun(g.sources[0], options)
 	removal.Wait()
 	_ = publisher.verifyManifestVersion(true)
 }

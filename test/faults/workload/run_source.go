@@ -22,10 +22,12 @@ const (
 	resumableFileBytes = 40 << 20
 )
 
-// runFilePaths holds the files that a run may have.
+// runFilePaths holds the files that a run may have. They are enough for some to share a shard, and so a pack.
 var runFilePaths = []string{
 	"_SUCCESS", "report",
 	dataDirectory + "/1", dataDirectory + "/2", dataDirectory + "/lane/3", dataDirectory + "/lane/4",
+	dataDirectory + "/lane/5", dataDirectory + "/lane/6", dataDirectory + "/lane/7", dataDirectory + "/lane/8",
+	dataDirectory + "/lane/9", dataDirectory + "/lane/10", dataDirectory + "/lane/11", dataDirectory + "/lane/12",
 }
 
 // treeEntry describes a file by its size and checksum, a link by its target, and a directory by its type alone.

@@ -1,0 +1,137 @@
+package runs
+
+import (
+	"context"
+	"errors"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+// upload is a pack of small files of one shard or, without a plan's entries, one file.
+type upload struct {
+	plan objectio.PackPlan
+	file *ManifestFile
+	size int64
+}
+
+// uploader is the state of one storeFileList.
+type uploader struct {
+	*publication
+	files    []ManifestFile
+	progress *progressCounter
+	window   objectio.PackWindow
+}
+
+// storeFileList is storeFile for each of files. It packs the small ones, if the cluster accepts that.
+func (p *publication) storeFileList(ctx context.Context, files []ManifestFile, report func(Progress)) error {
+	uploads, err := p.planUploads(ctx, files)
+	if err != nil {
+		return err
+	}
+	u := &uploader{publication: p, files: files, progress: newProgressCounter(files, report)}
+	getSize := func(next *upload) int64 { return next.size }
+	return forEachTransfer(ctx, uploads, getSize, p.options.Concurrency, func(ctx context.Context, next *upload) error {
+		if next.file != nil {
+			return u.progress.processFile(ctx, next.file, p.storeFile)
+		}
+		return u.storePack(ctx, next.plan)
+	})
+}
+
+// planUploads gives each PackEntry the index of its file.
+func (p *publication) planUploads(ctx context.Context, files []ManifestFile) (uploads []upload, _ error) {
+	supportsPacks := p.client.objects.SupportsPacks() && (p.options.Concurrency != 1)
+	var entries []objectio.PackEntry
+	for index := range files {
+		file := &files[index]
+		if supportsPacks && (file.Size < objectio.MaxMemberBytes) && (file.Version == 0) {
+			entry := objectio.PackEntry{Key: joinKey(p.prefix, file.Path), Size: int(file.Size), Index: index}
+			entries = append(entries, entry)
+		} else {
+			uploads = append(uploads, upload{file: file, size: file.Size})
+		}
+	}
+	plans, err := p.client.objects.PlanPacks(ctx, p.bucket, entries)
+	for _, plan := range plans {
+		next := upload{plan: plan, size: int64(plan.SumSizes())}
+		// An object with its own stripe needs one row less for a read.
+		if len(plan.Entries) == 1 {
+			next.file = &files[plan.Entries[0].Index]
+		}
+		uploads = append(uploads, next)
+	}
+	return uploads, err
+}
+
+// storePack is storeFile for the files of plan.
+func (u *uploader) storePack(ctx context.Context, plan objectio.PackPlan) (err error) {
+	plan.Entries, err = u.compareStoredEntries(ctx, plan.Entries)
+	if (err != nil) || u.hasConflicts() {
+		return err
+	}
+	consume := func(entries []objectio.PackEntry, results []objectio.MemberResult) error {
+		return u.completeEntries(ctx, entries, results)
+	}
+	return u.client.objects.PutPlan(ctx, &u.window, plan, u.options.Concurrency, u.readMember, consume)
+}
+
+// compareStoredEntries is findConflict for the files of entries. It returns the entries whose keys are absent.
+func (u *uploader) compareStoredEntries(
+	ctx context.Context, entries []objectio.PackEntry,
+) (absentEntries []objectio.PackEntry, _ error) {
+	keys := make([]string, len(entries))
+	for index, entry := range entries {
+		keys[index] = entry.Key
+	}
+	stored := make([]*objectio.ObjectInfo, len(entries))
+	err := u.client.objects.StatBatch(ctx, u.bucket, keys, false, func(index int, state objectio.KeyState) {
+		if state.Info.Version != 0 {
+			stored[index] = new(state.Info)
+		}
+	})
+	absentEntries = entries[:0]
+	for index := 0; (err == nil) && (index < len(entries)); index++ {
+		if stored[index] == nil {
+			absentEntries = append(absentEntries, entries[index])
+			continue
+		}
+		u.isResumed.Store(true)
+		compare := func(ctx context.Context, file *ManifestFile, _ func(int64)) error {
+			return u.compareObject(ctx, file, *stored[index])
+		}
+		err = u.progress.processFile(ctx, &u.files[entries[index].Index], compare)
+	}
+	return absentEntries, err
+}
+
+// readMember is an objectio.MemberReader.
+func (u *uploader) readMember(
+	ctx context.Context, entry objectio.PackEntry, destination []byte, options *objectio.PutOptions,
+) (objectio.Checksum, error) {
+	file := &u.files[entry.Index]
+	err := u.scan.readFile(ctx, file, u.options.Digests, destination)
+	options.IfAbsent = true
+	options.IsImmutable = true
+	objectio.AddDigestMetadata(options, file.Digests)
+	return file.Checksum, err
+}
+
+// completeEntries records the results of a pack. A file whose key was taken meanwhile is stored by itself.
+func (u *uploader) completeEntries(
+	ctx context.Context, entries []objectio.PackEntry, results []objectio.MemberResult,
+) (err error) {
+	for index := 0; (err == nil) && (index < len(results)); index++ {
+		file := &u.files[entries[index].Index]
+		err = results[index].Err
+		switch {
+		case err == nil:
+			file.Version = results[index].Outcome.Version
+			u.recordUpload(file.Path, file.Version)
+			u.progress.addProgress(file.Size, 1)
+		case isKeyOccupied(err), errors.Is(err, objectio.ErrWriteAborted):
+			u.isResumed.Store(true)
+			err = u.progress.processFile(ctx, file, u.storeFile)
+		}
+	}
+	return err
+}

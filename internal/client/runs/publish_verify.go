@@ -1,0 +1,91 @@
+package runs
+
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// protection is the state of a file's object in protectStoredFiles.
+type protection byte
+
+const (
+	// unchecked is the state of an object that only ensureStored can handle.
+	unchecked protection = iota
+	needsRenewal
+	protected
+)
+
+// verifyRun checks the objects and then the directory again, since hours may have passed since the first file.
+func (p *publication) verifyRun(ctx context.Context) error {
+	uncheckedFiles, err := p.protectStoredFiles(ctx)
+	if err != nil {
+		return err
+	}
+	getSize := func(file **ManifestFile) int64 { return (*file).Size }
+	ensureStored := func(ctx context.Context, file **ManifestFile) error { return p.ensureStored(ctx, *file, nil) }
+	err = forEachTransfer(ctx, uncheckedFiles, getSize, p.options.Concurrency, ensureStored)
+	if err != nil {
+		return err
+	}
+	return p.verifyDirectory(ctx)
+}
+
+// protectStoredFiles is ensureStored, in batches, for the files whose objects need no read and no upload.
+// It returns the others.
+func (p *publication) protectStoredFiles(ctx context.Context) (uncheckedFiles []*ManifestFile, _ error) {
+	files := p.manifest.Files
+	keys := p.listKeys(files)
+	protections := make([]protection, len(files))
+	err := p.client.objects.StatBatch(ctx, p.bucket, keys, false, func(index int, state objectio.KeyState) {
+		protections[index] = p.checkProtection(&files[index], state.Info)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var renewals []*protocol.RenewMember
+	for index := range files {
+		if protections[index] == needsRenewal {
+			renewals = append(renewals, &protocol.RenewMember{Key: keys[index], Version: files[index].Version})
+		}
+	}
+	isRenewed, err := p.client.objects.RenewBatch(ctx, p.bucket, renewals, true)
+	if err != nil {
+		return nil, err
+	}
+	for index := range files {
+		isProtected := protections[index] == protected
+		if protections[index] == needsRenewal {
+			isProtected, isRenewed = isRenewed[0], isRenewed[1:]
+		}
+		if !isProtected {
+			uncheckedFiles = append(uncheckedFiles, &files[index])
+		}
+	}
+	return uncheckedFiles, nil
+}
+
+// checkProtection sets file.Version to that of info, if that is known to have the file's content.
+func (p *publication) checkProtection(file *ManifestFile, info objectio.ObjectInfo) protection {
+	hasSameChecksum := (info.PartCount == 0) && (info.Size == file.Size) && (info.Checksum == file.Checksum)
+	if (info.Version == 0) || ((info.Version != file.Version) && !hasSameChecksum) {
+		return unchecked
+	}
+	file.Version = info.Version
+	switch {
+	case p.isWrittenSinceIntent(file.Path, info.Version):
+		return protected
+	case p.mayPredateRecovery(info):
+		return unchecked
+	}
+	return needsRenewal
+}
+
+func (p *publication) listKeys(files []ManifestFile) []string {
+	keys := make([]string, len(files))
+	for index := range files {
+		keys[index] = joinKey(p.prefix, files[index].Path)
+	}
+	return keys
+}
