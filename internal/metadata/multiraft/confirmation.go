@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -40,6 +41,8 @@ type confirmationState struct {
 	lastStartTime      time.Time
 	overlapDelay       time.Duration
 	requests           map[protocol.NodeID]*confirmRequest
+	// witnessesNeeded wakes runWitnessRounds.
+	witnessesNeeded chan struct{}
 	roundHedging
 }
 
@@ -48,6 +51,7 @@ type confirmRequest struct{ batch []byte }
 func (c *confirmationState) initialize() {
 	c.rounds = map[uint64]*round{}
 	c.requests = map[protocol.NodeID]*confirmRequest{}
+	c.witnessesNeeded = make(chan struct{}, 1)
 	c.lastConfirmedRoundIDs = map[protocol.NodeID]uint64{}
 }
 
@@ -58,6 +62,9 @@ func (c *confirmationState) getOverlapDelay() time.Duration {
 // isConfirmed reports whether a quorum of verified stores or all voters have confirmed the term of batch. The leader
 // is one of them. An unverified store may have forgotten a higher term.
 func (h *Host) isConfirmed(batch *readBatch) bool {
+	if h.needsWitnesses(batch) {
+		return batch.isWitnessed
+	}
 	members := batch.view.configuration
 	hasConfirmed := func(replicaID uint64) bool {
 		return (replicaID == batch.group.ReplicaID) || slices.Contains(batch.confirmedBy, replicaID)
@@ -131,6 +138,9 @@ func (r *readTracker) completeDecidedBatch(round *round, batch *readBatch) {
 	case r.host.tickCount.Load()-batch.tick > requestTimeoutTicks:
 		r.completeLocked(batch, errReadTimeout)
 	default:
+		if r.host.needsWitnesses(batch) {
+			async.Notify(r.confirmation.witnessesNeeded)
+		}
 		return
 	}
 	round.pendingCount--

@@ -168,6 +168,7 @@ func (h *Host) Start(nodeID protocol.NodeID) {
 	h.nodeID.Store(uint32(nodeID))
 	h.inbox.addCommand(h.loop.tick)
 	h.tasks.Go(h.runVerifications)
+	h.tasks.Go(h.reads.runWitnessRounds)
 }
 
 // StoreID returns the random ID that the directory received when it was created.

@@ -326,6 +326,7 @@ func TestOldDiskOfFormerSoleVoterServesNothing(t *testing.T) {
 				host := c.restartFromCopy(1, oldDisk)
 				time.Sleep(time.Second)
 				require.Error(t, c.read(host, 0))
+				require.Error(t, c.propose(host, 0, 10))
 				c.witnesses.isCutOff.Store(nil)
 				time.Sleep(time.Second)
 				require.Error(t, c.read(host, 0))

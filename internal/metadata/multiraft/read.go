@@ -46,6 +46,8 @@ type readBatch struct {
 	confirmedBy []uint64
 	// unverifiedIDs holds those of confirmedBy whose stores were unverified.
 	unverifiedIDs []uint64
+	// isWitnessed means that the witnesses have confirmed a sole voter.
+	isWitnessed bool
 }
 
 // newReadBatch returns a batch without callbacks, for the reads of g that have already arrived.

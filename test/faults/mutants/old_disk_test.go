@@ -37,6 +37,8 @@ func TestEachRuleForOldDisksHasAFailingTest(t *testing.T) {
 			"TestVoteIsNotRepeatedForOldDisk"),
 		"sole-voter": makeRule("membership.go", "return (len(c.voters) > 1) &&", "return true ||",
 			"TestOldDiskOfFormerSoleVoterServesNothing"),
+		"sole-voter-read": makeRule("confirmation.go", "return batch.isWitnessed", "return h.IsVerified()",
+			"TestSoleVoterServesNoReadAfterItsCopyHasRun"),
 		"sole-outgoing-voter": makeRule("membership.go", " && (len(c.outgoingVoters) != 1)", "",
 			"TestOldDiskOfFormerSoleVoterServesNothing"),
 		"heartbeat-commit": makeRule("loop.go", "g.limitHeartbeatCommit(m)", "", "TestOldDiskLosesNoUnanimousCommit"),

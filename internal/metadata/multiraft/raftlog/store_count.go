@@ -6,6 +6,9 @@ const startNumberShift = 40
 // GetStartNumber returns the start number in a store count.
 func GetStartNumber(storeCount uint64) uint64 { return storeCount >> startNumberShift }
 
+// GetFirstCount returns the lowest count with the start number of storeCount.
+func GetFirstCount(storeCount uint64) uint64 { return GetStartNumber(storeCount) << startNumberShift }
+
 // countOrigin derives the store count from the number of a frame. With the zero value they are equal.
 type countOrigin struct {
 	// storeCount is the count at frameNumber.
