@@ -34,6 +34,13 @@ func (f *fixture) proposeBatch(credential rpc.Credential, command *protocol.Comm
 	return result.MemberResults, err
 }
 
+func (f *fixture) statBatch(credential rpc.Credential, keys ...string) error {
+	_, err := f.newPool(credential, f.tlsConfig).Call(f.Context(), f.cluster.GetLeader(0).Config.Address, rpc.Request{
+		Method: protocol.Method_STAT_BATCH, Message: &protocol.StatBatchRequest{BucketId: runsBucketID, Keys: keys},
+	})
+	return err
+}
+
 func newWrite() *protocol.Write {
 	id := client.NewWriteID()
 	return &protocol.Write{Id: id[:]}
@@ -60,7 +67,8 @@ func TestEachMemberNeedsItsOwnGrantAndIsAudited(t *testing.T) {
 		writable, creatable := f.findKey("seq1/", true), f.findKey("seq2/", true)
 		otherWritable := f.findKey("seq1/z", true)
 		f.putKeys(f.newClient(f.user), writable, otherWritable, creatable)
-		credential := f.createKey("mixed", false, writeGrant, admin.Grant{Bucket: "runs", Prefix: "seq2", CanCreate: true})
+		otherGrant := admin.Grant{Bucket: "runs", Prefix: "seq2", CanCreate: true}
+		credential := f.createKey("mixed", false, writeGrant, otherGrant)
 
 		f.requireCode(protocol.Code_PERMISSION_DENIED,
 			getError(f.proposeBatch(credential, newEmptyPack(writable, f.findKey("seq3/", true)))))
@@ -68,6 +76,11 @@ func TestEachMemberNeedsItsOwnGrantAndIsAudited(t *testing.T) {
 			getError(f.proposeBatch(credential, newDeleteBatch(writable, creatable))))
 		f.requireCode(protocol.Code_INVALID_ARGUMENT,
 			getError(f.proposeBatch(credential, newDeleteBatch(writable, f.findKey("seq1/z", false)))))
+
+		reader := f.createKey("reader", false, readGrant)
+		f.requireCode(protocol.Code_PERMISSION_DENIED, f.statBatch(reader, writable, creatable))
+		f.requireCode(protocol.Code_INVALID_ARGUMENT, f.statBatch(reader, writable, f.findKey("seq1/z", false)))
+		require.NoError(f, f.statBatch(reader, writable, otherWritable))
 
 		results, err := f.proposeBatch(credential, newEmptyPack(writable, creatable))
 		require.NoError(f, err)

@@ -68,7 +68,8 @@ func TestWatchReportsEachKeyOfABatchOnce(t *testing.T) {
 
 // The short keys would exceed the limit on elements per byte in one request.
 func TestBatchesHaveTheResultsOfSingleCommands(t *testing.T) {
-	for name, configure := range map[string]func(*simcluster.Options){"v0.4.0": simcluster.UseMinRevision, "latest": nil} {
+	configurations := map[string]func(*simcluster.Options){"v0.4.0": simcluster.UseMinRevision, "latest": nil}
+	for name, configure := range configurations {
 		t.Run(name, func(t *testing.T) {
 			runSimulation(t, configure, func(t *testing.T, f *fixture) {
 				store := f.NewObjectClient("client")

@@ -55,7 +55,8 @@ func (c *Client) sendStatBatch(
 	if len(request.Keys) == 1 {
 		lookup := &protocol.LookupRequest{DetectsTombstone: request.DetectsTombstones}
 		response, err := c.AdmitAndLookUp(ctx, t, lookup, nil)
-		result := &protocol.StatResult{Object: response.GetObject(), HasTombstone: errors.Is(err, ErrPreconditionFailed)}
+		result := &protocol.StatResult{Object: response.GetObject()}
+		result.HasTombstone = errors.Is(err, ErrPreconditionFailed)
 		if result.HasTombstone || errors.Is(err, ErrNotFound) {
 			err = nil
 		}

@@ -16,7 +16,8 @@ func (r *replica) newCommitPack(keys ...string) *protocol.Command {
 	for index, key := range keys {
 		span := &protocol.Span{
 			PackOffset: uint32(index) * testStripeSize, Size: testStripeSize,
-			Key: bytes.Repeat([]byte{byte(index)}, protocol.SpanKeyBytes), LastTag: make([]byte, protocol.ChunkTagBytes),
+			Key:     bytes.Repeat([]byte{byte(index)}, protocol.SpanKeyBytes),
+			LastTag: make([]byte, protocol.ChunkTagBytes),
 		}
 		object := &protocol.Object{Size: testStripeSize, Checksum: []byte(key)}
 		pack.Members = append(pack.Members, &protocol.PackMember{Key: key, Object: object, Span: span})
@@ -168,7 +169,7 @@ func TestRetainedMemberKeepsItsPack(t *testing.T) {
 
 func TestMalformedPackIsRefused(t *testing.T) {
 	changes := map[string]func(*protocol.Command, *protocol.CommitPack){
-		"layout 1":        func(c *protocol.Command, _ *protocol.CommitPack) { c.ObjectLayout = protocol.ObjectLayout1 },
+		"layout 1":        func(c *protocol.Command, _ *protocol.CommitPack) { c.ObjectLayout = 1 },
 		"no stripe":       func(_ *protocol.Command, p *protocol.CommitPack) { p.Stripe = nil },
 		"no object":       func(_ *protocol.Command, p *protocol.CommitPack) { p.Members[1].Object = nil },
 		"no content":      func(_ *protocol.Command, p *protocol.CommitPack) { p.Members[1].Span = nil },

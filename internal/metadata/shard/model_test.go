@@ -108,6 +108,40 @@ func (m *model) deliverCommand(command *protocol.Command) {
 	if result.Outcome != nil {
 		m.checkOutcome(command, result.Outcome)
 	}
+	for index, member := range result.MemberResults {
+		// A member that needs a comparison stays undecided.
+		if member.Outcome.GetKind() != kindUnrecorded {
+			m.checkOutcome(newMemberCommand(command, index), member.Outcome)
+		}
+	}
+}
+
+// newMemberCommand returns the single command that the model expects a member to equal.
+func newMemberCommand(batch *protocol.Command, index int) *protocol.Command {
+	command := &protocol.Command{}
+	command.SelectMember(batch.GetMember(index))
+	if command.GetCommit() != nil {
+		command.GetCommit().Stripe = batch.GetCommitPack().Stripe
+		command.GetCommit().Comparison = nil
+	}
+	return command
+}
+
+// sendBatch commits or deletes all keys in one entry.
+func (m *model) sendBatch() {
+	if m.revision < protocol.Revision4 {
+		m.rapidT.Skip("a batch needs Revision4")
+	}
+	if drawElement(m, "isDelete", []bool{true, false, false}) {
+		m.sendCommand(m.newDeleteBatch(modelKeys...))
+		return
+	}
+	command := m.newCommitPack(modelKeys...)
+	for _, member := range command.GetCommitPack().Members {
+		m.drawContent(member.Object)
+		member.Condition = m.drawCondition(member.Key)
+	}
+	m.sendCommand(command, command.GetCommitPack().Stripe)
 }
 
 func (m *model) checkOutcome(command *protocol.Command, outcome *protocol.Outcome) {
@@ -195,12 +229,15 @@ func (m *model) applyImmutability(command *protocol.Command) (isAccepted bool) {
 	return true
 }
 
+func (m *model) drawCondition(key string) *protocol.Condition {
+	conditions := []*protocol.Condition{{IfAbsent: true}, {IfVersion: m.objects[key].version}, nil}
+	return drawElement(m, "condition", conditions)
+}
+
 func (m *model) sendCommit(command *protocol.Command, stagedStripes ...*protocol.Stripe) {
 	commit := command.GetCommit()
 	m.drawContent(commit.Object)
-	commit.Condition = drawElement(m, "condition", []*protocol.Condition{
-		{IfAbsent: true}, {IfVersion: m.objects[command.Key].version}, nil,
-	})
+	commit.Condition = m.drawCondition(command.Key)
 	if rapid.Bool().Draw(m.rapidT, "isV8") {
 		commit.Write = m.newWriteV8()
 	}
@@ -217,6 +254,11 @@ func (m *model) retryCommand() {
 	case commit.GetStripe() != nil:
 		commit.Stripe = m.newStripe(command.Key)
 		m.sendCommand(command, commit.Stripe)
+	case (command.GetCommitPack() != nil) && rapid.Bool().Draw(m.rapidT, "shouldResolve"):
+		m.sendCommand(newCommand(m.drawKey(), &protocol.ResolveWrite{Write: command.GetWrite()}))
+	case command.GetCommitPack() != nil:
+		command = m.restagePack(command)
+		m.sendCommand(command, command.GetCommitPack().Stripe)
 	case attach != nil:
 		attach.Stripe.AttemptId = m.newAttemptID(command.Key)
 		m.sendCommand(command, attach.Stripe)
@@ -312,11 +354,12 @@ func (m *model) deleteAllKeys() {
 func (m *model) requireObject(expected modelObject, response *protocol.LookupResponse) []fragmentCopy {
 	require.Equal(m.t, expected.version, response.GetObject().GetVersion())
 	isSameAttempt := func(id []byte, stripe *protocol.Stripe) bool { return bytes.Equal(id, stripe.AttemptId) }
-	require.True(
-		m.t, slices.EqualFunc(expected.attemptIDs, response.GetStripes(), isSameAttempt), "stripes are %v",
-		response.GetStripes(),
-	)
-	return listCopies(response.GetStripes()...)
+	var stripes []*protocol.Stripe
+	for _, located := range protocol.DecodeLocations(response) {
+		stripes = append(stripes, located.Stripe)
+	}
+	require.True(m.t, slices.EqualFunc(expected.attemptIDs, stripes, isSameAttempt), "stripes are %v", stripes)
+	return listCopies(stripes...)
 }
 
 // extendRead renews a lease as the client does: only a lookup by ID finds a version that is still retained.
@@ -349,7 +392,7 @@ func (m *model) receiveDeletes(copies []fragmentCopy) {
 
 func (m *model) takeLease(key string, object modelObject, versionID uint64, copies []fragmentCopy) {
 	m.reads = slices.DeleteFunc(m.reads, func(read *modelRead) bool {
-		isSameRead := (read.object.version == object.version) && (read.versionID == versionID)
+		isSameRead := (read.key == key) && (read.object.version == object.version) && (read.versionID == versionID)
 		return isSameRead && slices.Equal(read.copies, copies)
 	})
 	m.reads = append(m.reads, &modelRead{key, object, versionID, copies, m.nowUnixMs + testLeaseMs})
@@ -437,6 +480,7 @@ func (m *model) listActions() map[string]func() {
 		"":              m.checkInvariants,
 		"put":           func() { put := m.newPut(m.drawKey()); m.sendCommit(put, put.GetCommit().Stripe) },
 		"delete":        func() { m.sendCommand(m.newDelete(m.drawKey())) },
+		"batch":         m.sendBatch,
 		"redeliver":     func() { m.deliverCommand(drawElement(m, "command", m.sent)) },
 		"retry":         m.retryCommand,
 		"replace":       m.sendReplacement,
