@@ -106,8 +106,9 @@ func (s *Server) isReclamationHeld(view *clustermap.View, shardID protocol.Shard
 func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, phase, phaseCount int) {
 	var candidates []*shardState
 	for _, state := range s.shards {
-		isHeld := s.isReclamationHeld(view, state.id)
-		if state.isLeader() && !isHeld && len(state.machine.Load().GetStats().DeleteQueues) > 0 {
+		// Each phase visits every shard, so the cheap conditions come first.
+		hasDeletes := state.isLeader() && (len(state.machine.Load().GetStats().DeleteQueues) > 0)
+		if hasDeletes && !s.isReclamationHeld(view, state.id) {
 			candidates = append(candidates, state)
 		}
 	}

@@ -124,7 +124,8 @@ func (s *Server) handleGetVerdicts(
 		shardID := id.AttemptID().ShardID(uint32(len(s.shards)))
 		indexesByShard[shardID] = append(indexesByShard[shardID], index)
 	}
-	reads, redirects, err := s.confirmShards(ctx, slices.Collect(maps.Keys(indexesByShard)))
+	shardIDs := slices.Collect(maps.Keys(indexesByShard))
+	reads, redirects, err := s.confirmShardsWith(ctx, shardIDs, s.host.ConfirmBackgroundReads)
 	if err != nil {
 		return nil, err
 	}

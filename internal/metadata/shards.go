@@ -147,6 +147,22 @@ func (s *Server) checkShardIDs(shardIDs ...protocol.ShardID) error {
 func (s *Server) confirmShards(ctx context.Context, shardIDs []protocol.ShardID) (
 	reads []shardRead, redirects []*protocol.Redirect, err error,
 ) {
+	return s.confirmShardsWith(ctx, shardIDs, s.confirmReads)
+}
+
+// confirmFunction is the type of multiraft.Host.ConfirmBackgroundReads.
+type confirmFunction func(context.Context, []protocol.ShardID, func(index int, err error)) error
+
+func (s *Server) confirmReads(_ context.Context, shardIDs []protocol.ShardID, done func(int, error)) error {
+	for index, shardID := range shardIDs {
+		s.host.ConfirmRead(shardID, func(err error) { done(index, err) })
+	}
+	return nil
+}
+
+func (s *Server) confirmShardsWith(ctx context.Context, shardIDs []protocol.ShardID, confirm confirmFunction) (
+	reads []shardRead, redirects []*protocol.Redirect, err error,
+) {
 	err = s.checkShardIDs(shardIDs...)
 	if err != nil {
 		return nil, nil, err
@@ -156,8 +172,9 @@ func (s *Server) confirmShards(ctx context.Context, shardIDs []protocol.ShardID)
 		err     error
 	}
 	confirmations := make(chan confirmation, len(shardIDs))
-	for _, shardID := range shardIDs {
-		s.host.ConfirmRead(shardID, func(err error) { confirmations <- confirmation{shardID, err} })
+	err = confirm(ctx, shardIDs, func(index int, err error) { confirmations <- confirmation{shardIDs[index], err} })
+	if err != nil {
+		return nil, nil, err
 	}
 	for range shardIDs {
 		select {

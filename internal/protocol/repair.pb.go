@@ -284,7 +284,7 @@ type RepairReport struct {
 	// The disks that may lack fragments although the map has them as reachable or removed.
 	SuspectDiskIds []DiskID `protobuf:"varint,12,rep,packed,name=suspect_disk_ids,json=suspectDiskIds,proto3" json:"suspect_disk_ids,omitempty"`
 	// View.SumDiskOpenCounts of the map that suspect_disk_ids is based on. 0 from a server before revision 3, and from a
-	// leader that has not yet loaded the suspect disks.
+	// leader that has not yet loaded the suspect disks, or has too many to list.
 	OpenCountSum  uint64 `protobuf:"varint,13,opt,name=open_count_sum,json=openCountSum,proto3" json:"open_count_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

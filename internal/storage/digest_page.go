@@ -67,12 +67,17 @@ func (p *digestPage) fetchComparisons(
 	fetchFromServer := func(
 		ctx context.Context, address string, shardIDs []protocol.ShardID,
 	) ([]*protocol.Redirect, error) {
+		release, err := r.disk.server.digestSlots.acquireSlot(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 		request := &protocol.CompareDigestsRequest{DiskId: r.diskID, FirstUnixMs: p.firstUnixMs, EndUnixMs: p.endUnixMs}
 		for _, shardID := range shardIDs {
 			request.Shards = append(request.Shards, p.buildDigest(shardID, listsFingerprints))
 		}
 		response := &protocol.CompareDigestsResponse{}
-		_, err := router.Pool().Call(ctx, address, rpc.Request{
+		_, err = router.Pool().Call(ctx, address, rpc.Request{
 			Method: protocol.Method_COMPARE_DIGESTS, Message: request, Response: response,
 		})
 		if err != nil {
@@ -87,7 +92,7 @@ func (p *digestPage) fetchComparisons(
 	}
 	err := router.CallShards(exchangeCtx, shardIDs, fetchFromServer)
 	if (err != nil) && (ctx.Err() == nil) {
-		r.disk.logger.Warn("some digests were not compared", "error", err)
+		r.disk.logger.Debug("some digests were not compared", "error", err)
 	}
 	for _, shardID := range shardIDs {
 		r.isUnreachable[shardID] = results[shardID] == nil

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,11 +33,13 @@ type digestPass struct {
 	deferredPages []*digestPage
 	// latestPage is the last page that was read, or nil.
 	latestPage *digestPage
+	backoff    digestBackoff
 }
 
 func newDigestPass(store *segment.Store) digestPass {
 	return digestPass{
 		store: store, pageSize: digestPageSize, fastPassCount: countCoveringPasses(store.GetProgress().DigestCursor),
+		backoff: digestBackoff{},
 	}
 }
 
@@ -56,9 +59,13 @@ func (p *digestPass) compareNextPage(ctx context.Context, r *round) error {
 
 // compareDeferredPages stops after two exchange timeouts, of which an unreachable shard takes one.
 func (p *digestPass) compareDeferredPages(ctx context.Context, r *round) error {
+	if len(p.deferredPages) == 0 {
+		return nil
+	}
 	// The next round's queries about unconfirmed fragments wait for this one.
 	deadline := time.Now().Add(2 * max(getRoundInterval(r.settings), minExchangeTimeout))
-	hasDeferred := map[protocol.ShardID]bool{}
+	wasWaiting := p.backoff.listWaitingShards()
+	hasDeferred := maps.Clone(wasWaiting)
 	for _, page := range p.deferredPages {
 		if time.Now().After(deadline) {
 			break
@@ -68,6 +75,7 @@ func (p *digestPass) compareDeferredPages(ctx context.Context, r *round) error {
 			return err
 		}
 	}
+	p.backoff.recordRound(r, wasWaiting)
 	p.deferredPages = slices.DeleteFunc(p.deferredPages, func(page *digestPage) bool { return len(page.shards) == 0 })
 	return nil
 }

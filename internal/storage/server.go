@@ -58,6 +58,8 @@ type Server struct {
 
 	clientActivity admission.Activity
 
+	digestSlots digestSlots
+
 	readRates readRates
 	cache     *fragmentCache
 	startTime time.Time

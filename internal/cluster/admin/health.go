@@ -32,6 +32,7 @@ func WaitUntilHealthy(ctx context.Context, router *routing.Router) (*Status, err
 	var lastStatus *Status
 	var lastProblems []string
 	for healthyTime := time.Now(); ; {
+		pollTime := time.Now()
 		status, err := GetStatus(ctx, router)
 		switch {
 		case err != nil && (lastStatus == nil || ctx.Err() == nil):
@@ -47,7 +48,8 @@ func WaitUntilHealthy(ctx context.Context, router *routing.Router) (*Status, err
 		} else if time.Since(healthyTime) >= healthyPeriod {
 			return status, nil
 		}
-		_ = async.Sleep(ctx, healthPollInterval)
+		// Each status polls every server, which takes long in a large cluster.
+		_ = async.Sleep(ctx, min(max(healthPollInterval, 2*time.Since(pollTime)), healthyPeriod))
 	}
 }
 

@@ -224,6 +224,9 @@ func (v *View) Group(id protocol.GroupID) *protocol.Group {
 	if int(id) < len(records) && records[id].Id == id {
 		return records[id]
 	}
+	if (len(records) > 0) && (records[len(records)-1].Id == id) {
+		return records[len(records)-1] // The control group is the last.
+	}
 	return v.groups.get(id)
 }
 

@@ -59,12 +59,13 @@ type Host struct {
 	// spaceFlags holds the spaceFlagMask bits of each node. It is nil unless this host or a peer is full.
 	spaceFlags atomic.Pointer[map[protocol.NodeID]byte]
 
-	loop         *eventLoop
-	inbox        inbox
-	peers        peerTable
-	reads        readTracker
-	snapshots    snapshotTransfers
-	verification verification
+	loop                *eventLoop
+	inbox               inbox
+	peers               peerTable
+	reads               readTracker
+	backgroundReadSlots *semaphore.Weighted
+	snapshots           snapshotTransfers
+	verification        verification
 	// witnessFailure is the error of the last call of the witnesses, or nil if that has succeeded.
 	witnessFailure atomic.Pointer[error]
 	// rangeScanSlots has maxRangeScans units.
@@ -94,6 +95,7 @@ func Open(options Options) (*Host, error) {
 		lifecycleLock: make(chan struct{}, 1), closeLock: make(chan struct{}, 1), failed: make(chan struct{}),
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.backgroundReadSlots = semaphore.NewWeighted(maxBackgroundReadCount)
 	h.inbox.wake = make(chan struct{}, 1)
 	h.groups.Store(&map[protocol.GroupID]*group{})
 	h.space.Store(&Space{})

@@ -62,7 +62,7 @@ func (l *leader) findReopenings(previous map[protocol.DiskID]*reopening) map[pro
 	settings := topology.view.Settings()
 	audits := l.machine.GetStats().DiskAudits
 	reopenings := map[protocol.DiskID]*reopening{}
-	for _, disk := range topology.view.Disks() {
+	for _, disk := range topology.listReopenedDisks() {
 		if !topology.needsAudit(disk, audits[disk.Id]) {
 			continue
 		}

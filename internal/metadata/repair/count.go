@@ -92,7 +92,7 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 		}
 		report.CountEpoch = topology.view.Epoch()
 		report.IsCountIncomplete = l.isCountStale || summary.hasUnansweredDisk
-		report.UnreachableDisksHash = topology.view.HashUnreachableDisks()
+		report.UnreachableDisksHash = topology.getUnreachableDisksHash()
 		if !summary.hasExcessFragment {
 			report.PlacementEpoch = topology.relabelEpoch
 		}

@@ -15,8 +15,12 @@ import (
 // The disk keeps the cursor, so an election repeats nothing. A fragment that only the shard has is repaired.
 // One that only the disk has is named in the reply, and the disk asks for its verdict.
 
-// maxConcurrentComparisons bounds the shards of one request that are compared at once.
-const maxConcurrentComparisons = 16
+const (
+	// maxConcurrentDigests bounds the processors that compute digests, however many disks ask at once.
+	maxConcurrentDigests = 2
+	// maxConcurrentComparisons bounds the shards of one request that check their missing fragments at once.
+	maxConcurrentComparisons = 16
+)
 
 func (s *Service) handleCompareDigests(
 	ctx context.Context, _ *rpc.Call, request *protocol.CompareDigestsRequest,
@@ -27,8 +31,7 @@ func (s *Service) handleCompareDigests(
 	}
 	return s.serveRequest(ctx, func(ctx context.Context) (rpc.Message, error) {
 		response := &protocol.CompareDigestsResponse{}
-		var comparisons errgroup.Group
-		comparisons.SetLimit(maxConcurrentComparisons)
+		var comparisons []*comparison
 		for _, stored := range request.Shards {
 			l := s.getLeader(stored.ShardId)
 			if (l == nil) || (l.checkTerm() != nil) {
@@ -40,10 +43,10 @@ func (s *Service) handleCompareDigests(
 			c := &comparison{leader: l, request: request, stored: stored}
 			c.reply = &protocol.ShardComparison{ShardId: stored.ShardId}
 			response.Shards = append(response.Shards, c.reply)
-			comparisons.Go(func() error { return c.compareFragments(ctx) })
+			comparisons = append(comparisons, c)
 		}
 		// The result of a failed comparison stays DEFERRED.
-		err := comparisons.Wait()
+		err := s.runComparisons(ctx, comparisons)
 		if err != nil {
 			s.options.Logger.Debug("cannot compare a digest", "disk", request.DiskId, "error", err)
 		}
@@ -51,7 +54,73 @@ func (s *Service) handleCompareDigests(
 	})
 }
 
+// runComparisons confirms all leaderships in one round, and fills the replies.
+func (s *Service) runComparisons(ctx context.Context, comparisons []*comparison) error {
+	confirmed := s.confirmLeaderships(ctx, comparisons)
+	err := s.digestSlots.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	var listed []*comparison
+	for _, c := range confirmed {
+		isListed, compareError := c.compareDigest()
+		err = cmp.Or(err, compareError)
+		if isListed {
+			listed = append(listed, c)
+		}
+	}
+	s.digestSlots.Release(1)
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentComparisons)
+	for _, c := range listed {
+		checks.Go(func() error {
+			c.listUnreferenced()
+			result, err := c.handleMissing(ctx)
+			c.setResult(result)
+			return err
+		})
+	}
+	return cmp.Or(checks.Wait(), err)
+}
+
+// confirmLeaderships returns the comparisons whose later reads are current.
+func (s *Service) confirmLeaderships(ctx context.Context, comparisons []*comparison) (confirmed []*comparison) {
+	ctx, cancel := context.WithTimeout(ctx, raftTimeout)
+	defer cancel()
+	// A nil element is a refusal.
+	results := make(chan *comparison, len(comparisons))
+	var shardIDs []protocol.ShardID
+	for _, c := range comparisons {
+		shardIDs = append(shardIDs, c.shardID)
+	}
+	err := s.options.Host.ConfirmBackgroundReads(ctx, shardIDs, func(index int, err error) {
+		if err != nil {
+			results <- nil
+		} else {
+			results <- comparisons[index]
+		}
+	})
+	if err != nil {
+		return nil
+	}
+	for range comparisons {
+		select {
+		case c := <-results:
+			if c != nil {
+				confirmed = append(confirmed, c)
+			}
+		case <-ctx.Done():
+			return confirmed
+		}
+	}
+	return confirmed
+}
+
 func (s *Service) validateComparison(request *protocol.CompareDigestsRequest) error {
+	if len(request.Shards) > protocol.MaxShardCount {
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"the request has %d digests, the limit is %d", len(request.Shards), protocol.MaxShardCount)
+	}
 	for _, stored := range request.Shards {
 		if len(stored.UnixMs) != len(stored.Hashes) {
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "shard %d has %d issue times for %d hashes",
@@ -83,12 +152,8 @@ type comparison struct {
 	missing []protocol.Fingerprint
 }
 
-// compareFragments fills reply.
-func (c *comparison) compareFragments(ctx context.Context) error {
-	err := c.confirmLeadership(ctx)
-	if err != nil {
-		return err
-	}
+// compareDigest fills reply, unless the digests differ and the request lists the fingerprints.
+func (c *comparison) compareDigest() (isListed bool, _ error) {
 	c.unmatchedCounts = make(map[protocol.Fingerprint]int, len(c.stored.Hashes))
 	for index := range c.stored.Hashes {
 		c.unmatchedCounts[c.getListedFingerprint(index)]++
@@ -100,17 +165,20 @@ func (c *comparison) compareFragments(ctx context.Context) error {
 	switch {
 	case (err != nil) || !isComplete:
 	case c.referenced == protocol.Digest{FragmentCount: c.stored.FragmentCount, Sum: c.stored.Sum}:
-		c.reply.Result = protocol.ShardComparison_COMPLETE
+		c.setResult(protocol.ShardComparison_COMPLETE)
 	case uint64(len(c.stored.Hashes)) != c.stored.FragmentCount:
-		c.reply.Result = protocol.ShardComparison_DIFFERENT
+		c.setResult(protocol.ShardComparison_DIFFERENT)
 	default:
-		c.listUnreferenced()
-		c.reply.Result, err = c.handleMissing(ctx)
+		return true, nil
 	}
-	if c.reply.Result == protocol.ShardComparison_COMPLETE {
+	return false, err
+}
+
+func (c *comparison) setResult(result protocol.ShardComparison_Result) {
+	c.reply.Result = result
+	if result == protocol.ShardComparison_COMPLETE {
 		c.digestedFragments.Add(float64(c.referenced.FragmentCount))
 	}
-	return err
 }
 
 func (c *comparison) getListedFingerprint(index int) protocol.Fingerprint {

@@ -50,7 +50,7 @@
 // Host.GetStatus and Options.GetShard are called under Service.mutex, so they must not call into this package.
 //
 // Of the semaphores, searchSlots is acquired first. scanSlots is held only while one page is read, and rebuildSlots
-// for one move or adoption; the holder of either acquires no other.
+// for one move or adoption; the holder of either, or of digestSlots, acquires no other.
 //
 // # Invariants
 //

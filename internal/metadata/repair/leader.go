@@ -38,6 +38,7 @@ type leader struct {
 	hasLoadedSuspects bool
 	// auditedOpenCounts holds, by disk ID, the latest Disk.open_count that has had a first audit in this term.
 	auditedOpenCounts map[protocol.DiskID]uint64
+	unauditedDisks    unauditedDisks
 	cancelCount       context.CancelFunc
 	cancelRebalance   context.CancelFunc
 	// isCountStale means that a disk's health has changed since the latest count began.

@@ -115,10 +115,10 @@ func (s *search) findAndAdopt(ctx context.Context) (stripeCount int, err error) 
 	var listings errgroup.Group
 	listings.SetLimit(maxConcurrentChecks)
 	topology := s.topology.Load()
-	for diskID, health := range topology.health {
-		mayHaveCopies := s.hasUnconfirmedRecovery() || topology.view.Disk(diskID).IsReturned
-		if mayHaveCopies && !health.isUnreachable {
-			listings.Go(func() error { return s.searchDisk(ctx, diskID) })
+	for _, disk := range topology.view.Disks() {
+		mayHaveCopies := s.hasUnconfirmedRecovery() || disk.IsReturned
+		if mayHaveCopies && !topology.health[disk.Id].isUnreachable {
+			listings.Go(func() error { return s.searchDisk(ctx, disk.Id) })
 		}
 	}
 	listingError := listings.Wait()

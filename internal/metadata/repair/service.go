@@ -50,6 +50,7 @@ type Service struct {
 
 	scanSlots          *semaphore.Weighted
 	searchSlots        *semaphore.Weighted
+	digestSlots        *semaphore.Weighted
 	rebuildSlots       *semaphore.Weighted
 	rebuildLoad        serverLoad
 	refusals           refusalTable
@@ -76,6 +77,7 @@ func Start(options Options) *Service {
 		reports:            make(chan fragmentReport, maxQueuedReports),
 		scanSlots:          semaphore.NewWeighted(maxConcurrentScans),
 		searchSlots:        semaphore.NewWeighted(maxConcurrentSearches),
+		digestSlots:        semaphore.NewWeighted(maxConcurrentDigests),
 		rebuildSlots:       semaphore.NewWeighted(rebuildCapacity),
 		promptAuditLimiter: rate.NewLimiter(promptAuditFragmentsPerSecond, maxPageFragments),
 		indexLimiter:       rate.NewLimiter(maxIndexCommandsPerSecond, 1),

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"maps"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -11,24 +12,24 @@ import (
 // A count checks every fragment of a suspect disk. It records the set of those disks in the shard's log before
 // and after its scan, so the next leader continues their repair without an audit.
 
+// maxReportedSuspects bounds a heartbeat. With more, as after the restart of a large cluster, a shard reports that it
+// cannot name them yet.
+const maxReportedSuspects = 1024
+
 // loadSuspects waits until the entries of earlier terms are applied, and adopts the suspect disks that they recorded.
 func (l *leader) loadSuspects() {
 	for (l.confirmLeadership(l.ctx) != nil) && (l.ctx.Err() == nil) {
 		_ = async.Sleep(l.ctx, leadershipPollInterval)
 	}
 	disks := diskSet{}
-	for diskID, audit := range l.machine.GetStats().DiskAudits {
-		if audit.IsSuspect {
-			disks[diskID] = true
-		}
-	}
+	maps.Copy(disks, l.machine.GetStats().SuspectDisks)
 	// After the shard's recovery any fragment may have moved, so the first count checks them all. After any recovery,
 	// even a confirmed one, stripes may reference removed disks.
 	topology := l.topology.Load()
 	isUnconfirmed := topology.view.Group(l.shardID).HasUnconfirmedRecovery()
-	for diskID, health := range topology.health {
-		if isUnconfirmed || (health.isRemoved() && topology.view.HasRecoveryAfter(0)) {
-			disks[diskID] = true
+	for _, disk := range topology.view.Disks() {
+		if isUnconfirmed || (topology.health[disk.Id].isRemoved() && topology.view.HasRecoveryAfter(0)) {
+			disks[disk.Id] = true
 		}
 	}
 	l.addSuspects(disks)
@@ -44,20 +45,23 @@ func (l *leader) reportSuspectsLocked(report *protocol.RepairReport) {
 		return
 	}
 	topology := l.topology.Load()
-	audits := l.machine.GetStats().DiskAudits
-	report.OpenCountSum = topology.view.SumDiskOpenCounts()
-	for _, disk := range topology.view.Disks() {
-		health := topology.health[disk.Id]
-		if health.isUnreachable && !health.isRemoved() {
-			continue
+	stats := l.machine.GetStats()
+	diskIDs := l.listUnauditedDisksLocked(topology, stats, maxReportedSuspects+1)
+	if len(diskIDs) > 0 {
+		report.IsCountIncomplete = true
+	}
+	for _, suspects := range []diskSet{l.suspectDisks, l.countedSuspects, stats.SuspectDisks} {
+		for diskID := range suspects {
+			if (topology.view.Disk(diskID) != nil) && !topology.isAbsent(diskID) {
+				diskIDs = append(diskIDs, diskID)
+			}
 		}
-		isUnaudited := topology.needsAudit(disk, audits[disk.Id]) && (l.auditedOpenCounts[disk.Id] != disk.OpenCount)
-		if isUnaudited {
-			report.IsCountIncomplete = true
-		}
-		if isUnaudited || l.suspectDisks[disk.Id] || l.countedSuspects[disk.Id] || audits[disk.Id].IsSuspect {
-			report.SuspectDiskIds = append(report.SuspectDiskIds, disk.Id)
-		}
+	}
+	slices.Sort(diskIDs)
+	diskIDs = slices.Compact(diskIDs)
+	if len(diskIDs) <= maxReportedSuspects {
+		report.SuspectDiskIds = diskIDs
+		report.OpenCountSum = topology.getOpenCountSum()
 	}
 }
 
@@ -110,8 +114,8 @@ func (l *leader) recountRenewedSuspectsLocked(countedDisks diskSet) {
 func (l *leader) listClearedDisks() (diskIDs []protocol.DiskID) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for diskID, audit := range l.machine.GetStats().DiskAudits {
-		if audit.IsSuspect && !l.suspectDisks[diskID] {
+	for diskID := range l.machine.GetStats().SuspectDisks {
+		if !l.suspectDisks[diskID] {
 			diskIDs = append(diskIDs, diskID)
 		}
 	}

@@ -1,6 +1,9 @@
 package repair
 
 import (
+	"cmp"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -33,7 +36,11 @@ func (h diskHealth) isRemoved() bool { return h.state == protocol.State_STATE_RE
 type topology struct {
 	view   *clustermap.View
 	picker *placement.Picker
+	// health omits the healthy disks.
 	health map[protocol.DiskID]diskHealth
+	// These scan the disks once for all leaders. listReopenedDisks has the latest records first.
+	listReopenedDisks                        func() []*protocol.Disk
+	getOpenCountSum, getUnreachableDisksHash func() uint64
 	// hasUnhealthyDisk ignores removed disks, which a stripe references only after a recovery.
 	hasUnhealthyDisk bool
 	hasReturnedDisk  bool
@@ -50,13 +57,23 @@ type topology struct {
 func newTopology(view *clustermap.View) *topology {
 	t := &topology{view: view, picker: placement.NewPicker(view), health: map[protocol.DiskID]diskHealth{}}
 	t.relabeledDisks = diskSet{}
+	t.getOpenCountSum = sync.OnceValue(view.SumDiskOpenCounts)
+	t.getUnreachableDisksHash = sync.OnceValue(view.HashUnreachableDisks)
+	t.listReopenedDisks = sync.OnceValue(func() []*protocol.Disk {
+		// No stripe predates the first opening.
+		disks := slices.DeleteFunc(slices.Clone(view.Disks()), func(d *protocol.Disk) bool { return d.OpenCount <= 1 })
+		slices.SortFunc(disks, func(a, b *protocol.Disk) int { return cmp.Compare(b.Epoch, a.Epoch) })
+		return disks
+	})
 	for _, disk := range view.Disks() {
 		if view.Node(disk.NodeId).GetIsRelabeling() {
 			t.relabeledDisks[disk.Id] = true
 		}
 		state := view.GetDiskState(disk)
 		health := diskHealth{state: state, isUnreachable: view.IsDiskUnreachable(disk)}
-		t.health[disk.Id] = health
+		if health != (diskHealth{}) {
+			t.health[disk.Id] = health
+		}
 		t.hasReturnedDisk = t.hasReturnedDisk || disk.IsReturned
 		if disk.IsReplaced && state == protocol.State_STATE_LOST {
 			t.minPlacementEpoch = max(t.minPlacementEpoch, disk.Epoch)

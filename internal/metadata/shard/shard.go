@@ -74,6 +74,8 @@ type Stats struct {
 	FencedDisks map[protocol.DiskID]protocol.State
 	// DiskAudits holds what RecordAudits has recorded, by disk ID.
 	DiskAudits map[protocol.DiskID]DiskAudit
+	// SuspectDisks is the subset of DiskAudits with IsSuspect.
+	SuspectDisks map[protocol.DiskID]bool
 
 	// sealStates omits zero values, and undecidedSeals is its subset with isUndecided.
 	sealStates     map[protocol.BucketID]sealState

@@ -11,6 +11,14 @@ func TestMapRules(t *testing.T) {
 			},
 			packagePath: "./internal/metadata/control", testName: "TestUnusableCachedMapIsReplaced",
 		},
+		"too many suspects count as none": {
+			removal: substitution{
+				"internal/metadata/repair/suspects.go",
+				"if len(diskIDs) <= maxReportedSuspects {",
+				"report.OpenCountSum = topology.getOpenCountSum()\n\tif len(diskIDs) <= maxReportedSuspects {",
+			},
+			packagePath: "./internal/metadata/repair", testName: "TestReportOfALargeRestartNamesNoDisksUntilFewAreLeft",
+		},
 		"corrupt changes leave the earlier map": {
 			removal: substitution{
 				"internal/cluster/agent/map_file.go",
