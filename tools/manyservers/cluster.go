@@ -133,7 +133,7 @@ func (c *cluster) startServers(ctx context.Context, servers []config.Server) err
 	}
 	for _, server := range servers {
 		// The limit on processors also bounds the threads.
-		processors := map[string]string{config.RoleStorage: "GOMAXPROCS=2", config.RoleMetadata: "GOMAXPROCS=6"}
+		processors := map[string]string{config.RoleStorage: "GOMAXPROCS=1", config.RoleMetadata: "GOMAXPROCS=6"}
 		configPath := inventory.GetNodePath(c.directory, server.Name)
 		arguments := []string{"env", processors[server.Role], c.executable, "node", "--config", configPath}
 		process, err := supervisor.Start(server.Name, arguments, logDirectory)

@@ -52,8 +52,8 @@ func HasRoomInClass(disk *protocol.Disk, class protocol.DiskClass) bool {
 // PickOnNode returns one of a node's disks that has room in class, or 0.
 func (p *Picker) PickOnNode(nodeID protocol.NodeID, class protocol.DiskClass) (diskID protocol.DiskID) {
 	var totalWeight float64
-	for _, candidate := range p.candidates {
-		if candidate.node.Id != nodeID || !HasRoomInClass(p.view.Disk(candidate.diskID), class) {
+	for _, candidate := range p.getCandidatesByNode()[nodeID] {
+		if !HasRoomInClass(p.view.Disk(candidate.diskID), class) {
 			continue
 		}
 		totalWeight += candidate.weight
@@ -62,6 +62,14 @@ func (p *Picker) PickOnNode(nodeID protocol.NodeID, class protocol.DiskClass) (d
 		}
 	}
 	return diskID
+}
+
+func (p *Picker) groupCandidatesByNode() map[protocol.NodeID][]candidate {
+	groups := map[protocol.NodeID][]candidate{}
+	for _, candidate := range p.candidates {
+		groups[candidate.node.Id] = append(groups[candidate.node.Id], candidate)
+	}
+	return groups
 }
 
 // addClassPickers builds each picker at its first use, since every process does this for every epoch of the map.
@@ -96,7 +104,8 @@ func (p *Picker) newClassPicker(class protocol.DiskClass) *Picker {
 		return preferredNodeIDs[c.node.Id]
 	})
 	preferredShare := min(maxWeight*float64(len(preferredNodeIDs))/float64(len(nodeIDs)), 1)
-	picker := &Picker{view: p.view, spillPicker: p}
+	picker := newEmptyPicker(p.view)
+	picker.spillPicker = p
 	picker.addCandidates(preferred, preferredShare)
 	if preferredShare < 1 {
 		picker.addCandidates(others, 1-preferredShare)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -32,6 +33,8 @@ type Picker struct {
 	// classPickers is nil unless the picker is tiered. Each of those has this one as its spillPicker.
 	classPickers map[protocol.DiskClass]func() *Picker
 	spillPicker  *Picker
+	// getCandidatesByNode builds its index at the first call.
+	getCandidatesByNode func() map[protocol.NodeID][]candidate
 }
 
 type candidate struct {
@@ -61,6 +64,12 @@ func isDiskFull(disk *protocol.Disk) bool {
 	return disk.FreeBytes < min(protocol.MaxFragmentBytes, disk.CapacityBytes/spillFreeSpaceRatio)
 }
 
+func newEmptyPicker(view *clustermap.View) *Picker {
+	picker := &Picker{view: view}
+	picker.getCandidatesByNode = sync.OnceValue(picker.groupCandidatesByNode)
+	return picker
+}
+
 func newPicker(view *clustermap.View, includeDown bool) *Picker {
 	var candidates []candidate
 	for _, disk := range view.Disks() {
@@ -69,7 +78,7 @@ func newPicker(view *clustermap.View, includeDown bool) *Picker {
 			candidates = append(candidates, candidate{diskID: disk.Id, node: node, isFull: isDiskFull(disk)})
 		}
 	}
-	picker := &Picker{view: view}
+	picker := newEmptyPicker(view)
 	picker.addCandidates(candidates, 1)
 	rackShares := map[string]float64{}
 	for _, candidate := range picker.candidates {

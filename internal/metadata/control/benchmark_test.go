@@ -15,9 +15,9 @@ func newFleetView(b *testing.B, storageCount int) *clustermap.View {
 	d := newDraft(newTestGenesis(newTestSettings(256), make([]string, 9)...))
 	for number := range storageCount {
 		request := &protocol.RegisterNodeRequest{Node: newStorageNode(number), StartId: 1}
-		for diskIndex := range 12 {
+		for diskIndex := range 24 {
 			request.Disks = append(
-				request.Disks, newDisk(fmt.Sprint("/mnt/disk", diskIndex), uint64(1+12*number+diskIndex)),
+				request.Disks, newDisk(fmt.Sprint("/mnt/disk", diskIndex), uint64(1+24*number+diskIndex)),
 			)
 		}
 		_, err := d.registerNode(request)
@@ -28,15 +28,15 @@ func newFleetView(b *testing.B, storageCount int) *clustermap.View {
 }
 
 // BenchmarkIdleSecond measures one second of the leader's work, without the RPCs: a heartbeat per node, and a plan that
-// changes nothing.
+// changes no disk.
 func BenchmarkIdleSecond(b *testing.B) {
-	for _, storageCount := range []int{240, 1000} {
+	for _, storageCount := range []int{240, 1000, 2000} {
 		b.Run(fmt.Sprint(storageCount), func(b *testing.B) {
 			view := newFleetView(b, storageCount)
 			o := newObserver()
 			var heartbeats []*protocol.HeartbeatRequest
 			for _, node := range view.Nodes() {
-				heartbeats = append(heartbeats, &protocol.HeartbeatRequest{NodeId: node.Id})
+				heartbeats = append(heartbeats, &protocol.HeartbeatRequest{NodeId: node.Id, Revision: node.Revision})
 			}
 			for _, disk := range view.Disks() {
 				heartbeats[disk.NodeId-1].Disks = append(
@@ -57,7 +57,7 @@ func BenchmarkIdleSecond(b *testing.B) {
 				buildStatus(view, observed)
 				d := newDraft(view.Delta(0))
 				d.plan(observed)
-				require.Nil(b, d.computeDelta())
+				require.Empty(b, d.computeDelta().GetDisks())
 			}
 			b.ReportMetric(float64(view.Delta(0).SizeVT()), "map_bytes")
 		})

@@ -1,12 +1,15 @@
 package repair
 
 import (
+	"cmp"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -25,6 +28,8 @@ const (
 
 // demotionProgress belongs to one term of one shard. Losing it costs only a scan of the stripes that were just moved.
 type demotionProgress struct {
+	// seed selects the disks of the scan.
+	seed maphash.Seed
 	// cursor skips the moved stripes, which stay listed on their flash disks for a read lease.
 	cursor        []byte
 	scanStartedAt time.Time
@@ -88,7 +93,7 @@ func (s *Service) demoteStripes(progress map[*leader]*demotionProgress, elapsed 
 		}
 		// A new scan finds the stripes that were skipped, or whose disks were below the target.
 		if progress[l] == nil || time.Since(progress[l].scanStartedAt) > timeConstant {
-			progress[l] = &demotionProgress{scanStartedAt: time.Now()}
+			progress[l] = &demotionProgress{scanStartedAt: time.Now(), seed: maphash.MakeSeed()}
 		}
 		progress[l].dueBytes = min(progress[l].dueBytes, 0) + clusterBytes/float64(topology.view.Settings().ShardCount)
 		err := l.addOldestStripes(batch, sourceDisks, progress[l])
@@ -99,9 +104,18 @@ func (s *Service) demoteStripes(progress map[*leader]*demotionProgress, elapsed 
 	batch.flush()
 }
 
+// sampleDisks returns as many of disks as a scan can find by their indexes. A scan of more would first read every
+// stripe that has already been moved. Most stripes have a fragment in the sample, and later samples find the others.
+func sampleDisks(disks diskSet, seed maphash.Seed) []protocol.DiskID {
+	diskIDs := slices.SortedFunc(maps.Keys(disks), func(a, b protocol.DiskID) int {
+		return cmp.Compare(maphash.Comparable(seed, a), maphash.Comparable(seed, b))
+	})
+	return diskIDs[:min(len(diskIDs), shard.MaxMergedDiskCount)]
+}
+
 // addOldestStripes adds stripes to batch until their fragments on sourceDisks amount to progress.dueBytes.
 func (l *leader) addOldestStripes(batch *demotionBatch, sourceDisks diskSet, progress *demotionProgress) error {
-	diskIDs := slices.Sorted(maps.Keys(sourceDisks))
+	diskIDs := sampleDisks(sourceDisks, progress.seed)
 	for progress.dueBytes > 0 && l.ctx.Err() == nil {
 		records, nextCursor, err := l.machine.ScanDiskStripes(
 			l.options.Host.DB(), diskIDs, progress.cursor, demotionPageStripes)

@@ -14,8 +14,8 @@ import (
 // entriesPerScannedRow is the number of index entries that a page may decode for each attempt that it may read.
 const entriesPerScannedRow = 4
 
-// Above maxMergedDiskCount disks, merging their indexes costs more than reading every stripe.
-const maxMergedDiskCount = 512
+// MaxMergedDiskCount is the most disks whose indexes a scan merges. For more, it reads every stripe, which costs less.
+const MaxMergedDiskCount = 512
 
 // DiskReference says that a stripe has a fragment, or a retired copy, on a disk.
 type DiskReference struct {
@@ -86,7 +86,7 @@ type diskScan struct {
 // readPage returns the next cursor.
 func (s *diskScan) readPage(cursor []byte) []byte {
 	watermark := s.readState().IndexWatermark
-	isIndexed := (bytes.Compare(cursor, watermark) < 0) && (len(s.diskIDs) <= maxMergedDiskCount)
+	isIndexed := (bytes.Compare(cursor, watermark) < 0) && (len(s.diskIDs) <= MaxMergedDiskCount)
 	end := s.makeKey(tableAttempts).computeEnd()
 	if isIndexed {
 		end = s.makeAttemptKey(watermark)
