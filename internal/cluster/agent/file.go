@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
-	"strings"
 	"syscall"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -88,8 +87,7 @@ func (a *Agent) loadFile(name string, message rpc.Message) (bool, error) {
 	}
 	if errors.Is(err, syscall.EIO) {
 		return false, fmt.Errorf("load %s: %w; it is kept, because the error may be transient. If it persists, "+
-			"the other metadata servers are up and no recovery is in progress, remove %s*", path, err,
-			strings.TrimSuffix(path, "-changes"))
+			"the other metadata servers are up and no recovery is in progress, remove the file", path, err)
 	}
 	if err != nil {
 		return false, fmt.Errorf("load %s: %w", path, err)

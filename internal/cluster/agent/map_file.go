@@ -5,7 +5,9 @@ package agent
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -38,6 +40,9 @@ func (a *Agent) loadMap() (*protocol.ClusterMap, error) {
 	}
 	changes := new(protocol.ClusterMap)
 	hasChanges, err := a.loadFile(mapChangesFileName, changes)
+	if errors.Is(err, syscall.EIO) {
+		return nil, fmt.Errorf("%w, and %s beside it", err, mapFileName)
+	}
 	if !hasChanges {
 		return nil, err
 	}
