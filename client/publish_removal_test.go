@@ -90,12 +90,12 @@ func TestPublishUploadsAFileThatIsDeletedAfterItsPutWasRefused(t *testing.T) {
 
 func TestDeletePrefixRefusesBelowAManifestOfALaterFormat(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
-		f.putData("run/manifest.json", []byte(`{"format_version": 3, "entries": ["lane/reads"]}`))
+		f.putData("run/manifest.json", []byte(`{"format_version": 4, "entries": ["lane/reads"]}`))
 		f.putData("run/lane/reads", nil)
 		deleted, err := f.store.DeletePrefix(f.ctx, bucket, "run/lane", client.DeletePrefixOptions{})
 		require.ErrorIs(t, err, client.ErrInvalidManifest)
 		require.ErrorContains(t, err, `"run/manifest.json"`)
-		require.ErrorContains(t, err, "format_version is 3")
+		require.ErrorContains(t, err, "format_version is 4")
 		require.Zero(t, deleted)
 
 		f.deletePrefix(bucket, "run")

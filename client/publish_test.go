@@ -18,6 +18,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
@@ -269,8 +271,12 @@ func TestPublishRefusesADirectoryWithoutFiles(t *testing.T) {
 	})
 }
 
-func TestOversizedManifestIsRefusedBeforeAnyUpload(t *testing.T) {
-	runSlowInCluster(t, func(t *testing.T, f *fixture) {
+func TestLargeManifestIsRefusedBeforeAnyUploadWhileOldReadersMayRun(t *testing.T) {
+	if testing.Short() {
+		t.Skip("creates 45,000 files")
+	}
+	keepOldLayout := func(options *simcluster.Options) { options.Settings.ObjectLayout = protocol.ObjectLayout1 }
+	runInConfiguredCluster(t, keepOldLayout, func(t *testing.T, f *fixture) {
 		directory := t.TempDir()
 		// JSON encodes "<" in 6 bytes, so 45,000 entries exceed 256 MiB.
 		parent := filepath.Join(directory, strings.Repeat(strings.Repeat("<", 250)+"/", 4))

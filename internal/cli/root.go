@@ -149,6 +149,7 @@ func (a *application) runWithClient(
 		if err != nil {
 			return err
 		}
+		limitClientGarbage()
 		options := append(a.tracing.getClientOptions(), client.WithLogger(a.logger))
 		cacheDirectory, err := os.UserCacheDir()
 		if err == nil {

@@ -83,19 +83,27 @@ func (a *application) planPublish(ctx context.Context, directory, runPath string
 
 // warnOfExternalLinks precedes the result, after which the user may delete targets that were not stored.
 func (a *application) warnOfExternalLinks(directory string, manifest client.Manifest) {
-	isStored := map[string]bool{".": true}
+	// targetPaths corresponds to the links, and has "" for a dangling one.
+	targetPaths := make([]string, len(manifest.Links))
+	isOmitted := map[string]bool{}
+	for index, link := range manifest.Links {
+		targetPath, err := resolveLink(directory, link)
+		if (err == nil) && (targetPath != ".") {
+			targetPaths[index] = targetPath
+			isOmitted[targetPath] = true
+		}
+	}
 	for _, file := range manifest.Files {
-		isStored[file.GetLocalPath()] = true
+		delete(isOmitted, file.GetLocalPath())
 	}
 	for _, subdirectory := range manifest.Directories {
-		isStored[subdirectory.GetLocalPath()] = true
+		delete(isOmitted, subdirectory.GetLocalPath())
 	}
 	var external []client.ManifestLink
-	for _, link := range manifest.Links {
-		targetPath, err := resolveLink(directory, link)
-		isOmitted := (err == nil) && !isStored[targetPath]
+	for index, link := range manifest.Links {
 		isAbsolute := path.IsAbs(link.Target) || filepath.IsAbs(link.Target)
-		if isOmitted || isAbsolute || !filepath.IsLocal(path.Join(path.Dir(link.Path), link.Target)) {
+		isOutside := !filepath.IsLocal(path.Join(path.Dir(link.Path), link.Target))
+		if isOmitted[targetPaths[index]] || isAbsolute || isOutside {
 			external = append(external, link)
 		}
 	}

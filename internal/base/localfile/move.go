@@ -216,7 +216,7 @@ func checkWithinLayout(directory, name string, layout Layout) error {
 		if err != nil {
 			return err
 		}
-		_, isFile := layout.Files[filepath.ToSlash(relativePath)]
+		_, isFile := layout.Files.FindFile(filepath.ToSlash(relativePath))
 		_, isLink := layout.LinkTargets[filepath.ToSlash(relativePath)]
 		if !isFile && !isLink {
 			return fmt.Errorf("directory %s %w: it holds %q", directory, ErrNotEmpty, relativePath)

@@ -38,7 +38,7 @@ func TestUmaskNarrowsOnlyThePermissionsOfGroupAndOthers(t *testing.T) {
 			for _, path := range []string{parent, parent + "/absent/run"} {
 				require.NoError(t, WriteDirectory(t.Context(), path, Content{
 					Layout: Layout{
-						Files:       map[string]Attributes{"lane/script": attributes},
+						Files:       testFiles{{"lane/script", attributes}},
 						Directories: map[string]Attributes{"lane": attributes},
 					},
 					WriteFiles:  func(tree *Tree) error { return tree.WriteFile("lane/script", writeNothing) },
@@ -97,7 +97,7 @@ func TestOpenDirectoriesAreBoundedByTheDescriptorLimit(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			return nil
 		}
-		layout := Layout{Directories: map[string]Attributes{}}
+		layout := Layout{Files: testFiles{}, Directories: map[string]Attributes{}}
 		for index := range 100 {
 			layout.Directories[fmt.Sprint(index)] = Attributes{}
 		}

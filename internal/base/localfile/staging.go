@@ -137,10 +137,11 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 		return err
 	}
 	defer directory.Close()
+	fileCount := content.Layout.Files.CountFiles()
 	tree := &Tree{
 		root: root, layout: content.Layout, hasDefaultACL: hasDefaultACL(s.path),
-		partialPaths: map[string]bool{}, directoryPaths: map[string]bool{".": true},
-		defersSyncs: len(content.Layout.Files) >= minSyncfsFileCount && hasReliableSyncfs(directory),
+		isPartial: make([]bool, fileCount), directoryPaths: map[string]bool{".": true},
+		defersSyncs: fileCount >= minSyncfsFileCount && hasReliableSyncfs(directory),
 	}
 	err = tree.pruneDirectory(".")
 	if err != nil {
@@ -184,7 +185,7 @@ func probeCreationPermissions(root *os.Root) (fs.FileMode, error) {
 
 // checkEntriesExist detects a removal by a program that ignores the lock. finishDirectories has opened the directories.
 func (t *Tree) checkEntriesExist() error {
-	for _, paths := range []iter.Seq[string]{maps.Keys(t.layout.Files), maps.Keys(t.layout.LinkTargets)} {
+	for _, paths := range []iter.Seq[string]{t.layout.listFilePaths, maps.Keys(t.layout.LinkTargets)} {
 		for entryPath := range paths {
 			_, err := t.root.Lstat(entryPath)
 			if err != nil {
@@ -196,7 +197,7 @@ func (t *Tree) checkEntriesExist() error {
 }
 
 // pruneDirectory removes all entries below directoryPath except
-// the layout's files, which it makes writable and adds to partialPaths.
+// the layout's files, which it makes writable and marks as partial.
 func (t *Tree) pruneDirectory(directoryPath string) error {
 	directory, err := t.root.Open(directoryPath)
 	if err != nil {
@@ -217,9 +218,10 @@ func (t *Tree) pruneDirectory(directoryPath string) error {
 }
 
 func (t *Tree) pruneEntry(entryPath string, mode fs.FileMode) error {
-	_, isListed := t.layout.Files[entryPath]
+	index, isListed := t.layout.Files.FindFile(entryPath)
 	if isListed && mode.IsRegular() {
-		t.partialPaths[entryPath] = true
+		t.isPartial[index] = true
+		t.partialCount++
 		return ignoreFixedAttributes(t.root.Chmod(entryPath, mode|0o600))
 	}
 	if mode.IsDir() {
@@ -227,9 +229,9 @@ func (t *Tree) pruneEntry(entryPath string, mode fs.FileMode) error {
 		if err != nil {
 			return err
 		}
-		earlierCount := len(t.partialPaths)
+		earlierCount := t.partialCount
 		err = t.pruneDirectory(entryPath)
-		if err != nil || len(t.partialPaths) > earlierCount {
+		if err != nil || t.partialCount > earlierCount {
 			return err
 		}
 	}

@@ -36,7 +36,7 @@ func TestInterruptedMovesAreResumed(t *testing.T) {
 		return file.Truncate(0)
 	}
 	content := Content{
-		Layout:      Layout{Files: map[string]Attributes{"moved": {}, "staged": {}}},
+		Layout:      Layout{Files: testFiles{{path: "moved"}, {path: "staged"}}},
 		IsTransient: func(error) bool { return true },
 		WriteFiles: func(tree *Tree) error {
 			return errors.Join(tree.WriteFile("moved", countPartial), tree.WriteFile("staged", countPartial))
@@ -63,7 +63,7 @@ func TestInterruptedMovesAreResumed(t *testing.T) {
 // writeTwoFiles writes a directory with the files first and second, and calls interfere between them.
 func writeTwoFiles(t *testing.T, path string, interfere func(stagingPath string)) error {
 	return WriteDirectory(t.Context(), path, Content{
-		Layout:      Layout{Files: map[string]Attributes{"first": {}, "second": {}}},
+		Layout:      Layout{Files: testFiles{{path: "first"}, {path: "second"}}},
 		IsTransient: func(error) bool { return false },
 		WriteFiles: func(tree *Tree) error {
 			require.NoError(t, tree.WriteFile("first", writeNothing))
@@ -127,7 +127,7 @@ func TestInterruptedMovesOfAnotherHostAreReversed(t *testing.T) {
 func TestFailedMoveIsReversed(t *testing.T) {
 	directory := t.TempDir()
 	err := WriteDirectory(t.Context(), directory, Content{
-		Layout:      Layout{Files: map[string]Attributes{"first": {}, "lost+found/file": {}}},
+		Layout:      Layout{Files: testFiles{{path: "first"}, {path: "lost+found/file"}}},
 		IsTransient: func(error) bool { return false },
 		WriteFiles: func(tree *Tree) error {
 			require.NoError(t, os.Mkdir(directory+"/lost+found", 0o700))
@@ -147,7 +147,7 @@ func TestMovedRecoveryDirectoryIsResumed(t *testing.T) {
 	require.NoError(t, staging.lock.Close())
 	require.NoError(t, os.CopyFS(directory, fstest.MapFS{markerName: {Mode: fs.ModeDir}, "lost+found/file": {}}))
 	require.NoError(t, WriteDirectory(t.Context(), directory, Content{
-		Layout:      Layout{Files: map[string]Attributes{"lost+found/file": {}}},
+		Layout:      Layout{Files: testFiles{{path: "lost+found/file"}}},
 		IsTransient: func(error) bool { return false },
 		WriteFiles:  func(tree *Tree) error { return tree.WriteFile("lost+found/file", writeNothing) },
 	}))

@@ -20,12 +20,24 @@ const (
 // file was not written between GetConclusiveTime of the earlier one and the later one, unless MayBeMapped is set.
 type State struct {
 	Size       int64
-	Mode       fs.FileMode
 	ModifiedAt time.Time
+	Mode       fs.FileMode
 	// MayBeMapped is set if a process may write the file through a shared mapping, which changes no attribute.
 	MayBeMapped bool
-	inodeState
-	observedAt time.Time
+	// These three are those of inodeState. A run has up to 10 million states, which this layout keeps at 64 bytes.
+	hasChangeTime bool
+	number        uint64
+	changedUnixNs int64
+	// observedOffset is the time of the observation since clockOrigin, and not 0.
+	observedOffset time.Duration
+}
+
+var clockOrigin = time.Now().Add(-time.Nanosecond)
+
+// getObservationTime applies the present offset between the wall clock and the monotonic one.
+func (s State) getObservationTime() time.Time {
+	now := time.Now()
+	return now.Add(s.observedOffset - now.Sub(clockOrigin))
 }
 
 // inodeState holds the attributes that fs.FileInfo does not have on every system.
@@ -44,16 +56,15 @@ type inodeState struct {
 
 // GetState returns the state of file, whose Stat has just returned info.
 func GetState(file *os.File, info fs.FileInfo) State {
+	inode := readInode(file, info)
+	now := time.Now()
 	state := State{
-		Size:       info.Size(),
-		Mode:       info.Mode(),
-		ModifiedAt: info.ModTime(),
-		inodeState: readInode(file, info),
-		observedAt: time.Now(),
+		Size: info.Size(), Mode: info.Mode(), ModifiedAt: info.ModTime(), observedOffset: now.Sub(clockOrigin),
+		hasChangeTime: inode.hasChangeTime, number: inode.number, changedUnixNs: inode.changedUnixNs,
 	}
 	hasWriter, isKnown := probeWriters(file)
-	isRecent := state.observedAt.Sub(state.getTimestamp()) < maxWritebackDelay
-	state.MayBeMapped = hasWriter || (!isKnown && isRecent) || state.hidesMappedWrites
+	isRecent := now.Sub(state.getTimestamp()) < maxWritebackDelay
+	state.MayBeMapped = hasWriter || (!isKnown && isRecent) || inode.hidesMappedWrites
 	return state
 }
 
@@ -73,7 +84,7 @@ func ReadState(path string) (State, error) {
 }
 
 // IsZero reports whether s is the zero State, which describes no file. Each attribute of a file may be zero.
-func (s State) IsZero() bool { return s.observedAt.IsZero() }
+func (s State) IsZero() bool { return s.observedOffset == 0 }
 
 // IsModifiedSince reports whether the size or the modification time differs.
 func (s State) IsModifiedSince(earlier State) bool {
@@ -105,17 +116,18 @@ func (s State) AppendFingerprint(encoded []byte) []byte {
 // GetConclusiveTime returns the local time from which a write gets another timestamp than the observed one.
 // It does not compare the timestamp with the local clock, so a file server's clock may be skewed.
 func (s State) GetConclusiveTime() time.Time {
-	return s.observedAt.Add(s.getTimestampResolution() + clockTick)
+	return s.getObservationTime().Add(s.getTimestampResolution() + clockTick)
 }
 
 // WaitForActiveWriter gives a process that has just written the file the time to write again, so that a short
 // read between two of its writes is noticed. It waits for at most 5 clock ticks, and not at all for an old file.
 func (s State) WaitForActiveWriter() {
 	resolution := s.getTimestampResolution()
-	age := s.observedAt.Sub(s.getTimestamp())
+	observedAt := s.getObservationTime()
+	age := observedAt.Sub(s.getTimestamp())
 	if age.Abs() < resolution+clockTick {
 		delay := min(resolution+clockTick-age, 5*clockTick)
-		time.Sleep(time.Until(s.observedAt.Add(delay)))
+		time.Sleep(time.Until(observedAt.Add(delay)))
 	}
 }
 

@@ -46,7 +46,7 @@ func recordSyncs(root string, failureIndex int, write func(root string) error) (
 // writeTree writes a directory with the file lane/reads.
 func writeTree(t *testing.T, path string, write func(*os.File, bool) error) error {
 	return WriteDirectory(t.Context(), path, Content{
-		Layout:      Layout{Files: map[string]Attributes{"lane/reads": {}}},
+		Layout:      Layout{Files: testFiles{{path: "lane/reads"}}},
 		WriteFiles:  func(tree *Tree) error { return tree.WriteFile("lane/reads", write) },
 		IsTransient: func(error) bool { return false },
 	})

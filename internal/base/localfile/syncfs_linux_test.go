@@ -11,15 +11,16 @@ import (
 )
 
 func TestLargeTreeIsSyncedBeforeItIsVisible(t *testing.T) {
-	layout := Layout{Files: map[string]Attributes{}}
+	var files testFiles
 	for index := range minSyncfsFileCount {
-		layout.Files[strconv.Itoa(index)] = Attributes{}
+		files = append(files, testFile{path: strconv.Itoa(index)})
 	}
+	layout := Layout{Files: files}
 	writeFiles := func(tree *Tree) error {
 		if !tree.defersSyncs {
 			t.Skip("the temporary directory has no reliable syncfs")
 		}
-		for path := range layout.Files {
+		for path := range layout.listFilePaths {
 			require.NoError(t, tree.WriteFile(path, writeNothing))
 		}
 		return nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"iter"
 	"maps"
@@ -41,17 +42,33 @@ func (a Attributes) getInitialPermissions(defaults fs.FileMode) fs.FileMode {
 	return a.Permissions | (defaults & 0o700)
 }
 
+// FileList holds the files of a Layout, so that a caller with millions of them needs no copy.
+type FileList interface {
+	CountFiles() int
+	FindFile(filePath string) (index int, isFound bool)
+	GetPath(index int) string
+	GetAttributes(index int) Attributes
+}
+
 // Layout lists the entries of a tree by path. Paths are separated by slashes, and none is below a file or a link.
 type Layout struct {
-	Files map[string]Attributes
+	Files FileList
 	// Directories may omit the parents of other entries.
 	Directories map[string]Attributes
 	LinkTargets map[string]string
 }
 
+func (l Layout) listFilePaths(yield func(string) bool) {
+	for index := range l.Files.CountFiles() {
+		if !yield(l.Files.GetPath(index)) {
+			return
+		}
+	}
+}
+
 // hasTopLevelName reports whether name is an entry of the layout, or the first element of one.
 func (l Layout) hasTopLevelName(name string) bool {
-	for _, paths := range []iter.Seq[string]{maps.Keys(l.Directories), maps.Keys(l.LinkTargets), maps.Keys(l.Files)} {
+	for _, paths := range []iter.Seq[string]{maps.Keys(l.Directories), maps.Keys(l.LinkTargets), l.listFilePaths} {
 		for entryPath := range paths {
 			firstElement, _, _ := strings.Cut(entryPath, "/")
 			if firstElement == name {
@@ -68,8 +85,9 @@ func (l Layout) hasTopLevelName(name string) bool {
 type Tree struct {
 	root   *os.Root
 	layout Layout
-	// partialPaths holds the files that an interrupted call has left.
-	partialPaths map[string]bool
+	// isPartial corresponds to layout.Files, and is set for the partialCount files that an interrupted call has left.
+	isPartial    []bool
+	partialCount int
 	// hasDefaultACL means that the destination dictates access rights, which Attributes may only narrow.
 	hasDefaultACL bool
 	// creationPermissions are the bits that the umask or the default ACL leaves to a new entry.
@@ -85,12 +103,17 @@ type Tree struct {
 // WriteFile opens a file of the layout, has write fill it, and makes it durable. With isPartial, the file
 // was left by an interrupted call and has arbitrary content, which write must verify or truncate.
 func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bool) error) error {
-	file, err := t.openFile(filePath)
+	index, isListed := t.layout.Files.FindFile(filePath)
+	if !isListed {
+		return fmt.Errorf("the layout has no file %q", filePath)
+	}
+	attributes := t.layout.Files.GetAttributes(index)
+	isPartial := t.isPartial[index]
+	file, err := t.openFile(filePath, attributes, isPartial)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	isPartial := t.partialPaths[filePath]
 	if isPartial {
 		// After a failed writeback, the page cache may hold content that the device lacks.
 		err := syncFile(file)
@@ -103,7 +126,6 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 	if err != nil {
 		return err
 	}
-	attributes := t.layout.Files[filePath]
 	err = t.setAttributes(filePath, file, attributes)
 	if err != nil {
 		return err
@@ -120,16 +142,16 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 	return err
 }
 
-func (t *Tree) openFile(filePath string) (*os.File, error) {
+func (t *Tree) openFile(filePath string, attributes Attributes, isPartial bool) (*os.File, error) {
 	err := t.createDirectory(path.Dir(filePath))
 	if err != nil {
 		return nil, err
 	}
-	if t.partialPaths[filePath] {
+	if isPartial {
 		return t.root.OpenFile(filePath, os.O_RDWR, 0)
 	}
 	// O_EXCL also detects two paths that the file system takes for one, such as "a" and "A".
-	permissions := t.layout.Files[filePath].getInitialPermissions(0o666)
+	permissions := attributes.getInitialPermissions(0o666)
 	return t.root.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
 }
 

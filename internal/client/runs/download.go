@@ -137,15 +137,29 @@ func checkLocalNames(manifest Manifest) error {
 // invalidWindowsPathPattern matches what filepath.Localize accepts although Windows cannot create it.
 var invalidWindowsPathPattern = regexp.MustCompile(`[<>"|?*\x01-\x1f]|[. ](/|$)`)
 
+// layoutFiles is the localfile.FileList of a manifest.
+type layoutFiles struct {
+	pathIndex
+	files []ManifestFile
+}
+
+func (l layoutFiles) CountFiles() int { return len(l.files) }
+
+func (l layoutFiles) FindFile(localPath string) (int, bool) { return l.findIndex(localPath) }
+
+func (l layoutFiles) GetPath(index int) string { return l.files[index].GetLocalPath() }
+
+func (l layoutFiles) GetAttributes(index int) localfile.Attributes {
+	attributes, _ := l.files[index].convertAttributes()
+	return attributes
+}
+
 // buildLayout requires a manifest that decodeManifest has validated.
 func buildLayout(manifest Manifest) localfile.Layout {
 	layout := localfile.Layout{
-		Files:       make(map[string]localfile.Attributes, len(manifest.Files)),
+		Files:       layoutFiles{manifest.indexList(typeFile), manifest.Files},
 		Directories: map[string]localfile.Attributes{},
 		LinkTargets: map[string]string{},
-	}
-	for _, file := range manifest.Files {
-		layout.Files[file.GetLocalPath()], _ = file.convertAttributes()
 	}
 	for _, directory := range manifest.Directories {
 		layout.Directories[directory.GetLocalPath()], _ = directory.convertAttributes()

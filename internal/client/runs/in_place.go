@@ -33,9 +33,16 @@ type inPlacePublication struct {
 	// publisher has the steps that need no local files. Its scan holds the entries of the first listing.
 	publisher *publication
 	exclude   globSet
-	// objects holds the versions of the first listing, by path. No later try lists others, since a removal that has
-	// interrupted the first one leaves a part of the run.
-	objects map[string]objectio.ObjectInfo
+	// objects corresponds to the publisher's files, and directoryObjects holds the other objects of the first listing,
+	// by path. No later try lists others, since a removal that has interrupted the first one leaves a part of the run.
+	objects          []listedObject
+	directoryObjects map[string]ManifestFile
+}
+
+// listedObject is what the entry of a file lacks of its object.
+type listedObject struct {
+	versionID   objectio.VersionID
+	isMultipart bool
 }
 
 // PublishInPlace makes a run of the objects below PREFIX/, such as those of an S3 tool, and writes only the manifest.
@@ -59,6 +66,9 @@ func (c *Client) PublishInPlace(
 	}
 	run := newRunInfo(p.publisher.manifest, objectio.ObjectInfo{Bucket: bucket, Key: joinKey(prefix, ManifestName)})
 	if options.IsDryRun {
+		for index := range run.Manifest.Files {
+			run.Manifest.Files[index].Checksum = objectio.Checksum{}
+		}
 		return run, nil
 	}
 	run, err = p.publishRun(ctx)
@@ -70,6 +80,10 @@ func (c *Client) PublishInPlace(
 
 func (p *inPlacePublication) publishRun(ctx context.Context) (run RunInfo, err error) {
 	publisher := p.publisher
+	err = publisher.checkFormatSupport(ctx)
+	if err != nil {
+		return RunInfo{}, err
+	}
 	// This refuses a foreign manifest.json or a removed run before hours of reads.
 	_, _, err = p.findPublishedRun(ctx)
 	if err != nil {
@@ -105,12 +119,21 @@ func (p *inPlacePublication) findPublishedRun(ctx context.Context) (_ RunInfo, i
 	return run, err == nil, err
 }
 
+// getObject returns the listed object of one of the publisher's files.
+func (p *inPlacePublication) getObject(file *ManifestFile) (_ objectio.ObjectInfo, isMultipart bool) {
+	index, _ := p.publisher.scan.fileIndex.findEncodedPath(file.Path)
+	info := objectio.ObjectInfo{
+		Bucket: p.publisher.bucket, Key: joinKey(p.publisher.prefix, file.Path), Version: file.Version,
+		VersionID: p.objects[index].versionID,
+	}
+	return info, p.objects[index].isMultipart
+}
+
 // hashObject completes the entry of a file. It reads the object unless the listing has all that the entry needs.
 func (p *inPlacePublication) hashObject(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
-	info := p.objects[file.Path]
+	info, isMultipart := p.getObject(file)
 	digests := p.publisher.options.Digests
-	if (info.PartCount == 0) && (digests == objectio.DigestSelection{}) {
-		file.Checksum = info.Checksum
+	if !isMultipart && (digests == objectio.DigestSelection{}) {
 		return nil
 	}
 	options := objectio.GetOptions{IfVersion: info.Version}
@@ -194,7 +217,7 @@ func (p *inPlacePublication) confirmRun(ctx context.Context, run RunInfo) (RunIn
 func (p *inPlacePublication) protectObjects(ctx context.Context) error {
 	publisher := p.publisher
 	protectObject := func(ctx context.Context, file *ManifestFile) error {
-		info := p.objects[file.Path]
+		info, _ := p.getObject(file)
 		isLost, err := publisher.isLostByRecovery(ctx, info)
 		if err != nil {
 			return err

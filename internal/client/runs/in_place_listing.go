@@ -27,36 +27,40 @@ func (p *inPlacePublication) planRun(ctx context.Context, exclude []string) (err
 	if err != nil {
 		return err
 	}
-	p.objects = map[string]objectio.ObjectInfo{}
-	for info, err := range p.listObjects(ctx) {
-		if err != nil {
-			return err
-		}
-		if len(p.objects) == maxManifestEntryCount {
-			return errTooManyObjects
-		}
-		p.objects[p.getPath(info.Key)] = info
-	}
-	err = p.checkUploads(ctx)
+	manifest, problems, err := p.planManifest(ctx)
 	if err != nil {
 		return err
 	}
-	manifest, problems := planManifest(p.objects)
+	formatErr := manifest.planFormatVersion(publisher.options.Digests)
 	publisher.manifest = manifest
-	publisher.scan = &directoryScan{manifest: manifest}
+	// No step writes the Path of an entry.
+	publisher.scan = &directoryScan{manifest: manifest, fileIndex: manifest.indexList(typeFile)}
+	err = p.checkUploads(ctx)
 	switch {
+	case err != nil:
+		return err
 	case len(problems) > 0:
 		return newRunError(objectio.ErrInvalidArgument, "nothing was published; delete or exclude these keys", problems)
 	case len(manifest.Files) == 0:
 		return fmt.Errorf("%w: the prefix holds no files to publish", objectio.ErrNotFound)
-	case (manifest.countEntries() > maxManifestEntryCount) || (publisher.computeMaxManifestBytes() > maxManifestBytes):
-		return errTooManyObjects
+	case formatErr != nil:
+		return newPrefixTooLargeError(formatErr)
 	}
 	return nil
 }
 
-var errTooManyObjects = fmt.Errorf("%w: the manifest would exceed %d entries or %d bytes; publish fewer objects",
-	objectio.ErrInvalidArgument, maxManifestEntryCount, maxManifestBytes)
+func newPrefixTooLargeError(cause error) error {
+	return fmt.Errorf("%w: the prefix has too many objects for one run: %w", objectio.ErrInvalidArgument, cause)
+}
+
+// findListedEntry returns the version and the time of an object of the first listing, or the zero value.
+func (p *inPlacePublication) findListedEntry(key string) ManifestFile {
+	file, isFound := findFile(p.publisher.manifest.Files, p.getPath(key))
+	if !isFound {
+		return p.directoryObjects[p.getPath(key)]
+	}
+	return file
+}
 
 func (p *inPlacePublication) getPath(key string) string {
 	return strings.TrimPrefix(key, joinKey(p.publisher.prefix, ""))
@@ -113,7 +117,7 @@ func (p *inPlacePublication) checkUploads(ctx context.Context) error {
 			return err
 		}
 		for _, upload := range page.Uploads {
-			if p.isSelected(upload.Key) && !p.objects[p.getPath(upload.Key)].ModifiedAt.After(upload.CreatedAt) {
+			if p.isSelected(upload.Key) && !p.findListedEntry(upload.Key).ModifiedAt.After(upload.CreatedAt) {
 				return fmt.Errorf("%w: %q has the unfinished multipart upload %s; complete it, abort it or exclude it",
 					objectio.ErrFileChanged, upload.Key, upload.UploadID)
 			}
@@ -126,51 +130,72 @@ func (p *inPlacePublication) checkUploads(ctx context.Context) error {
 	}
 }
 
-// checkUnchanged fails with ErrFileChanged unless the prefix still holds exactly p.objects.
+// checkUnchanged fails with ErrFileChanged unless the prefix still holds exactly the objects of the first listing.
 // The uploads come first, so that one which completes meanwhile is in the listing.
 func (p *inPlacePublication) checkUnchanged(ctx context.Context) error {
 	err := p.checkUploads(ctx)
 	if err != nil {
 		return err
 	}
-	unseen := maps.Clone(p.objects)
+	// The listing has the order of the files.
+	unseenFiles := p.publisher.manifest.Files
+	unseenDirectories := maps.Clone(p.directoryObjects)
 	for info, err := range p.listObjects(ctx) {
 		if err != nil {
 			return err
 		}
-		keyPath := p.getPath(info.Key)
-		if info.Version != unseen[keyPath].Version {
+		if info.Version != p.findListedEntry(info.Key).Version {
 			return newObjectChangedError(info.Key, "added or replaced")
 		}
-		delete(unseen, keyPath)
+		keyPath := p.getPath(info.Key)
+		if (len(unseenFiles) > 0) && (unseenFiles[0].Path == keyPath) {
+			unseenFiles = unseenFiles[1:]
+		}
+		delete(unseenDirectories, keyPath)
 	}
-	for _, info := range unseen {
-		return newObjectChangedError(info.Key, "deleted")
+	if len(unseenFiles) > 0 {
+		return newObjectChangedError(joinKey(p.publisher.prefix, unseenFiles[0].Path), "deleted")
+	}
+	for keyPath := range unseenDirectories {
+		return newObjectChangedError(joinKey(p.publisher.prefix, keyPath), "deleted")
 	}
 	return nil
 }
 
-// planManifest converts objects, by path, to entries without hashes. A problem is a key that no download could create.
-func planManifest(objects map[string]objectio.ObjectInfo) (manifest Manifest, _ []RunProblem) {
+// planManifest lists the prefix, and sets p.objects and p.directoryObjects. The checksum of a multipart object is not
+// yet that of its content. A problem is a key that no download could create.
+func (p *inPlacePublication) planManifest(ctx context.Context) (manifest Manifest, _ []RunProblem, _ error) {
 	var list problemList
 	directories := map[string]bool{}
-	for keyPath, info := range objects {
-		localPath, isDirectory := strings.CutSuffix(getLocalPathOfKey(keyPath), "/")
-		err := validateObjectPath(localPath, isDirectory && (info.Size > 0))
+	p.directoryObjects = map[string]ManifestFile{}
+	for info, err := range p.listObjects(ctx) {
 		if err != nil {
-			list.addProblem(keyPath, err)
-			continue
+			return Manifest{}, nil, err
 		}
-		for _, directory := range listParents(keyPath) {
-			directories[directory] = true
+		keyPath := p.getPath(info.Key)
+		localPath, isDirectory := strings.CutSuffix(getLocalPathOfKey(keyPath), "/")
+		// The copy does not keep the prefix in memory.
+		file := ManifestFile{
+			Path: strings.Clone(keyPath), Version: info.Version, Size: info.Size, Checksum: info.Checksum,
+			EntryAttributes: EntryAttributes{IsEscaped: localPath != keyPath, ModifiedAt: info.ModifiedAt},
 		}
-		if !isDirectory {
-			attributes := EntryAttributes{IsEscaped: localPath != keyPath, ModifiedAt: info.ModifiedAt}
-			file := ManifestFile{Path: keyPath, Version: info.Version, Size: info.Size, EntryAttributes: attributes}
+		problem := validateObjectPath(localPath, isDirectory && (info.Size > 0))
+		list.addProblem(keyPath, problem)
+		if isDirectory || (problem != nil) {
+			p.directoryObjects[keyPath] = file
+		} else {
 			manifest.Files = append(manifest.Files, file)
+			p.objects = append(p.objects, listedObject{versionID: info.VersionID, isMultipart: info.PartCount > 0})
+		}
+		for parent := getParentPath(keyPath); (problem == nil) && (parent != ""); parent = getParentPath(parent) {
+			directories[parent] = true
+		}
+		err = checkEntryCounts(len(manifest.Files), len(directories)+len(list.problems))
+		if err != nil {
+			return Manifest{}, nil, newPrefixTooLargeError(err)
 		}
 	}
-	for directory := range directories {
+	for _, directory := range slices.Sorted(maps.Keys(directories)) {
 		manifest.Directories = append(manifest.Directories, ManifestDirectory{Path: directory})
 	}
 	for _, file := range manifest.Files {
@@ -178,9 +203,7 @@ func planManifest(objects map[string]objectio.ObjectInfo) (manifest Manifest, _ 
 			list.addProblem(file.Path, errors.New("it is both a file and the directory of other keys"))
 		}
 	}
-	manifest.sortEntries()
-	manifest.FormatVersion = manifest.selectFormatVersion()
-	return manifest, list.problems
+	return manifest, list.problems, nil
 }
 
 func validateObjectPath(localPath string, isDirectoryWithContent bool) error {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,15 +20,6 @@ const ManifestName = "manifest.json"
 
 // ManifestContentType marks an object as a manifest. The files of a run have no content type.
 const ManifestContentType = "application/json"
-
-const (
-	// A manifest has extendedFormatVersion only if a reader of baseFormatVersion would lose a link or misname a file.
-	baseFormatVersion     = 1
-	extendedFormatVersion = 2
-	maxManifestBytes      = 256 << 20
-	maxManifestEntryCount = 2_000_000
-	maxLinkTargetBytes    = 4096
-)
 
 // Manifest lists the entries of a published run. Each list is sorted by Path, in byte order.
 type Manifest struct {
@@ -115,6 +105,33 @@ const (
 	typeLink      entryType = "symbolic link"
 )
 
+// listTypes is in the order in which a manifest is encoded.
+var listTypes = [...]entryType{typeFile, typeDirectory, typeLink}
+
+// listNames holds the JSON field of each list.
+var listNames = map[entryType]string{typeFile: "files", typeDirectory: "directories", typeLink: "links"}
+
+func (m Manifest) countList(listType entryType) int {
+	switch listType {
+	case typeFile:
+		return len(m.Files)
+	case typeDirectory:
+		return len(m.Directories)
+	}
+	return len(m.Links)
+}
+
+// getPath returns the Path and IsEscaped of an entry.
+func (m Manifest) getPath(listType entryType, index int) (encoded string, isEscaped bool) {
+	switch listType {
+	case typeFile:
+		return m.Files[index].Path, m.Files[index].IsEscaped
+	case typeDirectory:
+		return m.Directories[index].Path, m.Directories[index].IsEscaped
+	}
+	return m.Links[index].Path, m.Links[index].IsEscaped
+}
+
 // entryShape is what two trees with the same structure agree on for a path.
 type entryShape struct {
 	entryType  entryType
@@ -160,44 +177,11 @@ func (m Manifest) omitsDirectories() bool {
 	return len(m.Directories) == 0 && (len(m.Files) == 0 || m.Files[0].ModifiedAt.IsZero())
 }
 
-// selectFormatVersion returns the lowest version that can represent m.
-func (m Manifest) selectFormatVersion() int {
-	hasEscapedFile := slices.ContainsFunc(m.Files, func(file ManifestFile) bool { return file.IsEscaped })
-	if hasEscapedFile || len(m.Links) > 0 {
-		return extendedFormatVersion
-	}
-	return baseFormatVersion
-}
-
 // sortEntries establishes the order of the lists.
 func (m Manifest) sortEntries() {
 	slices.SortFunc(m.Files, func(a, b ManifestFile) int { return cmp.Compare(a.Path, b.Path) })
 	slices.SortFunc(m.Directories, func(a, b ManifestDirectory) int { return cmp.Compare(a.Path, b.Path) })
 	slices.SortFunc(m.Links, func(a, b ManifestLink) int { return cmp.Compare(a.Path, b.Path) })
-}
-
-// compareStructure returns a problem for each path whose shape in local differs from that in expected.
-func compareStructure(local, expected Manifest) []RunProblem {
-	var problems []RunProblem
-	addProblem := func(path string, localShape, expectedShape entryShape) {
-		err := fmt.Errorf("it is %s in the local directory, but %s in the run", localShape, expectedShape)
-		problems = append(problems, RunProblem{Path: path, Err: err})
-	}
-	localShapes := make(map[string]entryShape, local.countEntries())
-	maps.Insert(localShapes, local.listEntries())
-	for path, shape := range expected.listEntries() {
-		if localShapes[path] != shape {
-			addProblem(path, localShapes[path], shape)
-		}
-		delete(localShapes, path)
-	}
-	for path, shape := range localShapes {
-		if shape.entryType != typeDirectory || !expected.omitsDirectories() {
-			addProblem(path, shape, entryShape{})
-		}
-	}
-	sortProblems(problems)
-	return problems
 }
 
 // readManifest returns the run whose manifest is at prefix.
@@ -209,17 +193,19 @@ func (c *Client) readManifest(ctx context.Context, bucket, prefix string) (RunIn
 func (c *Client) readManifestVersion(
 	ctx context.Context, bucket, key string, versionID objectio.VersionID,
 ) (RunInfo, error) {
-	reader, err := c.objects.Get(ctx, bucket, key, objectio.GetOptions{VersionID: versionID})
+	return c.readManifestObject(ctx, bucket, key, objectio.GetOptions{VersionID: versionID}, nil)
+}
+
+// readManifestObject returns the ManifestInfo also with ErrInvalidManifest. visitFile is as in decodeManifest.
+func (c *Client) readManifestObject(
+	ctx context.Context, bucket, key string, options objectio.GetOptions, visitFile fileVisitor,
+) (RunInfo, error) {
+	reader, err := c.objects.Get(ctx, bucket, key, options)
 	if err != nil {
 		return RunInfo{}, err
 	}
 	defer reader.Close()
-	size := reader.Info().Size
-	if size > maxManifestBytes {
-		err := fmt.Errorf("%w: it has %d bytes, the limit is %d", objectio.ErrInvalidManifest, size, maxManifestBytes)
-		return RunInfo{}, objectio.WrapError("read", bucket, key, err)
-	}
-	manifest, err := decodeManifest(reader)
+	manifest, err := decodeManifest(reader, reader.Info().Size, visitFile)
 	return newRunInfo(manifest, reader.Info()), objectio.WrapError("read", bucket, key, err)
 }
 

@@ -7,155 +7,164 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"path"
 	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
-// maxManifestElementBytes bounds one entry of a manifest, the text before the entries, and the text after them.
-const maxManifestElementBytes = 1 << 20
+// minEstimatedFileCount is the number of files from which their total is extrapolated.
+const minEstimatedFileCount = 256
 
-// boundedReader fails at limitOffset, and remembers the failure of its source.
-type boundedReader struct {
-	source              io.Reader
-	offset, limitOffset int64
-	sourceErr           error
-}
-
-func (r *boundedReader) Read(destination []byte) (int, error) {
-	if r.offset >= r.limitOffset {
-		return 0, fmt.Errorf("the element at offset %d exceeds the limit of %d bytes",
-			r.limitOffset-maxManifestElementBytes, maxManifestElementBytes)
-	}
-	length := min(int64(len(destination)), r.limitOffset-r.offset)
-	readCount, err := r.source.Read(destination[:length])
-	r.offset += int64(readCount)
-	if err != nil && err != io.EOF {
-		r.sourceErr = err
-	}
-	return readCount, err
-}
+// fileVisitor receives each file of a manifest, in order. It must not keep the pointer.
+type fileVisitor func(*ManifestFile) (continues bool)
 
 // manifestDecoder validates each entry before it reads the next, so its memory
 // is that of the valid entries, and it stops at the first invalid one.
 type manifestDecoder struct {
-	input    *boundedReader
-	decoder  *json.Decoder
-	manifest Manifest
-	// entryTypes holds the entries of all lists, by local path.
-	entryTypes map[string]entryType
-	// sampleCount, if positive, is the number of files after which the decoding ends with errSampleComplete.
-	sampleCount int
+	*manifestInput
+	sizeBytes int64
+	manifest  Manifest
+	// visitFile, if set, receives the files instead of manifest.
+	visitFile fileVisitor
+	// previousPaths has an element for each list that has begun.
+	previousPaths              map[entryType]*string
+	fileCount, otherEntryCount int
+	// file is the entry that is being decoded.
+	file ManifestFile
 }
 
-var errSampleComplete = errors.New("the sample is complete")
+var errVisitEnded = errors.New("the visitor needs no further file")
 
 // errLaterFormat accompanies the ErrInvalidManifest of a format version that a later release may have written.
 var errLaterFormat = errors.New("a later release may be able to read it")
 
-// decodeManifest reads source to its end. It returns the error of source, or ErrInvalidManifest.
-func decodeManifest(source io.Reader) (Manifest, error) { return decodeManifestStart(source, 0) }
+func newManifestDecoder(source io.Reader, sizeBytes int64, visitFile fileVisitor) *manifestDecoder {
+	return &manifestDecoder{
+		manifestInput: newManifestInput(source, sizeBytes), sizeBytes: sizeBytes, visitFile: visitFile,
+		previousPaths: map[entryType]*string{},
+	}
+}
 
-// decodeManifestStart is decodeManifest that stops after sampleCount files, if that is positive.
-func decodeManifestStart(source io.Reader, sampleCount int) (Manifest, error) {
-	input := &boundedReader{source: source}
-	d := &manifestDecoder{
-		input: input, decoder: json.NewDecoder(input), entryTypes: map[string]entryType{}, sampleCount: sampleCount,
+// decodeManifest reads source, which has sizeBytes, to its end. It returns the error of source, or ErrInvalidManifest.
+// With visitFile, it keeps no entry, and so omits validateStructure. It succeeds at once if that does not continue.
+func decodeManifest(source io.Reader, sizeBytes int64, visitFile fileVisitor) (Manifest, error) {
+	d := newManifestDecoder(source, sizeBytes, visitFile)
+	return d.finishManifest(d.decodeDocument())
+}
+
+// finishManifest classifies the result of the decoding.
+func (d *manifestDecoder) finishManifest(err error) (Manifest, error) {
+	if err == nil {
+		err = d.manifest.validateStructure()
 	}
-	err := d.decodeDocument()
-	if errors.Is(err, errSampleComplete) {
+	switch {
+	case (d.sourceErr != nil) && !errors.Is(d.sourceErr, io.EOF):
+		return Manifest{}, d.sourceErr
+	case (err == nil) || errors.Is(err, errVisitEnded):
 		return d.manifest, nil
-	}
-	if input.sourceErr != nil {
-		return Manifest{}, input.sourceErr
-	}
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	if d.manifest.FormatVersion > extendedFormatVersion {
+	case d.manifest.FormatVersion > largeFormatVersion:
 		return Manifest{}, fmt.Errorf("%w: %w; %w", objectio.ErrInvalidManifest, err, errLaterFormat)
 	}
-	if err != nil {
-		return Manifest{}, fmt.Errorf("%w: %.1000s", objectio.ErrInvalidManifest, err.Error())
-	}
-	return d.manifest, nil
-}
-
-// startElement permits the next maxManifestElementBytes of the input.
-func (d *manifestDecoder) startElement() {
-	d.input.limitOffset = d.decoder.InputOffset() + maxManifestElementBytes
-}
-
-func (d *manifestDecoder) consumeDelimiter(expected json.Delim) error {
-	token, err := d.decoder.Token()
-	if err == nil && token != expected {
-		return fmt.Errorf("found %.80q before offset %d, expected %q",
-			fmt.Sprint(token), d.decoder.InputOffset(), expected)
-	}
-	return err
+	return Manifest{}, fmt.Errorf("%w: %.1000s", objectio.ErrInvalidManifest, err.Error())
 }
 
 func (d *manifestDecoder) decodeDocument() error {
 	d.startElement()
-	err := d.consumeDelimiter('{')
+	err := d.decodeSequence('{', '}', d.decodeField)
 	if err != nil {
 		return err
 	}
-	for d.decoder.More() {
-		err := d.decodeField()
-		if err != nil {
-			return err
-		}
-	}
-	err = d.consumeDelimiter('}')
-	if err != nil {
-		return err
-	}
-	_, err = d.decoder.Token()
-	if !errors.Is(err, io.EOF) {
+	_, err = d.peekCharacter()
+	if !errors.Is(err, io.ErrUnexpectedEOF) {
 		return cmp.Or(err, errors.New("another JSON value follows the manifest"))
 	}
 	err = d.checkFormatVersion()
-	if err != nil {
-		return err
-	}
-	if d.manifest.Files == nil {
+	if (err == nil) && (d.previousPaths[typeFile] == nil) {
 		return errors.New(`the field "files" is missing`)
 	}
-	return d.checkParents()
+	return err
 }
 
 func (d *manifestDecoder) decodeField() error {
-	name, err := d.decoder.Token()
+	var name *string
+	err := d.decodeValue(&name)
+	if (err == nil) && (name == nil) {
+		err = fmt.Errorf("found null before offset %d, expected the name of a field", d.offset)
+	}
+	if err == nil {
+		err = d.consumeDelimiter(':')
+	}
 	if err != nil {
 		return err
 	}
-	switch name {
-	case "format_version":
-		err := d.decoder.Decode(&d.manifest.FormatVersion)
+	if *name == "format_version" {
+		err := d.decodeValue(&d.manifest.FormatVersion)
 		if err != nil {
 			return fmt.Errorf("format_version: %w", err)
 		}
 		// It is checked at once, because the entries of another version may not decode.
 		return d.checkFormatVersion()
-	case "files":
-		return decodeEntries(d, typeFile, &d.manifest.Files)
-	case "directories":
-		return decodeEntries(d, typeDirectory, &d.manifest.Directories)
-	case "links":
-		return decodeEntries(d, typeLink, &d.manifest.Links)
-	default:
-		return d.decoder.Decode(new(json.RawMessage))
 	}
+	for _, listType := range listTypes {
+		if *name == listNames[listType] {
+			return d.decodeList(listType)
+		}
+	}
+	return d.decodeValue(new(json.RawMessage))
 }
 
 func (d *manifestDecoder) checkFormatVersion() error {
 	version := d.manifest.FormatVersion
-	if version != baseFormatVersion && version != extendedFormatVersion {
-		return fmt.Errorf("format_version is %d, expected %d or %d", version, baseFormatVersion, extendedFormatVersion)
+	if (version < baseFormatVersion) || (version > largeFormatVersion) {
+		return fmt.Errorf("format_version is %d, expected %d to %d", version, baseFormatVersion, largeFormatVersion)
 	}
 	return nil
+}
+
+// checkLimits applies those of a small manifest unless largeFormatVersion has preceded the lists.
+func (d *manifestDecoder) checkLimits() error {
+	isLarge := d.manifest.FormatVersion == largeFormatVersion
+	limitBytes := int64(maxSmallManifestBytes)
+	if isLarge {
+		limitBytes = maxManifestBytes
+	}
+	switch {
+	case d.sizeBytes > limitBytes:
+		return fmt.Errorf("it has %d bytes, the limit is %d", d.sizeBytes, limitBytes)
+	case !isLarge && (d.fileCount+d.otherEntryCount > maxSmallEntryCount):
+		return fmt.Errorf("it exceeds the limit of %d entries", maxSmallEntryCount)
+	}
+	return checkEntryCounts(d.fileCount, d.otherEntryCount)
+}
+
+func (d *manifestDecoder) decodeList(listType entryType) error {
+	if d.previousPaths[listType] != nil {
+		return fmt.Errorf("the %s list is repeated", listType)
+	}
+	if listType == typeFile {
+		d.manifest.Files = []ManifestFile{}
+	}
+	err := d.checkLimits()
+	if err != nil {
+		return err
+	}
+	d.startElement()
+	return d.decodeSequence('[', ']', d.newEntryDecoder(listType))
+}
+
+// newEntryDecoder returns a function that adds the next entry of the input to a list.
+func (d *manifestDecoder) newEntryDecoder(listType entryType) func() error {
+	if d.previousPaths[listType] == nil {
+		d.previousPaths[listType] = new("")
+	}
+	previousPath := d.previousPaths[listType]
+	switch listType {
+	case typeFile:
+		return func() error { return d.decodeFile(previousPath) }
+	case typeDirectory:
+		return func() error { return decodeOtherEntry(d, previousPath, &d.manifest.Directories) }
+	}
+	return func() error { return decodeOtherEntry(d, previousPath, &d.manifest.Links) }
 }
 
 // manifestEntry is an element of one of a manifest's lists.
@@ -169,43 +178,60 @@ func (f ManifestFile) getEncodedPath() string      { return f.Path }
 func (d ManifestDirectory) getEncodedPath() string { return d.Path }
 func (l ManifestLink) getEncodedPath() string      { return l.Path }
 
-func decodeEntries[Entry manifestEntry](d *manifestDecoder, listType entryType, entries *[]Entry) error {
-	if *entries != nil {
-		return fmt.Errorf("the %s list is repeated", listType)
-	}
-	*entries = []Entry{}
-	err := d.consumeDelimiter('[')
+func (d *manifestDecoder) decodeFile(previousPath *string) error {
+	d.file = ManifestFile{}
+	err := d.decodeValue(&d.file)
 	if err != nil {
 		return err
 	}
-	previousPath := ""
-	d.startElement()
-	for d.decoder.More() {
-		if len(d.entryTypes) == maxManifestEntryCount {
-			return fmt.Errorf("it exceeds the limit of %d entries", maxManifestEntryCount)
-		}
-		var entry Entry
-		err := d.decoder.Decode(&entry)
-		if err != nil {
-			return err
-		}
-		encodedPath := entry.getEncodedPath()
-		err = entry.validateEntry()
-		if err != nil {
-			return fmt.Errorf("path %.200q: %w", encodedPath, err)
-		}
-		if encodedPath <= previousPath || d.entryTypes[entry.GetLocalPath()] != "" {
-			return fmt.Errorf("path %.200q is repeated or out of order", encodedPath)
-		}
-		d.entryTypes[entry.GetLocalPath()] = listType
-		*entries = append(*entries, entry)
-		if (listType == typeFile) && (len(*entries) == d.sampleCount) {
-			return errSampleComplete
-		}
-		previousPath = encodedPath
-		d.startElement()
+	d.fileCount++
+	err = d.finishEntry(previousPath, d.file.Path, d.file.validateEntry())
+	switch {
+	case err != nil:
+		return err
+	case d.visitFile == nil:
+		d.reserveFiles()
+		d.manifest.Files = append(d.manifest.Files, d.file)
+	case !d.visitFile(&d.file):
+		return errVisitEnded
 	}
-	return d.consumeDelimiter(']')
+	return nil
+}
+
+// reserveFiles extrapolates the number of files, since the growth of append would need twice their memory.
+func (d *manifestDecoder) reserveFiles() {
+	files := d.manifest.Files
+	if (len(files) == cap(files)) && (len(files) >= minEstimatedFileCount) {
+		// The unused capacity does not become resident.
+		const margin = 1.25
+		estimatedCount := int(margin * float64(len(files)) * float64(d.sizeBytes) / float64(d.offset))
+		d.manifest.Files = append(make([]ManifestFile, 0, min(estimatedCount, maxManifestEntryCount)), files...)
+	}
+}
+
+func decodeOtherEntry[Entry manifestEntry](d *manifestDecoder, previousPath *string, entries *[]Entry) error {
+	var entry Entry
+	err := d.decodeValue(&entry)
+	if err != nil {
+		return err
+	}
+	d.otherEntryCount++
+	if d.visitFile == nil {
+		*entries = append(*entries, entry)
+	}
+	return d.finishEntry(previousPath, entry.getEncodedPath(), entry.validateEntry())
+}
+
+func (d *manifestDecoder) finishEntry(previousPath *string, encodedPath string, validationErr error) error {
+	if validationErr != nil {
+		return fmt.Errorf("path %.200q: %w", encodedPath, validationErr)
+	}
+	if encodedPath <= *previousPath {
+		return newOrderError(encodedPath)
+	}
+	*previousPath = encodedPath
+	d.startElement()
+	return d.checkLimits()
 }
 
 func validateEntryPath(encodedPath, localPath string) error {
@@ -239,27 +265,4 @@ func (l ManifestLink) validateEntry() error {
 		return fmt.Errorf("its target is %.200q, expected 1 to %d bytes without NUL", l.Target, maxLinkTargetBytes)
 	}
 	return validateEntryPath(l.Path, l.GetLocalPath())
-}
-
-// checkParents fails if an entry is below a file or a link. Only a file, which needs an object, may
-// have unlisted parents, so the entry limit bounds the directories that a manifest alone can create.
-func (d *manifestDecoder) checkParents() error {
-	for localPath, shape := range d.manifest.listEntries() {
-		parent, _ := path.Split(localPath)
-		for parent != "" {
-			parent = strings.TrimSuffix(parent, "/")
-			parentType := d.entryTypes[parent]
-			switch {
-			case parentType == typeDirectory:
-				parent = ""
-			case parentType != "":
-				return fmt.Errorf("path %.200q is both a %s and a directory", parent, parentType)
-			case shape.entryType != typeFile:
-				return fmt.Errorf("the parent of path %.200q is not listed", localPath)
-			default:
-				parent, _ = path.Split(parent)
-			}
-		}
-	}
-	return nil
 }

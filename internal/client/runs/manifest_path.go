@@ -67,28 +67,62 @@ func (s globSet) coversPath(localPath string, isDirectory bool) bool {
 }
 
 // selectEntries returns the entries that include covers and exclude does not, with their parents.
-// An empty include covers everything.
+// An empty include covers everything. It overwrites the lists of m.
 func (m Manifest) selectEntries(include, exclude globSet) Manifest {
+	return m.selectEntriesAndDirectories(include, exclude, func(string) bool { return false })
+}
+
+// selectEntriesAndDirectories is selectEntries that also keeps each directory that satisfies keepsDirectory.
+func (m Manifest) selectEntriesAndDirectories(include, exclude globSet, keepsDirectory func(string) bool) Manifest {
 	if len(include)+len(exclude) == 0 {
 		return m
 	}
-	isSelected := map[string]bool{".": true}
-	for localPath, shape := range m.listEntries() {
-		isDirectory := shape.entryType == typeDirectory
-		isIncluded := (len(include) == 0) || include.coversPath(localPath, isDirectory)
-		if !isIncluded || exclude.coversPath(localPath, isDirectory) {
-			continue
+	// isParent holds the directories that enclose a selected entry.
+	isParent := map[string]bool{"": true}
+	includeCoverage, excludeCoverage := coverage{globs: include}, coverage{globs: exclude}
+	selectEntry := func(localPath string, isDirectory bool) bool {
+		isIncluded := (len(include) == 0) || includeCoverage.coversPath(localPath, isDirectory)
+		if !isIncluded || excludeCoverage.coversPath(localPath, isDirectory) {
+			return false
 		}
-		for ; !isSelected[localPath]; localPath = path.Dir(localPath) {
-			isSelected[localPath] = true
+		for parent := getParentPath(localPath); !isParent[parent]; parent = getParentPath(parent) {
+			isParent[parent] = true
 		}
+		return true
 	}
-	m.Files = filterEntries(m.Files, isSelected)
-	m.Directories = filterEntries(m.Directories, isSelected)
-	m.Links = filterEntries(m.Links, isSelected)
+	m.Files = filterEntries(m.Files, func(localPath string) bool { return selectEntry(localPath, false) })
+	m.Links = filterEntries(m.Links, func(localPath string) bool { return selectEntry(localPath, false) })
+	isSelected := map[string]bool{}
+	for _, directory := range m.Directories {
+		isSelected[directory.GetLocalPath()] = selectEntry(directory.GetLocalPath(), true)
+	}
+	m.Directories = filterEntries(m.Directories, func(localPath string) bool {
+		return isSelected[localPath] || isParent[localPath] || keepsDirectory(localPath)
+	})
 	return m
 }
 
-func filterEntries[Entry manifestEntry](entries []Entry, isSelected map[string]bool) []Entry {
-	return slices.DeleteFunc(slices.Clone(entries), func(entry Entry) bool { return !isSelected[entry.GetLocalPath()] })
+func filterEntries[Entry manifestEntry](entries []Entry, isSelected func(localPath string) bool) []Entry {
+	selected := slices.DeleteFunc(entries, func(entry Entry) bool { return !isSelected(entry.GetLocalPath()) })
+	if len(selected) < len(entries)/2 {
+		// A copy frees the memory of the others.
+		return append([]Entry{}, selected...)
+	}
+	return selected
+}
+
+// coverage is globSet.coversPath that matches the parents of consecutive siblings once.
+type coverage struct {
+	globs           globSet
+	parentPath      string
+	isParentCovered bool
+}
+
+func (c *coverage) coversPath(localPath string, isDirectory bool) bool {
+	parentPath := getParentPath(localPath)
+	if parentPath != c.parentPath {
+		c.parentPath = parentPath
+		c.isParentCovered = (parentPath != "") && c.globs.coversPath(parentPath, true)
+	}
+	return c.isParentCovered || c.globs.matchesPath(localPath, isDirectory)
 }

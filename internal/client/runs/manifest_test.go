@@ -21,7 +21,9 @@ func formatManifest(paths ...string) []byte {
 	return fmt.Appendf(nil, `{"format_version":1,"files":[%s]}`, strings.Join(files, ","))
 }
 
-func parseManifest(encoded []byte) (Manifest, error) { return decodeManifest(bytes.NewReader(encoded)) }
+func parseManifest(encoded []byte) (Manifest, error) {
+	return decodeManifest(bytes.NewReader(encoded), int64(len(encoded)), nil)
+}
 
 func TestParseManifest(t *testing.T) {
 	manifest, err := parseManifest(formatManifest("a", "b/..c"))
@@ -35,7 +37,7 @@ func TestParseManifest(t *testing.T) {
 		require.ErrorIs(t, err, objectio.ErrInvalidManifest, paths)
 	}
 	for encoded, expectedMessage := range map[string]string{
-		`{"format_version":3,"files":{}}`: "format_version is 3",
+		`{"format_version":4,"files":{}}`: "format_version is 4",
 		`{"sample":"NA12878"}`:            "format_version is 0",
 		`not JSON`:                        "invalid character",
 		`{"format_version":1,"files":[{"path":"a","version":1,"size":-1}]}`:       "size -1",

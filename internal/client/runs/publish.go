@@ -1,9 +1,7 @@
 package runs
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -41,7 +39,7 @@ type publication struct {
 	client         *Client
 	bucket, prefix string
 	options        PublishOptions
-	// scan is the latest one. manifest has the same entries, with the stored content.
+	// manifest has the entries of scan, with the stored content. The two share the memory of their files.
 	scan     *directoryScan
 	manifest Manifest
 	// sourceID is the result of computeSourceID for the first scan.
@@ -52,8 +50,9 @@ type publication struct {
 	hasLostRace bool
 	// isStored is set once the files of manifest have been uploaded or found.
 	isStored bool
-	// writtenVersions maps a path to the version that was written since the latest intent, and so needs no renewal.
-	writtenVersions sync.Map
+	// writtenVersions corresponds to the states of scan. It holds the version that was written since the latest intent,
+	// and so needs no renewal, or 0.
+	writtenVersions []atomic.Uint64
 	// isResumed is set once a key was found to exist. From then on, each upload follows a lookup.
 	isResumed     atomic.Bool
 	uploadedCount atomic.Int64
@@ -109,6 +108,10 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 	if err != nil {
 		return RunInfo{}, err
 	}
+	err = p.checkFormatSupport(ctx)
+	if err != nil {
+		return RunInfo{}, err
+	}
 	p.sourceID, err = p.computeSourceID()
 	if err != nil {
 		return RunInfo{}, err
@@ -124,7 +127,7 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 
 // commitRun is one try to create the run, or to confirm the published one.
 func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
-	p.writtenVersions.Clear()
+	p.writtenVersions = make([]atomic.Uint64, len(p.scan.states))
 	p.conflicts = nil
 	p.hasLostRace = false
 	run, err := p.readPublishedRun(ctx)
@@ -147,6 +150,7 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 		return RunInfo{}, err
 	}
 	if !p.isStored {
+		p.scan.resetFiles()
 		// An enclosing publisher waits for the intent of the prefix, so a try must not open or prolong that.
 		err = p.checkEnclosingIntents(ctx)
 		if err != nil {
@@ -206,7 +210,6 @@ func (p *publication) storeFiles(ctx context.Context) error {
 		return err
 	}
 	p.manifest = p.scan.manifest
-	p.manifest.Files = slices.Clone(p.manifest.Files)
 	if p.isWriteOnce() {
 		return p.storeWriteOnceFiles(ctx)
 	}
@@ -248,7 +251,8 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 	}
 	p.isStored = false
 	p.manifest = published
-	p.manifest.Files = slices.Clone(published.Files)
+	p.manifest.Files = p.scan.manifest.Files
+	copy(p.manifest.Files, published.Files)
 	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
 		err := p.compareFile(ctx, *file)
 		if err != nil {
@@ -467,11 +471,18 @@ func (p *publication) uploadFile(
 
 func (p *publication) recordUpload(path string, version uint64) {
 	p.uploadedCount.Add(1)
-	p.writtenVersions.Store(path, version)
+	index, isFound := p.scan.fileIndex.findEncodedPath(path)
+	if isFound {
+		p.writtenVersions[index].Store(version)
+	}
 }
 
 func (p *publication) isWrittenSinceIntent(path string, version uint64) bool {
-	writtenVersion, _ := p.writtenVersions.Load(path)
+	index, isFound := p.scan.fileIndex.findEncodedPath(path)
+	if !isFound {
+		return false
+	}
+	writtenVersion := p.writtenVersions[index].Load()
 	return writtenVersion == version
 }
 
@@ -520,19 +531,8 @@ func (p *publication) newConflictError(stored ManifestFile, advice string) error
 }
 
 func (p *publication) commitManifest(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
-	var encoded bytes.Buffer
-	err := json.NewEncoder(&encoded).Encode(p.manifest)
-	if err != nil {
-		return RunInfo{}, err
-	}
 	condition.IfAbsent = true
-	options := objectio.PutOptions{
-		Condition:      condition,
-		IsImmutable:    true,
-		SystemMetadata: map[string]string{"Content-Type": ManifestContentType},
-	}
-	key := joinKey(p.prefix, ManifestName)
-	info, putErr := p.client.objects.Put(ctx, p.bucket, key, bytes.NewReader(encoded.Bytes()), options)
+	info, putErr := p.client.putManifest(ctx, p.bucket, joinKey(p.prefix, ManifestName), &p.manifest, condition)
 	if !isKeyOccupied(putErr) {
 		if errors.Is(putErr, objectio.ErrPreconditionFailed) {
 			// The intent was aborted, or else the next try finds a removed run in a write-once bucket.

@@ -2,11 +2,9 @@ package runs
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"path"
 	"strings"
 
@@ -65,11 +63,7 @@ func (p *publication) validateScan() error {
 			p.scan.addProblem(localPath, errReservedPath)
 		}
 	}
-	manifestBytes := p.computeMaxManifestBytes()
-	if manifestBytes > maxManifestBytes {
-		p.scan.addProblem(".", fmt.Errorf("its manifest may need %d bytes, the limit is %d; publish fewer files",
-			manifestBytes, maxManifestBytes))
-	}
+	p.scan.addProblem(".", p.scan.manifest.planFormatVersion(p.options.Digests))
 	if len(manifest.Files) == 0 && len(p.scan.problems) == 0 {
 		return fmt.Errorf("%w: directory %s is empty: it holds no files to publish",
 			objectio.ErrInvalidArgument, p.scan.directory)
@@ -78,48 +72,41 @@ func (p *publication) validateScan() error {
 	return newRunError(objectio.ErrInvalidArgument, summary, p.scan.problems)
 }
 
-// computeMaxManifestBytes bounds the size of the encoded manifest, before its versions and digests are known.
-func (p *publication) computeMaxManifestBytes() int {
-	byteCount := len(`{"format_version":1,"files":[],"directories":[],"links":[]}` + "\n")
-	addEntry := func(entry any) {
-		encoded, _ := json.Marshal(entry) // The entries of a scan always encode.
-		byteCount += len(encoded) + len(",")
+// checkFormatSupport refuses a large manifest while clients or servers of v0.4.0 may read it. They would take it for
+// another program's file, and remove the files of its run. In object layout 2 they get an error instead.
+func (p *publication) checkFormatSupport(ctx context.Context) error {
+	if p.scan.manifest.FormatVersion < largeFormatVersion {
+		return nil
 	}
-	digests := objectio.NewDigester(p.options.Digests).GetDigests()
-	for _, file := range p.scan.manifest.Files {
-		file.Version = math.MaxUint64
-		file.Digests = digests
-		addEntry(file)
+	view, err := p.client.objects.RefreshView(ctx)
+	if (err == nil) && (view.Settings().GetEffectiveObjectLayout() < protocol.ObjectLayout2) {
+		return fmt.Errorf("%w: a manifest of over %d entries or %d bytes needs object layout 2; "+
+			"publish fewer files, or complete the upgrade with 'cpstore settings --object-layout 2'",
+			objectio.ErrInvalidArgument, maxSmallEntryCount, maxSmallManifestBytes)
 	}
-	for _, directory := range p.scan.manifest.Directories {
-		addEntry(directory)
-	}
-	for _, link := range p.scan.manifest.Links {
-		addEntry(link)
-	}
-	return byteCount
+	return err
 }
 
 // verifyDirectory fails with ErrFileChanged unless the directory still holds exactly p.manifest. It
 // compares the content of each file whose state is inconclusive. That takes time, so it then scans again.
 func (p *publication) verifyDirectory(ctx context.Context) error {
 	const maxScanCount = 3
-	var uncertainFiles []ManifestFile
+	var uncertainFiles []*ManifestFile
 	for scanIndex := range maxScanCount {
 		var err error
 		uncertainFiles, err = p.rescanDirectory(ctx, scanIndex == 0)
 		if err != nil || len(uncertainFiles) == 0 {
 			return err
 		}
-		err = processFiles(ctx, uncertainFiles, p.options.Concurrency, nil, p.verifyContent)
+		err = forEachSelectedFile(ctx, uncertainFiles, p.options.Concurrency, p.verifyContent)
 		if err != nil {
 			return err
 		}
 	}
-	return objectio.NewFileChangedError(p.getFullPath(uncertainFiles[0]))
+	return objectio.NewFileChangedError(p.getFullPath(*uncertainFiles[0]))
 }
 
-func (p *publication) verifyContent(ctx context.Context, file *ManifestFile, _ func(int64)) error {
+func (p *publication) verifyContent(ctx context.Context, file *ManifestFile) error {
 	local, err := p.scan.describeFile(ctx, *file, objectio.DigestSelection{})
 	if err == nil && !local.hasSameContent(*file) {
 		return objectio.NewFileChangedError(p.getFullPath(*file))
@@ -127,32 +114,33 @@ func (p *publication) verifyContent(ctx context.Context, file *ManifestFile, _ f
 	return err
 }
 
-// rescanDirectory updates p.scan, and returns the files of which only the change time differs.
+// rescanDirectory updates the states of p.scan, and returns the files of which only the change time differs.
 // With includesMapped, it also returns those that may have been written through a mapping.
-func (p *publication) rescanDirectory(ctx context.Context, includesMapped bool) ([]ManifestFile, error) {
-	current, err := p.scan.scanDirectory(ctx)
+func (p *publication) rescanDirectory(ctx context.Context, includesMapped bool) ([]*ManifestFile, error) {
+	current, err := p.scan.repeatScan(ctx)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w: %w", objectio.ErrFileChanged, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	problems := append(compareStructure(current.manifest, p.scan.manifest), current.problems...)
+	problems := append(compareShapes(current.local, current.expected, false), current.problems...)
 	if len(problems) > 0 {
-		return nil, fmt.Errorf("%w: %w", objectio.NewFileChangedError(current.getFullPath(problems[0].Path)),
+		return nil, fmt.Errorf("%w: %w", objectio.NewFileChangedError(p.scan.getFullPath(problems[0].Path)),
 			problems[0].Err)
 	}
-	var uncertainFiles []ManifestFile
-	for _, file := range p.manifest.Files {
-		earlier := p.scan.getState(file.GetLocalPath())
-		state := current.getState(file.GetLocalPath())
-		if state.IsModifiedSince(earlier) {
-			return nil, objectio.NewFileChangedError(p.getFullPath(file))
+	var uncertainFiles []*ManifestFile
+	for index := range p.manifest.Files {
+		file := &p.manifest.Files[index]
+		// A published manifest may have escaped other paths than the scan, and so have another order.
+		scanIndex, _ := p.scan.fileIndex.findIndex(file.GetLocalPath())
+		change := current.changes[scanIndex]
+		if change.isModified {
+			return nil, objectio.NewFileChangedError(p.getFullPath(*file))
 		}
-		if state.IsInodeChangedSince(earlier) || (includesMapped && (earlier.MayBeMapped || state.MayBeMapped)) {
+		if change.isInodeChanged || (includesMapped && change.mayBeMapped) {
 			uncertainFiles = append(uncertainFiles, file)
 		}
 	}
-	p.scan = current
 	return uncertainFiles, nil
 }

@@ -60,8 +60,8 @@ func (p *publication) computeSourceID() (uint64, error) {
 	// The inode number distinguishes directories that were written within one tick of the file system's clock.
 	record := binary.BigEndian.AppendUint64(nil, localfile.GetInodeNumber(info))
 	hasher := xxh3.New()
-	for _, file := range p.scan.manifest.Files {
-		record = p.scan.getState(file.GetLocalPath()).AppendFingerprint(record)
+	for index, file := range p.scan.manifest.Files {
+		record = p.scan.states[index].AppendFingerprint(record)
 		record = append(append(record, file.Path...), 0)
 		_, _ = hasher.Write(record) // It never fails.
 		record = record[:0]

@@ -3,6 +3,7 @@ package runs
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
@@ -14,7 +15,7 @@ type upload struct {
 	size int64
 }
 
-// uploader is the state of one storeFileList.
+// uploader is the state of storeFileList for one window of its files.
 type uploader struct {
 	*publication
 	files    []ManifestFile
@@ -24,15 +25,26 @@ type uploader struct {
 
 // storeFileList is storeFile for each of files. It packs the small ones, if the cluster accepts that.
 func (p *publication) storeFileList(ctx context.Context, files []ManifestFile, report func(Progress)) error {
-	uploads, err := p.planUploads(ctx, files)
+	progress := newProgressCounter(files, report)
+	for window := range slices.Chunk(files, fileWindowCount) {
+		u := &uploader{publication: p, files: window, progress: progress}
+		err := u.storeWindow(ctx)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (u *uploader) storeWindow(ctx context.Context) error {
+	uploads, err := u.planUploads(ctx, u.files)
 	if err != nil {
 		return err
 	}
-	u := &uploader{publication: p, files: files, progress: newProgressCounter(files, report)}
 	getSize := func(next *upload) int64 { return next.size }
-	return forEachTransfer(ctx, uploads, getSize, p.options.Concurrency, func(ctx context.Context, next *upload) error {
+	return forEachTransfer(ctx, uploads, getSize, u.options.Concurrency, func(ctx context.Context, next *upload) error {
 		if next.file != nil {
-			return u.progress.processFile(ctx, next.file, p.storeFile)
+			return u.progress.processFile(ctx, next.file, u.storeFile)
 		}
 		return u.storePack(ctx, next.plan)
 	})

@@ -2,6 +2,7 @@ package runs
 
 import (
 	"context"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -19,23 +20,33 @@ const (
 
 // verifyRun checks the objects and then the directory again, since hours may have passed since the first file.
 func (p *publication) verifyRun(ctx context.Context) error {
-	uncheckedFiles, err := p.protectStoredFiles(ctx)
-	if err != nil {
-		return err
-	}
-	getSize := func(file **ManifestFile) int64 { return (*file).Size }
-	ensureStored := func(ctx context.Context, file **ManifestFile) error { return p.ensureStored(ctx, *file, nil) }
-	err = forEachTransfer(ctx, uncheckedFiles, getSize, p.options.Concurrency, ensureStored)
+	err := p.protectFiles(ctx)
 	if err != nil {
 		return err
 	}
 	return p.verifyDirectory(ctx)
 }
 
+// protectFiles is ensureStored for each file of p.manifest.
+func (p *publication) protectFiles(ctx context.Context) error {
+	ensureStored := func(ctx context.Context, file *ManifestFile) error { return p.ensureStored(ctx, file, nil) }
+	for window := range slices.Chunk(p.manifest.Files, fileWindowCount) {
+		uncheckedFiles, err := p.protectStoredFiles(ctx, window)
+		if err == nil {
+			err = forEachSelectedFile(ctx, uncheckedFiles, p.options.Concurrency, ensureStored)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // protectStoredFiles is ensureStored, in batches, for the files whose objects need no read and no upload.
 // It returns the others.
-func (p *publication) protectStoredFiles(ctx context.Context) (uncheckedFiles []*ManifestFile, _ error) {
-	files := p.manifest.Files
+func (p *publication) protectStoredFiles(
+	ctx context.Context, files []ManifestFile,
+) (uncheckedFiles []*ManifestFile, _ error) {
 	keys := p.listKeys(files)
 	protections := make([]protection, len(files))
 	err := p.client.objects.StatBatch(ctx, p.bucket, keys, false, func(index int, state objectio.KeyState) {

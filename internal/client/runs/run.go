@@ -115,6 +115,16 @@ func forEachFile(
 	return forEachTransfer(parent, files, func(file *ManifestFile) int64 { return file.Size }, concurrency, process)
 }
 
+// forEachSelectedFile is forEachFile for a part of a list, whose entries it does not copy.
+func forEachSelectedFile(
+	parent context.Context, files []*ManifestFile, concurrency int, process func(context.Context, *ManifestFile) error,
+) error {
+	getSize := func(file **ManifestFile) int64 { return (*file).Size }
+	return forEachTransfer(parent, files, getSize, concurrency, func(ctx context.Context, file **ManifestFile) error {
+		return process(ctx, *file)
+	})
+}
+
 // forEachTransfer is forEachFile for any items. An explicit concurrency allows BaseTransferBytes for each one.
 func forEachTransfer[Item any](
 	parent context.Context, items []Item, getSize func(*Item) int64, concurrency int,

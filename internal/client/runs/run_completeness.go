@@ -92,14 +92,18 @@ func IgnoreNonManifest(err error) error {
 func (m *ManifestCheck) readFiles(
 	ctx context.Context, manifest objectio.ObjectInfo, sampleCount int,
 ) ([]ManifestFile, error) {
-	options := objectio.GetOptions{IfVersion: manifest.Version}
-	reader, err := m.client.objects.Get(ctx, manifest.Bucket, manifest.Key, options)
-	if err != nil {
-		return nil, err
+	var sample []ManifestFile
+	visitFile := func(file *ManifestFile) bool {
+		sample = append(sample, *file)
+		return len(sample) < sampleCount
 	}
-	defer reader.Close()
-	decoded, err := decodeManifestStart(reader, sampleCount)
-	return decoded.Files, err
+	options := objectio.GetOptions{IfVersion: manifest.Version}
+	if sampleCount == 0 {
+		run, err := m.client.readManifestObject(ctx, manifest.Bucket, manifest.Key, options, nil)
+		return run.Manifest.Files, err
+	}
+	_, err := m.client.readManifestObject(ctx, manifest.Bucket, manifest.Key, options, visitFile)
+	return sample, err
 }
 
 // checkFiles fails unless each of files is stored. A listing omits the keys that the caller may not read.

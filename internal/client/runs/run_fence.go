@@ -76,9 +76,12 @@ func (c *Client) runWithClaimedIntent(
 	ctx context.Context, bucket, key string, files []ManifestFile, sourceID, holderID uint64,
 	use func(objectio.Condition) error,
 ) error {
-	paths := make([]string, len(files))
+	// One file represents its consecutive siblings.
+	var paths []string
 	for index, file := range files {
-		paths[index] = file.Path
+		if (index == 0) || (getParentPath(file.Path) != getParentPath(files[index-1].Path)) {
+			paths = append(paths, file.Path)
+		}
 	}
 	claimTimeout := c.getClaimTimeout(bucket)
 	request := &protocol.OpenIntent{
@@ -156,19 +159,30 @@ func (c *Client) HasListedKey(
 		return false, fmt.Errorf("%w: manifestKey %q does not name a %s", objectio.ErrInvalidArgument, manifestKey,
 			ManifestName)
 	}
-	files, err := c.readListedFiles(ctx, bucket, manifestKey)
+	isListed := false
 	directory := getManifestDirectory(manifestKey)
-	return slices.ContainsFunc(files, func(file ManifestFile) bool { return match(directory + file.Path) }), err
+	_, err := c.readManifestObject(ctx, bucket, manifestKey, objectio.GetOptions{}, func(file *ManifestFile) bool {
+		isListed = isListed || match(directory+file.Path)
+		return true
+	})
+	if isAbsentOrForeign(err) {
+		return false, nil
+	}
+	return isListed && (err == nil), err
+}
+
+// isAbsentOrForeign reports whether the error of a manifest's read shows that its key holds no run of any release.
+func isAbsentOrForeign(err error) bool {
+	isForeign := errors.Is(err, objectio.ErrInvalidManifest) && !errors.Is(err, errLaterFormat)
+	return isForeign || errors.Is(err, objectio.ErrNotFound)
 }
 
 // readCurrentRun is readListedFiles for the whole run, which is zero if key holds no manifest.
 func (c *Client) readCurrentRun(ctx context.Context, bucket, key string) (RunInfo, error) {
 	run, err := c.readManifestVersion(ctx, bucket, key, 0)
-	isForeign := errors.Is(err, objectio.ErrInvalidManifest) && !errors.Is(err, errLaterFormat)
-	if errors.Is(err, objectio.ErrNotFound) || isForeign {
+	if isAbsentOrForeign(err) {
 		return RunInfo{}, nil
 	}
-	run.Manifest.sortEntries()
 	return run, err
 }
 

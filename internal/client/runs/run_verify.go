@@ -65,7 +65,8 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	}
 	local := localRun{directory: v.options.Directory, exclude: exclude, followsLinks: v.options.FollowsLinks}
 	if local.directory != "" {
-		err := v.scanAndCompare(ctx, local, include, run.Manifest)
+		v.scan = local.newExpectedScan(run.Manifest)
+		_, err := v.scanAndCompare(ctx, include)
 		if err != nil {
 			return RunInfo{}, err
 		}
@@ -74,43 +75,46 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	if (err != nil) || (v.scan == nil) || (len(v.problems) > 0) {
 		return run, err
 	}
-	return run, v.verifyLateChanges(ctx, include, run.Manifest)
+	return run, v.verifyLateChanges(ctx, include)
 }
 
-// scanAndCompare sets v.scan, and adds the entries whose type differs from that in expected.
-func (v *verification) scanAndCompare(ctx context.Context, local localRun, include globSet, expected Manifest) error {
-	var err error
-	v.scan, err = local.scanDirectory(ctx)
+// scanAndCompare updates the states of v.scan, and adds the entries whose type differs from that in the run.
+func (v *verification) scanAndCompare(ctx context.Context, include globSet) ([]stateChange, error) {
+	current, err := v.scan.repeatScan(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	isDirectory := map[string]bool{}
-	for _, directory := range v.scan.manifest.Directories {
-		isDirectory[directory.GetLocalPath()] = true
-	}
-	v.problems = slices.DeleteFunc(v.scan.problems, func(problem RunProblem) bool {
-		mayHoldIncluded := isDirectory[problem.Path] && include.mayMatchBelow(problem.Path)
+	localDirectories := current.local.indexList(typeDirectory)
+	v.problems = slices.DeleteFunc(current.problems, func(problem RunProblem) bool {
+		_, isDirectory := localDirectories.findIndex(problem.Path)
+		mayHoldIncluded := isDirectory && include.mayMatchBelow(problem.Path)
 		return (len(include) > 0) && !include.coversPath(problem.Path, true) && !mayHoldIncluded
 	})
-	v.problems = append(v.problems, compareStructure(v.scan.manifest.selectEntries(include, nil), expected)...)
-	return nil
+	// The parents of the run's selected files are selected too.
+	expectedDirectories := v.scan.manifest.indexList(typeDirectory)
+	local := current.local.selectEntriesAndDirectories(include, nil, func(localPath string) bool {
+		_, isExpected := expectedDirectories.findIndex(localPath)
+		return isExpected
+	})
+	v.problems = append(v.problems, compareShapes(local, current.expected, v.scan.manifest.omitsDirectories())...)
+	return current.changes, nil
 }
 
 // verifyLateChanges scans the directory again, since the caller may delete it next, and compares
 // the files that have changed, or may have been written through a mapping.
-func (v *verification) verifyLateChanges(ctx context.Context, include globSet, expected Manifest) error {
-	earlierScan := v.scan
-	err := v.scanAndCompare(ctx, earlierScan.localRun, include, expected)
+func (v *verification) verifyLateChanges(ctx context.Context, include globSet) error {
+	changes, err := v.scanAndCompare(ctx, include)
 	if err != nil {
 		return err
 	}
-	changedFiles := slices.DeleteFunc(slices.Clone(expected.Files), func(file ManifestFile) bool {
-		earlier := earlierScan.getState(file.GetLocalPath())
-		current := v.scan.getState(file.GetLocalPath())
-		mayBeMapped := earlier.MayBeMapped || current.MayBeMapped
-		return !current.IsModifiedSince(earlier) && !current.IsInodeChangedSince(earlier) && !mayBeMapped
-	})
-	return forEachFile(ctx, changedFiles, v.options.Concurrency, func(ctx context.Context, file *ManifestFile) error {
+	var changedFiles []*ManifestFile
+	for index, change := range changes {
+		if change != (stateChange{}) {
+			changedFiles = append(changedFiles, &v.scan.manifest.Files[index])
+		}
+	}
+	concurrency := v.options.Concurrency
+	return forEachSelectedFile(ctx, changedFiles, concurrency, func(ctx context.Context, file *ManifestFile) error {
 		err := v.recordLocalDifference(ctx, *file)
 		if err != nil {
 			return err

@@ -1,19 +1,16 @@
 package runs
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"runtime"
 	"slices"
-	"syscall"
+	"sync"
 	"time"
-	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
@@ -61,8 +58,10 @@ func (r localRun) hasEntry(localPath string) bool {
 // directoryScan describes a localRun at one time.
 type directoryScan struct {
 	localRun
-	// manifest lacks versions, checksums and digests.
+	// manifest lacks versions, checksums and digests, until a publication completes its entries in place.
 	manifest Manifest
+	// fileIndex is that of manifest.Files. It does not read them, so they may be modified meanwhile.
+	fileIndex pathIndex
 	// states corresponds to manifest.Files.
 	states []localfile.State
 	// problemList holds the entries that cannot be read or represented.
@@ -71,149 +70,89 @@ type directoryScan struct {
 
 // scanDirectory fails only if the scan cannot be completed. The caller must check the result's problems.
 func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
-	s := &directoryScan{localRun: r}
-	entries, err := os.ReadDir(r.directory)
-	if err == nil {
-		err = s.addEntries(ctx, "", entries)
-	}
-	if err == nil {
-		s.manifest.sortEntries()
-		s.manifest.FormatVersion = s.manifest.selectFormatVersion()
-		err = s.readStates(ctx)
-	}
-	for _, problem := range s.problems {
-		if (err == nil) && objectio.IsDescriptorExhaustion(problem.Err) {
-			err = problem.Err
+	var paths []string
+	isEscaped := map[string]bool{}
+	w := &directoryWalk{localRun: r, visitFile: func(localPath string) {
+		encoded, needsEscaping := encodePath(localPath, r.hasEntry)
+		paths = append(paths, encoded)
+		if needsEscaping {
+			isEscaped[encoded] = true
 		}
-	}
+	}}
+	err := w.walkRun(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("read directory %s: %w", r.directory, objectio.ConvertLocalError(ctx, err))
+		return nil, w.convertScanError(ctx, err)
 	}
+	slices.Sort(paths)
+	s := &directoryScan{localRun: r, manifest: w.manifest, states: make([]localfile.State, len(paths))}
+	s.fileIndex = newPathIndex(len(paths), func(index int) (string, bool) {
+		return paths[index], isEscaped[paths[index]]
+	})
+	err = forEachIndex(ctx, len(paths), func(index int) {
+		s.states[index] = w.readState(unescapeText(s.fileIndex.getPath(index)))
+	})
+	err = w.convertScanError(ctx, err)
+	if err != nil {
+		return nil, err
+	}
+	s.problems = w.problems
+	s.manifest.Files = make([]ManifestFile, len(paths))
+	s.resetFiles()
+	s.manifest.FormatVersion = s.manifest.selectFormatVersion(0)
 	return s, nil
 }
 
-func (s *directoryScan) addEntries(ctx context.Context, parentPath string, entries []fs.DirEntry) error {
-	for _, entry := range entries {
-		localPath := path.Join(parentPath, entry.Name())
-		switch {
-		case s.exclude.matchesPath(localPath, entry.IsDir()):
-		case s.manifest.countEntries()+len(s.problems) >= maxManifestEntryCount:
-			return fmt.Errorf("%w: it exceeds the limit of %d entries", objectio.ErrInvalidArgument,
-				maxManifestEntryCount)
-		case localfile.IsReservedPath(localPath):
-			s.addProblem(localPath, errReservedPath)
-		case entry.IsDir():
-			err := s.addDirectory(ctx, localPath, entry)
-			if err != nil {
-				return err
-			}
-		case entry.Type().IsRegular():
-			s.addFile(localPath)
-		case (entry.Type() == fs.ModeSymlink) && s.followsLinks:
-			s.addProblem(localPath, s.addLinkTarget(localPath))
-		case entry.Type() == fs.ModeSymlink:
-			s.addProblem(localPath, s.addLink(localPath))
-		default:
-			s.addProblem(localPath, errSpecialFile)
-		}
+// resetFiles gives each entry exactly its path, and the size and the attributes of its state.
+func (s *directoryScan) resetFiles() {
+	for index, state := range s.states {
+		file := ManifestFile{Size: state.Size}
+		file.Path, file.IsEscaped = s.fileIndex.getPath(index)
+		file.recordAttributes(state.Mode, state.ModifiedAt)
+		s.manifest.Files[index] = file
 	}
-	return ctx.Err()
 }
 
-func (s *directoryScan) addFile(localPath string) {
-	var file ManifestFile
-	file.Path, file.IsEscaped = encodePath(localPath, s.hasEntry)
-	s.manifest.Files = append(s.manifest.Files, file)
-}
-
-// addLinkTarget adds a link to a regular file as that file, and any other as a link. It fails if it cannot tell which.
-func (s *directoryScan) addLinkTarget(localPath string) error {
-	target, err := os.Stat(s.getFullPath(localPath))
-	isDangling := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
-	switch {
-	case (err == nil) && target.Mode().IsRegular():
-		s.addFile(localPath)
-		return nil
-	case (err == nil) || isDangling:
-		return s.addLink(localPath)
+// formattedModes holds EntryAttributes.Mode by its value, so that entries share the strings.
+var formattedModes = sync.OnceValue(func() (modes *[fs.ModePerm + 1]string) {
+	modes = new([fs.ModePerm + 1]string)
+	for permissions := range modes {
+		modes[permissions] = fmt.Sprintf("%03o", permissions)
 	}
-	return fmt.Errorf("follow the link: %w", err)
-}
-
-func (s *directoryScan) addDirectory(ctx context.Context, localPath string, entry fs.DirEntry) error {
-	entries, err := os.ReadDir(s.getFullPath(localPath))
-	// This directory belongs to the file system, and only root can read it.
-	if localPath == localfile.RecoveryDirectoryName && len(entries) == 0 {
-		return nil
-	}
-	s.addProblem(localPath, err)
-	var directory ManifestDirectory
-	directory.Path, directory.IsEscaped = encodePath(localPath, s.hasEntry)
-	info, err := entry.Info()
-	s.addProblem(localPath, err)
-	if err == nil {
-		directory.recordAttributes(info.Mode(), info.ModTime())
-	}
-	s.manifest.Directories = append(s.manifest.Directories, directory)
-	return s.addEntries(ctx, localPath, entries)
-}
-
-func (s *directoryScan) addLink(localPath string) error {
-	target, err := os.Readlink(s.getFullPath(localPath))
-	if err != nil {
-		return err
-	}
-	link := ManifestLink{Target: filepath.ToSlash(target)}
-	link.Path, link.IsEscaped = encodePath(localPath, s.hasEntry)
-	if !utf8.ValidString(target) {
-		link.Target = escapeText(link.Target)
-		link.IsTargetEscaped = true
-	}
-	s.manifest.Links = append(s.manifest.Links, link)
-	return nil
-}
+	return modes
+})
 
 func (a *EntryAttributes) recordAttributes(mode fs.FileMode, modifiedAt time.Time) {
 	unixSeconds := min(max(modifiedAt.Unix(), minModifiedUnixSeconds), maxModifiedUnixSeconds)
 	a.ModifiedAt = time.Unix(unixSeconds, int64(modifiedAt.Nanosecond())).UTC()
 	// Windows has no permission bits, and Go reports its files as writable by everybody.
 	if runtime.GOOS != "windows" {
-		a.Mode = fmt.Sprintf("%03o", mode.Perm())
+		a.Mode = formattedModes()[mode.Perm()]
 	}
 }
 
-// readStates fills s.states, and the sizes and attributes of the files.
-func (s *directoryScan) readStates(ctx context.Context) error {
-	files := s.manifest.Files
-	s.states = make([]localfile.State, len(files))
+// forEachIndex calls process in parallel for each index below count. It fails only if ctx ends.
+func forEachIndex(ctx context.Context, count int, process func(index int)) error {
 	var group errgroup.Group
 	group.SetLimit(scanConcurrency)
-	for start := 0; start < len(files); start += scanBatchSize {
+	for start := 0; (start < count) && (ctx.Err() == nil); start += scanBatchSize {
 		group.Go(func() error {
-			for index := start; index < min(start+scanBatchSize, len(files)) && ctx.Err() == nil; index++ {
-				localPath := files[index].GetLocalPath()
-				state, err := localfile.ReadState(s.getFullPath(localPath))
-				s.addProblem(localPath, err)
-				s.states[index] = state
-				files[index].Size = state.Size
-				files[index].recordAttributes(state.Mode, state.ModifiedAt)
+			for index := start; index < min(start+scanBatchSize, count) && ctx.Err() == nil; index++ {
+				process(index)
 			}
-			return ctx.Err()
+			return nil
 		})
 	}
-	return group.Wait()
+	_ = group.Wait()
+	return ctx.Err()
 }
 
 // getState returns the state of the file at localPath, or the zero State if the scan has read none.
 func (s *directoryScan) getState(localPath string) localfile.State {
-	comparePath := func(file ManifestFile, path string) int { return cmp.Compare(file.Path, path) }
-	for _, encoded := range []string{localPath, escapeText(localPath)} {
-		index, isFound := slices.BinarySearchFunc(s.manifest.Files, encoded, comparePath)
-		if isFound && (s.manifest.Files[index].GetLocalPath() == localPath) {
-			return s.states[index]
-		}
+	index, isFound := s.fileIndex.findIndex(localPath)
+	if !isFound {
+		return localfile.State{}
 	}
-	return localfile.State{}
+	return s.states[index]
 }
 
 // waitUntilConclusive returns once a write to any scanned file would change its timestamps.
