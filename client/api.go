@@ -944,6 +944,7 @@ type Range = objectio.Range
 //	func (r *Reader) Read(destination []byte) (int, error)
 //
 //	// ReadAt implements io.ReaderAt. offset counts from the start of the object, whatever the range.
+//	// It reads ahead of up to 32 sequences of consecutive calls.
 //	func (r *Reader) ReadAt(destination []byte, offset int64) (int, error)
 //
 //	// SetRange makes Read and WriteTo deliver another range of the same version, from its start.

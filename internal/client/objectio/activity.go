@@ -34,6 +34,7 @@ type activity struct {
 	startTime time.Time
 	// These are the totals of the previous reports.
 	reportedOperationCount, reportedFailureCount int64
+	reportedReadBytes                            uint64
 }
 
 // latencyRecorder is safe for concurrent use.
@@ -120,12 +121,13 @@ func (c *Client) sendActivityReport() {
 		OperationCount: uint64(operationCount - a.reportedOperationCount),
 		FailureCount:   uint64(stats.FailureCount - a.reportedFailureCount),
 	}
+	report.ReadBytes = a.readBytes.Load() - a.reportedReadBytes
+	a.reportedReadBytes += report.ReadBytes
 	a.reportedOperationCount = operationCount
 	a.reportedFailureCount = stats.FailureCount
 	// No other call can start before this store.
 	a.isReportScheduled.Store(false)
 	report.WrittenBytes = a.writtenBytes.Swap(0)
-	report.ReadBytes = a.readBytes.Swap(0)
 	report.PutLatencies = a.putLatencies.takeLatencies()
 	report.GetLatencies = a.getLatencies.takeLatencies()
 	if c.isClosed.Load() {

@@ -9,15 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
-
-// maxReadAtConcurrency bounds the parallel reads of one ReadAt call.
-const maxReadAtConcurrency = 8
 
 // Range selects bytes of an object. Length and Suffix are clamped to the object's size.
 type Range struct {
@@ -77,6 +71,7 @@ type Reader struct {
 	isInline         bool
 	includeParts     bool
 	stream           stream
+	sequences        sequenceTable
 	closeOnce        sync.Once
 	provisionalFetch *provisionalFetch
 	// traced ends at Close, with firstFailure.
@@ -135,12 +130,12 @@ func (c *Client) openReader(
 	}
 	r.locations = locations{client: c, target: t, version: info.Version, size: info.Size}
 	r.locations.versionID = options.VersionID
-	r.stream.reader = r
+	r.stream.extents.reader = r
 	r.provisionalFetch = fetch
 	r.traced = traced
 	r.recordLookup(time.Since(startTime))
 	if options.Range == nil {
-		r.stream.restart(0, info.Size)
+		r.stream.restart(newReadAheadWindow(0, info.Size, true))
 	} else {
 		err := r.SetRange(*options.Range)
 		if err != nil {
@@ -173,7 +168,10 @@ func (r *Reader) Info() ObjectInfo {
 }
 
 // Range returns the bytes that Read and WriteTo deliver.
-func (r *Reader) Range() (offset, length int64) { return r.stream.start, r.stream.end - r.stream.start }
+func (r *Reader) Range() (offset, length int64) {
+	window := r.stream.extents.window
+	return window.start, window.end - window.start
+}
 
 // SetRange makes Read and WriteTo deliver another range of the same version, from its start.
 func (r *Reader) SetRange(selected Range) error {
@@ -183,7 +181,9 @@ func (r *Reader) SetRange(selected Range) error {
 			ErrInvalidRange, selected.Offset, selected.Length, selected.Suffix, r.info.Size)
 		return &Error{Operation: "get", Bucket: r.info.Bucket, Key: r.info.Key, Size: r.info.Size, Err: err}
 	}
-	r.stream.restart(offset, end)
+	// Programs that seek, such as samtools, request the rest of the object and abandon it.
+	isOpenEnded := (selected.Length == 0) && (selected.Suffix == 0)
+	r.stream.restart(newReadAheadWindow(offset, end, !isOpenEnded))
 	return nil
 }
 
@@ -205,19 +205,19 @@ func (r *Reader) WriteTo(writer io.Writer) (int64, error) {
 			return totalCount, r.wrapError(err)
 		}
 		span := tracing.StartSpan(r.ctx, "write_destination")
-		writtenCount, err := writer.Write(piece.Bytes)
+		writtenCount, err := writer.Write(piece)
 		span.End()
-		if (writtenCount < 0) || (writtenCount > len(piece.Bytes)) {
+		if (writtenCount < 0) || (writtenCount > len(piece)) {
 			if err == nil {
-				err = fmt.Errorf("the writer returned the count %d for %d bytes", writtenCount, len(piece.Bytes))
+				err = fmt.Errorf("the writer returned the count %d for %d bytes", writtenCount, len(piece))
 			}
 			writtenCount = 0
 		}
 		totalCount += int64(writtenCount)
-		if err == nil && writtenCount < len(piece.Bytes) {
+		if err == nil && writtenCount < len(piece) {
 			err = io.ErrShortWrite
 		}
-		r.stream.returnPiece(piece, writtenCount)
+		r.stream.returnPiece(writtenCount)
 		if err != nil {
 			r.recordFailure(err)
 			return totalCount, err
@@ -226,6 +226,7 @@ func (r *Reader) WriteTo(writer io.Writer) (int64, error) {
 }
 
 // ReadAt implements io.ReaderAt. offset counts from the start of the object, whatever the range.
+// It reads ahead of up to 32 sequences of consecutive calls.
 func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, r.wrapError(fmt.Errorf("%w: offset is %d", ErrInvalidRange, offset))
@@ -241,7 +242,7 @@ func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 	if r.isInline {
 		copy(destination, r.inlineData[offset:])
 	} else {
-		err := r.readSpans(destination[:readCount], offset)
+		err := r.readSequence(destination[:readCount], offset)
 		if err != nil {
 			return 0, r.wrapError(err)
 		}
@@ -250,44 +251,6 @@ func (r *Reader) ReadAt(destination []byte, offset int64) (int, error) {
 		return readCount, io.EOF
 	}
 	return readCount, nil
-}
-
-// readSpans fills destination. The last read runs on the calling goroutine.
-func (r *Reader) readSpans(destination []byte, start int64) (err error) {
-	copyRead := func(read plannedRead) error {
-		pieces, err := r.locations.executeRead(r.ctx, read)
-		copyPieces(destination[read.getObjectOffset()-start:], pieces)
-		return err
-	}
-	var group errgroup.Group
-	group.SetLimit(maxReadAtConcurrency - 1)
-	for offset, end := start, start+int64(len(destination)); offset < end && err == nil; {
-		var read plannedRead
-		read, err = r.locations.planRead(r.ctx, offset, end)
-		if err != nil {
-			break
-		}
-		offset += int64(read.CountBytes())
-		isInBackground := false
-		if offset != end {
-			isInBackground = group.TryGo(func() error { return copyRead(read) })
-		}
-		if !isInBackground {
-			err = copyRead(read)
-		}
-	}
-	groupErr := group.Wait()
-	if groupErr != nil {
-		return groupErr
-	}
-	return err
-}
-
-func copyPieces(destination []byte, pieces []*buffer.Buffer) {
-	for _, piece := range pieces {
-		destination = destination[copy(destination, piece.Bytes):]
-		piece.Release()
-	}
 }
 
 // Close interrupts reads in progress, frees the read-ahead buffers and ends the lease renewals.
@@ -316,7 +279,8 @@ func (r *Reader) closeForRestart() (wasOpen bool) {
 func (r *Reader) releaseResources() {
 	r.cancel(ErrClosed)
 	r.provisionalFetch.stop()
-	r.stream.discardBuffers()
+	r.stream.extents.discardExtents()
+	r.sequences.discardAll()
 	if !r.isInline {
 		r.client.leases.removeReader(r)
 	}

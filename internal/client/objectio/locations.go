@@ -174,16 +174,8 @@ type plannedRead struct{ stripeio.SpanRange }
 // getObjectOffset returns the offset of the read's first byte in the object.
 func (r plannedRead) getObjectOffset() int64 { return int64(r.Located.ObjectOffset) + int64(r.Offset) }
 
-// planRead returns the first read of the non-empty range [offset, end) of the object.
-func (l *locations) planRead(ctx context.Context, offset, end int64) (plannedRead, error) {
-	located, err := l.locateSpan(ctx, offset)
-	if err != nil {
-		return plannedRead{}, err
-	}
-	return planSpanRead(located, offset, end, BaseTransferBytes), nil
-}
-
-// planSpanRead is planRead for the span that holds offset, with blocks or chunks of at most maxBytes.
+// planSpanRead returns the first read of the non-empty range [offset, end) of the object, in the span that holds
+// offset. Its blocks or chunks hold at most maxBytes.
 func planSpanRead(located *protocol.LocatedSpan, offset, end int64, maxBytes int) plannedRead {
 	spanOffset := int64(located.ObjectOffset)
 	endInSpan := min(end-spanOffset, int64(located.Span.Size))

@@ -19,6 +19,10 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 			"Path: info.Key", "TestOpenFileKeepsItsVersion"),
 		"multipart-content": makeRule("internal/client/runs/run_open.go", "if isPublishedVersion || ",
 			"if true || isPublishedVersion || ", "TestFileWithOtherContentThanTheManifestFails"),
+		"failed-read-ahead": {
+			substitution{"internal/client/objectio/extent_reader.go", " || (x.isDone() && (x.err != nil))", ""},
+			"./client", "TestFailedReadAheadIsRepeated",
+		},
 		"cache-checksum": {
 			substitution{
 				"internal/mount/chunkcache/cache.go",

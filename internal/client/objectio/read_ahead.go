@@ -1,0 +1,63 @@
+package objectio
+
+import (
+	"math/bits"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	maxReadAheadBytes = 32 << 20
+	// maxReorderBytes is how far a read may be from the end of a sequence, and still belong to it.
+	maxReorderBytes = 1 << 20
+	// minSequentialBytes is the length from which a sequence of unknown extent gets a read-ahead.
+	minSequentialBytes = 256 << 10
+)
+
+// readAheadWindow decides what a sequence of reads fetches. It grows with the bytes that the sequence has consumed,
+// so an abandoned one wastes at most a multiple of those. journal/extent-reader.md has the measurements.
+type readAheadWindow struct {
+	// The sequence has begun at start, and ends at end or earlier.
+	start, end int64
+	// isSpeculative means that nothing suggests that the sequence will reach end.
+	isSpeculative bool
+}
+
+// newReadAheadWindow reads a short remainder in one step, as a provisional fetch does.
+func newReadAheadWindow(start, end int64, isEndExpected bool) readAheadWindow {
+	return readAheadWindow{start: start, end: end, isSpeculative: !isEndExpected && (end-start > minSequentialBytes)}
+}
+
+// computeSize returns the number of bytes to fetch ahead of position.
+func (w readAheadWindow) computeSize(position int64) int64 {
+	consumedBytes := max(position-w.start, 0)
+	switch {
+	case !w.isSpeculative:
+		return min(BaseTransferBytes+2*consumedBytes, maxReadAheadBytes)
+	case consumedBytes < minSequentialBytes:
+		return 0
+	}
+	return min(consumedBytes/2, maxReadAheadBytes)
+}
+
+// computeEnd returns the offset below which extents may start.
+func (w readAheadWindow) computeEnd(position, requiredEnd int64) int64 {
+	return min(max(position, requiredEnd)+w.computeSize(position), w.end)
+}
+
+// selectExtentBounds returns a range that holds offset, in the span that begins at spanOffset.
+func (w readAheadWindow) selectExtentBounds(spanOffset, offset, position, requiredEnd int64) (start, end int64) {
+	start = offset
+	if offset < requiredEnd {
+		// A whole chunk is fetched anyway, and may serve the next ReadAt.
+		start -= (offset - spanOffset) % protocol.ChunkBytes
+	}
+	if !w.isSpeculative {
+		return start, w.end
+	}
+	// Aligned extents of a power of two become those of a whole read, which the caches of hot objects hold.
+	size := min(max(w.computeSize(position), protocol.ChunkBytes), BaseTransferBytes)
+	size = 1 << (bits.Len64(uint64(size)) - 1)
+	lastOffset := max(offset, requiredEnd-1) - spanOffset
+	return start, min(spanOffset+lastOffset-lastOffset%size+size, w.end)
+}
