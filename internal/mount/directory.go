@@ -54,7 +54,7 @@ func (s *fileSystem) readDirectory(in *fuse.ReadIn, add func(fuse.DirEntry, *nam
 	}
 	dotCount := uint64(len(dotNames))
 	for offset := in.Offset; offset < dotCount+uint64(len(handle.entries)); offset++ {
-		name := fuse.DirEntry{Mode: syscall.S_IFDIR, Ino: computeInodeNumber(directory.ID), Off: offset + 1}
+		name := fuse.DirEntry{Mode: syscall.S_IFDIR, Ino: directory.ComputeInodeNumber(), Off: offset + 1}
 		var entry *namespace.Entry
 		if offset < dotCount {
 			name.Name = dotNames[offset]
@@ -62,7 +62,7 @@ func (s *fileSystem) readDirectory(in *fuse.ReadIn, add func(fuse.DirEntry, *nam
 			entry = &handle.entries[offset-dotCount]
 			name.Name = entry.GetName()
 			name.Mode = convertMode(entry.Mode)
-			name.Ino = computeInodeNumber(entry.ID)
+			name.Ino = entry.ComputeInodeNumber()
 		}
 		hasSpace := add(name, entry)
 		if !hasSpace {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/mount/namespace"
@@ -68,12 +67,6 @@ func (s *fileSystem) reportFailure(operation, path string, err error) {
 	}
 }
 
-// computeInodeNumber is the same on every host, and after the kernel has forgotten the node.
-func computeInodeNumber(id namespace.ID) uint64 {
-	// go-fuse reserves the highest number.
-	return xxh3.HashStringSeed(id.Path, id.Version)>>1 + 1
-}
-
 func convertMode(mode fs.FileMode) uint32 {
 	switch mode.Type() {
 	case fs.ModeDir:
@@ -86,7 +79,7 @@ func convertMode(mode fs.FileMode) uint32 {
 
 func (s *fileSystem) convertAttributes(entry *namespace.Entry) fuse.Attr {
 	attributes := fuse.Attr{
-		Ino: computeInodeNumber(entry.ID), Mode: convertMode(entry.Mode), Nlink: 1, Owner: s.owner,
+		Ino: entry.ComputeInodeNumber(), Mode: convertMode(entry.Mode), Nlink: 1, Owner: s.owner,
 		Size: uint64(entry.Size), Blocks: uint64(entry.Size+statBlockBytes-1) / statBlockBytes,
 		Blksize: preferredReadBytes,
 	}
@@ -144,10 +137,14 @@ func (s *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.Statf
 
 func (s *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	entry := s.nodes.getEntry(in.NodeId)
-	open := func() (*namespace.File, error) { return s.names.Open(*entry) }
-	file, err := runUntilKilled(in.Pid, open, (*namespace.File).Close)
-	if err != nil {
-		return s.convertError("open", entry.ID.Path, err)
+	file := s.names.OpenIfReady(entry.ID)
+	if file == nil {
+		open := func() (*namespace.File, error) { return s.names.Open(*entry) }
+		var err error
+		file, err = runUntilKilled(in.Pid, open, (*namespace.File).Close)
+		if err != nil {
+			return s.convertError("open", entry.ID.Path, err)
+		}
 	}
 	out.Fh = s.files.addHandle(file)
 	out.OpenFlags = fuse.FOPEN_KEEP_CACHE | fuse.FOPEN_NOFLUSH

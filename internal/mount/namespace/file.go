@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
@@ -14,12 +15,14 @@ const idleFileTimeout = 2 * time.Second
 
 // File is the content of one ID. All its users share one Reader, and so one read lease and one read-ahead.
 type File struct {
-	table *fileTable
-	id    ID
+	names *Namespace
+	entry Entry
 	// done is closed once reader and err are set.
 	done   chan struct{}
 	reader *objectio.Reader
 	err    error
+	// readBytes is the sum of the sizes of all reads.
+	readBytes atomic.Int64
 
 	// userCount and idleTimer are guarded by fileTable.mutex.
 	userCount int
@@ -35,17 +38,27 @@ type fileTable struct {
 // Open returns the content of a regular file, which must be closed once. It fails with ErrStale
 // if the object or its run has been replaced or removed, and with ErrVersionChanged if a current run has lost it.
 func (n *Namespace) Open(entry Entry) (*File, error) {
-	file, isNew := n.files.acquireFile(entry.ID)
+	file, isNew := n.acquireFile(entry)
 	if isNew {
-		file.reader, file.err = n.openReader(entry)
-		close(file.done)
+		file.finishOpen(n.openReader(entry))
 	}
 	<-file.done
 	if file.err != nil {
-		n.files.removeFile(file)
 		return nil, file.err
 	}
 	return file, nil
+}
+
+// OpenIfReady is Open if that needs no request, and otherwise returns nil.
+func (n *Namespace) OpenIfReady(id ID) *File {
+	n.files.mutex.Lock()
+	defer n.files.mutex.Unlock()
+	file := n.files.files[id]
+	if (file == nil) || !isClosed(file.done) {
+		return nil
+	}
+	file.userCount++
+	return file
 }
 
 func (n *Namespace) openReader(entry Entry) (*objectio.Reader, error) {
@@ -64,24 +77,68 @@ func (n *Namespace) openReader(entry Entry) (*objectio.Reader, error) {
 	return reader, n.convertRunError(t.run, err)
 }
 
+// acquireFile adds a user. If isNew is set, the caller must call finishOpen.
+func (n *Namespace) acquireFile(entry Entry) (file *File, isNew bool) {
+	table := &n.files
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	file = table.files[entry.ID]
+	isNew = file == nil
+	if isNew {
+		if table.files == nil {
+			table.files = map[ID]*File{}
+		}
+		file = &File{names: n, entry: entry, done: make(chan struct{})}
+		table.files[entry.ID] = file
+	}
+	file.userCount++
+	return file, isNew
+}
+
+// finishOpen removes a failed File from the table first, so that a later Open tries again.
+func (f *File) finishOpen(reader *objectio.Reader, err error) {
+	if err != nil {
+		f.preventFurtherUsers()
+	}
+	f.reader = reader
+	f.err = err
+	close(f.done)
+}
+
+// addIdleReader takes the ownership of reader, which has the content of entry.
+func (n *Namespace) addIdleReader(entry Entry, reader *objectio.Reader) {
+	file, isNew := n.acquireFile(entry)
+	if isNew {
+		file.finishOpen(reader, nil)
+	} else {
+		_ = reader.Close()
+	}
+	file.Close()
+}
+
 // GetInfo describes the version that f reads.
 func (f *File) GetInfo() objectio.ObjectInfo { return f.reader.Info() }
 
 // ReadAt fills destination with verified bytes, or fails. The range must be within the file.
 func (f *File) ReadAt(destination []byte, offset int64) error {
+	isFirstRead := f.readBytes.Add(int64(len(destination))) == int64(len(destination))
+	if isFirstRead && (f.entry.run != nil) {
+		f.names.advanceWalk(f)
+	}
 	readCount, err := f.reader.ReadAt(destination, offset)
 	if readCount == len(destination) {
 		return nil
 	}
 	// The lease may have expired, and a later Open may find the same content in another version.
-	f.table.removeFile(f)
+	f.preventFurtherUsers()
 	return fmt.Errorf("read %d bytes at offset %d: %w", len(destination), offset, err)
 }
 
-// Close ends one use.
+// Close ends one use. It does not block.
 func (f *File) Close() {
-	f.table.mutex.Lock()
-	defer f.table.mutex.Unlock()
+	table := &f.names.files
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
 	f.userCount--
 	switch {
 	case f.userCount > 0:
@@ -93,54 +150,24 @@ func (f *File) Close() {
 }
 
 func (f *File) closeIfIdle() {
-	f.table.mutex.Lock()
+	<-f.done
+	table := &f.names.files
+	table.mutex.Lock()
 	isIdle := f.userCount == 0
-	if isIdle && (f.table.files[f.id] == f) {
-		delete(f.table.files, f.id)
+	if isIdle && (table.files[f.entry.ID] == f) {
+		delete(table.files, f.entry.ID)
 	}
-	f.table.mutex.Unlock()
-	if isIdle {
+	table.mutex.Unlock()
+	if isIdle && (f.err == nil) {
 		_ = f.reader.Close()
 	}
 }
 
-// acquireFile adds a user. If isNew is set, the caller must complete the File.
-func (t *fileTable) acquireFile(id ID) (file *File, isNew bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	file = t.files[id]
-	isNew = file == nil
-	if isNew {
-		if t.files == nil {
-			t.files = map[ID]*File{}
-		}
-		file = &File{table: t, id: id, done: make(chan struct{})}
-		t.files[id] = file
-	}
-	file.userCount++
-	return file, isNew
-}
-
-// addIdleReader takes the ownership of reader, which has the content of id.
-func (t *fileTable) addIdleReader(id ID, reader *objectio.Reader) {
-	file, isNew := t.acquireFile(id)
-	if isNew {
-		file.reader = reader
-		close(file.done)
-	} else {
-		_ = reader.Close()
-	}
-	<-file.done
-	if file.err == nil {
-		file.Close()
-	}
-}
-
-// removeFile prevents further users.
-func (t *fileTable) removeFile(file *File) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.files[file.id] == file {
-		delete(t.files, file.id)
+func (f *File) preventFurtherUsers() {
+	table := &f.names.files
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	if table.files[f.entry.ID] == f {
+		delete(table.files, f.entry.ID)
 	}
 }

@@ -26,7 +26,11 @@ func (n *Namespace) List(directory Entry) ([]Entry, error) {
 }
 
 func (n *Namespace) listEntries(directory Entry, minTime time.Time) ([]Entry, error) {
-	layers, err := n.loadLayers(directory, minTime)
+	layers, err := n.loadExclusiveLayer(directory, directory.ID.Path)
+	isExclusive := len(layers) > 0
+	if (err == nil) && !isExclusive {
+		layers, err = n.loadLayers(directory, minTime)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -41,7 +45,7 @@ func (n *Namespace) listEntries(directory Entry, minTime time.Time) ([]Entry, er
 			}
 		}
 	}
-	if !isValidKey(directory.ID.Path) {
+	if isExclusive || !isValidKey(directory.ID.Path) {
 		return entries, nil
 	}
 	others, err := n.listOtherEntries(directory.ID.Path, layers, minTime)
@@ -99,7 +103,7 @@ func (n *Namespace) lookUpDirectories(prefixes []string, minTime time.Time) ([]E
 		group.Go(func() error {
 			err := ctx.Err()
 			if err == nil {
-				entries[index], err = n.lookUpDirectory(prefix, minTime)
+				entries[index], err = n.lookUpDirectory(prefix, true, minTime)
 			}
 			if errors.Is(err, fs.ErrNotExist) {
 				return nil

@@ -59,7 +59,12 @@ func (n *Namespace) lookUpCurrentEntry(parent Entry, name string, minTime time.T
 	if !isValidKey(key) {
 		return Entry{}, fs.ErrNotExist
 	}
-	directory, err := n.lookUpDirectory(key+"/", minTime)
+	exclusiveLayers, err := n.loadExclusiveLayer(parent, key+"/")
+	if err != nil {
+		return Entry{}, err
+	}
+	// The segment spares a probe. A run or an object of that name needs only a lookup, and so appears at once.
+	directory, err := n.lookUpDirectory(key+"/", len(exclusiveLayers) == 0, minTime)
 	if errors.Is(err, fs.ErrNotExist) {
 		return n.lookUpPlainFile(key)
 	}
@@ -109,18 +114,18 @@ func (n *Namespace) lookUpPlainFile(key string) (Entry, error) {
 		return Entry{}, fs.ErrNotExist
 	}
 	entry := newPlainFile(reader.Info())
-	n.files.addIdleReader(entry.ID, reader)
+	n.addIdleReader(entry, reader)
 	return entry, nil
 }
 
-// lookUpDirectory resolves a prefix that no enclosing run lists.
-func (n *Namespace) lookUpDirectory(prefix string, minTime time.Time) (Entry, error) {
+// lookUpDirectory resolves a prefix that no enclosing run lists. Without mayProbe, it finds only a run.
+func (n *Namespace) lookUpDirectory(prefix string, mayProbe bool, minTime time.Time) (Entry, error) {
 	if !isValidKey(prefix) {
 		return Entry{}, fs.ErrNotExist
 	}
 	run, err := n.findRun(prefix, minTime)
 	isVisible := false
-	if (err == nil) && (run == nil) {
+	if (err == nil) && (run == nil) && mayProbe {
 		isVisible, err = n.visibleDirectories.observe(prefix, minTime, func() (bool, error) {
 			return n.probeDirectory(prefix)
 		})

@@ -14,12 +14,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 )
 
-// MaxObservationAge bounds the age of the state from which a name is resolved. An absent name is never cached.
+// MaxObservationAge bounds the age of the state from which a name is resolved.
+// An absent name is resolved again from the present state, except as maxSegmentAge allows.
 const MaxObservationAge = 100 * time.Millisecond
 
 const (
@@ -44,8 +47,10 @@ type Namespace struct {
 	// currentRuns and visibleDirectories are keyed by prefix. A prefix without a run has nil.
 	currentRuns        observationCache[*runs.StoredRun]
 	visibleDirectories observationCache[bool]
+	segments           observationCache[segment]
 	manifestChecks     manifestCheckTable
 	trees              treeCache
+	walks              walkTable
 	files              fileTable
 }
 
@@ -79,6 +84,17 @@ type Entry struct {
 func (e Entry) GetName() string {
 	path := strings.TrimSuffix(e.ID.Path, "/")
 	return path[strings.LastIndexByte(path, '/')+1:]
+}
+
+// ComputeInodeNumber returns a positive number below 2^63 + 2^31 that is the same on every host. The files of a run
+// are numbered in the order of its manifest, so programs that sort by this number, such as cp, get its read-ahead.
+func (e Entry) ComputeInodeNumber() uint64 {
+	path := e.ID.Path
+	if e.Mode.IsRegular() && (e.run != nil) {
+		// The manifest's own number has no slash.
+		path = e.ID.ManifestKey + "/"
+	}
+	return xxh3.HashStringSeed(path, e.ID.Version)>>1 + uint64(e.fileIndex) + 1
 }
 
 // IsInsideRun reports whether a manifest lists e.

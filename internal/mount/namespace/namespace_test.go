@@ -144,6 +144,12 @@ func (f *fixture) requireTree(expected contents) {
 	require.Equal(f, expected, f.readTree(f.GetRoot()))
 }
 
+func (f *fixture) requireNoOpenFile() {
+	f.files.mutex.Lock()
+	defer f.files.mutex.Unlock()
+	require.Empty(f, f.files.files)
+}
+
 func TestUnfinishedPublishIsInvisible(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		run := contents{"empty/": "", "data/": "", "nested/": ""}
@@ -254,6 +260,36 @@ func TestNestedRunsAndPlainObjectsAppearInARun(t *testing.T) {
 	})
 }
 
+func TestOtherKeysAppearInEverySegmentOfARun(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		run := contents{"a/": "", "a/0/": "", "a/1/": "", "a/2/": "", "b/": ""}
+		for index := range 2*segmentFileCount + 1 {
+			run[fmt.Sprintf("a/%d/%04d", index/(segmentFileCount-1), index)] = ""
+		}
+		f.publishRun("42", run)
+		countEntries := func(path string) int {
+			entries, err := f.List(f.requireEntry(path))
+			require.NoError(t, err)
+			return len(entries)
+		}
+		keysByDirectory := map[string]string{"42/a/0": "0000+", "42/a/1": "0899+", "42/a/2": "1800+", "42/b": "c/d"}
+		for directory, name := range keysByDirectory {
+			initialCount := countEntries(directory)
+			f.putObject(directory+"/"+name, "", client.PutOptions{})
+			time.Sleep(maxSegmentAge)
+			require.Equal(t, initialCount+1, countEntries(directory), directory)
+			f.requireEntry(directory + "/" + name)
+			f.deleteObject(directory + "/" + name)
+		}
+
+		// The nested manifest is in another segment than the directory to which it adds an entry without a key.
+		initialCount := countEntries("42/a/0")
+		f.publishRun("42/a", contents{"0/empty/": "", "z": ""})
+		time.Sleep(maxSegmentAge)
+		require.Equal(t, initialCount+1, countEntries("42/a/0"))
+	})
+}
+
 func TestCopiedRunIsPlainUntilItIsComplete(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		run := contents{"empty/": "", "5\xb5l/": "", "5\xb5l/a": "1", "manifest.json": "own", "z": "2"}
@@ -307,7 +343,44 @@ func TestOpenFileKeepsItsVersion(t *testing.T) {
 		time.Sleep(2 * idleFileTimeout)
 		_, err = f.Open(entry)
 		require.ErrorIs(t, err, ErrStale)
-		require.Empty(t, f.files.files)
+		f.requireNoOpenFile()
+	})
+}
+
+func TestWalkFetchesEachFileOnceAndAhead(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		const fileCount, fileBytes = 40, 100 << 10
+		run := contents{}
+		for index := range fileCount {
+			run[fmt.Sprintf("%02d", index)] = string(testutil.GenerateBytes(fileBytes))
+		}
+		f.publishRun("42", run)
+		// countFetchedFiles reads byteCount bytes of the given files in a new Namespace.
+		countFetchedFiles := func(byteCount int, indexes ...int) int {
+			f.mountPrefix("42")
+			f.requireEntry("00")
+			initialBytes := f.objects.GetReadBytes()
+			for _, index := range indexes {
+				name := fmt.Sprintf("%02d", index)
+				file, err := f.Open(f.requireEntry(name))
+				require.NoError(t, err)
+				actual := make([]byte, byteCount)
+				require.NoError(t, file.ReadAt(actual, 0))
+				require.True(t, run[name][:byteCount] == string(actual), name)
+				file.Close()
+			}
+			time.Sleep(walkIdleTimeout + 2*idleFileTimeout)
+			f.requireNoOpenFile()
+			return int(f.objects.GetReadBytes()-initialBytes) / fileBytes
+		}
+		var allIndexes []int
+		for index := range fileCount {
+			allIndexes = append(allIndexes, index)
+		}
+		require.Equal(t, fileCount, countFetchedFiles(fileBytes, allIndexes...))
+		require.Greater(t, countFetchedFiles(fileBytes, allIndexes[:10]...), 15)
+		require.Equal(t, 10, countFetchedFiles(100, allIndexes[:10]...))
+		require.Equal(t, 4, countFetchedFiles(fileBytes, 0, 10, 20, 30))
 	})
 }
 

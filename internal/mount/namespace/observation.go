@@ -44,7 +44,7 @@ func (c *observationCache[Value]) observe(key string, minTime time.Time, load fu
 
 	started.value, started.err = load()
 	close(started.done)
-	time.AfterFunc(MaxObservationAge, func() {
+	time.AfterFunc(max(MaxObservationAge, maxSegmentAge), func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if c.observations[key] == started {

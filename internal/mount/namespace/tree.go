@@ -90,6 +90,12 @@ func (t *tree) addEscapedName(localPath, keyPath string) {
 	}
 }
 
+// getFileEntry returns the Entry of a file of the manifest.
+func (t *tree) getFileEntry(index int) Entry {
+	root := layer{tree: t, id: getRunID(t.run)}
+	return root.newEntry(treeChild{name: t.manifest.Files[index].GetLocalPath(), index: int32(index)})
+}
+
 func (t *tree) countEntries() int {
 	return len(t.manifest.Files) + len(t.manifest.Links) + len(t.directories)
 }

@@ -47,6 +47,17 @@ func (n *Namespace) loadTree(run *runs.StoredRun) (*tree, error) {
 	return cached.tree, cached.err
 }
 
+// findLoadedTree returns nil instead of waiting.
+func (c *treeCache) findLoadedTree(id ID) *tree {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cached := c.trees[id]
+	if (cached == nil) || (cached.element == nil) {
+		return nil
+	}
+	return cached.tree
+}
+
 // findOrAdd reports whether the caller must load the tree and call finishLoad.
 func (c *treeCache) findOrAdd(id ID) (cached *cachedTree, isNew bool) {
 	c.mutex.Lock()
