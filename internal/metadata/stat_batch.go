@@ -6,12 +6,11 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
-	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// handleStatBatch confirms the leadership once, and then reads as a lookup does. It shares the queue of listings.
+// handleStatBatch confirms the leadership once, and then reads a snapshot. It shares the queue of listings.
 func (s *Server) handleStatBatch(
 	ctx context.Context, call *rpc.Call, request *protocol.StatBatchRequest,
 ) (rpc.Message, error) {
@@ -24,22 +23,19 @@ func (s *Server) handleStatBatch(
 		return nil, err
 	}
 	read := state.beginRead()
-	response := &protocol.StatBatchResponse{Results: make([]*protocol.StatResult, len(request.Keys))}
-	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) (err error) {
-		lookup := &protocol.LookupRequest{BucketId: request.BucketId, DetectsTombstone: request.DetectsTombstones}
-		for index, key := range request.Keys {
-			lookup.Key = key
-			response.Results[index], err = s.statKey(read.machine, lookup)
-			if err == nil {
-				err = slot.YieldIfDue(ctx)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+	var response *protocol.StatBatchResponse
+	err = s.listings.RunRequest(ctx, call, func(*admission.Slot) (err error) {
+		response, err = read.machine.StatBatch(s.host.DB(), request)
+		return multiraft.ConvertReadError(err)
 	})
-	return response, read.checkResult(err)
+	err = read.checkResult(err)
+	view := s.options.Router.View()
+	for index := 0; (err == nil) && (index < len(request.Keys)); index++ {
+		if response.Results[index].Object != nil {
+			err = checkManifestAccess(view, request.Keys[index])
+		}
+	}
+	return response, err
 }
 
 // admitStatBatch returns the shard of the keys. One refused key refuses the request.
@@ -60,18 +56,4 @@ func (s *Server) admitStatBatch(call *rpc.Call, request *protocol.StatBatchReque
 		state = keyState
 	}
 	return state, nil
-}
-
-func (s *Server) statKey(machine *shard.Shard, lookup *protocol.LookupRequest) (*protocol.StatResult, error) {
-	response, err := machine.Lookup(s.host.DB(), lookup)
-	if err == nil {
-		response.Object.Attributes = nil
-		response.Object.Tags = nil
-		return &protocol.StatResult{Object: response.Object}, checkManifestAccess(s.options.Router.View(), lookup.Key)
-	}
-	code := protocol.GetCode(err)
-	if (code == protocol.Code_NOT_FOUND) || (code == protocol.Code_PRECONDITION_FAILED) {
-		return &protocol.StatResult{HasTombstone: code == protocol.Code_PRECONDITION_FAILED}, nil
-	}
-	return nil, multiraft.ConvertReadError(err)
 }

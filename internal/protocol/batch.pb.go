@@ -607,8 +607,8 @@ func (x *MemberResult) GetFence() *FenceResult {
 	return nil
 }
 
-// StatBatchRequest looks up the current versions of up to MaxBatchMembers keys of one shard. It needs Revision4.
-// Each key is read at its own time between the request and the reply.
+// StatBatchRequest looks up the current versions of up to MaxBatchMembers keys of one shard, in ascending order.
+// It needs Revision4.
 type StatBatchRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`

@@ -10,6 +10,9 @@ import (
 // A batch applies each of its members as the command for that key alone, so every rule is written once. The members
 // share the entry's log index. Therefore a row that is keyed by a version also needs the key's digest.
 
+// minSeekedMemberCount is the number of keys from which an iterator costs less than their reads, which use filters.
+const minSeekedMemberCount = 8
+
 func validateBatch(command *protocol.Command) error {
 	memberCount := command.CountMembers()
 	switch {
@@ -42,6 +45,25 @@ func (t *transaction) applyBatch() *protocol.Error {
 	return t.findBatchError()
 }
 
+// detectNewKeys precedes the members of a batch that commits. A new run has no key between those of a pack,
+// and then one seek replaces a read for each member. It changes no result.
+func (t *transaction) detectNewKeys() {
+	memberCount := t.command.CountMembers()
+	if memberCount < minSeekedMemberCount {
+		return
+	}
+	lastKey := t.command.GetMember(memberCount - 1).Key
+	for range t.scanRange(t.makeVersionBounds(t.command.BucketId, t.command.GetMember(0).Key, lastKey)) {
+		return
+	}
+	t.hasOnlyNewKeys = true
+}
+
+// makeVersionBounds returns the range of the rows from firstKey up to and including lastKey.
+func (p keyspace) makeVersionBounds(bucketID protocol.BucketID, firstKey, lastKey string) (start, end rowKey) {
+	return p.makeVersionKey(bucketID, firstKey), p.makeVersionKey(bucketID, lastKey).addByte(0)
+}
+
 // applyMember calls apply while t.command and t.result are those of member, and adds the result to the batch's.
 // The members of one entry must have distinct keys.
 func (t *transaction) applyMember(member protocol.Member, apply func() *protocol.Error) *protocol.MemberResult {
@@ -49,7 +71,10 @@ func (t *transaction) applyMember(member protocol.Member, apply func() *protocol
 	batchResult := t.result
 	t.result = &protocol.CommandResult{}
 	t.minEventUnixMs = 0
+	t.isInMember = true
 	t.result.Error = apply()
+	t.isInMember = false
+	t.closeCommittedIntent()
 	t.finishCommand(len(batchResult.MemberResults))
 	result := protocol.NewMemberResult(t.result)
 	t.command.SelectMember(batch)

@@ -56,7 +56,18 @@ func (t *transaction) updateBucket(bucketID protocol.BucketID, change func(*row.
 		t.buckets[bucketID] = bucket
 	}
 	change(bucket)
+	if t.isInMember && (bucketID == t.command.BucketId) {
+		t.hasUnsavedBucket = true
+		return
+	}
 	t.setRow(t.makeKey(tableBuckets).addBucketID(bucketID), bucket)
+}
+
+// flushBucket runs after each command, so that a batch writes its bucket's row once.
+func (t *transaction) flushBucket() {
+	if t.hasUnsavedBucket {
+		t.updateBucket(t.command.BucketId, func(*row.Bucket) {})
+	}
 }
 
 // updateCounters accounts for the change from previous to next. Either may be nil.

@@ -69,7 +69,10 @@ func (t *transaction) decideCommit(commit *protocol.Commit, content commitConten
 	if err != nil {
 		return err
 	}
-	previous := t.getVersion(t.command.BucketId, t.command.Key)
+	var previous *row.Version
+	if !t.hasOnlyNewKeys {
+		previous = t.getVersion(t.command.BucketId, t.command.Key)
+	}
 	isConditionMet := t.meetsCondition(commit.Condition, previous.GetObject())
 	isViolation, uncompared := t.matchRequiredContent(previous, commit)
 	switch {

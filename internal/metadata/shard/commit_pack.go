@@ -57,6 +57,7 @@ func (t *transaction) applyCommitPack(pack *protocol.CommitPack) *protocol.Error
 		return t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)
 	})
 	bindSpans(stripe, pack.Members)
+	t.detectNewKeys()
 	var unownedSpans []*protocol.Span
 	isAccepted := false
 	for index, member := range pack.Members {

@@ -204,6 +204,10 @@ type transaction struct {
 	indexRowBuffer []byte
 	// minEventUnixMs is the result of orderEventTime.
 	minEventUnixMs int64
+	// hasOnlyNewKeys is set if no member of the entry's batch has a current version.
+	hasOnlyNewKeys bool
+	// isInMember is set during applyMember. hasUnsavedBucket means that a member has changed its bucket's row.
+	isInMember, hasUnsavedBucket bool
 }
 
 // Apply executes a marshalled protocol.Command and returns a *protocol.CommandResult.
@@ -232,7 +236,9 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 				t.applyBucketStamp()
 				t.applyRetentionPolicy()
 				t.result.Error = t.dispatchCommand()
+				t.closeCommittedIntent()
 				t.releaseRefusedFragments()
+				t.flushBucket()
 				t.flushPackUsages()
 				t.flushDeletes()
 				t.finishCommand(0)
@@ -245,9 +251,8 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 	return t.result, nil
 }
 
-// finishCommand follows the operation of an entry's command, or of one member of a batch.
+// finishCommand writes nothing. It follows an entry's command, or of one member of a batch.
 func (t *transaction) finishCommand(memberIndex int) {
-	t.closeCommittedIntent()
 	if invariants.Enabled {
 		t.newChecker().checkEntry()
 	}

@@ -15,6 +15,10 @@ func TestEachRuleOfBatchesHasAFailingTest(t *testing.T) {
 			substitution{"internal/metadata/shard/batch.go", "command.Key <= previousKey", "command.Key < previousKey"},
 			shardPackage, "TestMalformedBatchIsRefused",
 		},
+		"last-key-of-range": {
+			substitution{"internal/metadata/shard/batch.go", "lastKey).addByte(0)", "lastKey)"},
+			shardPackage, "TestLargePackFindsAnExistingKeyAtEachPosition",
+		},
 		"pack-fence": {
 			substitution{packPath, "return t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)", "return nil"},
 			shardPackage, "TestFencedPackCommitsNoMember",
