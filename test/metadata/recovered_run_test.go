@@ -14,6 +14,15 @@ import (
 
 // The copy has a run, of which one file was deleted and reclaimed later.
 func TestPublishRewritesFileThatARecoveryLeftUnreadable(t *testing.T) {
+	// The file must not share its stripe with the other one.
+	requireRewriteAfterRecovery(t, client.PublishOptions{Concurrency: 1}, "42/reclaimed.bam")
+}
+
+func TestPublishRewritesPackThatARecoveryLeftUnreadable(t *testing.T) {
+	requireRewriteAfterRecovery(t, client.PublishOptions{}, "42/intact.bam", "42/reclaimed.bam")
+}
+
+func requireRewriteAfterRecovery(t *testing.T, options client.PublishOptions, deletedKeys ...string) {
 	runSimulation(t, configureShortTimers, func(t *testing.T, f *fixture) {
 		directory := t.TempDir()
 		for _, name := range []string{"intact.bam", "reclaimed.bam"} {
@@ -22,21 +31,23 @@ func TestPublishRewritesFileThatARecoveryLeftUnreadable(t *testing.T) {
 			require.NoError(t, os.WriteFile(filepath.Join(directory, name), content, 0o600))
 		}
 		publishRun := func() (transferredCount int) {
-			run, err := f.store.Publish(t.Context(), directory, bucketName, "42", client.PublishOptions{})
+			run, err := f.store.Publish(t.Context(), directory, bucketName, "42", options)
 			require.NoError(t, err)
 			return run.TransferredCount
 		}
 		publishRun()
 		source := f.copyMetadata()
-		_, err := f.store.Delete(t.Context(), bucketName, "42/reclaimed.bam", client.DeleteOptions{})
-		require.NoError(t, err)
+		for _, key := range deletedKeys {
+			_, err := f.store.Delete(t.Context(), bucketName, key, client.DeleteOptions{})
+			require.NoError(t, err)
+		}
 		time.Sleep(30 * time.Second)
 		f.restoreMetadata(source)
 		f.WaitUntilReady()
-		_, err = f.readObject(t.Context(), "42/reclaimed.bam")
+		_, err := f.readObject(t.Context(), "42/reclaimed.bam")
 		require.ErrorIs(t, err, client.ErrUnreadable)
 
-		require.Equal(t, 1, publishRun())
+		require.Equal(t, len(deletedKeys), publishRun())
 		f.requireContents()
 		require.Zero(t, publishRun())
 	})
