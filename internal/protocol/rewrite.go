@@ -86,6 +86,17 @@ func (h *StripeHeader) Validate() error {
 	return nil
 }
 
+// ChooseDataFragmentCount returns k, at most maxCount, for a stripe of size bytes.
+func (s *Settings) ChooseDataFragmentCount(size int, maxCount uint32) uint32 {
+	// minCodedBytes is the size from which a stripe is never plainly replicated.
+	const minCodedBytes = 64 << 10
+	minCount := 1
+	if size >= minCodedBytes {
+		minCount = 2
+	}
+	return uint32(min(max(size/int(s.MinFragmentBytes), minCount), int(maxCount)))
+}
+
 // ValidateSuccessor checks that attemptID is another attempt with the bucket and the key hash of packID.
 func ValidateSuccessor(packID, attemptID []byte) error {
 	original, packErr := ParseAttemptID(packID)

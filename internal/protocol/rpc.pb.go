@@ -36,9 +36,9 @@ const (
 	Method_COUNT_ORPHANS     Method = 6
 	Method_LIST_FRAGMENTS    Method = 7
 	Method_COPY_FRAGMENTS    Method = 160
-	Method_HASH_RANGES       Method = 500
-	Method_STAGE_REWRITE     Method = 501 // Returns Stripe.
-	Method_CHECK_REWRITE     Method = 502
+	Method_HASH_RANGES       Method = 161
+	Method_STAGE_REWRITE     Method = 162 // Returns Stripe.
+	Method_CHECK_REWRITE     Method = 163
 	// Shard leaders.
 	Method_PROPOSE               Method = 20 // Returns CommandResult.
 	Method_LOOKUP                Method = 21
@@ -121,9 +121,9 @@ var (
 		6:   "COUNT_ORPHANS",
 		7:   "LIST_FRAGMENTS",
 		160: "COPY_FRAGMENTS",
-		500: "HASH_RANGES",
-		501: "STAGE_REWRITE",
-		502: "CHECK_REWRITE",
+		161: "HASH_RANGES",
+		162: "STAGE_REWRITE",
+		163: "CHECK_REWRITE",
 		20:  "PROPOSE",
 		21:  "LOOKUP",
 		22:  "LIST_OBJECTS",
@@ -196,9 +196,9 @@ var (
 		"COUNT_ORPHANS":         6,
 		"LIST_FRAGMENTS":        7,
 		"COPY_FRAGMENTS":        160,
-		"HASH_RANGES":           500,
-		"STAGE_REWRITE":         501,
-		"CHECK_REWRITE":         502,
+		"HASH_RANGES":           161,
+		"STAGE_REWRITE":         162,
+		"CHECK_REWRITE":         163,
 		"PROPOSE":               20,
 		"LOOKUP":                21,
 		"LIST_OBJECTS":          22,
@@ -969,9 +969,9 @@ const file_rpc_proto_rawDesc = "" +
 	"\rCOUNT_ORPHANS\x10\x06\x12\x12\n" +
 	"\x0eLIST_FRAGMENTS\x10\a\x12\x13\n" +
 	"\x0eCOPY_FRAGMENTS\x10\xa0\x01\x12\x10\n" +
-	"\vHASH_RANGES\x10\xf4\x03\x12\x12\n" +
-	"\rSTAGE_REWRITE\x10\xf5\x03\x12\x12\n" +
-	"\rCHECK_REWRITE\x10\xf6\x03\x12\v\n" +
+	"\vHASH_RANGES\x10\xa1\x01\x12\x12\n" +
+	"\rSTAGE_REWRITE\x10\xa2\x01\x12\x12\n" +
+	"\rCHECK_REWRITE\x10\xa3\x01\x12\v\n" +
 	"\aPROPOSE\x10\x14\x12\n" +
 	"\n" +
 	"\x06LOOKUP\x10\x15\x12\x10\n" +

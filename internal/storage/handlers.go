@@ -26,6 +26,7 @@ func (s *Server) registerHandlers() {
 	handleOnDisk(s, protocol.Method_LIST_FRAGMENTS, rpc.AccessNode, s.listFragments)
 	handleOnDisk(s, protocol.Method_COUNT_ORPHANS, rpc.AccessAdmin, s.countOrphans)
 	handleOnDisk(s, protocol.Method_COPY_FRAGMENTS, rpc.AccessNode, s.copyFragments)
+	s.registerRewriteHandlers()
 }
 
 // authorizeFragment checks the caller's grant on the bucket of a fragment's attempt. A grant on any prefix suffices:
@@ -44,6 +45,9 @@ func (s *Server) authorizeFragment(
 
 func (s *Server) writeFragment(call *rpc.Call, request *protocol.WriteFragmentRequest) {
 	id, err := s.authorizeFragment(call, request.FragmentId, clustermap.Create)
+	if err == nil {
+		err = checkHeaderAuthority(call, id, request.IsBackground)
+	}
 	if err != nil {
 		call.Fail(err)
 		return

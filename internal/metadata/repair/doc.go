@@ -11,6 +11,8 @@
 //   - An audit checks that a disk has the fragments that the shard references. A disk that lacks some is suspect.
 //   - A search lists disks for copies of unavailable fragments, by checksum. Adoption makes a stripe use them.
 //   - Rebalancing levels the disks of one class. Demotion moves the oldest stripes from flash to hard disks.
+//   - A rewrite copies a pack's live bytes into a new stripe, and proposes ReplaceStripe. Compaction is the rewrite of
+//     a pack with dead bytes.
 //
 // # Ownership
 //
@@ -36,6 +38,7 @@
 //	runRounds          runs the scheduled round, and a search before it if one is due; woken by roundSignal
 //	runPromptAudits    audits the recent fragments of reopened disks; woken by auditSignal
 //	runIndexer         adds aged attempts to the index by disk
+//	runRewrites        compacts the packs that are due
 //
 // Counts and rounds are separate because a round can take days, and the report must follow a failure within one scan.
 // A count that finds more urgent stripes cancels the round's scan. Rebuilds that have started run until the term ends.
@@ -49,8 +52,8 @@
 // visits the leaders copies them with listLeaders, and so releases Service.mutex before it takes a leader.mutex.
 // Host.GetStatus and Options.GetShard are called under Service.mutex, so they must not call into this package.
 //
-// Of the semaphores, searchSlots is acquired first. scanSlots is held only while one page is read, and rebuildSlots
-// for one move or adoption; the holder of either, or of digestSlots, acquires no other.
+// Of the semaphores, searchSlots is acquired first, and then rewriteSlots. scanSlots is held only while one page is
+// read, and rebuildSlots for one move, rewrite or adoption; the holder of either, or of digestSlots, acquires no other.
 //
 // # Invariants
 //

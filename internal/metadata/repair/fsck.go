@@ -144,9 +144,13 @@ func (p *checkedPage) addUnreadable(object shard.ObjectRecord) {
 // checkObjects counts objects. It inspects their stripes again only if some stripe was unreadable, to name them.
 func (p *checkedPage) checkObjects(ctx context.Context) error {
 	objects, err := p.scanObjects()
-	if err != nil || p.flags&flagHasUnreadableStripe == 0 {
+	if err != nil {
 		return err
 	}
+	// An adoption can leave a span without a stripe, although every stripe is readable.
+	objects = slices.DeleteFunc(objects, func(object shard.ObjectRecord) bool {
+		return !object.HasLostSpan && (p.flags&flagHasUnreadableStripe == 0)
+	})
 	var stripes []*protocol.Stripe
 	for _, object := range objects {
 		stripes = append(stripes, object.Stripes...)
@@ -156,7 +160,7 @@ func (p *checkedPage) checkObjects(ctx context.Context) error {
 		return err
 	}
 	for _, object := range objects {
-		if slices.ContainsFunc(inspections[:len(object.Stripes)], isUnreadable) {
+		if object.HasLostSpan || slices.ContainsFunc(inspections[:len(object.Stripes)], isUnreadable) {
 			p.addUnreadable(object)
 		}
 		inspections = inspections[len(object.Stripes):]

@@ -27,6 +27,8 @@ type leader struct {
 	// was based on, is below diskChangeEpoch, at which a disk last failed, returned or was added.
 	searchedEpoch, diskChangeEpoch atomic.Uint64
 	rebalanceBackoff               rebalanceBackoff
+	// deadBytes is the sum over the sparse packs at their latest scan.
+	deadBytes atomic.Uint64
 
 	mutex  sync.Mutex
 	report *protocol.RepairReport
@@ -66,6 +68,7 @@ func startLeader(r replica) *leader {
 	r.workers.Go(l.runRounds)
 	r.workers.Go(l.runPromptAudits)
 	r.workers.Go(l.runIndexer)
+	r.workers.Go(l.runRewrites)
 	return l
 }
 

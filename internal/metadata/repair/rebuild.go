@@ -266,9 +266,10 @@ func (g *rebuildGroup) waitForRebuilds() int {
 
 func (l *leader) newReplacementAttemptID(stripe *protocol.Stripe) []byte {
 	originalID := protocol.AttemptID(stripe.AttemptId)
-	// A wall clock that is behind must not issue an attempt below the horizon.
+	// A wall clock that is behind must not issue an attempt below the horizon, or before a recovery.
 	stats := l.machine.GetStats()
-	issuedAt := time.UnixMilli(max(l.options.WallClock().UnixMilli(), stats.ClockUnixMs, stats.HorizonUnixMs))
+	minUnixMs := max(stats.ClockUnixMs, stats.HorizonUnixMs, stats.RecoveryUnixMs)
+	issuedAt := time.UnixMilli(max(l.options.WallClock().UnixMilli(), minUnixMs))
 	attemptID := protocol.NewAttemptID(originalID.BucketID(), originalID.KeyHash(), issuedAt)
 	return attemptID[:]
 }

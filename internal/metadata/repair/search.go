@@ -38,6 +38,7 @@ type search struct {
 	*leader
 	// missingIDs is keyed by checksum.
 	missingIDs map[uint64]protocol.FragmentID
+	rewrites   *rewriteSearch
 
 	foundMutex sync.Mutex
 	// found is keyed by the stripe's attempt ID.
@@ -70,18 +71,23 @@ func (l *leader) adoptMovedFragments(ctx context.Context, active *round) (stripe
 		return 0, err
 	}
 	defer l.searchSlots.Release(1)
-	s := &search{leader: l, missingIDs: map[uint64]protocol.FragmentID{}}
+	s := &search{leader: l, missingIDs: map[uint64]protocol.FragmentID{}, rewrites: newRewriteSearch(l)}
 	var batchErrors error
 	runBatch := func() {
 		count, err := s.findAndAdopt(ctx)
-		stripeCount += count
-		batchErrors = errors.Join(batchErrors, err)
+		// The moved fragments come first, since a pack's own stripe has all its spans.
+		packCount, rewriteErr := s.rewrites.adoptStripes(ctx)
+		stripeCount += count + packCount
+		batchErrors = errors.Join(batchErrors, err, rewriteErr)
 		clear(s.missingIDs)
+		s.rewrites = newRewriteSearch(l)
 	}
 	_, err = l.scanStripes(ctx, func(records []shard.StripeRecord) error {
 		inspections, err := l.inspectStripes(ctx, listStripes(records), checkScope{disks: active.suspectDisks})
-		for _, inspected := range inspections {
-			s.addMissingFragments(l.topology.Load().evaluateStripe(inspected))
+		for index, inspected := range inspections {
+			health := l.topology.Load().evaluateStripe(inspected)
+			s.addMissingFragments(health)
+			s.rewrites.addUnreadablePack(records[index], health)
 		}
 		if len(s.missingIDs) >= maxSearchedFragments {
 			runBatch()
@@ -152,7 +158,7 @@ func (s *search) searchDisk(ctx context.Context, diskID protocol.DiskID) error {
 		})
 		cancel()
 		if err == nil {
-			err = s.matchPage(diskID, page)
+			err = s.matchPage(ctx, diskID, page)
 		}
 		if err != nil {
 			return fmt.Errorf("search disk %d for moved fragments: %w", diskID, err)
@@ -162,12 +168,16 @@ func (s *search) searchDisk(ctx context.Context, diskID protocol.DiskID) error {
 	return nil
 }
 
-func (s *search) matchPage(diskID protocol.DiskID, page *protocol.ListFragmentsResponse) error {
+func (s *search) matchPage(ctx context.Context, diskID protocol.DiskID, page *protocol.ListFragmentsResponse) error {
 	ids, err := protocol.ParseFragmentIDs(page.FragmentIds)
 	if err != nil || len(ids) != len(page.Checksums) {
 		return fmt.Errorf("page has %d bytes of IDs for %d checksums", len(page.FragmentIds), len(page.Checksums))
 	}
 	for index, id := range ids {
+		err = s.rewrites.matchFragment(ctx, storedFragment{id: id, diskID: diskID, checksum: page.Checksums[index]})
+		if err != nil {
+			return err
+		}
 		missingID, isMissing := s.missingIDs[page.Checksums[index]]
 		// A search compares up to 2^50 pairs, so 64 bits of checksum alone could match by chance.
 		if !isMissing || id.Index() != missingID.Index() ||

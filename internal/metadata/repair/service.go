@@ -52,6 +52,7 @@ type Service struct {
 	searchSlots        *semaphore.Weighted
 	digestSlots        *semaphore.Weighted
 	rebuildSlots       *semaphore.Weighted
+	rewriteSlots       *semaphore.Weighted
 	rebuildLoad        serverLoad
 	refusals           refusalTable
 	promptAuditLimiter *rate.Limiter
@@ -61,7 +62,7 @@ type Service struct {
 
 	checkedFragments, damagedFragments, failedRebuilds prometheus.Counter
 	scannedStripes, digestedFragments                  prometheus.Counter
-	movedFragments, movedBytes                         *prometheus.CounterVec
+	movedFragments, movedBytes, rewrittenPacks         *prometheus.CounterVec
 
 	// mutex guards leaders, and orders additions to workers before the cancellation of ctx.
 	mutex   sync.Mutex
@@ -79,6 +80,7 @@ func Start(options Options) *Service {
 		searchSlots:        semaphore.NewWeighted(maxConcurrentSearches),
 		digestSlots:        semaphore.NewWeighted(maxConcurrentDigests),
 		rebuildSlots:       semaphore.NewWeighted(rebuildCapacity),
+		rewriteSlots:       semaphore.NewWeighted(rebuildCapacity),
 		promptAuditLimiter: rate.NewLimiter(promptAuditFragmentsPerSecond, maxPageFragments),
 		indexLimiter:       rate.NewLimiter(maxIndexCommandsPerSecond, 1),
 		leaders:            map[protocol.ShardID]*leader{},
@@ -120,6 +122,19 @@ func (s *Service) registerMetrics() {
 	s.movedBytes = factory.NewCounterVec(
 		describe("bytes", "Bytes of fragments stored in a new location."), []string{"purpose"},
 	)
+	s.rewrittenPacks = factory.NewCounterVec(
+		describe("rewritten_packs", "Packs that were copied into a new stripe."), []string{"purpose"},
+	)
+	s.rewrittenPacks.WithLabelValues(purposeCompaction)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "cpstore_metadata_dead_pack_bytes",
+		Help: "Bytes of deleted files, before parity, that the packs of the led shards still hold.",
+	}, func() (deadBytes float64) {
+		for _, l := range s.listLeaders() {
+			deadBytes += float64(l.deadBytes.Load())
+		}
+		return deadBytes
+	})
 }
 
 // Close stops all work. Afterwards nothing reads the host's database.

@@ -319,6 +319,18 @@ func (m *model) sendReplacement() {
 	m.sendCommand(newCommand("", replace))
 }
 
+func (m *model) sendRewrite() {
+	records, _, err := m.shard.ScanStripes(m.db, nil, 1000)
+	require.NoError(m.t, err)
+	packID := drawElement(m, "stripe", records).PackID
+	pack := m.findPack(packID[:])
+	if (pack == nil) || (m.revision < protocol.Revision4) {
+		m.rapidT.Skip("a rewrite needs a pack and Revision4")
+	}
+	rewrite := m.newRewriteOfRanges(pack, pack.LiveRanges)
+	m.sendCommand(rewrite, rewrite.GetReplaceStripe().Stripe)
+}
+
 // advanceBucketLifecycle takes the control group's next step: seal, decide or create again.
 func (m *model) advanceBucketLifecycle() {
 	switch {
@@ -351,15 +363,16 @@ func (m *model) deleteAllKeys() {
 	}
 }
 
-func (m *model) requireObject(expected modelObject, response *protocol.LookupResponse) []fragmentCopy {
+func (m *model) requireObject(expected modelObject, response *protocol.LookupResponse) (copies []fragmentCopy) {
 	require.Equal(m.t, expected.version, response.GetObject().GetVersion())
-	isSameAttempt := func(id []byte, stripe *protocol.Stripe) bool { return bytes.Equal(id, stripe.AttemptId) }
-	var stripes []*protocol.Stripe
-	for _, located := range protocol.DecodeLocations(response) {
-		stripes = append(stripes, located.Stripe)
+	spans := protocol.DecodeLocations(response)
+	isSamePack := func(id []byte, located *protocol.LocatedSpan) bool { return bytes.Equal(id, located.Span.PackId) }
+	require.True(m.t, slices.EqualFunc(expected.attemptIDs, spans, isSamePack), "spans are %v", spans)
+	for _, located := range spans {
+		require.NoError(m.t, located.Validate())
+		copies = append(copies, listCopies(located.Stripe)...)
 	}
-	require.True(m.t, slices.EqualFunc(expected.attemptIDs, stripes, isSameAttempt), "stripes are %v", stripes)
-	return listCopies(stripes...)
+	return copies
 }
 
 // extendRead renews a lease as the client does: only a lookup by ID finds a version that is still retained.
@@ -484,6 +497,7 @@ func (m *model) listActions() map[string]func() {
 		"redeliver":     func() { m.deliverCommand(drawElement(m, "command", m.sent)) },
 		"retry":         m.retryCommand,
 		"replace":       m.sendReplacement,
+		"rewrite":       m.sendRewrite,
 		"part":          func() { m.sendPart(drawElement(m, "upload", m.uploads)) },
 		"complete":      func() { m.sendCompletion(drawElement(m, "upload", m.uploads)) },
 		"extendRead":    func() { m.extendRead(drawElement(m, "read", m.reads)) },

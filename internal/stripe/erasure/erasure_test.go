@@ -60,6 +60,19 @@ func TestParityMatrixIsStable(t *testing.T) {
 	require.Equal(t, [][]byte{{27, 28, 18, 20}, {28, 27, 20, 18}}, fragments[4:])
 }
 
+// The header of a rewritten stripe reaches its parity fragments only through this property of the matrix.
+func TestParityOfEqualDataFragmentsEqualsThem(t *testing.T) {
+	const header = "\x00\x01\x80\xff"
+	for dataCount := 1; dataCount < protocol.MaxStripeFragments; dataCount++ {
+		for parityCount := 1; dataCount+parityCount <= protocol.MaxStripeFragments; parityCount++ {
+			fragments, _ := Encode(bytes.Repeat([]byte(header), dataCount), dataCount, parityCount, ignoreBlock)
+			for _, fragment := range fragments {
+				require.Equal(t, header, string(fragment), "coding is %d+%d", dataCount, parityCount)
+			}
+		}
+	}
+}
+
 func TestReconstructRefusesFewerThanKFragments(t *testing.T) {
 	require.Error(t, Reconstruct([]*buffer.Buffer{buffer.Wrap([]byte{1}), nil, nil}, 2, []int{1}))
 }
@@ -116,7 +129,7 @@ func TestChooseDataFragmentCount(t *testing.T) {
 			DataFragmentCount: rapid.Uint32Range(2, 31).Draw(t, "k"),
 			MinFragmentBytes:  rapid.Uint32Range(1, protocol.MaxFragmentBytes/2).Draw(t, "minFragmentBytes"),
 		}
-		size := rapid.IntRange(minCodedBytes, int(settings.DataFragmentCount)*protocol.MaxFragmentBytes).Draw(t, "size")
+		size := rapid.IntRange(64<<10, int(settings.DataFragmentCount)*protocol.MaxFragmentBytes).Draw(t, "size")
 		stripe := &protocol.Stripe{
 			Size: uint32(size), DataFragmentCount: uint32(ChooseDataFragmentCount(size, settings)),
 		}

@@ -7,16 +7,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 )
 
-// minCodedBytes is the size from which a stripe is never plainly replicated.
-const minCodedBytes = 64 << 10
-
 // ChooseDataFragmentCount returns k for a stripe of size bytes.
 func ChooseDataFragmentCount(size int, settings *protocol.Settings) int {
-	minCount := 1
-	if size >= minCodedBytes {
-		minCount = 2
-	}
-	return min(max(size/int(settings.MinFragmentBytes), minCount), int(settings.DataFragmentCount))
+	return int(settings.ChooseDataFragmentCount(size, settings.DataFragmentCount))
 }
 
 // Extent is a byte range of a stripe that occupies the same blocks in each of

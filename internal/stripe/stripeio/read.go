@@ -76,7 +76,9 @@ func (t *Transfer) ReadFragments(
 		table := checksum.AppendTable(
 			nil, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), index), blocks[index].Bytes,
 		)
-		if checksum.HashTable(table) != stripe.Checksums[index] {
+		// A client could stage parity from which a repair decodes a header that the client may not store itself.
+		isForged := (stripe.HeaderSize == 0) && protocol.HasStripeHeader(stripe.FragmentID(index), blocks[index].Bytes)
+		if isForged || (checksum.HashTable(table) != stripe.Checksums[index]) {
 			ReleaseAll(blocks)
 			return nil, protocol.Errorf(
 				protocol.Code_CORRUPT, "decoded fragment %s differs from the stripe descriptor",

@@ -69,21 +69,31 @@ func (t *Transfer) StagePack(
 ) (*protocol.Stripe, error) {
 	settings := t.router.View().Settings()
 	dataCount := erasure.ChooseDataFragmentCount(len(data), settings)
-	parityCount := int(settings.ParityFragmentCount)
+	fragmentCount := dataCount + int(settings.ParityFragmentCount)
+	stripe := &protocol.Stripe{
+		AttemptId:         attemptID[:],
+		Size:              uint32(len(data)),
+		DataFragmentCount: uint32(dataCount),
+		DiskIds:           make([]protocol.DiskID, fragmentCount),
+		Checksums:         make([]uint64, fragmentCount),
+	}
+	return t.stageStripe(ctx, stripe, data, spanCount)
+}
+
+// stageStripe sets the disks and the checksums of stripe. data is the concatenation of its data fragments.
+func (t *Transfer) stageStripe(
+	ctx context.Context, stripe *protocol.Stripe, data []byte, spanCount int,
+) (*protocol.Stripe, error) {
+	dataCount := int(stripe.DataFragmentCount)
+	parityCount := len(stripe.DiskIds) - dataCount
 	span := tracing.StartSpan(ctx, "encode")
-	fragments, tables, scratch := encodeStripe(attemptID, data, dataCount, parityCount)
+	fragments, tables, scratch := encodeStripe(protocol.AttemptID(stripe.AttemptId), data, dataCount, parityCount)
 	span.End()
 	defer scratch.Release()
 
 	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
 	s.class = placement.ChooseClass(len(fragments[0]) / spanCount)
-	s.stripe = &protocol.Stripe{
-		AttemptId:         attemptID[:],
-		Size:              uint32(len(data)),
-		DataFragmentCount: uint32(dataCount),
-		DiskIds:           make([]protocol.DiskID, len(fragments)),
-		Checksums:         make([]uint64, len(fragments)),
-	}
+	s.stripe = stripe
 	s.tables = tables
 	for index := range fragments {
 		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
@@ -363,6 +373,7 @@ func (s *staging) startWrite(pickers *pickers, fragmentIndex int, diskID protoco
 			ChecksumTable:       s.getTable(fragmentIndex),
 			ClientKeyId:         s.clientKeyID,
 			LimitsHideableDisks: true,
+			IsBackground:        s.stripe.HeaderSize > 0,
 		},
 		Payload: s.fragments[fragmentIndex : fragmentIndex+1],
 		IsBulk:  len(s.fragments[fragmentIndex]) > bulkBytes,

@@ -1,0 +1,129 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	purposeCompaction = "compaction"
+	// maxDeadSpaceAge is the shard time after which a pack is rewritten, however few of its bytes are dead.
+	maxDeadSpaceAge = 24 * time.Hour
+	// A read lease up to maxTestLease is that of a test cluster, whose maxDeadSpaceAge is testDeadSpaceLeases of them.
+	maxTestLease        = time.Minute
+	testDeadSpaceLeases = 3
+	// A rewrite stages a whole stripe, so this many times fewer are in flight than rebuilds.
+	rebuildsPerRewrite = 4
+)
+
+// isCompactionDue reports whether a pack should be rewritten for its dead bytes. A half dead one costs at most one
+// copied byte for each freed one. It waits for a read lease without a death, so a run that is being removed is skipped.
+func isCompactionDue(pack shard.SparsePack, shardTimeMs uint64, readLease time.Duration) bool {
+	maxAge := maxDeadSpaceAge
+	if readLease <= maxTestLease {
+		maxAge = testDeadSpaceLeases * readLease
+	}
+	hasElapsed := func(startMs uint64, duration time.Duration) bool {
+		return shardTimeMs >= startMs+uint64(duration.Milliseconds())
+	}
+	isHalfDead := pack.DeadBytes >= pack.LiveBytes
+	return (isHalfDead && hasElapsed(pack.LastDeathMs, readLease)) || hasElapsed(pack.FirstDeathMs, maxAge)
+}
+
+// mayRewrite is false until a recovery is confirmed: the shard deletes nothing, and may yet adopt another stripe.
+func (l *leader) mayRewrite() bool {
+	layout := l.topology.Load().view.Settings().GetEffectiveObjectLayout()
+	return (layout >= protocol.ObjectLayout2) && !l.hasUnconfirmedRecovery()
+}
+
+// runRewrites scans the shard's sparse packs twice in each read lease.
+func (l *leader) runRewrites() {
+	for async.Sleep(l.ctx, async.AddJitter(l.topology.Load().view.Settings().ReadLease()/2, 80, 120)) == nil {
+		if !l.mayRewrite() {
+			continue
+		}
+		err := l.compactPacks()
+		if err != nil {
+			l.logFailure(l.ctx, purposeCompaction, err)
+		}
+	}
+}
+
+func (l *leader) compactPacks() error {
+	group := &rebuildGroup{leader: l, purpose: purposeCompaction}
+	defer group.waitForRebuilds()
+	var deadBytes uint64
+	for cursor, hasPage := []byte(nil), true; hasPage; hasPage = cursor != nil {
+		packs, nextCursor, err := l.machine.ScanSparsePacks(l.options.Host.DB(), cursor, pageStripeCount)
+		if err != nil {
+			return err
+		}
+		cursor = nextCursor
+		for _, pack := range packs {
+			deadBytes += uint64(pack.DeadBytes)
+			if !isCompactionDue(pack, l.machine.GetStats().ShardTimeMs, l.topology.Load().view.Settings().ReadLease()) {
+				continue
+			}
+			err = group.startRewrite(l.ctx, priorityMove, func() error { return l.compactPack(pack.ID) })
+			if err != nil {
+				return err
+			}
+		}
+	}
+	l.deadBytes.Store(deadBytes)
+	return nil
+}
+
+// startRewrite is startTask for a rewrite. Rewrites wait for their own slots, so that no repair queues behind them.
+func (g *rebuildGroup) startRewrite(ctx context.Context, priority int, task func() error) error {
+	slots := g.leader.rewriteSlots
+	weight := rebuildsPerRewrite * g.leader.topology.Load().rebuildWeight
+	err := slots.Acquire(ctx, weight)
+	if err != nil {
+		return err
+	}
+	err = g.startTask(ctx, priority, func() error {
+		defer slots.Release(weight)
+		return task()
+	})
+	if err != nil {
+		slots.Release(weight)
+	}
+	return err
+}
+
+// selectCodings returns the codings in which a pack may be rewritten, the preferred one first.
+func (l *leader) selectCodings(pack *shard.PackRecord) []coding {
+	settings := l.topology.Load().view.Settings()
+	return []coding{{settings.DataFragmentCount, settings.ParityFragmentCount}, getStripeCoding(pack.Stripe)}
+}
+
+// compactPack drops the bytes that are dead now.
+func (l *leader) compactPack(packID protocol.AttemptID) error {
+	pack, err := l.machine.FindPack(l.options.Host.DB(), packID)
+	if (pack == nil) || !l.mayRewrite() {
+		return err
+	}
+	// If an adoption has lost every live span, the stripe stays until those are deleted.
+	if len(pack.LiveRanges.Intersect(pack.StoredRanges)) == 0 {
+		return nil
+	}
+	return l.rewritePack(pack, purposeCompaction, l.selectCodings(pack)...)
+}
+
+// rewritePack rewrites a pack from its present stripe.
+func (l *leader) rewritePack(pack *shard.PackRecord, purpose string, codings ...coding) error {
+	source := &protocol.RewriteSource{Stripe: pack.Stripe, Ranges: pack.StoredRanges}
+	planned, err := l.planRewrite(pack, source, purpose, codings...)
+	if err == nil {
+		err = planned.hashSource()
+	}
+	if err == nil {
+		err = planned.replaceStripe()
+	}
+	return err
+}

@@ -1,0 +1,97 @@
+package metadata_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+// deleteResurrectedFiles expects that fsck names exactly those files of the pack as unreadable, and deletes them.
+func (f *fixture) deleteResurrectedFiles(endIndex int) {
+	f.t.Helper()
+	var expectedNames []string
+	for index := range endIndex {
+		expectedNames = append(expectedNames, bucketName+"/"+formatPackedKey(index))
+		_, err := f.readObject(f.newContext(time.Minute), formatPackedKey(index))
+		require.Error(f.t, err)
+	}
+	require.ElementsMatch(f.t, expectedNames, f.runClusterCheck().UnreadableObjects)
+	f.deletePackedFiles(0, endIndex)
+}
+
+// The copy names a stripe that two rewrites have replaced. Some fragments of the last have moved, and two are lost.
+func TestRecoveryAdoptsRewrittenStripe(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureOnePack(options)
+		options.StorageCount = 10
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.publishPack()
+		backup := f.copyMetadata()
+		for _, endIndex := range []int{2, 4} {
+			f.deletePackedFiles(endIndex-2, endIndex)
+			time.Sleep(2 * compactionTime)
+		}
+		names := f.listStripeNodes(formatPackedKey(4))
+		require.NoError(t, admin.DrainNode(t.Context(), f.router, names[1]))
+		f.waitForHealthyStatus()
+		f.GetNode(names[0]).PowerOff()
+		f.GetNode(names[3]).PowerOff()
+
+		// The second recovery loses the first adoption, whose stripe is then a further candidate.
+		for range 2 {
+			f.restoreMetadata(backup)
+			time.Sleep(time.Minute)
+			f.requireContents()
+		}
+		f.startNodes(f.GetNode(names[0]), f.GetNode(names[3]))
+		f.deleteResurrectedFiles(4)
+		f.waitForHealthyStatus()
+		require.NoError(t, f.confirmRecovery(false))
+		f.waitForFragmentCount(6)
+		f.requireContents()
+
+		f.deletePackedFiles(4, packedFileCount)
+		f.waitForFragmentCount(0)
+	})
+}
+
+// The old stripe still exists, so the files whose deletes were lost must be readable again once its servers return.
+func TestRecoveryDropsNoFileWhileTheOldStripeMayReturn(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureOnePack(options)
+		options.StorageCount = 12
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.publishPack()
+		backup := f.copyMetadata()
+		resurrectedKey := formatPackedKey(0)
+		resurrected := f.contents[resurrectedKey]
+		var holders []*simcluster.Node
+		for _, name := range f.listStripeNodes(resurrectedKey) {
+			holders = append(holders, f.GetNode(name))
+		}
+		// Two holders miss the deletes of the old stripe, and two more stop before its lease ends.
+		powerOffNodes(holders[:2])
+		f.deletePackedFiles(0, packedFileCount-1)
+		survivorKey := formatPackedKey(packedFileCount - 1)
+		for len(f.listStripeNodes(survivorKey)) == len(holders) {
+			time.Sleep(time.Second)
+		}
+		powerOffNodes(holders[2:4])
+
+		f.restoreMetadata(backup)
+		time.Sleep(time.Minute)
+		require.ErrorContains(t, f.confirmRecovery(false), "the recovery is incomplete")
+		f.startNodes(holders[:4]...)
+		f.waitForHealthyStatus()
+		require.NoError(t, f.confirmRecovery(false))
+		f.waitForFragmentCount(6)
+		f.contents[resurrectedKey] = resurrected
+		f.requireContents()
+	})
+}
