@@ -147,6 +147,8 @@ func TrackAbandonedWrites(ctx context.Context) context.Context {
 //		Retention            time.Duration
 //		// Versioning is VersioningEnabled while Retention is positive.
 //		Versioning Versioning
+//		// Recoding is nil if the objects keep the coding in which they were written.
+//		Recoding *Recoding
 //	}
 type BucketInfo = objectio.BucketInfo
 
@@ -180,6 +182,11 @@ type BucketOptions = objectio.BucketOptions
 //		MayShortenRetention bool
 //		// ProtectsRetainedVersions limits MayShortenRetention to a bucket without retained versions.
 //		ProtectsRetainedVersions bool
+//		// Coding and RecodeAfter change the bucket's Recoding, or add one whose other field is zero. StopsRecoding removes
+//		// it. Each needs an administrator key.
+//		Coding        *Coding
+//		RecodeAfter   *time.Duration
+//		StopsRecoding bool
 //	}
 type BucketUpdate = objectio.BucketUpdate
 
@@ -508,6 +515,11 @@ func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpd
 func (c *Client) Wait(ctx context.Context, bucket, key string, afterVersion uint64) (info ObjectInfo, err error) {
 	return c.objects.Wait(ctx, bucket, key, afterVersion)
 }
+
+// Coding is an erasure code. The zero value stands for the cluster's.
+//
+//	type Coding struct{ DataFragments, ParityFragments uint32 }
+type Coding = objectio.Coding
 
 // CommitOptions hold what a caller knows only after it has read the source.
 //
@@ -954,6 +966,15 @@ type Range = objectio.Range
 //	// a copy, and returns writer's errors unchanged.
 //	func (r *Reader) WriteTo(writer io.Writer) (int64, error)
 type Reader = objectio.Reader
+
+// Recoding makes the cluster rewrite a bucket's objects in the background. Their versions do not change.
+//
+//	type Recoding struct {
+//		Coding Coding
+//		// After is the age from which an object is re-coded. New objects are written in the cluster's coding.
+//		After time.Duration
+//	}
+type Recoding = objectio.Recoding
 
 // RequestTiming divides the latency of one request to a server. What remains of Latency was spent in the network,
 // or in a socket buffer while either process was busy or paused.

@@ -134,7 +134,8 @@ func (a *application) newBucketUpdateCommand() *cobra.Command {
 		update.Versioning = new(client.Versioning(index))
 		return nil
 	})
-	command.MarkFlagsOneRequired(rangeGuardFlag, retainFlag, versioningFlag)
+	addRecodingFlags(command, &update)
+	command.MarkFlagsOneRequired(rangeGuardFlag, retainFlag, versioningFlag, codingFlag, recodeAfterFlag)
 	return command
 }
 
@@ -170,5 +171,6 @@ func (a *application) printBucket(linePrefix string, bucket client.BucketInfo) e
 		"write_once": bucket.IsWriteOnce, "range_guard": !bucket.IsRangeGuardDisabled,
 		"retain_seconds": bucket.Retention.Seconds(), "versioning": versioningNames[bucket.Versioning],
 	}
+	suffix += describeRecoding(bucket.Recoding, result)
 	return a.printResult(result, "%s%s%s", linePrefix, bucket.Name, suffix)
 }

@@ -1571,6 +1571,8 @@ type Bucket struct {
 	Lifecycle *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
 	// The latest updates and deletions of the name that had a change ID, oldest first. Needs Revision3.
 	RecentChanges []*BucketChange `protobuf:"bytes,190,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"`
+	// Unset if the bucket's packs keep their coding. Needs ObjectLayout2.
+	RecodePolicy  *RecodePolicy `protobuf:"bytes,500,opt,name=recode_policy,json=recodePolicy,proto3" json:"recode_policy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1727,6 +1729,13 @@ func (x *Bucket) GetLifecycle() *LifecycleConfiguration {
 func (x *Bucket) GetRecentChanges() []*BucketChange {
 	if x != nil {
 		return x.RecentChanges
+	}
+	return nil
+}
+
+func (x *Bucket) GetRecodePolicy() *RecodePolicy {
+	if x != nil {
+		return x.RecodePolicy
 	}
 	return nil
 }
@@ -2484,7 +2493,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\x1a\trpc.proto\x1a\x0fretention.proto\"\x95\x05\n" +
+	"\x11cluster_map.proto\x12\acpstore\x1a\frecode.proto\x1a\trpc.proto\x1a\x0fretention.proto\"\x95\x05\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -2634,7 +2643,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xd1\x05\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\x8e\x06\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2657,7 +2666,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x04cors\x18\x14 \x01(\v2\x1a.cpstore.CorsConfigurationR\x04cors\x12C\n" +
 	"\x10retention_policy\x18\x19 \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12=\n" +
 	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x12=\n" +
-	"\x0erecent_changes\x18\xbe\x01 \x03(\v2\x15.cpstore.BucketChangeR\rrecentChanges\"?\n" +
+	"\x0erecent_changes\x18\xbe\x01 \x03(\v2\x15.cpstore.BucketChangeR\rrecentChanges\x12;\n" +
+	"\rrecode_policy\x18\xf4\x03 \x01(\v2\x15.cpstore.RecodePolicyR\frecodePolicy\"?\n" +
 	"\fBucketChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2776,6 +2786,7 @@ var file_cluster_map_proto_goTypes = []any{
 	(*GetMapRequest)(nil),          // 24: cpstore.GetMapRequest
 	(*Caller)(nil),                 // 25: cpstore.Caller
 	(*RetentionPolicy)(nil),        // 26: cpstore.RetentionPolicy
+	(*RecodePolicy)(nil),           // 27: cpstore.RecodePolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -2798,17 +2809,18 @@ var file_cluster_map_proto_depIdxs = []int32{
 	26, // 17: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
 	15, // 18: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
 	14, // 19: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
-	16, // 20: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
-	18, // 21: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	20, // 22: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	21, // 23: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	23, // 24: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
-	23, // 25: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	27, // 20: cpstore.Bucket.recode_policy:type_name -> cpstore.RecodePolicy
+	16, // 21: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
+	18, // 22: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	20, // 23: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	21, // 24: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	23, // 25: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
+	23, // 26: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2816,6 +2828,7 @@ func file_cluster_map_proto_init() {
 	if File_cluster_map_proto != nil {
 		return
 	}
+	file_recode_proto_init()
 	file_rpc_proto_init()
 	file_retention_proto_init()
 	type x struct{}

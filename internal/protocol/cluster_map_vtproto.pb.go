@@ -387,6 +387,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.Cors = m.Cors.CloneVT()
 	r.RetentionPolicy = m.RetentionPolicy.CloneVT()
 	r.Lifecycle = m.Lifecycle.CloneVT()
+	r.RecodePolicy = m.RecodePolicy.CloneVT()
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1367,6 +1368,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 				return false
 			}
 		}
+	}
+	if !this.RecodePolicy.EqualVT(that.RecodePolicy) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2968,6 +2972,18 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecodePolicy != nil {
+		size, err := m.RecodePolicy.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.RecentChanges) > 0 {
 		for iNdEx := len(m.RecentChanges) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.RecentChanges[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4389,6 +4405,10 @@ func (m *Bucket) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RecodePolicy != nil {
+		l = m.RecodePolicy.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8303,6 +8323,42 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RecentChanges = append(m.RecentChanges, &BucketChange{})
 			if err := m.RecentChanges[len(m.RecentChanges)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecodePolicy", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecodePolicy == nil {
+				m.RecodePolicy = &RecodePolicy{}
+			}
+			if err := m.RecodePolicy.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

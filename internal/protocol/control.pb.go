@@ -1282,6 +1282,7 @@ type UpdateBucketRequest struct {
 	ChangeId uint64 `protobuf:"fixed64,190,opt,name=change_id,json=changeId,proto3" json:"change_id,omitempty"`
 	// One without rules removes them.
 	Lifecycle *LifecycleConfiguration `protobuf:"bytes,30,opt,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Recoding  *RecodeUpdate           `protobuf:"bytes,500,opt,name=recoding,proto3" json:"recoding,omitempty"`
 	// As in ProposeRequest.
 	Deadline      *ClockReading `protobuf:"bytes,191,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1384,6 +1385,13 @@ func (x *UpdateBucketRequest) GetChangeId() uint64 {
 func (x *UpdateBucketRequest) GetLifecycle() *LifecycleConfiguration {
 	if x != nil {
 		return x.Lifecycle
+	}
+	return nil
+}
+
+func (x *UpdateBucketRequest) GetRecoding() *RecodeUpdate {
+	if x != nil {
+		return x.Recoding
 	}
 	return nil
 }
@@ -2768,7 +2776,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\frepair.proto\x1a\trpc.proto\x1a\x0fretention.proto\"!\n" +
+	"\rcontrol.proto\x12\acpstore\x1a\x11cluster_map.proto\x1a\frecode.proto\x1a\frepair.proto\x1a\x0fretention.proto\x1a\trpc.proto\"!\n" +
 	"\tMapChange\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xd7\x01\n" +
 	"\x13RegisterNodeRequest\x12!\n" +
@@ -2890,7 +2898,7 @@ const file_control_proto_rawDesc = "" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
 	"versioning\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
-	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xcb\x04\n" +
+	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xff\x04\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2905,6 +2913,7 @@ const file_control_proto_rawDesc = "" +
 	"\x15may_shorten_retention\x18\x1b \x01(\bR\x13mayShortenRetention\x12\x1c\n" +
 	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12=\n" +
 	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x122\n" +
+	"\brecoding\x18\xf4\x03 \x01(\v2\x15.cpstore.RecodeUpdateR\brecoding\x122\n" +
 	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadlineB\x1a\n" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
@@ -3090,9 +3099,10 @@ var file_control_proto_goTypes = []any{
 	(*ClockReading)(nil),           // 42: cpstore.ClockReading
 	(*CorsConfiguration)(nil),      // 43: cpstore.CorsConfiguration
 	(*LifecycleConfiguration)(nil), // 44: cpstore.LifecycleConfiguration
-	(*AccessKey)(nil),              // 45: cpstore.AccessKey
-	(*Settings)(nil),               // 46: cpstore.Settings
-	(*ClusterMap)(nil),             // 47: cpstore.ClusterMap
+	(*RecodeUpdate)(nil),           // 45: cpstore.RecodeUpdate
+	(*AccessKey)(nil),              // 46: cpstore.AccessKey
+	(*Settings)(nil),               // 47: cpstore.Settings
+	(*ClusterMap)(nil),             // 48: cpstore.ClusterMap
 }
 var file_control_proto_depIdxs = []int32{
 	36, // 0: cpstore.RegisterNodeRequest.node:type_name -> cpstore.Node
@@ -3115,29 +3125,30 @@ var file_control_proto_depIdxs = []int32{
 	40, // 17: cpstore.UpdateBucketRequest.versioning:type_name -> cpstore.Versioning
 	41, // 18: cpstore.UpdateBucketRequest.caller:type_name -> cpstore.Caller
 	44, // 19: cpstore.UpdateBucketRequest.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	42, // 20: cpstore.UpdateBucketRequest.deadline:type_name -> cpstore.ClockReading
-	41, // 21: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
-	42, // 22: cpstore.DeleteBucketRequest.deadline:type_name -> cpstore.ClockReading
-	45, // 23: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
-	46, // 24: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
-	47, // 25: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
-	28, // 26: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
-	29, // 27: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
-	26, // 28: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
-	27, // 29: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
-	9,  // 30: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
-	11, // 31: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
-	7,  // 32: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
-	6,  // 33: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
-	10, // 34: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
-	47, // 35: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
-	0,  // 36: cpstore.ProbeServerResponse.result:type_name -> cpstore.ProbeResult
-	5,  // 37: cpstore.ProbeServerResponse.heartbeat:type_name -> cpstore.HeartbeatRequest
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	45, // 20: cpstore.UpdateBucketRequest.recoding:type_name -> cpstore.RecodeUpdate
+	42, // 21: cpstore.UpdateBucketRequest.deadline:type_name -> cpstore.ClockReading
+	41, // 22: cpstore.DeleteBucketRequest.caller:type_name -> cpstore.Caller
+	42, // 23: cpstore.DeleteBucketRequest.deadline:type_name -> cpstore.ClockReading
+	46, // 24: cpstore.CreateKeyRequest.key:type_name -> cpstore.AccessKey
+	47, // 25: cpstore.UpdateSettingsRequest.settings:type_name -> cpstore.Settings
+	48, // 26: cpstore.ClusterStatus.map:type_name -> cpstore.ClusterMap
+	28, // 27: cpstore.ClusterStatus.nodes:type_name -> cpstore.NodeStatus
+	29, // 28: cpstore.ClusterStatus.groups:type_name -> cpstore.GroupStatus
+	26, // 29: cpstore.ClusterStatus.history:type_name -> cpstore.ActivitySample
+	27, // 30: cpstore.ActivitySample.clients:type_name -> cpstore.ClientSample
+	9,  // 31: cpstore.NodeStatus.disks:type_name -> cpstore.DiskReport
+	11, // 32: cpstore.NodeStatus.activity:type_name -> cpstore.Activity
+	7,  // 33: cpstore.NodeStatus.divergences:type_name -> cpstore.Divergence
+	6,  // 34: cpstore.NodeStatus.metadata_space:type_name -> cpstore.MetadataSpace
+	10, // 35: cpstore.GroupStatus.report:type_name -> cpstore.GroupReport
+	48, // 36: cpstore.GetWitnessResponse.changes:type_name -> cpstore.ClusterMap
+	0,  // 37: cpstore.ProbeServerResponse.result:type_name -> cpstore.ProbeResult
+	5,  // 38: cpstore.ProbeServerResponse.heartbeat:type_name -> cpstore.HeartbeatRequest
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3146,9 +3157,10 @@ func file_control_proto_init() {
 		return
 	}
 	file_cluster_map_proto_init()
+	file_recode_proto_init()
 	file_repair_proto_init()
-	file_rpc_proto_init()
 	file_retention_proto_init()
+	file_rpc_proto_init()
 	file_control_proto_msgTypes[1].OneofWrappers = []any{}
 	file_control_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}

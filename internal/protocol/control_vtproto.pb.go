@@ -402,6 +402,7 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	r.MayShortenRetention = m.MayShortenRetention
 	r.ChangeId = m.ChangeId
 	r.Lifecycle = m.Lifecycle.CloneVT()
+	r.Recoding = m.Recoding.CloneVT()
 	r.Deadline = m.Deadline.CloneVT()
 	if rhs := m.IsRangeGuardDisabled; rhs != nil {
 		tmpVal := *rhs
@@ -1475,6 +1476,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if !this.Deadline.EqualVT(that.Deadline) {
+		return false
+	}
+	if !this.Recoding.EqualVT(that.Recoding) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3264,6 +3268,18 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Recoding != nil {
+		size, err := m.Recoding.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1f
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.Deadline != nil {
 		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
@@ -5088,6 +5104,10 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	}
 	if m.Deadline != nil {
 		l = m.Deadline.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Recoding != nil {
+		l = m.Recoding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -8902,6 +8922,42 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				m.Deadline = &ClockReading{}
 			}
 			if err := m.Deadline.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 500:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Recoding", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Recoding == nil {
+				m.Recoding = &RecodeUpdate{}
+			}
+			if err := m.Recoding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

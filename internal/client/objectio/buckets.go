@@ -28,6 +28,8 @@ type BucketInfo struct {
 	Retention            time.Duration
 	// Versioning is VersioningEnabled while Retention is positive.
 	Versioning Versioning
+	// Recoding is nil if the objects keep the coding in which they were written.
+	Recoding *Recoding
 }
 
 // BucketOptions are the options of CreateBucket.
@@ -57,6 +59,11 @@ type BucketUpdate struct {
 	MayShortenRetention bool
 	// ProtectsRetainedVersions limits MayShortenRetention to a bucket without retained versions.
 	ProtectsRetainedVersions bool
+	// Coding and RecodeAfter change the bucket's Recoding, or add one whose other field is zero. StopsRecoding removes
+	// it. Each needs an administrator key.
+	Coding        *Coding
+	RecodeAfter   *time.Duration
+	StopsRecoding bool
 }
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
@@ -161,7 +168,8 @@ func (c *Client) tryBucketUpdate(
 		if update.CORSRules != nil {
 			request.Cors = encodeCORSRules(*update.CORSRules)
 		}
-		err = cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request))
+		err = cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
+			update.encodeRecoding(request))
 		if (err == nil) && (update.ProtectsRetainedVersions || !update.MayShortenRetention) {
 			err = c.checkRetainedVersionsAreKept(ctx, view, bucket, request)
 		}
@@ -271,6 +279,7 @@ func newBucketInfo(bucket *protocol.Bucket) BucketInfo {
 	return BucketInfo{
 		CORSRules:            decodeCORSRules(bucket.Cors),
 		LifecycleRules:       decodeLifecycleRules(bucket.Lifecycle),
+		Recoding:             decodeRecoding(bucket.RecodePolicy),
 		Name:                 bucket.Name,
 		IsWriteOnce:          bucket.IsWriteOnce,
 		IsRangeGuardDisabled: bucket.IsRangeGuardDisabled,

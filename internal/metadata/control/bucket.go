@@ -209,7 +209,7 @@ func (d *draft) changeBucketSettings(request *protocol.UpdateBucketRequest) erro
 	if err != nil {
 		return err
 	}
-	err = updated.Lifecycle.Validate(updated.RetentionPolicy)
+	err = cmp.Or(updated.Lifecycle.Validate(updated.RetentionPolicy), d.changeRecodePolicy(updated, request.Recoding))
 	if err != nil {
 		return err
 	}

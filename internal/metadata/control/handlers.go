@@ -77,6 +77,10 @@ func handleChange[Request any, Pointer interface {
 			if err != nil {
 				return nil, err
 			}
+			err = s.authorizeRecoding(call, request)
+			if err != nil {
+				return nil, err
+			}
 			s.restrictRetentionChange(call, request)
 			epoch, err := s.commit(ctx, &change{
 				apply:    func(d *draft) error { return apply(d, request) },

@@ -12,7 +12,7 @@
 //   - A search lists disks for copies of unavailable fragments, by checksum. Adoption makes a stripe use them.
 //   - Rebalancing levels the disks of one class. Demotion moves the oldest stripes from flash to hard disks.
 //   - A rewrite copies a pack's live bytes into a new stripe, and proposes ReplaceStripe. Compaction is the rewrite of
-//     a pack with dead bytes.
+//     a pack with dead bytes, and re-coding that of a pack whose bucket has another coding.
 //
 // # Ownership
 //
@@ -38,7 +38,7 @@
 //	runRounds          runs the scheduled round, and a search before it if one is due; woken by roundSignal
 //	runPromptAudits    audits the recent fragments of reopened disks; woken by auditSignal
 //	runIndexer         adds aged attempts to the index by disk
-//	runRewrites        compacts the packs that are due
+//	runRewrites        one compacts the packs that are due, and one re-codes them and owns leader.recodeProgress
 //
 // Counts and rounds are separate because a round can take days, and the report must follow a failure within one scan.
 // A count that finds more urgent stripes cancels the round's scan. Rebuilds that have started run until the term ends.

@@ -29,6 +29,9 @@ type leader struct {
 	rebalanceBackoff               rebalanceBackoff
 	// deadBytes is the sum over the sparse packs at their latest scan.
 	deadBytes atomic.Uint64
+	// oversizedPackCount counts the packs that the latest pass could not re-code.
+	oversizedPackCount atomic.Uint64
+	recodeProgress     recodeProgress
 
 	mutex  sync.Mutex
 	report *protocol.RepairReport
@@ -68,7 +71,8 @@ func startLeader(r replica) *leader {
 	r.workers.Go(l.runRounds)
 	r.workers.Go(l.runPromptAudits)
 	r.workers.Go(l.runIndexer)
-	r.workers.Go(l.runRewrites)
+	r.workers.Go(func() { l.runRewrites(purposeCompaction, (*topology).getRewriteInterval, l.compactPacks) })
+	r.workers.Go(func() { l.runRewrites(purposeRecoding, (*topology).getRetryInterval, l.recodePacks) })
 	return l
 }
 

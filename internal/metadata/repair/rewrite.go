@@ -31,6 +31,10 @@ type rewrite struct {
 // coding is the highest number of data fragments, and the number of parity fragments.
 type coding struct{ dataCount, parityCount uint32 }
 
+func getClusterCoding(settings *protocol.Settings) coding {
+	return coding{settings.DataFragmentCount, settings.ParityFragmentCount}
+}
+
 func getStripeCoding(stripe *protocol.Stripe) coding {
 	return coding{stripe.DataFragmentCount, uint32(len(stripe.DiskIds)) - stripe.DataFragmentCount}
 }

@@ -40,15 +40,17 @@ func (l *leader) mayRewrite() bool {
 	return (layout >= protocol.ObjectLayout2) && !l.hasUnconfirmedRecovery()
 }
 
-// runRewrites scans the shard's sparse packs twice in each read lease.
-func (l *leader) runRewrites() {
-	for async.Sleep(l.ctx, async.AddJitter(l.topology.Load().view.Settings().ReadLease()/2, 80, 120)) == nil {
+func (t *topology) getRewriteInterval() time.Duration { return t.view.Settings().ReadLease() / 2 }
+
+// runRewrites repeats runPass. Each purpose has its own goroutine, since a pass can take weeks.
+func (l *leader) runRewrites(purpose string, getInterval func(*topology) time.Duration, runPass func() error) {
+	for async.Sleep(l.ctx, async.AddJitter(getInterval(l.topology.Load()), 80, 120)) == nil {
 		if !l.mayRewrite() {
 			continue
 		}
-		err := l.compactPacks()
+		err := runPass()
 		if err != nil {
-			l.logFailure(l.ctx, purposeCompaction, err)
+			l.logFailure(l.ctx, purpose, err)
 		}
 	}
 }
@@ -98,19 +100,27 @@ func (g *rebuildGroup) startRewrite(ctx context.Context, priority int, task func
 
 // selectCodings returns the codings in which a pack may be rewritten, the preferred one first.
 func (l *leader) selectCodings(pack *shard.PackRecord) []coding {
-	settings := l.topology.Load().view.Settings()
-	return []coding{{settings.DataFragmentCount, settings.ParityFragmentCount}, getStripeCoding(pack.Stripe)}
+	preferred, isDue := l.findDueCoding(pack.ID)
+	if !isDue {
+		preferred = getClusterCoding(l.topology.Load().view.Settings())
+	}
+	return []coding{preferred, getStripeCoding(pack.Stripe)}
+}
+
+// findRewritablePack returns nil for a pack that is gone, or whose live spans an adoption has all lost.
+func (l *leader) findRewritablePack(packID protocol.AttemptID) (*shard.PackRecord, error) {
+	pack, err := l.machine.FindPack(l.options.Host.DB(), packID)
+	if (pack == nil) || (len(pack.LiveRanges.Intersect(pack.StoredRanges)) == 0) || !l.mayRewrite() {
+		return nil, err
+	}
+	return pack, nil
 }
 
 // compactPack drops the bytes that are dead now.
 func (l *leader) compactPack(packID protocol.AttemptID) error {
-	pack, err := l.machine.FindPack(l.options.Host.DB(), packID)
-	if (pack == nil) || !l.mayRewrite() {
+	pack, err := l.findRewritablePack(packID)
+	if pack == nil {
 		return err
-	}
-	// If an adoption has lost every live span, the stripe stays until those are deleted.
-	if len(pack.LiveRanges.Intersect(pack.StoredRanges)) == 0 {
-		return nil
 	}
 	return l.rewritePack(pack, purposeCompaction, l.selectCodings(pack)...)
 }

@@ -145,7 +145,9 @@ func (l *leader) adoptBestStripe(packID protocol.AttemptID, candidates []*foundS
 	countLiveBytes := func(candidate *foundStripe) uint32 {
 		return pack.LiveRanges.Intersect(candidate.header.Ranges).CountBytes()
 	}
-	slices.SortFunc(candidates, func(a, b *foundStripe) int { return cmp.Compare(countLiveBytes(b), countLiveBytes(a)) })
+	slices.SortFunc(candidates, func(a, b *foundStripe) int {
+		return cmp.Compare(countLiveBytes(b), countLiveBytes(a))
+	})
 	for _, candidate := range candidates {
 		source := candidate.assembleSource()
 		if (source == nil) || (countLiveBytes(candidate) == 0) {

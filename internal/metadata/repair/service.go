@@ -126,15 +126,18 @@ func (s *Service) registerMetrics() {
 		describe("rewritten_packs", "Packs that were copied into a new stripe."), []string{"purpose"},
 	)
 	s.rewrittenPacks.WithLabelValues(purposeCompaction)
-	factory.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "cpstore_metadata_dead_pack_bytes",
-		Help: "Bytes of deleted files, before parity, that the packs of the led shards still hold.",
-	}, func() (deadBytes float64) {
-		for _, l := range s.listLeaders() {
-			deadBytes += float64(l.deadBytes.Load())
-		}
-		return deadBytes
-	})
+	addLeaderGauge := func(name, help string, getValue func(*leader) uint64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cpstore_metadata_" + name, Help: help}, func() (sum float64) {
+			for _, l := range s.listLeaders() {
+				sum += float64(getValue(l))
+			}
+			return sum
+		})
+	}
+	addLeaderGauge("dead_pack_bytes", "Bytes of deleted files, before parity, that the packs of the led shards hold.",
+		func(l *leader) uint64 { return l.deadBytes.Load() })
+	addLeaderGauge("oversized_packs", "Packs of the led shards that are too large for their bucket's coding.",
+		func(l *leader) uint64 { return l.oversizedPackCount.Load() })
 }
 
 // Close stops all work. Afterwards nothing reads the host's database.

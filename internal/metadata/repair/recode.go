@@ -1,0 +1,128 @@
+package repair
+
+import (
+	"maps"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// Re-coding keeps no cursor: each pass reads all the shard's stripes, and rewrites those that differ from their
+// bucket's coding. So a failure, a late commit, an election and a change of the policy need no further rule.
+
+const (
+	purposeRecoding = "recoding"
+	// idleTimePerRecodingScan bounds the share of a processor and of the database's reads that one shard's passes use.
+	idleTimePerRecodingScan = 1000
+)
+
+// recodeRule is a bucket's policy under the cluster's present settings.
+type recodeRule struct {
+	coding  coding
+	afterMs uint64
+}
+
+// recodeProgress belongs to the goroutine of recodePacks.
+type recodeProgress struct {
+	// rules are those of the latest complete pass. Other ones make the next pass due at once.
+	rules        map[protocol.BucketID]recodeRule
+	nextPassTime time.Time
+}
+
+// getRecodeRule never selects fewer parity fragments than the cluster's, which may have risen since the update.
+func getRecodeRule(policy *protocol.RecodePolicy, settings *protocol.Settings) recodeRule {
+	rule := recodeRule{afterMs: policy.AfterMs, coding: getClusterCoding(settings)}
+	if policy.DataFragmentCount > 0 {
+		rule.coding = coding{policy.DataFragmentCount, max(policy.ParityFragmentCount, settings.ParityFragmentCount)}
+	}
+	return rule
+}
+
+// findDueCoding returns the coding of the pack's bucket, if the pack has reached the age for it.
+func (l *leader) findDueCoding(packID protocol.AttemptID) (_ coding, isDue bool) {
+	view := l.topology.Load().view
+	policy := view.Bucket(packID.BucketID()).GetRecodePolicy()
+	if policy == nil {
+		return coding{}, false
+	}
+	rule := getRecodeRule(policy, view.Settings())
+	ageMs := l.options.WallClock().UnixMilli() - packID.UnixMilli()
+	return rule.coding, uint64(max(ageMs, 0)) >= rule.afterMs
+}
+
+// findRecoding returns the coding that a pack's stripe should have and lacks.
+func (l *leader) findRecoding(packID protocol.AttemptID, stripe *protocol.Stripe) (_ coding, isNeeded bool) {
+	target, isDue := l.findDueCoding(packID)
+	if !isDue {
+		return coding{}, false
+	}
+	dataCount := l.topology.Load().view.Settings().ChooseDataFragmentCount(int(stripe.Size), target.dataCount)
+	return target, getStripeCoding(stripe) != coding{dataCount, target.parityCount}
+}
+
+// recodePacks makes one pass if it is due.
+func (l *leader) recodePacks() error {
+	progress := &l.recodeProgress
+	view := l.topology.Load().view
+	rules := map[protocol.BucketID]recodeRule{}
+	for _, bucket := range view.Buckets() {
+		if (bucket.RecodePolicy != nil) && !bucket.IsDeleted {
+			rules[bucket.Id] = getRecodeRule(bucket.RecodePolicy, view.Settings())
+		}
+	}
+	if len(rules) == 0 {
+		*progress = recodeProgress{}
+		l.oversizedPackCount.Store(0)
+		return nil
+	}
+	if maps.Equal(rules, progress.rules) && time.Now().Before(progress.nextPassTime) {
+		return nil
+	}
+	group := &rebuildGroup{leader: l, purpose: purposeRecoding}
+	defer group.waitForRebuilds()
+	var oversizedCount uint64
+	readTime, err := l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
+		for _, record := range records {
+			target, isNeeded := l.findRecoding(record.PackID, record.Stripe)
+			switch {
+			case record.IsRetired || !isNeeded:
+			case !fitsInStripe(record.Stripe, target):
+				oversizedCount++
+			default:
+				err := group.startRewrite(l.ctx, priorityMove, func() error { return l.recodePack(record.PackID) })
+				if err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	l.oversizedPackCount.Store(oversizedCount)
+	idleTime := max(idleTimePerRecodingScan*readTime, l.topology.Load().getRewriteInterval())
+	*progress = recodeProgress{rules: rules, nextPassTime: time.Now().Add(idleTime)}
+	return nil
+}
+
+// fitsInStripe reports whether the bytes of stripe fit in fragments of target, beside a header with one range.
+func fitsInStripe(stripe *protocol.Stripe, target coding) bool {
+	const maxHeaderBytes = 256
+	shareSize := protocol.ComputeFragmentSize(int(stripe.Size), int(target.dataCount))
+	return max(int(stripe.HeaderSize), maxHeaderBytes)+shareSize <= protocol.MaxFragmentBytes
+}
+
+// recodePack checks the pack again, since it may have waited for a slot.
+func (l *leader) recodePack(packID protocol.AttemptID) error {
+	pack, err := l.findRewritablePack(packID)
+	if pack == nil {
+		return err
+	}
+	target, isNeeded := l.findRecoding(packID, pack.Stripe)
+	if !isNeeded {
+		return nil
+	}
+	return l.rewritePack(pack, purposeRecoding, target)
+}

@@ -1,0 +1,101 @@
+package metadata_test
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+var wideCoding = client.Coding{DataFragments: 6, ParityFragments: 3}
+
+func configureRecoding(options *simcluster.Options) {
+	configureShortTimers(options)
+	options.StorageCount = 10
+}
+
+func (f *fixture) setCoding(coding client.Coding, age time.Duration) {
+	update := client.BucketUpdate{Coding: &coding, RecodeAfter: &age}
+	require.NoError(f.t, f.store.UpdateBucket(f.t.Context(), bucketName, update))
+}
+
+func TestRecodingKeepsVersionsAndOpenReaders(t *testing.T) {
+	for _, layout := range []uint32{protocol.ObjectLayout1, protocol.ObjectLayout2} {
+		t.Run(fmt.Sprint("layout ", layout), func(t *testing.T) {
+			configure := func(options *simcluster.Options) {
+				configureRecoding(options)
+				options.Settings.ObjectLayout = layout
+			}
+			runSimulation(t, configure, func(t *testing.T, f *fixture) {
+				infos := map[string]client.ObjectInfo{}
+				for key, size := range map[string]int{"small": stripedSize, "medium": 300_001, "large": 17 << 20} {
+					f.putObject(key, size)
+					infos[key], _ = f.store.Stat(t.Context(), bucketName, key)
+				}
+				options := client.GetOptions{Range: &client.Range{Length: 1}}
+				reader, err := f.store.Get(t.Context(), bucketName, "medium", options)
+				require.NoError(t, err)
+				defer reader.Close()
+				_, err = admin.UpdateSettings(t.Context(), f.router, func(settings *protocol.Settings) {
+					settings.ObjectLayout = protocol.ObjectLayout2
+				})
+				require.NoError(t, err)
+
+				f.setCoding(wideCoding, time.Minute)
+				time.Sleep(50 * time.Second)
+				require.Equal(t, []string{"4+2"}, f.listCodings("medium"))
+				time.Sleep(compactionTime)
+				f.waitForFragmentCount(4 + 9 + 2*9)
+				require.Equal(t, []string{"1+3"}, f.listCodings("small"))
+				require.Equal(t, []string{"6+3", "6+3"}, f.listCodings("large"))
+				tail, err := io.ReadAll(io.NewSectionReader(reader, 100_000, 200_001))
+				require.NoError(t, err)
+				require.True(t, bytes.Equal(f.contents["medium"][100_000:], tail))
+				for key, before := range infos {
+					after, err := f.store.Stat(t.Context(), bucketName, key)
+					require.NoError(t, err)
+					require.Equal(t, before, after)
+				}
+				for _, name := range f.listStripeNodes("large")[:3] {
+					f.GetNode(name).Kill()
+				}
+				f.requireContents()
+			})
+		})
+	}
+}
+
+func TestRecodingSkipsAndCountsStripeThatDoesNotFit(t *testing.T) {
+	runSimulation(t, configureRecoding, func(t *testing.T, f *fixture) {
+		f.putObject("key", protocol.MaxFragmentBytes+1)
+		f.setCoding(client.Coding{DataFragments: 1, ParityFragments: 2}, 0)
+		time.Sleep(compactionTime)
+		require.Equal(t, []string{"4+2"}, f.listCodings("key"))
+		require.EqualValues(t, 1, f.sumMetric("cpstore_metadata_oversized_packs"))
+	})
+}
+
+func TestRecoveryFromBeforeRecodingReadsEveryObject(t *testing.T) {
+	runSimulation(t, configureRecoding, func(t *testing.T, f *fixture) {
+		const objectCount = 20
+		f.putFullStripes("key-", objectCount)
+		backup := f.copyMetadata()
+		f.setCoding(wideCoding, 0)
+		f.waitForFragmentCount(9 * objectCount)
+
+		f.restoreMetadata(backup)
+		f.waitForHealthyStatus()
+		f.requireContents()
+		require.NoError(t, f.confirmRecovery(false))
+		f.waitForFragmentCount(9 * objectCount)
+		f.requireContents()
+	})
+}
