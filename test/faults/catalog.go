@@ -51,6 +51,7 @@ var plansByKind = map[string]func(*fault){
 	"corrupt-index":       (*fault).planCorruptIndex,
 	"bad-sectors":         (*fault).planBadSectors,
 	"contention":          (*fault).planContention,
+	"recode":              (*fault).planRecoding,
 	"hot-key":             (*fault).planHotKey,
 	"overload":            (*fault).planOverload,
 	"clock":               (*fault).planClockJump,

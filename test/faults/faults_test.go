@@ -102,6 +102,22 @@ func TestSimulatedRecovery(t *testing.T) {
 	})
 }
 
+// Packs are rewritten only a few leases after a delete, which the default timers leave no time for.
+func TestSimulatedRewrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("TestSimulatedCluster runs the one seed of a short run")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := newOptions(t, *firstSeed)
+		options.Duration = 2 * time.Minute
+		options.FaultKinds = []string{"recode", "recode", "kill", "power-loss", "partition", "isolate-leader"}
+		report := simulateFaults(t, options, shortLease)
+		require.Positive(t, report.Counts["coding changed"])
+		require.Positive(t, report.Counts["file read after its neighbours' deletes"])
+	})
+}
+
 func runSimulation(t *testing.T, seed uint64) {
 	options := newOptions(t, seed)
 	options.Duration = *faultDuration

@@ -70,7 +70,7 @@ func TestEachRuleOfPackRewritesHasAFailingTest(t *testing.T) {
 			clusterTests, "TestRecoveryAdoptsRewrittenStripe",
 		},
 		"clients-store-no-header": {
-			substitution{"internal/storage/rewrite.go", "isBackground && (call.KeyID() == protocol.NodeKeyID)", "isBackground"},
+			substitution{"internal/storage/rewrite.go", " && (call.KeyID() == protocol.NodeKeyID)", ""},
 			"./internal/storage", "TestOnlyBackgroundWriteOfANodeStoresAStripeHeader",
 		},
 		"repair-decodes-no-header": {

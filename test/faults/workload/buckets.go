@@ -42,6 +42,8 @@ type bucketSet struct {
 	expiring *bucket
 	// runs and writeOnceRuns belong to the run clients.
 	runs, writeOnceRuns *bucket
+	// sparseRuns belongs to the clients of sparse runs.
+	sparseRuns *bucket
 	// recovered exists only during a RecoveryLoad.
 	recovered *bucket
 }
@@ -56,6 +58,7 @@ func newBucketSet(options Options) bucketSet {
 		expiring:      &bucket{name: prefix + "expiring"},
 		runs:          &bucket{name: prefix + "runs"},
 		writeOnceRuns: &bucket{name: prefix + "write-once-runs", isWriteOnce: true},
+		sparseRuns:    &bucket{name: prefix + "sparse-runs"},
 		recovered:     &bucket{name: prefix + "recovered", mayLoseWrites: true},
 		retained: &bucket{
 			name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack,
@@ -95,7 +98,7 @@ func (w *Workload) createBuckets() error {
 	set := w.buckets
 	buckets := []*bucket{
 		set.shared, set.writeOnce, set.recreated, set.sequences, set.retained, set.expiring,
-		set.runs, set.writeOnceRuns,
+		set.runs, set.writeOnceRuns, set.sparseRuns,
 	}
 	for _, created := range buckets {
 		err := caller.createBucketIfAbsent(created)

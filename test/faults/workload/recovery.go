@@ -57,6 +57,8 @@ func (w *Workload) StartRecoveryLoad(random *rand.Rand) (*RecoveryLoad, error) {
 		l.writers.Go(func() { l.writeKeys(ctx, keyRandom) })
 		l.writers.Go(func() { l.writeRuns(ctx, runRandom) })
 	}
+	recodingRandom := forkRandom(random)
+	l.writers.Go(func() { l.recodeBuckets(ctx, recodingRandom, w.options.Settings.ReadLease.Duration, l.bucket) })
 	return l, nil
 }
 

@@ -177,6 +177,7 @@ func (w *Workload) VerifyObjects() int64 {
 	w.removeRetainedBucket()
 	w.removeExpiringBucket()
 	w.removeRunBuckets()
+	w.removeBucket(w.buckets.sparseRuns)
 	var objectCount atomic.Int64
 	objectCount.Add(1) // pinnedKey
 	w.finishGroups(w.keys.listGroups(), func(random *rand.Rand, verified *group) error {

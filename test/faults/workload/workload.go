@@ -103,6 +103,7 @@ func Start(options Options) (*Workload, error) {
 	w.startUndoClients()
 	w.startExpiryClients()
 	w.startRunClients()
+	w.startSparseRunClients()
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
