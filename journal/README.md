@@ -68,6 +68,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Forming a cluster exactly once](genesis.md)
 - [Failure detection and replica balancing](failure-detection.md)
 - [Placing leaders and replicas by load](placement-by-load.md)
+- [The life of a pack: deaths, rewrites and adoption](pack-rewrite.md)
 - [Finding and ordering repairs](repair.md)
 - [An index by disk, and audits by digest](disk-index.md)
 - [A cluster with 100 million objects](hundred-million.md)

@@ -159,6 +159,8 @@ Requests, written fragments, block reads, reads between servers and plaintext sp
 
 ## Rewrite
 
+[What was built](pack-rewrite.md) is simpler than this section and the next, and has a model.
+
 A rewrite returns dead space, changes the coding, or both. It copies ciphertext, and changes no version, span, ETag or watch.
 
 1. **Plan.** The shard's leader chooses the live ranges, the coding, a new attempt ID and its disks, as `planRepair` does (`metadata/repair/rebuild.go`).
