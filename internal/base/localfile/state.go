@@ -105,6 +105,9 @@ func (s State) IsChangedSince(earlier State) bool {
 // HasChangeTime is false if a write may leave the state equal, provided that its writer restores the modification time.
 func (s State) HasChangeTime() bool { return s.hasChangeTime }
 
+// GetInodeNumber returns 0 if the system has none.
+func (s State) GetInodeNumber() uint64 { return s.number }
+
 // AppendFingerprint appends the size and the timestamps.
 func (s State) AppendFingerprint(encoded []byte) []byte {
 	for _, value := range []int64{s.Size, s.ModifiedAt.UnixNano(), s.changedUnixNs} {

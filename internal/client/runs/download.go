@@ -108,15 +108,15 @@ func isTransient(err error) bool {
 func (c *Client) readSelectedEntries(
 	ctx context.Context, bucket, prefix string, manifestVersionID objectio.VersionID, include, exclude globSet,
 ) (RunInfo, error) {
-	run, err := c.readManifestVersion(ctx, bucket, joinKey(prefix, ManifestName), manifestVersionID)
+	key := joinKey(prefix, ManifestName)
+	run, err := c.readManifestSelection(ctx, bucket, key, manifestVersionID, include, exclude)
 	if err != nil {
 		return RunInfo{}, err
 	}
-	selected := run.Manifest.selectEntries(include, exclude)
-	if len(include) > 0 && selected.countEntries() == 0 {
+	if len(include) > 0 && run.Manifest.countEntries() == 0 {
 		return RunInfo{}, fmt.Errorf("%w: no entry of the run matches %q", objectio.ErrNotFound, include)
 	}
-	return newRunInfo(selected, run.ManifestInfo), nil
+	return run, nil
 }
 
 // checkLocalNames fails if this operating system reserves or would alter a name, as Windows does with "a:b" or "a.".

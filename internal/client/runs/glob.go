@@ -116,6 +116,17 @@ func (s globSet) matchesPath(localPath string, isDirectory bool) bool {
 	return slices.ContainsFunc(s, func(elements []string) bool { return matchElements(elements, names, isDirectory) })
 }
 
+// listFixedPrefixes returns, for each pattern, a text with which every path that it covers begins, unless that path
+// is one of the text's directories.
+func (s globSet) listFixedPrefixes() []string {
+	prefixes := make([]string, len(s))
+	for index, elements := range s {
+		pattern := strings.Join(elements, "/")
+		prefixes[index] = pattern[:strings.IndexAny(pattern+"*", `*?[\`)]
+	}
+	return prefixes
+}
+
 // mayMatchBelow reports whether the leading elements of a pattern match directoryPath, with further ones remaining.
 func (s globSet) mayMatchBelow(directoryPath string) bool {
 	names := strings.Split(directoryPath, "/")

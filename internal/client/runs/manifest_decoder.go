@@ -30,7 +30,8 @@ type manifestDecoder struct {
 	previousPaths              map[entryType]*string
 	fileCount, otherEntryCount int
 	// file is the entry that is being decoded.
-	file ManifestFile
+	file   ManifestFile
+	parser entryParser
 }
 
 var errVisitEnded = errors.New("the visitor needs no further file")
@@ -49,14 +50,15 @@ func newManifestDecoder(source io.Reader, sizeBytes int64, visitFile fileVisitor
 // With visitFile, it keeps no entry, and so omits validateStructure. It succeeds at once if that does not continue.
 func decodeManifest(source io.Reader, sizeBytes int64, visitFile fileVisitor) (Manifest, error) {
 	d := newManifestDecoder(source, sizeBytes, visitFile)
-	return d.finishManifest(d.decodeDocument())
+	err := d.decodeDocument()
+	if err == nil {
+		err = d.manifest.validateStructure()
+	}
+	return d.finishManifest(err)
 }
 
 // finishManifest classifies the result of the decoding.
 func (d *manifestDecoder) finishManifest(err error) (Manifest, error) {
-	if err == nil {
-		err = d.manifest.validateStructure()
-	}
 	switch {
 	case (d.sourceErr != nil) && !errors.Is(d.sourceErr, io.EOF):
 		return Manifest{}, d.sourceErr
@@ -178,9 +180,19 @@ func (f ManifestFile) getEncodedPath() string      { return f.Path }
 func (d ManifestDirectory) getEncodedPath() string { return d.Path }
 func (l ManifestLink) getEncodedPath() string      { return l.Path }
 
+// decodeEntry requires a pointer to a zero entry.
+func (d *manifestDecoder) decodeEntry(entry any) error {
+	byteCount := d.parser.parseEntry(d.getElement(), entry)
+	if byteCount == 0 {
+		return d.decodeValue(entry)
+	}
+	d.skipBytes(byteCount)
+	return nil
+}
+
 func (d *manifestDecoder) decodeFile(previousPath *string) error {
 	d.file = ManifestFile{}
-	err := d.decodeValue(&d.file)
+	err := d.decodeEntry(&d.file)
 	if err != nil {
 		return err
 	}
@@ -211,7 +223,7 @@ func (d *manifestDecoder) reserveFiles() {
 
 func decodeOtherEntry[Entry manifestEntry](d *manifestDecoder, previousPath *string, entries *[]Entry) error {
 	var entry Entry
-	err := d.decodeValue(&entry)
+	err := d.decodeEntry(&entry)
 	if err != nil {
 		return err
 	}

@@ -1,12 +1,11 @@
 package runs
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
 
-	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/zeebo/xxh3"
 )
 
 // manifestBlockBytes is the size from which a block takes no further entry.
@@ -22,6 +21,8 @@ type manifestEncoder struct {
 	block, unread []byte
 	// offset is that of unread in the JSON.
 	offset int64
+	// segments has one for each block with entries.
+	segments []manifestSegment
 }
 
 // encodeBlock sets e.unread to the next entries of one list, with the text that precedes them, or returns io.EOF.
@@ -48,6 +49,8 @@ func (e *manifestEncoder) encodeBlock() (err error) {
 	} else if listType != typeFile {
 		block = fmt.Appendf(block, `],%q:[`, listNames[listType])
 	}
+	segment := manifestSegment{Type: listType, FirstIndex: e.entryIndex, Offset: e.offset + int64(len(block))}
+	segment.FirstPath, _ = e.manifest.getPath(listType, e.entryIndex)
 	for entryCount := e.manifest.countList(listType); ; block = append(block, ',') {
 		block, err = e.manifest.appendEntry(block, listType, e.entryIndex)
 		e.entryIndex++
@@ -55,17 +58,19 @@ func (e *manifestEncoder) encodeBlock() (err error) {
 			break
 		}
 	}
+	segment.Length = e.offset + int64(len(block)) - segment.Offset
+	e.segments = append(e.segments, segment)
 	e.block = block
 	e.unread = block
 	return err
 }
 
-func (m Manifest) appendEntry(encoded []byte, listType entryType, index int) ([]byte, error) {
+func (m *Manifest) appendEntry(encoded []byte, listType entryType, index int) ([]byte, error) {
 	switch listType {
 	case typeFile:
-		return appendJSON(encoded, &m.Files[index])
+		return m.Files[index].appendEntry(encoded)
 	case typeDirectory:
-		return appendJSON(encoded, &m.Directories[index])
+		return m.Directories[index].appendEntry(encoded)
 	}
 	return appendJSON(encoded, &m.Links[index])
 }
@@ -104,17 +109,11 @@ func (m Manifest) computeEncodedBytes() (int64, error) {
 	return io.Copy(io.Discard, &manifestEncoder{manifest: m})
 }
 
-// putManifest stores an immutable manifest, and sets its FormatVersion to the lowest one that can represent it.
-func (c *Client) putManifest(
-	ctx context.Context, bucket, key string, manifest *Manifest, condition objectio.Condition,
-) (objectio.ObjectInfo, error) {
-	sizeBytes, err := manifest.computeEncodedBytes()
-	if err != nil {
-		return objectio.ObjectInfo{}, err
-	}
-	manifest.FormatVersion = manifest.selectFormatVersion(sizeBytes)
-	return c.objects.Put(ctx, bucket, key, &manifestEncoder{manifest: *manifest}, objectio.PutOptions{
-		Condition: condition, Size: sizeBytes, IsImmutable: true,
-		SystemMetadata: map[string]string{"Content-Type": ManifestContentType},
-	})
+// computeIndex returns the size of the JSON, and an index with one segment for each block.
+func (m Manifest) computeIndex() (sizeBytes int64, _ segmentIndex, err error) {
+	encoder := &manifestEncoder{manifest: m}
+	hasher := xxh3.New()
+	sizeBytes, err = io.Copy(hasher, encoder)
+	index := segmentIndex{Checksum: hasher.Sum128().Bytes(), FormatVersion: m.FormatVersion, Segments: encoder.segments}
+	return sizeBytes, index, err
 }

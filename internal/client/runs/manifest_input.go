@@ -105,11 +105,20 @@ func (in *manifestInput) decodeSequence(opening, closing byte, decodeItem func()
 	if (err != nil) || in.acceptDelimiter(closing) {
 		return err
 	}
+	err = in.decodeItems(decodeItem)
+	if err != nil {
+		return err
+	}
+	return in.consumeDelimiter(closing)
+}
+
+// decodeItems calls decodeItem once, and again after each comma.
+func (in *manifestInput) decodeItems(decodeItem func() error) error {
 	for hasItem := true; hasItem; hasItem = in.acceptDelimiter(',') {
 		err := decodeItem()
 		if err != nil {
 			return err
 		}
 	}
-	return in.consumeDelimiter(closing)
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -45,6 +46,20 @@ func escapeText(text string) string {
 		text = text[length:]
 	}
 	return string(escaped)
+}
+
+// getUnescapedPrefix returns a prefix of localPrefix with which the Path of each entry below localPrefix begins too.
+func getUnescapedPrefix(localPrefix string) string {
+	stem, _, _ := strings.Cut(ManifestName, ".")
+	if strings.HasPrefix(localPrefix, stem+".") {
+		return stem
+	}
+	for index := range len(localPrefix) {
+		if (localPrefix[index] == '%') || (localPrefix[index] >= utf8.RuneSelf) {
+			return localPrefix[:index]
+		}
+	}
+	return localPrefix
 }
 
 // unescapeText returns "" for an invalid encoding.

@@ -44,6 +44,8 @@ type publication struct {
 	manifest Manifest
 	// sourceID is the result of computeSourceID for the first scan.
 	sourceID uint64
+	// fingerprint is that of the first scan.
+	fingerprint []byte
 	// waitReport limits the calls of PublishOptions.OnWait.
 	waitReport sync.Once
 	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
@@ -116,6 +118,7 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 	if err != nil {
 		return RunInfo{}, err
 	}
+	p.fingerprint = p.scan.computeFingerprint()
 	p.scan.waitUntilConclusive()
 	var run RunInfo
 	err = p.client.retryCommit(ctx, func() (err error) {
@@ -134,7 +137,7 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	switch {
 	case err == nil:
 		// No deleter passes a current manifest, so this needs no intent.
-		err = p.restoreRun(ctx, run.Manifest)
+		err = p.restoreRun(ctx, run)
 		if err != nil {
 			return RunInfo{}, err
 		}
@@ -244,7 +247,8 @@ func (p *publication) renewManifest(ctx context.Context, run RunInfo) error {
 }
 
 // restoreRun checks that the directory has the content of a published manifest, and uploads the missing objects.
-func (p *publication) restoreRun(ctx context.Context, published Manifest) error {
+func (p *publication) restoreRun(ctx context.Context, run RunInfo) error {
+	published := run.Manifest
 	err := p.checkPublishedStructure(published)
 	if err != nil {
 		return err
@@ -253,8 +257,11 @@ func (p *publication) restoreRun(ctx context.Context, published Manifest) error 
 	p.manifest = published
 	p.manifest.Files = p.scan.manifest.Files
 	copy(p.manifest.Files, published.Files)
-	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
-		err := p.compareFile(ctx, *file)
+	isUnchanged := p.isPublishedFromScan(run.ManifestInfo)
+	restoreFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) (err error) {
+		if !isUnchanged {
+			err = p.compareFile(ctx, *file)
+		}
 		if err != nil {
 			return err
 		}
@@ -532,7 +539,7 @@ func (p *publication) newConflictError(stored ManifestFile, advice string) error
 
 func (p *publication) commitManifest(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
 	condition.IfAbsent = true
-	info, putErr := p.client.putManifest(ctx, p.bucket, joinKey(p.prefix, ManifestName), &p.manifest, condition)
+	info, putErr := p.putManifest(ctx, condition)
 	if !isKeyOccupied(putErr) {
 		if errors.Is(putErr, objectio.ErrPreconditionFailed) {
 			// The intent was aborted, or else the next try finds a removed run in a write-once bucket.

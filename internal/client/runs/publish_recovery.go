@@ -40,7 +40,7 @@ func (p *publication) commitRenamedRun(ctx context.Context) (RunInfo, error) {
 		return RunInfo{}, err
 	}
 	err = p.client.runWithIntent(ctx, p.bucket, key, run.Manifest.Files, func(condition objectio.Condition) error {
-		err := p.restoreRun(ctx, run.Manifest)
+		err := p.restoreRun(ctx, run)
 		if err != nil {
 			return err
 		}

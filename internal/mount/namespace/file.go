@@ -69,12 +69,16 @@ func (n *Namespace) openReader(entry Entry) (*objectio.Reader, error) {
 		}
 		return reader, err
 	}
-	t, err := n.loadTree(entry.run)
-	if err != nil {
-		return nil, err
+	run, file := entry.run, entry.file
+	if file == nil {
+		t, err := n.loadTree(run)
+		if err != nil {
+			return nil, err
+		}
+		run, file = t.run, &t.manifest.Files[entry.fileIndex]
 	}
-	reader, err := t.run.OpenFile(n.ctx, t.manifest.Files[entry.fileIndex])
-	return reader, n.convertRunError(t.run, err)
+	reader, err := run.OpenFile(n.ctx, *file)
+	return reader, n.convertRunError(run, err)
 }
 
 // acquireFile adds a user. If isNew is set, the caller must call finishOpen.

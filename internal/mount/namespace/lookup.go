@@ -18,14 +18,11 @@ const firstProbePageSize = 4
 // then the other current runs from the outermost on, then a subdirectory, and then a plain object.
 func (n *Namespace) LookUp(parent Entry, name string) (Entry, error) {
 	if parent.run != nil {
-		t, err := n.loadTree(parent.run)
+		entry, isFound, err := n.lookUpOwnEntry(parent, name)
 		if err != nil {
 			return Entry{}, err
 		}
-		own := t.getLayer(parent.ID.Path)
-		child, isFound := own.findChild(name)
 		if isFound {
-			entry := own.newEntry(child)
 			entry.IsPermanent = true
 			return entry, nil
 		}

@@ -50,6 +50,7 @@ type Namespace struct {
 	segments           observationCache[segment]
 	manifestChecks     manifestCheckTable
 	trees              treeCache
+	finds              findCounters
 	walks              walkTable
 	files              fileTable
 }
@@ -78,6 +79,8 @@ type Entry struct {
 	run *runs.StoredRun
 	// fileIndex is the index of a run's file in its manifest.
 	fileIndex int
+	// file is a copy of that entry, unless it is in the tree.
+	file *runs.ManifestFile
 }
 
 // GetName returns the last element of the path.

@@ -1,0 +1,32 @@
+package runs
+
+import (
+	"context"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+// putManifest stores p.manifest, and sets its FormatVersion to the lowest one that can represent it.
+// It encodes the manifest twice, since the size and the index must precede the content.
+func (p *publication) putManifest(ctx context.Context, condition objectio.Condition) (objectio.ObjectInfo, error) {
+	manifest := &p.manifest
+	sizeBytes, index, err := manifest.computeIndex()
+	if (err == nil) && (manifest.FormatVersion != manifest.selectFormatVersion(sizeBytes)) {
+		// Only the checksum changes.
+		manifest.FormatVersion = manifest.selectFormatVersion(sizeBytes)
+		sizeBytes, index, err = manifest.computeIndex()
+	}
+	if err != nil {
+		return objectio.ObjectInfo{}, err
+	}
+	metadata := map[string]string{"Content-Type": ManifestContentType}
+	if sizeBytes >= minIndexedManifestBytes {
+		metadata[indexMetadataName] = index.encodeIndex(sizeBytes)
+	}
+	if p.fingerprint != nil {
+		metadata[fingerprintMetadataName] = bindFingerprint(p.fingerprint, index.Checksum)
+	}
+	key := joinKey(p.prefix, ManifestName)
+	options := objectio.PutOptions{Condition: condition, Size: sizeBytes, IsImmutable: true, SystemMetadata: metadata}
+	return p.client.objects.Put(ctx, p.bucket, key, &manifestEncoder{manifest: *manifest}, options)
+}

@@ -1,0 +1,29 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfManifestsHasAFailingTest(t *testing.T) {
+	const fingerprintPath, runsPackage = runsDirectory + "publish_fingerprint.go", "./internal/client/runs"
+	requireFailingTests(t, map[string]testedRule{
+		"fingerprint-has-states": {
+			substitution{fingerprintPath, "state.AppendFingerprint(record)", "record"},
+			"./client", "TestRepeatedPublishReadsOnlyChangedDirectories",
+		},
+		"no-fingerprint-with-mappings": {
+			substitution{fingerprintPath, " || state.MayBeMapped {", " {"},
+			"./client", "TestRepeatedPublishDetectsAWriteThroughAMapping",
+		},
+		"index-belongs-to-content": {
+			substitution{runsDirectory + "manifest_index.go", "(x.Checksum != manifest.Checksum) || ", ""},
+			runsPackage, "TestIndexFitsTheAttributesAndBelongsToOneContent",
+		},
+		"index-finds-escaped-paths": {
+			substitution{runsDirectory + "manifest_index.go", "getUnescapedPrefix(prefix)", "prefix"},
+			runsPackage, "TestIndexSelectsWhatTheWholeManifestDoes",
+		},
+		"large-format-needs-layout": {
+			substitution{runsDirectory + "publish_check.go", "< largeFormatVersion {", "> 0 {"},
+			"./client", "TestLargeManifestIsRefusedBeforeAnyUploadWhileOldReadersMayRun",
+		},
+	})
+}
