@@ -69,6 +69,8 @@ A variant without `expected_attempt_id` gave no counterexample before its search
 | A queue ordered by due time | A scan of `D` twice in each read lease | No second row to keep consistent, and the policy is not a replay rule. A row is scanned at most 576 times before its rewrite |
 | A cursor for each bucket's re-coding | A scan of all stripes, idle for 1,000 times its read time | Failures, late commits, elections and changes of the policy then need no rule |
 | The leader chooses the disks | The stager does, as a client would | It replaces slow and full disks by itself |
+| A member that does not commit is dead like a deleted file | It makes its pack due at once | It is an aborted write, whose space must return within 15 minutes and not in a day |
+| The mean size of the spans selects the disk class | The new stripe keeps the class of the old one | Re-coding would have moved every old small object back to flash |
 | A nearly full disk makes every rewrite due | Not built | A rewrite first takes more space, for a read lease |
 
 Considered and rejected: a header only at the start of the payload. Readers would then not know about headers. But the search would have to guess k and the members of a stripe whose first fragment is lost.

@@ -62,7 +62,7 @@ func (h *StripeHeader) NewStripe() *Stripe {
 	fragmentCount := h.DataFragmentCount + h.ParityFragmentCount
 	return &Stripe{
 		AttemptId: h.AttemptId, Size: rangeset.Set(h.Ranges).CountBytes(), DataFragmentCount: h.DataFragmentCount,
-		HeaderSize: uint32(h.ComputeEncodedSize()), SpanCount: h.SpanCount,
+		HeaderSize: uint32(h.ComputeEncodedSize()),
 		DiskIds: make([]DiskID, fragmentCount), Checksums: make([]uint64, fragmentCount),
 	}
 }

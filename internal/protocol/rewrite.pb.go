@@ -111,9 +111,8 @@ type StripeHeader struct {
 	AttemptId           []byte                 `protobuf:"bytes,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	DataFragmentCount   uint32                 `protobuf:"varint,4,opt,name=data_fragment_count,json=dataFragmentCount,proto3" json:"data_fragment_count,omitempty"`
 	ParityFragmentCount uint32                 `protobuf:"varint,5,opt,name=parity_fragment_count,json=parityFragmentCount,proto3" json:"parity_fragment_count,omitempty"`
-	SpanCount           uint32                 `protobuf:"varint,6,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
 	// Of the bytes of ranges, concatenated.
-	PayloadSha256 []byte `protobuf:"bytes,7,opt,name=payload_sha256,json=payloadSha256,proto3" json:"payload_sha256,omitempty"`
+	PayloadSha256 []byte `protobuf:"bytes,6,opt,name=payload_sha256,json=payloadSha256,proto3" json:"payload_sha256,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,13 +178,6 @@ func (x *StripeHeader) GetDataFragmentCount() uint32 {
 func (x *StripeHeader) GetParityFragmentCount() uint32 {
 	if x != nil {
 		return x.ParityFragmentCount
-	}
-	return 0
-}
-
-func (x *StripeHeader) GetSpanCount() uint32 {
-	if x != nil {
-		return x.SpanCount
 	}
 	return 0
 }
@@ -484,17 +476,15 @@ const file_rewrite_proto_rawDesc = "" +
 	"\x13expected_attempt_id\x18\x02 \x01(\fR\x11expectedAttemptId\x12'\n" +
 	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x16\n" +
 	"\x06ranges\x18\x04 \x03(\rR\x06ranges\x12/\n" +
-	"\x14may_drop_live_ranges\x18\x05 \x01(\bR\x11mayDropLiveRanges\"\x88\x02\n" +
+	"\x14may_drop_live_ranges\x18\x05 \x01(\bR\x11mayDropLiveRanges\"\xe9\x01\n" +
 	"\fStripeHeader\x12\x17\n" +
 	"\apack_id\x18\x01 \x01(\fR\x06packId\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x03 \x01(\fR\tattemptId\x12.\n" +
 	"\x13data_fragment_count\x18\x04 \x01(\rR\x11dataFragmentCount\x122\n" +
-	"\x15parity_fragment_count\x18\x05 \x01(\rR\x13parityFragmentCount\x12\x1d\n" +
-	"\n" +
-	"span_count\x18\x06 \x01(\rR\tspanCount\x12%\n" +
-	"\x0epayload_sha256\x18\a \x01(\fR\rpayloadSha256\"\xa4\x01\n" +
+	"\x15parity_fragment_count\x18\x05 \x01(\rR\x13parityFragmentCount\x12%\n" +
+	"\x0epayload_sha256\x18\x06 \x01(\fR\rpayloadSha256\"\xa4\x01\n" +
 	"\rRewriteSource\x12'\n" +
 	"\x06stripe\x18\x01 \x01(\v2\x0f.cpstore.StripeR\x06stripe\x12\x16\n" +
 	"\x06ranges\x18\x02 \x03(\rR\x06ranges\x12%\n" +

@@ -59,7 +59,6 @@ func (m *StripeHeader) CloneVT() *StripeHeader {
 	r := new(StripeHeader)
 	r.DataFragmentCount = m.DataFragmentCount
 	r.ParityFragmentCount = m.ParityFragmentCount
-	r.SpanCount = m.SpanCount
 	if rhs := m.PackId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -260,9 +259,6 @@ func (this *StripeHeader) EqualVT(that *StripeHeader) bool {
 		return false
 	}
 	if this.ParityFragmentCount != that.ParityFragmentCount {
-		return false
-	}
-	if this.SpanCount != that.SpanCount {
 		return false
 	}
 	if string(this.PayloadSha256) != string(that.PayloadSha256) {
@@ -525,12 +521,7 @@ func (m *StripeHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.PayloadSha256)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PayloadSha256)))
 		i--
-		dAtA[i] = 0x3a
-	}
-	if m.SpanCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanCount))
-		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x32
 	}
 	if m.ParityFragmentCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParityFragmentCount))
@@ -921,9 +912,6 @@ func (m *StripeHeader) SizeVT() (n int) {
 	}
 	if m.ParityFragmentCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ParityFragmentCount))
-	}
-	if m.SpanCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpanCount))
 	}
 	l = len(m.PayloadSha256)
 	if l > 0 {
@@ -1495,25 +1483,6 @@ func (m *StripeHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SpanCount", wireType)
-			}
-			m.SpanCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SpanCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PayloadSha256", wireType)
 			}

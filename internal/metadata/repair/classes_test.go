@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/config"
@@ -199,6 +200,27 @@ func TestRepairAndRebalancingKeepTheClass(t *testing.T) {
 }
 
 // Flash that also holds the hard disks' indexes has few fragments, but no room for more.
+func TestRewriteKeepsTheClass(t *testing.T) {
+	var servers tieredServers
+	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {
+		servers.isFull[placement.Flash].Store(true)
+		time.Sleep(time.Minute)
+		f.putObject("spilled", objectBytes)
+		f.requireClass("spilled", placement.HardDisk)
+		servers.isFull[placement.Flash].Store(false)
+		time.Sleep(time.Minute)
+		f.putObject("new", objectBytes)
+		update := client.BucketUpdate{Coding: &client.Coding{DataFragments: 3, ParityFragments: 2}}
+		require.NoError(t, f.store.UpdateBucket(t.Context(), bucket, update))
+		time.Sleep(readLease)
+		expected := map[string]protocol.DiskClass{"spilled": placement.HardDisk, "new": placement.Flash}
+		for key, class := range expected {
+			require.Len(t, f.listDisks(key), 5)
+			f.requireClass(key, class)
+		}
+	})
+}
+
 func TestRebalancingDoesNotRefillFlashThatDemotionEmpties(t *testing.T) {
 	servers := tieredServers{otherFlashBytes: map[string]uint64{"storage-1": flashBytes * 45 / 100}}
 	runWithCluster(t, servers.configureCluster, func(t *testing.T, f *fixture) {

@@ -44,17 +44,15 @@ func (l *leader) planRewrite(
 	pack *shard.PackRecord, source *protocol.RewriteSource, purpose string, codings ...coding,
 ) (_ *rewrite, err error) {
 	ranges := pack.LiveRanges.Intersect(source.Ranges)
-	size := uint64(ranges.CountBytes())
+	size := int(ranges.CountBytes())
 	r := &rewrite{leader: l, pack: pack, source: source, purpose: purpose}
 	r.header = &protocol.StripeHeader{
 		PackId: pack.ID[:], Ranges: ranges, AttemptId: l.newReplacementAttemptID(pack.Stripe),
-		// The count selects only the class of the disks, so an estimate suffices.
-		SpanCount:     uint32(max(uint64(source.Stripe.CountSpans())*size/uint64(source.Stripe.Size), 1)),
 		PayloadSha256: make([]byte, sha256.Size),
 	}
 	settings := l.topology.Load().view.Settings()
 	for _, target := range codings {
-		r.header.DataFragmentCount = settings.ChooseDataFragmentCount(int(size), target.dataCount)
+		r.header.DataFragmentCount = settings.ChooseDataFragmentCount(size, target.dataCount)
 		r.header.ParityFragmentCount = target.parityCount
 		err = r.header.Validate()
 		if err == nil {

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -23,6 +24,10 @@ const (
 // isCompactionDue reports whether a pack should be rewritten for its dead bytes. A half dead one costs at most one
 // copied byte for each freed one. It waits for a read lease without a death, so a run that is being removed is skipped.
 func isCompactionDue(pack shard.SparsePack, shardTimeMs uint64, readLease time.Duration) bool {
+	// The space of an aborted write must return within three read leases, and the old stripe stays for one.
+	if pack.HasAbortedSpan {
+		return true
+	}
 	maxAge := maxDeadSpaceAge
 	if readLease <= maxTestLease {
 		maxAge = testDeadSpaceLeases * readLease
@@ -134,6 +139,14 @@ func (l *leader) rewritePack(pack *shard.PackRecord, purpose string, codings ...
 	}
 	if err == nil {
 		err = planned.replaceStripe()
+	}
+	if err == nil {
+		return nil
+	}
+	// It is no failure if the pack was deleted meanwhile, or if another rewrite has moved it.
+	present, findErr := l.machine.FindPack(l.options.Host.DB(), pack.ID)
+	if (findErr == nil) && ((present == nil) || !bytes.Equal(present.Stripe.AttemptId, pack.Stripe.AttemptId)) {
+		return nil
 	}
 	return err
 }

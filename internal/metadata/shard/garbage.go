@@ -138,7 +138,7 @@ func (t *transaction) collectGarbage() {
 			t.queueRelease(garbage.Version.ContentId, nil)
 		case (stripe == nil) || (slot < t.state.StaleGarbageMs) || (len(stripe.Replacements) > 0) ||
 			garbage.Version.IsShared || (stripe.CountSpans() > 1):
-			*budget -= t.releaseSpan(garbage.Version.ResolveSpan())
+			*budget -= t.releaseVersionSpan(garbage.Version)
 		default:
 			// The span fills the stripe, which no repair or rewrite has touched, so no row of its pack need be read.
 			*budget -= t.queueAttemptDeletion(&row.Attempt{Stripe: stripe})

@@ -64,7 +64,7 @@ func (r *reader) readPackUsage(packID []byte, located *pack) *row.PackUsage {
 // releasePackRange records the death of the span at some offsets of a pack, and deletes the pack if that was its last.
 // It is idempotent. No row may reference the span, and no reader may have a lease on it.
 // It returns its cost beyond one row of a tick's budget.
-func (t *transaction) releasePackRange(packID []byte, offset, storedSize uint32) (cost int) {
+func (t *transaction) releasePackRange(packID []byte, offset, storedSize uint32, wasVisible bool) (cost int) {
 	if t.result == nil {
 		t.recordError(errors.New("a span is released outside a log entry, which cannot queue deletes"))
 		return 0
@@ -88,6 +88,7 @@ func (t *transaction) releasePackRange(packID []byte, offset, storedSize uint32)
 		usage.FirstDeathMs = t.state.ShardTimeMs
 	}
 	usage.LastDeathMs = t.state.ShardTimeMs
+	usage.HasAbortedSpan = usage.HasAbortedSpan || !wasVisible
 	usage.LiveRanges = liveRanges
 	usage.DeadBytes = located.storedRanges.Subtract(liveRanges).CountBytes()
 	if t.packUsages == nil {
@@ -119,10 +120,19 @@ func (t *transaction) flushPackUsages() {
 	}
 }
 
-// releaseSpan is releasePackRange for a span, which may be nil.
+// releaseSpan is releasePackRange for a span, which may be nil, that was never visible or has its pack to itself.
 func (t *transaction) releaseSpan(span *protocol.Span) (cost int) {
 	if span == nil {
 		return 0
 	}
-	return t.releasePackRange(span.PackId, span.PackOffset, uint32(span.ComputeStoredSize()))
+	return t.releasePackRange(span.PackId, span.PackOffset, uint32(span.ComputeStoredSize()), false)
+}
+
+// releaseVersionSpan is releasePackRange for the span of a version, if it has one.
+func (t *transaction) releaseVersionSpan(version *row.Version) (cost int) {
+	span := version.ResolveSpan()
+	if span == nil {
+		return 0
+	}
+	return t.releasePackRange(span.PackId, span.PackOffset, uint32(span.ComputeStoredSize()), true)
 }

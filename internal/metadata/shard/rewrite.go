@@ -48,8 +48,8 @@ func (t *transaction) applyReplaceStripe(replace *protocol.ReplaceStripe) *proto
 			protocol.Code_PRECONDITION_FAILED, "pack %x is not in stripe %x", replace.PackId, replace.ExpectedAttemptId,
 		)
 	}
-	liveRanges := rangeset.Set(t.readPackUsage(replace.PackId, located).LiveRanges)
-	droppedRanges := liveRanges.Intersect(located.storedRanges).Subtract(replace.Ranges)
+	usage := t.readPackUsage(replace.PackId, located)
+	droppedRanges := rangeset.Set(usage.LiveRanges).Intersect(located.storedRanges).Subtract(replace.Ranges)
 	mayDrop := replace.MayDropLiveRanges && (t.state.RecoveryUnixMs != 0)
 	if (len(droppedRanges) > 0) && !mayDrop {
 		t.recordDeadAttempt(stripe.AttemptId)
@@ -60,21 +60,21 @@ func (t *transaction) applyReplaceStripe(replace *protocol.ReplaceStripe) *proto
 	t.saveAttempt(&row.Attempt{Stripe: stripe, PackId: replace.PackId})
 	location := &row.PackLocation{AttemptId: stripe.AttemptId, StoredRanges: replace.Ranges}
 	t.setRow(t.makePackLocationKey(replace.PackId), location)
-	t.resetPackUsage(replace.PackId, liveRanges, replace.Ranges)
+	t.resetPackUsage(replace.PackId, usage, replace.Ranges)
 	t.retireStripe(located.attempt)
 	return nil
 }
 
 // resetPackUsage follows a rewrite. The spans that have died since its plan count as dead from now on.
-func (t *transaction) resetPackUsage(packID []byte, liveRanges, storedRanges rangeset.Set) {
-	if slices.Equal(liveRanges, storedRanges) {
+func (t *transaction) resetPackUsage(packID []byte, usage *row.PackUsage, storedRanges rangeset.Set) {
+	if slices.Equal(usage.LiveRanges, storedRanges) {
 		t.deleteRow(t.makePackUsageKey(packID))
 		return
 	}
-	t.setRow(t.makePackUsageKey(packID), &row.PackUsage{
-		LiveRanges: liveRanges, FirstDeathMs: t.state.ShardTimeMs, LastDeathMs: t.state.ShardTimeMs,
-		DeadBytes: storedRanges.Subtract(liveRanges).CountBytes(),
-	})
+	usage.FirstDeathMs = t.state.ShardTimeMs
+	usage.LastDeathMs = t.state.ShardTimeMs
+	usage.DeadBytes = storedRanges.Subtract(usage.LiveRanges).CountBytes()
+	t.setRow(t.makePackUsageKey(packID), usage)
 }
 
 // retireStripe keeps a stripe for one read lease, during which it is still repaired but no lookup returns it.
@@ -116,6 +116,8 @@ type SparsePack struct {
 	LiveBytes, DeadBytes uint32
 	// FirstDeathMs and LastDeathMs are shard times.
 	FirstDeathMs, LastDeathMs uint64
+	// HasAbortedSpan means that some dead bytes may never have been visible.
+	HasAbortedSpan bool
 }
 
 // ScanSparsePacks reads up to limit rows, starting at cursor (nil at first). The next cursor is nil at the end.
@@ -133,6 +135,7 @@ func (s *Shard) ScanSparsePacks(
 				packs = append(packs, SparsePack{
 					ID: protocol.AttemptID(r.trimTable(key)), LiveBytes: rangeset.Set(usage.LiveRanges).CountBytes(),
 					DeadBytes: usage.DeadBytes, FirstDeathMs: usage.FirstDeathMs, LastDeathMs: usage.LastDeathMs,
+					HasAbortedSpan: usage.HasAbortedSpan,
 				})
 			}
 		}

@@ -225,3 +225,16 @@ func TestDeathOfSpanThatAnAdoptionLostSparesItsNeighbour(t *testing.T) {
 	r.advanceTime(pastLeaseMs)
 	r.requireNoPackRows()
 }
+
+func TestOnlyRefusedMemberMarksItsPackAsAborted(t *testing.T) {
+	r := newReplica(t)
+	pack := r.newCommitPack("aborted", "deleted", "kept")
+	pack.GetCommitPack().Members[0].Condition = &protocol.Condition{IfExists: true}
+	r.requireMemberOutcomes(pack, kindFailed, kindCommitted, kindCommitted)
+	require.True(t, r.listSparsePacks()[0].HasAbortedSpan)
+
+	r.rewritePack(pack.GetCommitPack().Stripe.AttemptId)
+	r.requireOutcome(kindCommitted, r.newDelete("deleted"))
+	r.advanceTime(pastLeaseMs)
+	require.False(t, r.listSparsePacks()[0].HasAbortedSpan)
+}

@@ -41,7 +41,7 @@ func (t *transaction) setContentSpan(key rowKey, span *protocol.Span) {
 // releaseContentSpan is releaseSpan for a row of sectionStripes. It is idempotent too.
 func (t *transaction) releaseContentSpan(key, value []byte) (cost int) {
 	if len(value) == protocol.AttemptIDSize {
-		return t.releasePackRange(value, 0, math.MaxUint32)
+		return t.releasePackRange(value, 0, math.MaxUint32, false)
 	}
 	return t.releaseSpan(t.decodeContentSpan(key, value))
 }

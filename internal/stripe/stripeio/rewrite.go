@@ -9,6 +9,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/rangeset"
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/checksum"
 	"github.com/curlew-genomics/cpstore/internal/stripe/erasure"
@@ -138,8 +139,20 @@ func (t *Transfer) StageRewrite(
 	data := interleaveHeader(header, payload.Bytes)
 	payload.Release()
 	defer data.Release()
-	stripe := header.NewStripe()
-	return t.stageStripe(ctx, stripe, data.Bytes, stripe.CountSpans())
+	return t.stageStripe(ctx, header.NewStripe(), data.Bytes, t.findMajorityClass(source.Stripe))
+}
+
+// findMajorityClass returns the class that a rewrite keeps, so that it brings no demoted pack back to flash.
+func (t *Transfer) findMajorityClass(stripe *protocol.Stripe) protocol.DiskClass {
+	view := t.router.View()
+	diskCounts := map[protocol.DiskClass]int{}
+	for _, diskID := range stripe.DiskIds {
+		diskCounts[view.Disk(diskID).GetClass()]++
+	}
+	if diskCounts[placement.Flash] > diskCounts[placement.HardDisk] {
+		return placement.Flash
+	}
+	return placement.HardDisk
 }
 
 // CheckRewrite fails unless the descriptor, with each of its checksums, is that of the stripe that header describes.

@@ -77,12 +77,12 @@ func (t *Transfer) StagePack(
 		DiskIds:           make([]protocol.DiskID, fragmentCount),
 		Checksums:         make([]uint64, fragmentCount),
 	}
-	return t.stageStripe(ctx, stripe, data, spanCount)
+	return t.stageStripe(ctx, stripe, data, placement.ChooseClass(stripe.FragmentSize()/spanCount))
 }
 
 // stageStripe sets the disks and the checksums of stripe. data is the concatenation of its data fragments.
 func (t *Transfer) stageStripe(
-	ctx context.Context, stripe *protocol.Stripe, data []byte, spanCount int,
+	ctx context.Context, stripe *protocol.Stripe, data []byte, class protocol.DiskClass,
 ) (*protocol.Stripe, error) {
 	dataCount := int(stripe.DataFragmentCount)
 	parityCount := len(stripe.DiskIds) - dataCount
@@ -92,7 +92,7 @@ func (t *Transfer) stageStripe(
 	defer scratch.Release()
 
 	s := &staging{transfer: t, fragments: fragments, parityCount: parityCount, missingCount: len(fragments)}
-	s.class = placement.ChooseClass(len(fragments[0]) / spanCount)
+	s.class = class
 	s.stripe = stripe
 	s.tables = tables
 	for index := range fragments {

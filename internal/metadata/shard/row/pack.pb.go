@@ -84,9 +84,11 @@ type PackUsage struct {
 	FirstDeathMs uint64 `protobuf:"varint,2,opt,name=first_death_ms,json=firstDeathMs,proto3" json:"first_death_ms,omitempty"`
 	LastDeathMs  uint64 `protobuf:"varint,3,opt,name=last_death_ms,json=lastDeathMs,proto3" json:"last_death_ms,omitempty"`
 	// The number of stored offsets that are not live. It only schedules the rewrite.
-	DeadBytes     uint32 `protobuf:"varint,4,opt,name=dead_bytes,json=deadBytes,proto3" json:"dead_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeadBytes uint32 `protobuf:"varint,4,opt,name=dead_bytes,json=deadBytes,proto3" json:"dead_bytes,omitempty"`
+	// One of those offsets may belong to a span that was never visible.
+	HasAbortedSpan bool `protobuf:"varint,5,opt,name=has_aborted_span,json=hasAbortedSpan,proto3" json:"has_aborted_span,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PackUsage) Reset() {
@@ -147,6 +149,13 @@ func (x *PackUsage) GetDeadBytes() uint32 {
 	return 0
 }
 
+func (x *PackUsage) GetHasAbortedSpan() bool {
+	if x != nil {
+		return x.HasAbortedSpan
+	}
+	return false
+}
+
 var File_pack_proto protoreflect.FileDescriptor
 
 const file_pack_proto_rawDesc = "" +
@@ -156,14 +165,15 @@ const file_pack_proto_rawDesc = "" +
 	"\fPackLocation\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\fR\tattemptId\x12#\n" +
-	"\rstored_ranges\x18\x02 \x03(\rR\fstoredRanges\"\x95\x01\n" +
+	"\rstored_ranges\x18\x02 \x03(\rR\fstoredRanges\"\xbf\x01\n" +
 	"\tPackUsage\x12\x1f\n" +
 	"\vlive_ranges\x18\x01 \x03(\rR\n" +
 	"liveRanges\x12$\n" +
 	"\x0efirst_death_ms\x18\x02 \x01(\x04R\ffirstDeathMs\x12\"\n" +
 	"\rlast_death_ms\x18\x03 \x01(\x04R\vlastDeathMs\x12\x1d\n" +
 	"\n" +
-	"dead_bytes\x18\x04 \x01(\rR\tdeadBytesB@Z>github.com/curlew-genomics/cpstore/internal/metadata/shard/rowb\x06proto3"
+	"dead_bytes\x18\x04 \x01(\rR\tdeadBytes\x12(\n" +
+	"\x10has_aborted_span\x18\x05 \x01(\bR\x0ehasAbortedSpanB@Z>github.com/curlew-genomics/cpstore/internal/metadata/shard/rowb\x06proto3"
 
 var (
 	file_pack_proto_rawDescOnce sync.Once

@@ -53,6 +53,7 @@ func (m *PackUsage) CloneVT() *PackUsage {
 	r.FirstDeathMs = m.FirstDeathMs
 	r.LastDeathMs = m.LastDeathMs
 	r.DeadBytes = m.DeadBytes
+	r.HasAbortedSpan = m.HasAbortedSpan
 	if rhs := m.LiveRanges; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -119,6 +120,9 @@ func (this *PackUsage) EqualVT(that *PackUsage) bool {
 		return false
 	}
 	if this.DeadBytes != that.DeadBytes {
+		return false
+	}
+	if this.HasAbortedSpan != that.HasAbortedSpan {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -221,6 +225,16 @@ func (m *PackUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasAbortedSpan {
+		i--
+		if m.HasAbortedSpan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DeadBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadBytes))
 		i--
@@ -301,6 +315,9 @@ func (m *PackUsage) SizeVT() (n int) {
 	}
 	if m.DeadBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeadBytes))
+	}
+	if m.HasAbortedSpan {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -629,6 +646,26 @@ func (m *PackUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAbortedSpan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAbortedSpan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
