@@ -15,9 +15,10 @@ const (
 	gpfsMagic   = 0x47504653
 )
 
+func getChangeUnixNs(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
+
 func readInode(file *os.File, info fs.FileInfo) inodeState {
-	status := info.Sys().(*syscall.Stat_t)
-	inode := inodeState{number: status.Ino, changedUnixNs: status.Ctim.Nano()}
+	inode := inodeState{number: GetInodeNumber(info), changedUnixNs: getChangeUnixNs(info)}
 	var fileSystemType uint32
 	raw, err := file.SyscallConn()
 	if err == nil {
@@ -29,8 +30,10 @@ func readInode(file *os.File, info fs.FileInfo) inodeState {
 		// on overlayfs holds only the file of the upper layer, which a lease does not cover, and which may be in memory.
 		inode.hidesMappedWrites = true
 		inode.hasChangeTime = true
-	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, zfsMagic,
-		unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic:
+	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
+		inode.stampsEveryWriter = true
+		inode.hasChangeTime = true
+	case unix.F2FS_SUPER_MAGIC, zfsMagic, unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, lustreMagic, gpfsMagic:
 		inode.hasChangeTime = true
 	}
 	return inode

@@ -33,8 +33,22 @@ func UseFile(ctx context.Context, path string, flag int, use func(*os.File) erro
 	if err != nil {
 		return err
 	}
+	return useOpenFile(ctx, file, flag, use)
+}
+
+// UseSource is UseFile for reading a file that was regular. It needs fewer system calls, and waits for no FIFO.
+func UseSource(ctx context.Context, path string, use func(*os.File) error) error {
+	file, err := OpenSource(path)
+	if err != nil {
+		return err
+	}
+	return useOpenFile(ctx, file, os.O_RDONLY, use)
+}
+
+// useOpenFile closes file.
+func useOpenFile(ctx context.Context, file *os.File, flag int, use func(*os.File) error) error {
 	stop := context.AfterFunc(ctx, func() { _ = file.Close() })
-	err = use(file)
+	err := use(file)
 	isOpen := stop()
 	if !isOpen {
 		if errors.Is(err, os.ErrClosed) {

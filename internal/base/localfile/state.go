@@ -24,6 +24,8 @@ type State struct {
 	Mode       fs.FileMode
 	// MayBeMapped is set if a process may write the file through a shared mapping, which changes no attribute.
 	MayBeMapped bool
+	// isSettled is set if the file had no writer, and any later write gets a change time that a stat shows.
+	isSettled bool
 	// These three are those of inodeState. A run has up to 10 million states, which this layout keeps at 64 bytes.
 	hasChangeTime bool
 	number        uint64
@@ -52,6 +54,9 @@ type inodeState struct {
 	hasChangeTime bool
 	// hidesMappedWrites is set if neither probeWriters nor the timestamps exclude a write through a mapping.
 	hidesMappedWrites bool
+	// stampsEveryWriter is set if the file system uses the local clock, has no attribute cache,
+	// and updates the change time at the first store through a new mapping.
+	stampsEveryWriter bool
 }
 
 // GetState returns the state of file, whose Stat has just returned info.
@@ -63,9 +68,35 @@ func GetState(file *os.File, info fs.FileInfo) State {
 		hasChangeTime: inode.hasChangeTime, number: inode.number, changedUnixNs: inode.changedUnixNs,
 	}
 	hasWriter, isKnown := probeWriters(file)
-	isRecent := now.Sub(state.getTimestamp()) < maxWritebackDelay
-	state.MayBeMapped = hasWriter || (!isKnown && isRecent) || inode.hidesMappedWrites
+	age := now.Sub(state.getTimestamp())
+	state.MayBeMapped = hasWriter || (!isKnown && (age < maxWritebackDelay)) || inode.hidesMappedWrites
+	state.isSettled = inode.stampsEveryWriter && !state.MayBeMapped && (age > state.getTimestampResolution()+clockTick)
 	return state
+}
+
+// isConfirmedBy reports whether info alone shows that the file has not been written since s.
+func (s State) isConfirmedBy(info fs.FileInfo) bool {
+	return s.isSettled && (GetInodeNumber(info) == s.number) && (getChangeUnixNs(info) == s.changedUnixNs) &&
+		(info.Size() == s.Size) && info.ModTime().Equal(s.ModifiedAt)
+}
+
+// GetNextState is GetState for a file that had the state s. It usually needs no system call.
+func (s State) GetNextState(file *os.File, info fs.FileInfo) State {
+	if s.isConfirmedBy(info) {
+		return s
+	}
+	return GetState(file, info)
+}
+
+// ReadNextState is ReadState for a path that had the state s, which may be zero. It usually needs only a stat.
+func (s State) ReadNextState(path string) (State, error) {
+	if s.isSettled {
+		info, err := os.Stat(path)
+		if (err == nil) && s.isConfirmedBy(info) {
+			return s, nil
+		}
+	}
+	return ReadState(path)
 }
 
 // ReadState returns the state of the file at path. It opens the file, because NFS may answer

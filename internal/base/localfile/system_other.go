@@ -40,3 +40,6 @@ func changeModificationTime(root *os.Root, entryPath string, _ *os.File, modifie
 	clampedOffset := modifiedAt.Sub(epoch)
 	return root.Chtimes(entryPath, time.Time{}, epoch.Add(clampedOffset))
 }
+
+// getChangeUnixNs is needed only for a settled State, which only Linux has.
+func getChangeUnixNs(fs.FileInfo) int64 { return 0 }

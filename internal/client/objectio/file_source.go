@@ -101,7 +101,7 @@ func (s *FileSource) checkState() (localfile.State, error) {
 	if err != nil {
 		return localfile.State{}, err
 	}
-	current := localfile.GetState(s.File, info)
+	current := s.initial.GetNextState(s.File, info)
 	if current.IsModifiedSince(s.initial) {
 		return current, NewFileChangedError(s.Name())
 	}

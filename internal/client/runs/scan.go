@@ -89,7 +89,7 @@ func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
 		return paths[index], isEscaped[paths[index]]
 	})
 	err = forEachIndex(ctx, len(paths), func(index int) {
-		s.states[index] = w.readState(unescapeText(s.fileIndex.getPath(index)))
+		s.states[index] = w.readState(localfile.State{}, unescapeText(s.fileIndex.getPath(index)))
 	})
 	err = w.convertScanError(ctx, err)
 	if err != nil {
@@ -167,7 +167,7 @@ func (s *directoryScan) useFile(
 	ctx context.Context, localPath string, digests objectio.DigestSelection, use func(*objectio.FileSource) error,
 ) error {
 	state := s.getState(localPath)
-	err := localfile.UseFile(ctx, s.getFullPath(localPath), os.O_RDONLY, func(file *os.File) error {
+	err := localfile.UseSource(ctx, s.getFullPath(localPath), func(file *os.File) error {
 		return use(objectio.NewScannedFileSource(file, state, digests))
 	})
 	if errors.Is(err, fs.ErrNotExist) {

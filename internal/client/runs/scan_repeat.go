@@ -52,7 +52,7 @@ func (s *directoryScan) repeatScan(ctx context.Context) (rescan, error) {
 		earlier := s.states[index]
 		var current localfile.State
 		if isPresent[index] {
-			current = w.readState(unescapeText(s.fileIndex.getPath(index)))
+			current = w.readState(earlier, unescapeText(s.fileIndex.getPath(index)))
 		}
 		s.states[index] = current
 		result.changes[index] = stateChange{

@@ -150,9 +150,9 @@ func (w *directoryWalk) addFile(localPath string) {
 	w.visitFile(localPath)
 }
 
-// readState returns the zero State after it has added a problem. It is safe for concurrent use.
-func (w *directoryWalk) readState(localPath string) localfile.State {
-	state, err := localfile.ReadState(w.getFullPath(localPath))
+// readState returns the zero State after it has added a problem. earlier may be zero. It is safe for concurrent use.
+func (w *directoryWalk) readState(earlier localfile.State, localPath string) localfile.State {
+	state, err := earlier.ReadNextState(w.getFullPath(localPath))
 	w.addProblem(localPath, err)
 	return state
 }

@@ -1,0 +1,86 @@
+package localfile
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func mapFile(t *testing.T, path string) []byte {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, unix.Munmap(mapping)) })
+	return mapping
+}
+
+// readOldState returns the state of a file whose timestamps are older than any resolution that they may have.
+func readOldState(t *testing.T, path string) State {
+	state, err := ReadState(path)
+	require.NoError(t, err)
+	time.Sleep(time.Until(state.GetConclusiveTime()))
+	state, err = ReadState(path)
+	require.NoError(t, err)
+	return state
+}
+
+func writeSource(t *testing.T) string {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, []byte("a"), 0o600))
+	return path
+}
+
+func TestSettledStateRevealsEveryLaterWrite(t *testing.T) {
+	writes := map[string]func(t *testing.T, path string, state State){
+		"restored time": func(t *testing.T, path string, state State) {
+			require.NoError(t, os.WriteFile(path, []byte("b"), 0o600))
+			require.NoError(t, os.Chtimes(path, time.Time{}, state.ModifiedAt))
+		},
+		"new mapping of a dirty page": func(t *testing.T, path string, _ State) { mapFile(t, path)[0]++ },
+		"other file": func(t *testing.T, path string, state State) {
+			other := writeSource(t)
+			require.NoError(t, os.Chtimes(other, time.Time{}, state.ModifiedAt))
+			require.NoError(t, os.Rename(other, path))
+		},
+	}
+	for name, write := range writes {
+		t.Run(name, func(t *testing.T) {
+			path := writeSource(t)
+			state := readOldState(t, path)
+			if !state.isSettled {
+				t.Skip("the temporary directory is not on ext4, XFS or Btrfs")
+			}
+			next, err := state.ReadNextState(path)
+			require.NoError(t, err)
+			require.Equal(t, state, next)
+			write(t, path, state)
+			next, err = state.ReadNextState(path)
+			require.NoError(t, err)
+			require.True(t, next.IsChangedSince(state))
+		})
+	}
+}
+
+func TestMappedFileIsNotSettled(t *testing.T) {
+	path := writeSource(t)
+	mapFile(t, path)[0]++
+	state := readOldState(t, path)
+	require.True(t, state.MayBeMapped)
+	require.False(t, state.isSettled)
+}
+
+// A store within the tick of the file's timestamp may leave that equal, and so may all later stores to its page.
+func TestFileWithACurrentTimestampIsNotSettled(t *testing.T) {
+	for range 20 {
+		startTime := time.Now()
+		state, err := ReadState(writeSource(t))
+		require.NoError(t, err)
+		require.False(t, state.isSettled && (time.Since(startTime) < clockTick/2))
+	}
+}
