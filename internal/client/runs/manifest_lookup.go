@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"github.com/zeebo/xxh3"
 )
 
 // pathIndex finds the entries of one list by local path. Only escaped entries need memory.
@@ -13,6 +15,8 @@ type pathIndex struct {
 	// getPath returns the Path of an entry. The paths ascend.
 	getPath        func(index int) (encoded string, isEscaped bool)
 	escapedIndexes map[string]int
+	// slots is nil, or a hash table with linear probing. It holds each entry's index plus one, and has free slots.
+	slots []uint32
 }
 
 func newPathIndex(entryCount int, getPath func(index int) (string, bool)) pathIndex {
@@ -26,7 +30,34 @@ func newPathIndex(entryCount int, getPath func(index int) (string, bool)) pathIn
 	return x
 }
 
+// addHashTable speeds up the lookups of a caller that finds each entry several times, for 8 bytes each.
+func (x *pathIndex) addHashTable() {
+	x.slots = make([]uint32, 2*x.entryCount+1)
+	for index := range x.entryCount {
+		encoded, _ := x.getPath(index)
+		x.slots[x.findSlot(encoded)] = uint32(index) + 1
+	}
+}
+
+// findSlot returns the slot that holds path, or else a free one.
+func (x pathIndex) findSlot(path string) int {
+	for slot := int(xxh3.HashString(path) % uint64(len(x.slots))); ; slot = (slot + 1) % len(x.slots) {
+		if x.slots[slot] == 0 {
+			return slot
+		}
+		encoded, _ := x.getPath(int(x.slots[slot]) - 1)
+		if encoded == path {
+			return slot
+		}
+	}
+}
+
+// findEncodedPath returns a meaningless index for an absent path.
 func (x pathIndex) findEncodedPath(path string) (index int, isFound bool) {
+	if x.slots != nil {
+		index = int(x.slots[x.findSlot(path)]) - 1
+		return max(index, 0), index >= 0
+	}
 	return sort.Find(x.entryCount, func(index int) int {
 		encoded, _ := x.getPath(index)
 		return strings.Compare(path, encoded)

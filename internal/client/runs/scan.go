@@ -88,6 +88,7 @@ func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
 	s.fileIndex = newPathIndex(len(paths), func(index int) (string, bool) {
 		return paths[index], isEscaped[paths[index]]
 	})
+	s.fileIndex.addHashTable()
 	err = forEachIndex(ctx, len(paths), func(index int) {
 		s.states[index] = w.readState(localfile.State{}, unescapeText(s.fileIndex.getPath(index)))
 	})
