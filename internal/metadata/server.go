@@ -271,7 +271,7 @@ func (s *Server) registerHandlers() {
 	rpc.Handle(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListUploads))
 	rpc.Handle(server, protocol.Method_GET_BUCKET_USAGE, rpc.AccessKey, trackHandler(s, s.handleGetBucketUsage))
 	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
-	rpc.Handle(server, protocol.Method_STAT_BATCH, rpc.AccessKey, trackHandler(s, s.handleStatBatch))
+	rpc.Handle(server, protocol.Method_LOOKUP_BATCH, rpc.AccessKey, trackHandler(s, s.handleLookupBatch))
 	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))
 	rpc.Handle(server, protocol.Method_LIST_NONEMPTY_BUCKETS, rpc.AccessNode,
 		trackHandler(s, s.handleListNonemptyBuckets))

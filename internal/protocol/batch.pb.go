@@ -607,167 +607,6 @@ func (x *MemberResult) GetFence() *FenceResult {
 	return nil
 }
 
-// StatBatchRequest looks up the current versions of up to MaxBatchMembers keys of one shard, in ascending order.
-// It needs Revision4.
-type StatBatchRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	BucketId BucketID               `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	Keys     []string               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	// As LookupRequest.detects_tombstone.
-	DetectsTombstones bool `protobuf:"varint,3,opt,name=detects_tombstones,json=detectsTombstones,proto3" json:"detects_tombstones,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
-}
-
-func (x *StatBatchRequest) Reset() {
-	*x = StatBatchRequest{}
-	mi := &file_batch_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StatBatchRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StatBatchRequest) ProtoMessage() {}
-
-func (x *StatBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_batch_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StatBatchRequest.ProtoReflect.Descriptor instead.
-func (*StatBatchRequest) Descriptor() ([]byte, []int) {
-	return file_batch_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *StatBatchRequest) GetBucketId() BucketID {
-	if x != nil {
-		return x.BucketId
-	}
-	return 0
-}
-
-func (x *StatBatchRequest) GetKeys() []string {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *StatBatchRequest) GetDetectsTombstones() bool {
-	if x != nil {
-		return x.DetectsTombstones
-	}
-	return false
-}
-
-type StatBatchResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each key.
-	Results       []*StatResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StatBatchResponse) Reset() {
-	*x = StatBatchResponse{}
-	mi := &file_batch_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StatBatchResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StatBatchResponse) ProtoMessage() {}
-
-func (x *StatBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_batch_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StatBatchResponse.ProtoReflect.Descriptor instead.
-func (*StatBatchResponse) Descriptor() ([]byte, []int) {
-	return file_batch_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *StatBatchResponse) GetResults() []*StatResult {
-	if x != nil {
-		return x.Results
-	}
-	return nil
-}
-
-type StatResult struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset for an absent key. It lacks attributes and tags.
-	Object        *Object `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	HasTombstone  bool    `protobuf:"varint,2,opt,name=has_tombstone,json=hasTombstone,proto3" json:"has_tombstone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StatResult) Reset() {
-	*x = StatResult{}
-	mi := &file_batch_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StatResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StatResult) ProtoMessage() {}
-
-func (x *StatResult) ProtoReflect() protoreflect.Message {
-	mi := &file_batch_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StatResult.ProtoReflect.Descriptor instead.
-func (*StatResult) Descriptor() ([]byte, []int) {
-	return file_batch_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *StatResult) GetObject() *Object {
-	if x != nil {
-		return x.Object
-	}
-	return nil
-}
-
-func (x *StatResult) GetHasTombstone() bool {
-	if x != nil {
-		return x.HasTombstone
-	}
-	return false
-}
-
 var File_batch_proto protoreflect.FileDescriptor
 
 const file_batch_proto_rawDesc = "" +
@@ -816,17 +655,7 @@ const file_batch_proto_rawDesc = "" +
 	"\vis_replayed\x18\x03 \x01(\bR\n" +
 	"isReplayed\x12!\n" +
 	"\fis_immutable\x18\x04 \x01(\bR\visImmutable\x12*\n" +
-	"\x05fence\x18\x05 \x01(\v2\x14.cpstore.FenceResultR\x05fence\"r\n" +
-	"\x10StatBatchRequest\x12\x1b\n" +
-	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\tR\x04keys\x12-\n" +
-	"\x12detects_tombstones\x18\x03 \x01(\bR\x11detectsTombstones\"B\n" +
-	"\x11StatBatchResponse\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.cpstore.StatResultR\aresults\"Z\n" +
-	"\n" +
-	"StatResult\x12'\n" +
-	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12#\n" +
-	"\rhas_tombstone\x18\x02 \x01(\bR\fhasTombstoneB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\x05fence\x18\x05 \x01(\v2\x14.cpstore.FenceResultR\x05fenceB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_batch_proto_rawDescOnce sync.Once
@@ -840,55 +669,50 @@ func file_batch_proto_rawDescGZIP() []byte {
 	return file_batch_proto_rawDescData
 }
 
-var file_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_batch_proto_goTypes = []any{
-	(*CommitPack)(nil),        // 0: cpstore.CommitPack
-	(*PackMember)(nil),        // 1: cpstore.PackMember
-	(*DeleteBatch)(nil),       // 2: cpstore.DeleteBatch
-	(*DeleteMember)(nil),      // 3: cpstore.DeleteMember
-	(*RenewBatch)(nil),        // 4: cpstore.RenewBatch
-	(*RenewMember)(nil),       // 5: cpstore.RenewMember
-	(*FenceBatch)(nil),        // 6: cpstore.FenceBatch
-	(*FenceMember)(nil),       // 7: cpstore.FenceMember
-	(*ResolveBatch)(nil),      // 8: cpstore.ResolveBatch
-	(*MemberResult)(nil),      // 9: cpstore.MemberResult
-	(*StatBatchRequest)(nil),  // 10: cpstore.StatBatchRequest
-	(*StatBatchResponse)(nil), // 11: cpstore.StatBatchResponse
-	(*StatResult)(nil),        // 12: cpstore.StatResult
-	(*Write)(nil),             // 13: cpstore.Write
-	(*Stripe)(nil),            // 14: cpstore.Stripe
-	(*Condition)(nil),         // 15: cpstore.Condition
-	(*Object)(nil),            // 16: cpstore.Object
-	(*Span)(nil),              // 17: cpstore.Span
-	(*FenceManifest)(nil),     // 18: cpstore.FenceManifest
-	(*Error)(nil),             // 19: cpstore.Error
-	(*Outcome)(nil),           // 20: cpstore.Outcome
-	(*FenceResult)(nil),       // 21: cpstore.FenceResult
+	(*CommitPack)(nil),    // 0: cpstore.CommitPack
+	(*PackMember)(nil),    // 1: cpstore.PackMember
+	(*DeleteBatch)(nil),   // 2: cpstore.DeleteBatch
+	(*DeleteMember)(nil),  // 3: cpstore.DeleteMember
+	(*RenewBatch)(nil),    // 4: cpstore.RenewBatch
+	(*RenewMember)(nil),   // 5: cpstore.RenewMember
+	(*FenceBatch)(nil),    // 6: cpstore.FenceBatch
+	(*FenceMember)(nil),   // 7: cpstore.FenceMember
+	(*ResolveBatch)(nil),  // 8: cpstore.ResolveBatch
+	(*MemberResult)(nil),  // 9: cpstore.MemberResult
+	(*Write)(nil),         // 10: cpstore.Write
+	(*Stripe)(nil),        // 11: cpstore.Stripe
+	(*Condition)(nil),     // 12: cpstore.Condition
+	(*Object)(nil),        // 13: cpstore.Object
+	(*Span)(nil),          // 14: cpstore.Span
+	(*FenceManifest)(nil), // 15: cpstore.FenceManifest
+	(*Error)(nil),         // 16: cpstore.Error
+	(*Outcome)(nil),       // 17: cpstore.Outcome
+	(*FenceResult)(nil),   // 18: cpstore.FenceResult
 }
 var file_batch_proto_depIdxs = []int32{
-	13, // 0: cpstore.CommitPack.write:type_name -> cpstore.Write
+	10, // 0: cpstore.CommitPack.write:type_name -> cpstore.Write
 	1,  // 1: cpstore.CommitPack.members:type_name -> cpstore.PackMember
-	14, // 2: cpstore.CommitPack.stripe:type_name -> cpstore.Stripe
-	15, // 3: cpstore.PackMember.condition:type_name -> cpstore.Condition
-	16, // 4: cpstore.PackMember.object:type_name -> cpstore.Object
-	17, // 5: cpstore.PackMember.span:type_name -> cpstore.Span
-	13, // 6: cpstore.DeleteBatch.write:type_name -> cpstore.Write
+	11, // 2: cpstore.CommitPack.stripe:type_name -> cpstore.Stripe
+	12, // 3: cpstore.PackMember.condition:type_name -> cpstore.Condition
+	13, // 4: cpstore.PackMember.object:type_name -> cpstore.Object
+	14, // 5: cpstore.PackMember.span:type_name -> cpstore.Span
+	10, // 6: cpstore.DeleteBatch.write:type_name -> cpstore.Write
 	3,  // 7: cpstore.DeleteBatch.members:type_name -> cpstore.DeleteMember
-	15, // 8: cpstore.DeleteMember.condition:type_name -> cpstore.Condition
+	12, // 8: cpstore.DeleteMember.condition:type_name -> cpstore.Condition
 	5,  // 9: cpstore.RenewBatch.members:type_name -> cpstore.RenewMember
 	7,  // 10: cpstore.FenceBatch.members:type_name -> cpstore.FenceMember
-	18, // 11: cpstore.FenceMember.fence:type_name -> cpstore.FenceManifest
-	13, // 12: cpstore.ResolveBatch.write:type_name -> cpstore.Write
-	19, // 13: cpstore.MemberResult.error:type_name -> cpstore.Error
-	20, // 14: cpstore.MemberResult.outcome:type_name -> cpstore.Outcome
-	21, // 15: cpstore.MemberResult.fence:type_name -> cpstore.FenceResult
-	12, // 16: cpstore.StatBatchResponse.results:type_name -> cpstore.StatResult
-	16, // 17: cpstore.StatResult.object:type_name -> cpstore.Object
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	15, // 11: cpstore.FenceMember.fence:type_name -> cpstore.FenceManifest
+	10, // 12: cpstore.ResolveBatch.write:type_name -> cpstore.Write
+	16, // 13: cpstore.MemberResult.error:type_name -> cpstore.Error
+	17, // 14: cpstore.MemberResult.outcome:type_name -> cpstore.Outcome
+	18, // 15: cpstore.MemberResult.fence:type_name -> cpstore.FenceResult
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_batch_proto_init() }
@@ -906,7 +730,7 @@ func file_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_batch_proto_rawDesc), len(file_batch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,7 +55,7 @@ const (
 	Method_WATCH_OBJECTS         Method = 37
 	Method_GET_BUCKET_USAGE      Method = 96
 	Method_LIST_VERSIONS         Method = 125 // Takes ListObjectsRequest; returns ListObjectsResponse.
-	Method_STAT_BATCH            Method = 180
+	Method_LOOKUP_BATCH          Method = 180
 	// Every metadata server.
 	Method_WATCH_MAP           Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES       Method = 41 // One-way; the payload is a multiraft batch.
@@ -139,7 +139,7 @@ var (
 		37:  "WATCH_OBJECTS",
 		96:  "GET_BUCKET_USAGE",
 		125: "LIST_VERSIONS",
-		180: "STAT_BATCH",
+		180: "LOOKUP_BATCH",
 		40:  "WATCH_MAP",
 		41:  "RAFT_MESSAGES",
 		42:  "RAFT_SNAPSHOT",
@@ -214,7 +214,7 @@ var (
 		"WATCH_OBJECTS":         37,
 		"GET_BUCKET_USAGE":      96,
 		"LIST_VERSIONS":         125,
-		"STAT_BATCH":            180,
+		"LOOKUP_BATCH":          180,
 		"WATCH_MAP":             40,
 		"RAFT_MESSAGES":         41,
 		"RAFT_SNAPSHOT":         42,
@@ -958,7 +958,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\x95\v\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\x97\v\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -988,9 +988,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0fCOMPARE_DIGESTS\x10\"\x12\x11\n" +
 	"\rWATCH_OBJECTS\x10%\x12\x14\n" +
 	"\x10GET_BUCKET_USAGE\x10`\x12\x11\n" +
-	"\rLIST_VERSIONS\x10}\x12\x0f\n" +
-	"\n" +
-	"STAT_BATCH\x10\xb4\x01\x12\r\n" +
+	"\rLIST_VERSIONS\x10}\x12\x11\n" +
+	"\fLOOKUP_BATCH\x10\xb4\x01\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +

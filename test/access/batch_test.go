@@ -34,9 +34,11 @@ func (f *fixture) proposeBatch(credential rpc.Credential, command *protocol.Comm
 	return result.MemberResults, err
 }
 
-func (f *fixture) statBatch(credential rpc.Credential, keys ...string) error {
+func (f *fixture) lookUpBatch(credential rpc.Credential, keys ...string) error {
+	request := &protocol.LookupBatchRequest{BucketId: runsBucketID, LocatesContent: true}
+	request.EncodeKeys(keys)
 	_, err := f.newPool(credential, f.tlsConfig).Call(f.Context(), f.cluster.GetLeader(0).Config.Address, rpc.Request{
-		Method: protocol.Method_STAT_BATCH, Message: &protocol.StatBatchRequest{BucketId: runsBucketID, Keys: keys},
+		Method: protocol.Method_LOOKUP_BATCH, Message: request,
 	})
 	return err
 }
@@ -78,9 +80,10 @@ func TestEachMemberNeedsItsOwnGrantAndIsAudited(t *testing.T) {
 			getError(f.proposeBatch(credential, newDeleteBatch(writable, f.findKey("seq1/z", false)))))
 
 		reader := f.createKey("reader", false, readGrant)
-		f.requireCode(protocol.Code_PERMISSION_DENIED, f.statBatch(reader, writable, creatable))
-		f.requireCode(protocol.Code_INVALID_ARGUMENT, f.statBatch(reader, writable, f.findKey("seq1/z", false)))
-		require.NoError(f, f.statBatch(reader, writable, otherWritable))
+		f.requireCode(protocol.Code_PERMISSION_DENIED, f.lookUpBatch(reader, writable, creatable))
+		f.requireCode(protocol.Code_PERMISSION_DENIED, f.lookUpBatch(reader, writable, f.findKey("seq2/", false)))
+		require.NoError(f, f.lookUpBatch(reader, writable, f.findKey("seq1/z", false)))
+		require.NoError(f, f.lookUpBatch(reader, writable, otherWritable))
 
 		results, err := f.proposeBatch(credential, newEmptyPack(writable, creatable))
 		require.NoError(f, err)

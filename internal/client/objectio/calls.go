@@ -10,6 +10,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -190,6 +191,19 @@ func (c *Client) queryShard(
 	return c.callGroup(
 		ctx, c.GetShardID(t), rpc.Request{Method: method, Message: request, Response: response}, ErrUnavailable,
 	)
+}
+
+// callBucketShards is routing.Router.CallShards for a query that ends once its bucket is deleted.
+func (c *Client) callBucketShards(
+	ctx context.Context, bucketID protocol.BucketID, shardIDs []protocol.ShardID, call routing.ShardsCall,
+) error {
+	return c.router.CallShards(ctx, shardIDs,
+		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+			if c.router.View().IsBucketDeleted(bucketID) {
+				return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
+			}
+			return call(ctx, address, shardIDs)
+		})
 }
 
 // ProposeCommand appends command to the log of the key's shard. See ConvertError for undecided.

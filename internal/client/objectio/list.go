@@ -195,11 +195,8 @@ func mergeShardPages[Entry any](ctx context.Context, c *Client, bucketID protoco
 	var mutex sync.Mutex
 	// Entries above the last one of a truncated page may have unseen predecessors.
 	var bounds []Entry
-	err = c.router.CallShards(ctx, allShardIDs,
+	err = c.callBucketShards(ctx, bucketID, allShardIDs,
 		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-			if c.router.View().IsBucketDeleted(bucketID) {
-				return nil, protocol.Errorf(protocol.Code_BUCKET_NOT_FOUND, "it was deleted")
-			}
 			page, err := fetchPage(ctx, address, shardIDs)
 			if err != nil {
 				return nil, err

@@ -190,28 +190,3 @@ func TestLargePackFindsAnExistingKeyAtEachPosition(t *testing.T) {
 		require.EqualValues(t, len(keys), r.shard.GetStats().ObjectCount)
 	}
 }
-
-func TestStatBatchAgreesWithLookups(t *testing.T) {
-	r := newReplica(t)
-	r.isWriteOnce = true
-	r.requireSuccess(r.newInlinePack("a", "b", "b\x00", "c", "deleted", "e", "g"))
-	r.requireSuccess(r.newDelete("deleted"))
-	request := &protocol.StatBatchRequest{BucketId: testBucketID, DetectsTombstones: true}
-	for _, request.Keys = range [][]string{{"0", "b", "b", "bb", "c", "deleted", "g"}, {"deleted", "f"}, {"e", "z"}} {
-		response, err := r.shard.StatBatch(r.db, request)
-		require.NoError(t, err)
-		for index, key := range request.Keys {
-			require.True(t, r.lookUpRange(key, 0, 0).GetObject().EqualVT(response.Results[index].Object), key)
-			require.Equal(t, key == "deleted", response.Results[index].HasTombstone, key)
-		}
-	}
-	request.Keys = []string{"b", "a"}
-	_, err := r.shard.StatBatch(r.db, request)
-	require.Equal(t, protocol.Code_INVALID_ARGUMENT, protocol.GetCode(err))
-
-	sealed := newReplica(t)
-	sealed.requireSuccess(newSeal(1))
-	request.Keys = []string{"a", "b"}
-	_, err = sealed.shard.StatBatch(sealed.db, request)
-	require.Equal(t, protocol.Code_STALE_MAP, protocol.GetCode(err))
-}

@@ -1,0 +1,124 @@
+package objectio
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
+)
+
+// Many small objects are read in three steps: LookUpBatch locates them, PlanBatchReads joins the neighbours of each
+// pack, and ReadBatch executes one such read. None of this renews a lease or retries a read: an object that it does
+// not deliver is left to Get. See journal/batched-reads.md.
+
+const (
+	// maxBatchReadObjects bounds the objects of one read, which its caller processes one after the other.
+	maxBatchReadObjects = 64
+	// maxGapBytes bounds the unselected bytes between two objects of a read. More would cost as much as a request.
+	maxGapBytes = 16 << 10
+)
+
+// BatchRead is a group of objects that one read fetches, or that are all inline.
+type BatchRead struct {
+	// Indexes refer to the argument of PlanBatchReads.
+	Indexes []int
+	// ByteCount is the size of all objects.
+	ByteCount int64
+	states    []KeyState
+}
+
+// IsReadableInBatch reports whether the lookup has located all of an object below MaxMemberBytes.
+// That excludes a multipart object, whose checksum is not that of its content.
+func (s *KeyState) IsReadableInBatch() bool {
+	if (s.Info.Version == 0) || (s.Info.PartCount > 0) || (s.Info.Size >= MaxMemberBytes) {
+		return false
+	}
+	if s.located == nil {
+		return int64(len(s.inlineData)) == s.Info.Size
+	}
+	return (int64(s.located.Span.GetSize()) == s.Info.Size) && (s.located.Validate() == nil)
+}
+
+// PlanBatchReads divides the selected indexes of states, which are all readable in a batch, into reads.
+// It keeps states.
+func PlanBatchReads(states []KeyState, selectedIndexes []int) (reads []BatchRead) {
+	// The inline objects form the group of the nil stripe.
+	groups := map[*protocol.Stripe][]int{}
+	var stripes []*protocol.Stripe
+	for _, index := range selectedIndexes {
+		stripe := states[index].located.GetStripe()
+		if groups[stripe] == nil {
+			stripes = append(stripes, stripe)
+		}
+		groups[stripe] = append(groups[stripe], index)
+	}
+	for _, stripe := range stripes {
+		indexes := groups[stripe]
+		slices.SortStableFunc(indexes, func(a, b int) int {
+			return cmp.Compare(states[a].located.GetStripeOffset(), states[b].located.GetStripeOffset())
+		})
+		for len(indexes) > 0 {
+			read := planBatchRead(states, indexes)
+			reads = append(reads, read)
+			indexes = indexes[len(read.Indexes):]
+		}
+	}
+	return reads
+}
+
+// planBatchRead returns the first read of some objects of one stripe, which are ordered by their offsets.
+func planBatchRead(states []KeyState, indexes []int) BatchRead {
+	read := BatchRead{states: states}
+	startOffset := int64(states[indexes[0]].located.GetStripeOffset())
+	endOffset := startOffset
+	for position, index := range indexes[:min(len(indexes), maxBatchReadObjects)] {
+		state := &states[index]
+		offset := int64(state.located.GetStripeOffset())
+		isSeparate := (offset > endOffset+maxGapBytes) || (offset+state.Info.Size > startOffset+BaseTransferBytes)
+		if (position > 0) && isSeparate {
+			break
+		}
+		endOffset = offset + state.Info.Size
+		read.Indexes = indexes[:position+1]
+		read.ByteCount += state.Info.Size
+	}
+	return read
+}
+
+// ReadBatch calls visit for each object of read in turn, until that fails. With isRead, content is that of the
+// version in the object's state, has passed its checksum, and is valid until visit returns.
+// Otherwise the read has failed or its lease has run out, and Get either reads the object or reports the cause.
+func (c *Client) ReadBatch(
+	ctx context.Context, read BatchRead, visit func(index int, content []byte, isRead bool) error,
+) error {
+	contents := make([][]byte, len(read.Indexes))
+	var ranges []stripeio.SpanRange
+	for position, index := range read.Indexes {
+		state := &read.states[index]
+		contents[position] = state.inlineData
+		if state.located != nil {
+			ranges = append(ranges, stripeio.SpanRange{Located: state.located, End: int(state.Info.Size)})
+		}
+	}
+	// The objects of one stripe come from one reply, and so have one lease.
+	hasLease := time.Since(read.states[read.Indexes[0]].requestedAt) < c.GetSettings().ReadLease()
+	if (len(ranges) > 0) && hasLease {
+		plaintexts, _ := c.ReadSpans(ctx, ranges...)
+		defer stripeio.ReleaseAll(plaintexts)
+		for position, plaintext := range plaintexts {
+			contents[position] = plaintext.Bytes
+		}
+	}
+	for position, index := range read.Indexes {
+		info, content := read.states[index].Info, contents[position]
+		isRead := (int64(len(content)) == info.Size) && (verifyInlineData(info, content) == nil)
+		err := visit(index, content, isRead)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
