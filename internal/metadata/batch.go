@@ -16,7 +16,7 @@ func (s *Server) admitMembers(view *clustermap.View, caller *protocol.Caller, re
 		return protocol.Errorf(protocol.Code_STALE_MAP, "a batch needs revision %d, and the map at epoch %d has %d",
 			protocol.Revision4, view.Epoch(), view.Settings().GetEffectiveRevision())
 	}
-	packMembers := command.GetCommitPack().GetMembers()
+	packMembers := command.GetPack().GetMembers()
 	var auditedCaller *protocol.Caller
 	for index := range command.SelectMembers() {
 		err := cmp.Or(s.authorizeCommand(view, caller, command), s.checkKeyShard(request), checkCommandSize(command))

@@ -62,7 +62,14 @@ func (s *Server) queryKey(
 	if err != nil {
 		return nil, err
 	}
-	err = s.host.WaitForRead(ctx, state.id)
+	return s.queryShard(ctx, state, query)
+}
+
+// queryShard runs a linearizable query that has been authorized.
+func (s *Server) queryShard(
+	ctx context.Context, state *shardState, query func(*shard.Shard) (rpc.Message, error),
+) (rpc.Message, error) {
+	err := s.host.WaitForRead(ctx, state.id)
 	if err != nil {
 		return nil, err
 	}

@@ -270,6 +270,8 @@ func (s *Server) registerHandlers() {
 	rpc.Handle(server, protocol.Method_WATCH_OBJECTS, rpc.AccessKey, trackHandler(s, s.handleWatchObjects))
 	rpc.Handle(server, protocol.Method_LIST_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListUploads))
 	rpc.Handle(server, protocol.Method_GET_BUCKET_USAGE, rpc.AccessKey, trackHandler(s, s.handleGetBucketUsage))
+	rpc.Handle(server, protocol.Method_LIST_MEMBERS, rpc.AccessKey, trackHandler(s, s.handleListMembers))
+	rpc.Handle(server, protocol.Method_LIST_RUN_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListRunUploads))
 	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
 	rpc.Handle(server, protocol.Method_LOOKUP_BATCH, rpc.AccessKey, trackHandler(s, s.handleLookupBatch))
 	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))

@@ -1,6 +1,9 @@
 package protocol
 
-import "iter"
+import (
+	"cmp"
+	"iter"
+)
 
 // The limits of a batch. batch.proto defines the term.
 const (
@@ -27,26 +30,32 @@ func (c *Command) SelectMember(member Member) (previous Member) {
 // IsBatch reports whether c has members.
 func (c *Command) IsBatch() bool {
 	switch c.GetOperation().(type) {
-	case *Command_CommitPack, *Command_DeleteBatch, *Command_RenewBatch, *Command_FenceBatch, *Command_ResolveBatch:
+	case *Command_CommitPack, *Command_StagePack, *Command_CommitMembers,
+		*Command_DeleteBatch, *Command_RenewBatch, *Command_FenceBatch, *Command_ResolveBatch:
 		return true
 	}
 	return false
 }
 
+// GetPack returns the members of a CommitPack, a StagePack or a CommitMembers, or nil.
+func (c *Command) GetPack() *CommitPack {
+	return cmp.Or(c.GetCommitPack(), c.GetStagePack().GetPack(), c.GetCommitMembers().GetPack())
+}
+
 // CountMembers returns 0 unless c is a batch.
 func (c *Command) CountMembers() int {
-	return len(c.GetCommitPack().GetMembers()) + len(c.GetDeleteBatch().GetMembers()) +
+	return len(c.GetPack().GetMembers()) + len(c.GetDeleteBatch().GetMembers()) +
 		len(c.GetRenewBatch().GetMembers()) + len(c.GetFenceBatch().GetMembers()) + len(c.GetResolveBatch().GetKeys())
 }
 
 // GetMember returns a member of a batch. Its operation shares the batch's messages, and lacks the span of a pack.
 func (c *Command) GetMember(index int) Member {
 	switch operation := c.Operation.(type) {
-	case *Command_CommitPack:
-		member := operation.CommitPack.Members[index]
+	case *Command_CommitPack, *Command_StagePack, *Command_CommitMembers:
+		member := c.GetPack().Members[index]
 		// The empty comparison keeps a CRC from proving equal content.
 		commit := &Commit{
-			Write: operation.CommitPack.Write, Condition: member.Condition, Object: member.Object,
+			Write: c.GetPack().Write, Condition: member.Condition, Object: member.Object,
 			InlineData: member.InlineData, Comparison: &Comparison{},
 		}
 		return Member{Key: member.Key, IsCreateOnly: member.IsCreateOnly, Operation: &Command_Commit{Commit: commit}}

@@ -92,8 +92,10 @@ type PackMember struct {
 	Object     *Object                `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
 	InlineData []byte                 `protobuf:"bytes,4,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
 	// Command.is_create_only for this key. The leader sets it.
-	IsCreateOnly  bool  `protobuf:"varint,5,opt,name=is_create_only,json=isCreateOnly,proto3" json:"is_create_only,omitempty"`
-	Span          *Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
+	IsCreateOnly bool  `protobuf:"varint,5,opt,name=is_create_only,json=isCreateOnly,proto3" json:"is_create_only,omitempty"`
+	Span         *Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
+	// CommitMembers only.
+	Parts         []*Part `protobuf:"bytes,400,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +168,13 @@ func (x *PackMember) GetIsCreateOnly() bool {
 func (x *PackMember) GetSpan() *Span {
 	if x != nil {
 		return x.Span
+	}
+	return nil
+}
+
+func (x *PackMember) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
 	}
 	return nil
 }
@@ -617,7 +626,7 @@ const file_batch_proto_rawDesc = "" +
 	"CommitPack\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x12-\n" +
 	"\amembers\x18\x02 \x03(\v2\x13.cpstore.PackMemberR\amembers\x12'\n" +
-	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\"\xe3\x01\n" +
+	"\x06stripe\x18\x03 \x01(\v2\x0f.cpstore.StripeR\x06stripe\"\x89\x02\n" +
 	"\n" +
 	"PackMember\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x120\n" +
@@ -626,7 +635,8 @@ const file_batch_proto_rawDesc = "" +
 	"\vinline_data\x18\x04 \x01(\fR\n" +
 	"inlineData\x12$\n" +
 	"\x0eis_create_only\x18\x05 \x01(\bR\fisCreateOnly\x12!\n" +
-	"\x04span\x18\x06 \x01(\v2\r.cpstore.SpanR\x04span\"d\n" +
+	"\x04span\x18\x06 \x01(\v2\r.cpstore.SpanR\x04span\x12$\n" +
+	"\x05parts\x18\x90\x03 \x03(\v2\r.cpstore.PartR\x05parts\"d\n" +
 	"\vDeleteBatch\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x12/\n" +
 	"\amembers\x18\x02 \x03(\v2\x15.cpstore.DeleteMemberR\amembers\"R\n" +
@@ -686,10 +696,11 @@ var file_batch_proto_goTypes = []any{
 	(*Condition)(nil),     // 12: cpstore.Condition
 	(*Object)(nil),        // 13: cpstore.Object
 	(*Span)(nil),          // 14: cpstore.Span
-	(*FenceManifest)(nil), // 15: cpstore.FenceManifest
-	(*Error)(nil),         // 16: cpstore.Error
-	(*Outcome)(nil),       // 17: cpstore.Outcome
-	(*FenceResult)(nil),   // 18: cpstore.FenceResult
+	(*Part)(nil),          // 15: cpstore.Part
+	(*FenceManifest)(nil), // 16: cpstore.FenceManifest
+	(*Error)(nil),         // 17: cpstore.Error
+	(*Outcome)(nil),       // 18: cpstore.Outcome
+	(*FenceResult)(nil),   // 19: cpstore.FenceResult
 }
 var file_batch_proto_depIdxs = []int32{
 	10, // 0: cpstore.CommitPack.write:type_name -> cpstore.Write
@@ -698,21 +709,22 @@ var file_batch_proto_depIdxs = []int32{
 	12, // 3: cpstore.PackMember.condition:type_name -> cpstore.Condition
 	13, // 4: cpstore.PackMember.object:type_name -> cpstore.Object
 	14, // 5: cpstore.PackMember.span:type_name -> cpstore.Span
-	10, // 6: cpstore.DeleteBatch.write:type_name -> cpstore.Write
-	3,  // 7: cpstore.DeleteBatch.members:type_name -> cpstore.DeleteMember
-	12, // 8: cpstore.DeleteMember.condition:type_name -> cpstore.Condition
-	5,  // 9: cpstore.RenewBatch.members:type_name -> cpstore.RenewMember
-	7,  // 10: cpstore.FenceBatch.members:type_name -> cpstore.FenceMember
-	15, // 11: cpstore.FenceMember.fence:type_name -> cpstore.FenceManifest
-	10, // 12: cpstore.ResolveBatch.write:type_name -> cpstore.Write
-	16, // 13: cpstore.MemberResult.error:type_name -> cpstore.Error
-	17, // 14: cpstore.MemberResult.outcome:type_name -> cpstore.Outcome
-	18, // 15: cpstore.MemberResult.fence:type_name -> cpstore.FenceResult
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 6: cpstore.PackMember.parts:type_name -> cpstore.Part
+	10, // 7: cpstore.DeleteBatch.write:type_name -> cpstore.Write
+	3,  // 8: cpstore.DeleteBatch.members:type_name -> cpstore.DeleteMember
+	12, // 9: cpstore.DeleteMember.condition:type_name -> cpstore.Condition
+	5,  // 10: cpstore.RenewBatch.members:type_name -> cpstore.RenewMember
+	7,  // 11: cpstore.FenceBatch.members:type_name -> cpstore.FenceMember
+	16, // 12: cpstore.FenceMember.fence:type_name -> cpstore.FenceManifest
+	10, // 13: cpstore.ResolveBatch.write:type_name -> cpstore.Write
+	17, // 14: cpstore.MemberResult.error:type_name -> cpstore.Error
+	18, // 15: cpstore.MemberResult.outcome:type_name -> cpstore.Outcome
+	19, // 16: cpstore.MemberResult.fence:type_name -> cpstore.FenceResult
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_batch_proto_init() }

@@ -77,7 +77,7 @@ func (u *BucketUsage) AddUsage(other *BucketUsage) {
 func (c *Command) GetWrite() *Write {
 	return cmp.Or(c.GetCommit().GetWrite(), c.GetDelete().GetWrite(),
 		c.GetUndelete().GetWrite(), c.GetDeleteVersion().GetWrite(), c.GetSetTags().GetWrite(),
-		c.GetCommitPack().GetWrite(), c.GetDeleteBatch().GetWrite())
+		c.GetCommitPack().GetWrite(), c.GetCommitMembers().GetPack().GetWrite(), c.GetDeleteBatch().GetWrite())
 }
 
 // MergeRetentionPolicy returns the retention and the versioning that r makes of previous, which may be nil.

@@ -54,6 +54,8 @@ const (
 	Method_COMPARE_DIGESTS       Method = 34
 	Method_WATCH_OBJECTS         Method = 37
 	Method_GET_BUCKET_USAGE      Method = 96
+	Method_LIST_MEMBERS          Method = 194
+	Method_LIST_RUN_UPLOADS      Method = 195
 	Method_LIST_VERSIONS         Method = 125 // Takes ListObjectsRequest; returns ListObjectsResponse.
 	Method_LOOKUP_BATCH          Method = 180
 	// Every metadata server.
@@ -138,6 +140,8 @@ var (
 		34:  "COMPARE_DIGESTS",
 		37:  "WATCH_OBJECTS",
 		96:  "GET_BUCKET_USAGE",
+		194: "LIST_MEMBERS",
+		195: "LIST_RUN_UPLOADS",
 		125: "LIST_VERSIONS",
 		180: "LOOKUP_BATCH",
 		40:  "WATCH_MAP",
@@ -213,6 +217,8 @@ var (
 		"COMPARE_DIGESTS":       34,
 		"WATCH_OBJECTS":         37,
 		"GET_BUCKET_USAGE":      96,
+		"LIST_MEMBERS":          194,
+		"LIST_RUN_UPLOADS":      195,
 		"LIST_VERSIONS":         125,
 		"LOOKUP_BATCH":          180,
 		"WATCH_MAP":             40,
@@ -958,7 +964,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\x97\v\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xc1\v\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -988,6 +994,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0fCOMPARE_DIGESTS\x10\"\x12\x11\n" +
 	"\rWATCH_OBJECTS\x10%\x12\x14\n" +
 	"\x10GET_BUCKET_USAGE\x10`\x12\x11\n" +
+	"\fLIST_MEMBERS\x10\xc2\x01\x12\x15\n" +
+	"\x10LIST_RUN_UPLOADS\x10\xc3\x01\x12\x11\n" +
 	"\rLIST_VERSIONS\x10}\x12\x11\n" +
 	"\fLOOKUP_BATCH\x10\xb4\x01\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +

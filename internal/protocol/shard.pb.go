@@ -54,6 +54,9 @@ type Command struct {
 	RequiredOwnerKeyId string `protobuf:"bytes,100,opt,name=required_owner_key_id,json=requiredOwnerKeyId,proto3" json:"required_owner_key_id,omitempty"`
 	// From Revision4, Settings.object_layout in the leader's map.
 	ObjectLayout uint32 `protobuf:"varint,320,opt,name=object_layout,json=objectLayout,proto3" json:"object_layout,omitempty"`
+	// From Revision4, for the operations of run_upload.proto. A CreateUpload with it makes the upload a member, in place
+	// of the earlier one of its key. That upload has no idle timer of its own.
+	RunUpload *RunUploadName `protobuf:"bytes,400,opt,name=run_upload,json=runUpload,proto3" json:"run_upload,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -75,6 +78,10 @@ type Command struct {
 	//	*Command_RenewBatch
 	//	*Command_ResolveBatch
 	//	*Command_FenceBatch
+	//	*Command_StagePack
+	//	*Command_CommitMembers
+	//	*Command_RenewRunUpload
+	//	*Command_AbortRunUpload
 	//	*Command_ExtendRead
 	//	*Command_AbortAttempts
 	//	*Command_ReplaceFragments
@@ -227,6 +234,13 @@ func (x *Command) GetObjectLayout() uint32 {
 		return x.ObjectLayout
 	}
 	return 0
+}
+
+func (x *Command) GetRunUpload() *RunUploadName {
+	if x != nil {
+		return x.RunUpload
+	}
+	return nil
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -402,6 +416,42 @@ func (x *Command) GetFenceBatch() *FenceBatch {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_FenceBatch); ok {
 			return x.FenceBatch
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetStagePack() *StagePack {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_StagePack); ok {
+			return x.StagePack
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetCommitMembers() *CommitMembers {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_CommitMembers); ok {
+			return x.CommitMembers
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRenewRunUpload() *RenewRunUpload {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_RenewRunUpload); ok {
+			return x.RenewRunUpload
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAbortRunUpload() *AbortRunUpload {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_AbortRunUpload); ok {
+			return x.AbortRunUpload
 		}
 	}
 	return nil
@@ -615,6 +665,23 @@ type Command_FenceBatch struct {
 	FenceBatch *FenceBatch `protobuf:"bytes,304,opt,name=fence_batch,json=fenceBatch,proto3,oneof"`
 }
 
+type Command_StagePack struct {
+	StagePack *StagePack `protobuf:"bytes,401,opt,name=stage_pack,json=stagePack,proto3,oneof"`
+}
+
+type Command_CommitMembers struct {
+	CommitMembers *CommitMembers `protobuf:"bytes,402,opt,name=commit_members,json=commitMembers,proto3,oneof"`
+}
+
+type Command_RenewRunUpload struct {
+	// Need a write or a create grant on the prefix.
+	RenewRunUpload *RenewRunUpload `protobuf:"bytes,403,opt,name=renew_run_upload,json=renewRunUpload,proto3,oneof"`
+}
+
+type Command_AbortRunUpload struct {
+	AbortRunUpload *AbortRunUpload `protobuf:"bytes,404,opt,name=abort_run_upload,json=abortRunUpload,proto3,oneof"`
+}
+
 type Command_ExtendRead struct {
 	// Needs a read grant.
 	ExtendRead *ExtendRead `protobuf:"bytes,19,opt,name=extend_read,json=extendRead,proto3,oneof"`
@@ -711,6 +778,14 @@ func (*Command_RenewBatch) isCommand_Operation() {}
 func (*Command_ResolveBatch) isCommand_Operation() {}
 
 func (*Command_FenceBatch) isCommand_Operation() {}
+
+func (*Command_StagePack) isCommand_Operation() {}
+
+func (*Command_CommitMembers) isCommand_Operation() {}
+
+func (*Command_RenewRunUpload) isCommand_Operation() {}
+
+func (*Command_AbortRunUpload) isCommand_Operation() {}
 
 func (*Command_ExtendRead) isCommand_Operation() {}
 
@@ -1013,6 +1088,8 @@ type CommandResult struct {
 	HasDueVersions bool `protobuf:"varint,170,opt,name=has_due_versions,json=hasDueVersions,proto3" json:"has_due_versions,omitempty"`
 	// A batch without error: one for each member.
 	MemberResults []*MemberResult `protobuf:"bytes,300,rep,name=member_results,json=memberResults,proto3" json:"member_results,omitempty"`
+	// A command that has added a member or renewed a run upload: the log index of the entry that created that.
+	RunUploadId   uint64 `protobuf:"varint,400,opt,name=run_upload_id,json=runUploadId,proto3" json:"run_upload_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1115,6 +1192,13 @@ func (x *CommandResult) GetMemberResults() []*MemberResult {
 		return x.MemberResults
 	}
 	return nil
+}
+
+func (x *CommandResult) GetRunUploadId() uint64 {
+	if x != nil {
+		return x.RunUploadId
+	}
+	return 0
 }
 
 // Commit installs a version. Its content is inline_data, stripe, or the parts of upload_id.
@@ -2856,8 +2940,8 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\n" +
-	"span.proto\"\x8d\x14\n" +
+	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\x10run_upload.proto\x1a\n" +
+	"span.proto\"\xc9\x16\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2874,7 +2958,9 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"min_age_ms\x18\xe6\x01 \x01(\x04R\bminAgeMs\x121\n" +
 	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12$\n" +
-	"\robject_layout\x18\xc0\x02 \x01(\rR\fobjectLayout\x12)\n" +
+	"\robject_layout\x18\xc0\x02 \x01(\rR\fobjectLayout\x126\n" +
+	"\n" +
+	"run_upload\x18\x90\x03 \x01(\v2\x16.cpstore.RunUploadNameR\trunUpload\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +
@@ -2899,7 +2985,12 @@ const file_shard_proto_rawDesc = "" +
 	"renewBatch\x12=\n" +
 	"\rresolve_batch\x18\xaf\x02 \x01(\v2\x15.cpstore.ResolveBatchH\x00R\fresolveBatch\x127\n" +
 	"\vfence_batch\x18\xb0\x02 \x01(\v2\x13.cpstore.FenceBatchH\x00R\n" +
-	"fenceBatch\x126\n" +
+	"fenceBatch\x124\n" +
+	"\n" +
+	"stage_pack\x18\x91\x03 \x01(\v2\x12.cpstore.StagePackH\x00R\tstagePack\x12@\n" +
+	"\x0ecommit_members\x18\x92\x03 \x01(\v2\x16.cpstore.CommitMembersH\x00R\rcommitMembers\x12D\n" +
+	"\x10renew_run_upload\x18\x93\x03 \x01(\v2\x17.cpstore.RenewRunUploadH\x00R\x0erenewRunUpload\x12D\n" +
+	"\x10abort_run_upload\x18\x94\x03 \x01(\v2\x17.cpstore.AbortRunUploadH\x00R\x0eabortRunUpload\x126\n" +
 	"\vextend_read\x18\x13 \x01(\v2\x13.cpstore.ExtendReadH\x00R\n" +
 	"extendRead\x12?\n" +
 	"\x0eabort_attempts\x18\x1e \x01(\v2\x16.cpstore.AbortAttemptsH\x00R\rabortAttempts\x12H\n" +
@@ -2935,7 +3026,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
-	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xc5\x03\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xea\x03\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
@@ -2947,7 +3038,8 @@ const file_shard_proto_rawDesc = "" +
 	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\x12+\n" +
 	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\x12)\n" +
 	"\x10has_due_versions\x18\xaa\x01 \x01(\bR\x0ehasDueVersions\x12=\n" +
-	"\x0emember_results\x18\xac\x02 \x03(\v2\x15.cpstore.MemberResultR\rmemberResults\"\xb7\x03\n" +
+	"\x0emember_results\x18\xac\x02 \x03(\v2\x15.cpstore.MemberResultR\rmemberResults\x12#\n" +
+	"\rrun_upload_id\x18\x90\x03 \x01(\x04R\vrunUploadId\"\xb7\x03\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -3141,102 +3233,112 @@ var file_shard_proto_goTypes = []any{
 	(*LookupResponse)(nil),     // 30: cpstore.LookupResponse
 	(*RetentionPolicy)(nil),    // 31: cpstore.RetentionPolicy
 	(*Caller)(nil),             // 32: cpstore.Caller
-	(*Undelete)(nil),           // 33: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 34: cpstore.DeleteVersion
-	(*FenceManifest)(nil),      // 35: cpstore.FenceManifest
-	(*CommitPack)(nil),         // 36: cpstore.CommitPack
-	(*DeleteBatch)(nil),        // 37: cpstore.DeleteBatch
-	(*RenewBatch)(nil),         // 38: cpstore.RenewBatch
-	(*ResolveBatch)(nil),       // 39: cpstore.ResolveBatch
-	(*FenceBatch)(nil),         // 40: cpstore.FenceBatch
-	(*ReplaceStripe)(nil),      // 41: cpstore.ReplaceStripe
-	(*DirectorySet)(nil),       // 42: cpstore.DirectorySet
-	(*Error)(nil),              // 43: cpstore.Error
-	(*Outcome)(nil),            // 44: cpstore.Outcome
-	(*FenceResult)(nil),        // 45: cpstore.FenceResult
-	(*MemberResult)(nil),       // 46: cpstore.MemberResult
-	(*Write)(nil),              // 47: cpstore.Write
-	(*Condition)(nil),          // 48: cpstore.Condition
-	(*Object)(nil),             // 49: cpstore.Object
-	(*Stripe)(nil),             // 50: cpstore.Stripe
-	(*Part)(nil),               // 51: cpstore.Part
-	(*Span)(nil),               // 52: cpstore.Span
-	(*Upload)(nil),             // 53: cpstore.Upload
-	(*GuardedLookup)(nil),      // 54: cpstore.GuardedLookup
-	(*LocatedSpan)(nil),        // 55: cpstore.LocatedSpan
-	(*LookupRoute)(nil),        // 56: cpstore.LookupRoute
+	(*RunUploadName)(nil),      // 33: cpstore.RunUploadName
+	(*Undelete)(nil),           // 34: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 35: cpstore.DeleteVersion
+	(*FenceManifest)(nil),      // 36: cpstore.FenceManifest
+	(*CommitPack)(nil),         // 37: cpstore.CommitPack
+	(*DeleteBatch)(nil),        // 38: cpstore.DeleteBatch
+	(*RenewBatch)(nil),         // 39: cpstore.RenewBatch
+	(*ResolveBatch)(nil),       // 40: cpstore.ResolveBatch
+	(*FenceBatch)(nil),         // 41: cpstore.FenceBatch
+	(*StagePack)(nil),          // 42: cpstore.StagePack
+	(*CommitMembers)(nil),      // 43: cpstore.CommitMembers
+	(*RenewRunUpload)(nil),     // 44: cpstore.RenewRunUpload
+	(*AbortRunUpload)(nil),     // 45: cpstore.AbortRunUpload
+	(*ReplaceStripe)(nil),      // 46: cpstore.ReplaceStripe
+	(*DirectorySet)(nil),       // 47: cpstore.DirectorySet
+	(*Error)(nil),              // 48: cpstore.Error
+	(*Outcome)(nil),            // 49: cpstore.Outcome
+	(*FenceResult)(nil),        // 50: cpstore.FenceResult
+	(*MemberResult)(nil),       // 51: cpstore.MemberResult
+	(*Write)(nil),              // 52: cpstore.Write
+	(*Condition)(nil),          // 53: cpstore.Condition
+	(*Object)(nil),             // 54: cpstore.Object
+	(*Stripe)(nil),             // 55: cpstore.Stripe
+	(*Part)(nil),               // 56: cpstore.Part
+	(*Span)(nil),               // 57: cpstore.Span
+	(*Upload)(nil),             // 58: cpstore.Upload
+	(*GuardedLookup)(nil),      // 59: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 60: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 61: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	4,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
 	31, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
 	32, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
-	6,  // 3: cpstore.Command.commit:type_name -> cpstore.Commit
-	8,  // 4: cpstore.Command.delete:type_name -> cpstore.Delete
-	9,  // 5: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	10, // 6: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	11, // 7: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	12, // 8: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	13, // 9: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	14, // 10: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	15, // 11: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	33, // 12: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	34, // 13: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
-	1,  // 14: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
-	2,  // 15: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
-	35, // 16: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
-	36, // 17: cpstore.Command.commit_pack:type_name -> cpstore.CommitPack
-	37, // 18: cpstore.Command.delete_batch:type_name -> cpstore.DeleteBatch
-	38, // 19: cpstore.Command.renew_batch:type_name -> cpstore.RenewBatch
-	39, // 20: cpstore.Command.resolve_batch:type_name -> cpstore.ResolveBatch
-	40, // 21: cpstore.Command.fence_batch:type_name -> cpstore.FenceBatch
-	16, // 22: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	17, // 23: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	18, // 24: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	19, // 25: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	21, // 26: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	22, // 27: cpstore.Command.tick:type_name -> cpstore.Tick
-	23, // 28: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	24, // 29: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	20, // 30: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	25, // 31: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	26, // 32: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	27, // 33: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	3,  // 34: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	41, // 35: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
-	42, // 36: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	43, // 37: cpstore.CommandResult.error:type_name -> cpstore.Error
-	44, // 38: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	30, // 39: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	45, // 40: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	46, // 41: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
-	47, // 42: cpstore.Commit.write:type_name -> cpstore.Write
-	48, // 43: cpstore.Commit.condition:type_name -> cpstore.Condition
-	49, // 44: cpstore.Commit.object:type_name -> cpstore.Object
-	50, // 45: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	51, // 46: cpstore.Commit.parts:type_name -> cpstore.Part
-	7,  // 47: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	52, // 48: cpstore.Commit.span:type_name -> cpstore.Span
-	47, // 49: cpstore.Delete.write:type_name -> cpstore.Write
-	48, // 50: cpstore.Delete.condition:type_name -> cpstore.Condition
-	47, // 51: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	53, // 52: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	50, // 53: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	52, // 54: cpstore.AttachAttempt.span:type_name -> cpstore.Span
-	51, // 55: cpstore.FinishPart.part:type_name -> cpstore.Part
-	47, // 56: cpstore.SetTags.write:type_name -> cpstore.Write
-	50, // 57: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	28, // 58: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	54, // 59: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	49, // 60: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	50, // 61: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	55, // 62: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	51, // 63: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	56, // 64: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	33, // 3: cpstore.Command.run_upload:type_name -> cpstore.RunUploadName
+	6,  // 4: cpstore.Command.commit:type_name -> cpstore.Commit
+	8,  // 5: cpstore.Command.delete:type_name -> cpstore.Delete
+	9,  // 6: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	10, // 7: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	11, // 8: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	12, // 9: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	13, // 10: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	14, // 11: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	15, // 12: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	34, // 13: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	35, // 14: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	1,  // 15: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
+	2,  // 16: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
+	36, // 17: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
+	37, // 18: cpstore.Command.commit_pack:type_name -> cpstore.CommitPack
+	38, // 19: cpstore.Command.delete_batch:type_name -> cpstore.DeleteBatch
+	39, // 20: cpstore.Command.renew_batch:type_name -> cpstore.RenewBatch
+	40, // 21: cpstore.Command.resolve_batch:type_name -> cpstore.ResolveBatch
+	41, // 22: cpstore.Command.fence_batch:type_name -> cpstore.FenceBatch
+	42, // 23: cpstore.Command.stage_pack:type_name -> cpstore.StagePack
+	43, // 24: cpstore.Command.commit_members:type_name -> cpstore.CommitMembers
+	44, // 25: cpstore.Command.renew_run_upload:type_name -> cpstore.RenewRunUpload
+	45, // 26: cpstore.Command.abort_run_upload:type_name -> cpstore.AbortRunUpload
+	16, // 27: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	17, // 28: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	18, // 29: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	19, // 30: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	21, // 31: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	22, // 32: cpstore.Command.tick:type_name -> cpstore.Tick
+	23, // 33: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	24, // 34: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	20, // 35: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	25, // 36: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	26, // 37: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	27, // 38: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	3,  // 39: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
+	46, // 40: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
+	47, // 41: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	48, // 42: cpstore.CommandResult.error:type_name -> cpstore.Error
+	49, // 43: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	30, // 44: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	50, // 45: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	51, // 46: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
+	52, // 47: cpstore.Commit.write:type_name -> cpstore.Write
+	53, // 48: cpstore.Commit.condition:type_name -> cpstore.Condition
+	54, // 49: cpstore.Commit.object:type_name -> cpstore.Object
+	55, // 50: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	56, // 51: cpstore.Commit.parts:type_name -> cpstore.Part
+	7,  // 52: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	57, // 53: cpstore.Commit.span:type_name -> cpstore.Span
+	52, // 54: cpstore.Delete.write:type_name -> cpstore.Write
+	53, // 55: cpstore.Delete.condition:type_name -> cpstore.Condition
+	52, // 56: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	58, // 57: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	55, // 58: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	57, // 59: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	56, // 60: cpstore.FinishPart.part:type_name -> cpstore.Part
+	52, // 61: cpstore.SetTags.write:type_name -> cpstore.Write
+	55, // 62: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	28, // 63: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	59, // 64: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	54, // 65: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	55, // 66: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	60, // 67: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	56, // 68: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	61, // 69: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3251,6 +3353,7 @@ func file_shard_proto_init() {
 	file_rewrite_proto_init()
 	file_rpc_proto_init()
 	file_run_fence_proto_init()
+	file_run_upload_proto_init()
 	file_span_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
@@ -3272,6 +3375,10 @@ func file_shard_proto_init() {
 		(*Command_RenewBatch)(nil),
 		(*Command_ResolveBatch)(nil),
 		(*Command_FenceBatch)(nil),
+		(*Command_StagePack)(nil),
+		(*Command_CommitMembers)(nil),
+		(*Command_RenewRunUpload)(nil),
+		(*Command_AbortRunUpload)(nil),
 		(*Command_ExtendRead)(nil),
 		(*Command_AbortAttempts)(nil),
 		(*Command_ReplaceFragments)(nil),

@@ -40,6 +40,7 @@ func (m *Command) CloneVT() *Command {
 	r.MinAgeMs = m.MinAgeMs
 	r.RequiredOwnerKeyId = m.RequiredOwnerKeyId
 	r.ObjectLayout = m.ObjectLayout
+	r.RunUpload = m.RunUpload.CloneVT()
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -222,6 +223,42 @@ func (m *Command_FenceBatch) CloneVT() isCommand_Operation {
 	}
 	r := new(Command_FenceBatch)
 	r.FenceBatch = m.FenceBatch.CloneVT()
+	return r
+}
+
+func (m *Command_StagePack) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_StagePack)(nil)
+	}
+	r := new(Command_StagePack)
+	r.StagePack = m.StagePack.CloneVT()
+	return r
+}
+
+func (m *Command_CommitMembers) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_CommitMembers)(nil)
+	}
+	r := new(Command_CommitMembers)
+	r.CommitMembers = m.CommitMembers.CloneVT()
+	return r
+}
+
+func (m *Command_RenewRunUpload) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_RenewRunUpload)(nil)
+	}
+	r := new(Command_RenewRunUpload)
+	r.RenewRunUpload = m.RenewRunUpload.CloneVT()
+	return r
+}
+
+func (m *Command_AbortRunUpload) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_AbortRunUpload)(nil)
+	}
+	r := new(Command_AbortRunUpload)
+	r.AbortRunUpload = m.AbortRunUpload.CloneVT()
 	return r
 }
 
@@ -441,6 +478,7 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.IntentIndex = m.IntentIndex
 	r.Fence = m.Fence.CloneVT()
 	r.HasDueVersions = m.HasDueVersions
+	r.RunUploadId = m.RunUploadId
 	if rhs := m.MemberResults; rhs != nil {
 		tmpContainer := make([]*MemberResult, len(rhs))
 		for k, v := range rhs {
@@ -1145,6 +1183,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.ObjectLayout != that.ObjectLayout {
+		return false
+	}
+	if !this.RunUpload.EqualVT(that.RunUpload) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1957,6 +1998,106 @@ func (this *Command_FenceBatch) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
+func (this *Command_StagePack) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_StagePack)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.StagePack, that.StagePack; p != q {
+		if p == nil {
+			p = &StagePack{}
+		}
+		if q == nil {
+			q = &StagePack{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_CommitMembers) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_CommitMembers)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.CommitMembers, that.CommitMembers; p != q {
+		if p == nil {
+			p = &CommitMembers{}
+		}
+		if q == nil {
+			q = &CommitMembers{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_RenewRunUpload) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_RenewRunUpload)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.RenewRunUpload, that.RenewRunUpload; p != q {
+		if p == nil {
+			p = &RenewRunUpload{}
+		}
+		if q == nil {
+			q = &RenewRunUpload{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_AbortRunUpload) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_AbortRunUpload)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.AbortRunUpload, that.AbortRunUpload; p != q {
+		if p == nil {
+			p = &AbortRunUpload{}
+		}
+		if q == nil {
+			q = &AbortRunUpload{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_ReplaceStripe) EqualVT(thatIface isCommand_Operation) bool {
 	that, ok := thatIface.(*Command_ReplaceStripe)
 	if !ok {
@@ -2131,6 +2272,9 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 				return false
 			}
 		}
+	}
+	if this.RunUploadId != that.RunUploadId {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2996,6 +3140,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.RunUpload != nil {
+		size, err := m.RunUpload.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.ObjectLayout != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObjectLayout))
 		i--
@@ -3782,6 +3938,90 @@ func (m *Command_FenceBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_StagePack) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_StagePack) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.StagePack != nil {
+		size, err := m.StagePack.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_CommitMembers) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_CommitMembers) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.CommitMembers != nil {
+		size, err := m.CommitMembers.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_RenewRunUpload) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_RenewRunUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.RenewRunUpload != nil {
+		size, err := m.RenewRunUpload.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x9a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_AbortRunUpload) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AbortRunUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.AbortRunUpload != nil {
+		size, err := m.AbortRunUpload.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Command_ReplaceStripe) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4041,6 +4281,13 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RunUploadId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunUploadId))
+		i--
+		dAtA[i] = 0x19
+		i--
+		dAtA[i] = 0x80
 	}
 	if len(m.MemberResults) > 0 {
 		for iNdEx := len(m.MemberResults) - 1; iNdEx >= 0; iNdEx-- {
@@ -5890,6 +6137,10 @@ func (m *Command) SizeVT() (n int) {
 	if m.ObjectLayout != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ObjectLayout))
 	}
+	if m.RunUpload != nil {
+		l = m.RunUpload.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6278,6 +6529,54 @@ func (m *Command_FenceBatch) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_StagePack) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.StagePack != nil {
+		l = m.StagePack.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_CommitMembers) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.CommitMembers != nil {
+		l = m.CommitMembers.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_RenewRunUpload) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.RenewRunUpload != nil {
+		l = m.RenewRunUpload.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_AbortRunUpload) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AbortRunUpload != nil {
+		l = m.AbortRunUpload.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Command_ReplaceStripe) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6409,6 +6708,9 @@ func (m *CommandResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RunUploadId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunUploadId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8742,6 +9044,206 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 400:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunUpload", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RunUpload == nil {
+				m.RunUpload = &RunUploadName{}
+			}
+			if err := m.RunUpload.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 401:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagePack", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_StagePack); ok {
+				if err := oneof.StagePack.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &StagePack{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_StagePack{StagePack: v}
+			}
+			iNdEx = postIndex
+		case 402:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitMembers", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_CommitMembers); ok {
+				if err := oneof.CommitMembers.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &CommitMembers{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_CommitMembers{CommitMembers: v}
+			}
+			iNdEx = postIndex
+		case 403:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RenewRunUpload", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_RenewRunUpload); ok {
+				if err := oneof.RenewRunUpload.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RenewRunUpload{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_RenewRunUpload{RenewRunUpload: v}
+			}
+			iNdEx = postIndex
+		case 404:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AbortRunUpload", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_AbortRunUpload); ok {
+				if err := oneof.AbortRunUpload.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &AbortRunUpload{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_AbortRunUpload{AbortRunUpload: v}
+			}
+			iNdEx = postIndex
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReplaceStripe", wireType)
@@ -9543,6 +10045,25 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 400:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunUploadId", wireType)
+			}
+			m.RunUploadId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunUploadId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

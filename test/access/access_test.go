@@ -183,6 +183,7 @@ func TestRPCListenersRefuseBadCredentials(t *testing.T) {
 func TestAccessKeyReachesOnlyListedMethods(t *testing.T) {
 	expected := []string{
 		"WRITE_FRAGMENT", "READ_FRAGMENT", "PROPOSE", "LOOKUP", "LIST_OBJECTS", "LIST_UPLOADS", "LIST_PARTS",
+		"LIST_MEMBERS", "LIST_RUN_UPLOADS",
 		"GET_OUTCOME", "LOOKUP_BATCH",
 		"WATCH_OBJECTS", "REPORT_FRAGMENTS", "WATCH_MAP", "GET_MAP", "CREATE_BUCKET", "UPDATE_BUCKET", "DELETE_BUCKET",
 		"REPORT_ACTIVITY",

@@ -34,7 +34,10 @@ func validateBatch(command *protocol.Command) error {
 		}
 		previousKey = command.Key
 	}
-	return validatePack(command, command.GetCommitPack().GetStripe(), command.GetCommitPack().GetMembers())
+	if command.GetCommitMembers() != nil {
+		return validateCommitMembers(command.GetPack())
+	}
+	return validatePack(command, command.GetPack().GetStripe(), command.GetPack().GetMembers())
 }
 
 // applyBatch is the operation of a batch whose members need nothing but their own commands.

@@ -34,6 +34,7 @@
 //	attempt       accepted stripe, with its present locations         attempt.go, replace.go
 //	dead attempt  stripe that can no longer be accepted               attempt.go
 //	upload, part  upload in progress, and each of its parts           upload.go, part.go
+//	run upload    unfinished publish, and each of its members         run_upload.go
 //	garbage       superseded version or copy that readers may use     garbage.go
 //	delete        batch of fragments that one disk must delete        disks.go
 //	bucket        bucket: counters, and the seal of its deletion      bucket.go, seal.go

@@ -169,6 +169,9 @@ func (t *transaction) processReleases() {
 			}
 			return true
 		}
+		if len(partID) == memberReleaseSize {
+			return t.releaseMembers(contentID, partID, budget)
+		}
 		rows := t.makeContentKey(contentID, sectionStripes).addBytes(partID)
 		for key, value := range t.scanRange(slices.Concat(rows, t.state.ReleasePosition), rows.computeEnd()) {
 			if *budget <= 0 {

@@ -14,8 +14,10 @@ type table byte
 
 const (
 	tablePackUsages      table = 'D'
+	tableMembers         table = 'M'
 	tablePackLocations   table = 'P'
 	tableRemovals        table = 'R'
+	tableRunUploads      table = 'U'
 	tableAttempts        table = 'a'
 	tableBuckets         table = 'b'
 	tableContents        table = 'c'

@@ -121,7 +121,7 @@ func (t *transaction) applyAttachAttempt(attach *protocol.AttachAttempt) *protoc
 	)
 	t.renewPart(upload, attach.PartId, part)
 	t.renewUpload(upload)
-	if isNew && upload.Upload.IsMultipart {
+	if isNew && (upload.Upload.IsMultipart || upload.IsMember) {
 		timer := &row.Timer{
 			BucketId: t.command.BucketId, Key: t.command.Key, UploadId: attach.UploadId, PartId: attach.PartId,
 		}

@@ -40,6 +40,9 @@ func (s *Shard) RecordRecovery(db *pebble.DB, buckets []*protocol.Bucket, nowUni
 		// A lost entry may have fenced an intent, after which its files were deleted.
 		intents := t.makeKey(tableIntents)
 		t.deleteRange(intents, intents.computeEnd())
+		// A lost entry may have released a member. The release queue has passed only the last tick's index.
+		t.index = t.state.TickIndex + 1
+		t.closeRunUploads(t.makeKey(tableRunUploads), math.MaxUint64)
 		// An upgrade may lower a horizon of Revision0. The search after an earlier recovery may not have ended.
 		if (t.state.RecoveryUnixMs == 0) && (t.getRevision() > protocol.Revision0) {
 			t.state.RecoveryHorizonUnixMs = t.state.HorizonUnixMs

@@ -192,6 +192,7 @@ func (t *transaction) expireBucketTimer(timer *row.Timer, budget *int) bool {
 	state := t.stats.sealStates[timer.BucketId]
 	switch {
 	case timer.SealGeneration == 0:
+		t.closeRunUploads(t.makeKey(tableRunUploads).addBucketID(timer.BucketId), state.deletionIndex)
 		return t.abortUploadsBelow(timer.BucketId, state.deletionIndex, budget)
 	case !state.isSealed || (state.generation != timer.SealGeneration):
 		return true

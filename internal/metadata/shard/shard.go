@@ -282,6 +282,14 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyCommit(operation.Commit)
 	case *protocol.Command_Delete:
 		return t.applyDelete(operation.Delete)
+	case *protocol.Command_StagePack:
+		return t.applyStagePack(operation.StagePack.Pack)
+	case *protocol.Command_CommitMembers:
+		return t.applyCommitMembers(operation.CommitMembers.Pack)
+	case *protocol.Command_RenewRunUpload:
+		return t.applyRenewRunUpload(operation.RenewRunUpload)
+	case *protocol.Command_AbortRunUpload:
+		return t.applyAbortRunUpload()
 	case *protocol.Command_CommitPack:
 		return t.applyCommitPack(operation.CommitPack)
 	case *protocol.Command_DeleteBatch, *protocol.Command_RenewBatch, *protocol.Command_FenceBatch,

@@ -70,7 +70,11 @@ func (t *transaction) applyCreateUpload(request *protocol.Upload) *protocol.Erro
 	bucketID := t.command.BucketId
 	key := t.command.Key
 	issuedUnixMs := decodeUnixMilli(request.UploadId)
+	isMember := createsMember(t.command)
 	_, err := t.openUpload(request.UploadId)
+	if (err == nil) && isMember {
+		t.renewRunUpload()
+	}
 	if err.GetCode() != protocol.Code_UPLOAD_NOT_FOUND {
 		return err
 	}
@@ -83,7 +87,11 @@ func (t *transaction) applyCreateUpload(request *protocol.Upload) *protocol.Erro
 	}
 	request.Key = key
 	request.CreatedUnixMs = t.getEventUnixMs()
-	t.renewUpload(&row.Upload{Upload: request, ContentId: t.index, CreatedMs: t.newTimeStamp()})
+	t.renewUpload(&row.Upload{Upload: request, ContentId: t.index, CreatedMs: t.newTimeStamp(), IsMember: isMember})
+	if isMember {
+		t.replaceMember(t.renewRunUpload(), key, &row.Member{UploadId: request.UploadId})
+		return nil
+	}
 	queue := queueStageTimers
 	if request.IsMultipart {
 		queue = queueMultipartTimers
@@ -169,6 +177,10 @@ func (t *transaction) expireTimers(queue queue, timeoutMs uint64) {
 		t.decodeRow(position, value, timer)
 		if timer.IntentIndex != 0 {
 			t.expireIntentTimer(timer, activeSinceMs)
+			return true
+		}
+		if timer.RunUploadId != 0 {
+			t.expireRunUploadTimer(timer, activeSinceMs)
 			return true
 		}
 		if len(timer.UploadId) == 0 {

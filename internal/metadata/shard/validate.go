@@ -50,7 +50,7 @@ func ValidateCommand(command *protocol.Command) error {
 		}
 		return nil
 	}
-	return cmp.Or(validateKeyOperation(command), protocol.ValidateKey(command.GetKey()))
+	return cmp.Or(validateKeyOperation(command), protocol.ValidateKey(command.GetKey()), validateRunUpload(command))
 }
 
 func validateIndexCommand(command *protocol.Command) error {
@@ -104,7 +104,7 @@ func validateKeyOperation(command *protocol.Command) error {
 		return cmp.Or(validateTagsWrite(command), validateMetadata(nil, operation.SetTags.GetTags()))
 	case *protocol.Command_OpenIntent, *protocol.Command_RenewVersion, *protocol.Command_FenceManifest:
 		return validateRunCommand(command)
-	case *protocol.Command_ExtendRead:
+	case *protocol.Command_ExtendRead, *protocol.Command_RenewRunUpload, *protocol.Command_AbortRunUpload:
 		return nil
 	}
 	return newInvalidError("command has no known operation")

@@ -1337,7 +1337,9 @@ type Upload struct {
 	// Finished and unfinished parts.
 	PartCount uint32 `protobuf:"varint,4,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// From Revision3: the shard time of the CreateUpload.
-	CreatedMs     *uint64 `protobuf:"varint,230,opt,name=created_ms,json=createdMs,proto3,oneof" json:"created_ms,omitempty"`
+	CreatedMs *uint64 `protobuf:"varint,230,opt,name=created_ms,json=createdMs,proto3,oneof" json:"created_ms,omitempty"`
+	// The upload belongs to a Member, and ends with it at the latest.
+	IsMember      bool `protobuf:"varint,400,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1407,6 +1409,160 @@ func (x *Upload) GetCreatedMs() uint64 {
 	return 0
 }
 
+func (x *Upload) GetIsMember() bool {
+	if x != nil {
+		return x.IsMember
+	}
+	return false
+}
+
+type RunUpload struct {
+	state protoimpl.MessageState  `protogen:"open.v1"`
+	Name  *protocol.RunUploadName `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The log index of the entry that created the row. It begins the keys of the members.
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	LastActiveMs  uint64 `protobuf:"varint,3,opt,name=last_active_ms,json=lastActiveMs,proto3" json:"last_active_ms,omitempty"`
+	CreatedUnixMs int64  `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
+	ActiveUnixMs  int64  `protobuf:"varint,5,opt,name=active_unix_ms,json=activeUnixMs,proto3" json:"active_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunUpload) Reset() {
+	*x = RunUpload{}
+	mi := &file_row_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunUpload) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunUpload) ProtoMessage() {}
+
+func (x *RunUpload) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunUpload.ProtoReflect.Descriptor instead.
+func (*RunUpload) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RunUpload) GetName() *protocol.RunUploadName {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *RunUpload) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RunUpload) GetLastActiveMs() uint64 {
+	if x != nil {
+		return x.LastActiveMs
+	}
+	return 0
+}
+
+func (x *RunUpload) GetCreatedUnixMs() int64 {
+	if x != nil {
+		return x.CreatedUnixMs
+	}
+	return 0
+}
+
+func (x *RunUpload) GetActiveUnixMs() int64 {
+	if x != nil {
+		return x.ActiveUnixMs
+	}
+	return 0
+}
+
+// Member is a file of a run upload. It has either upload_id, or content with at most one of inline_data and span.
+type Member struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only size, checksum and crc64 are set.
+	Content       *protocol.Object `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	InlineData    []byte           `protobuf:"bytes,2,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
+	Span          *protocol.Span   `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	UploadId      []byte           `protobuf:"bytes,4,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Member) Reset() {
+	*x = Member{}
+	mi := &file_row_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Member) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Member) ProtoMessage() {}
+
+func (x *Member) ProtoReflect() protoreflect.Message {
+	mi := &file_row_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Member.ProtoReflect.Descriptor instead.
+func (*Member) Descriptor() ([]byte, []int) {
+	return file_row_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Member) GetContent() *protocol.Object {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *Member) GetInlineData() []byte {
+	if x != nil {
+		return x.InlineData
+	}
+	return nil
+}
+
+func (x *Member) GetSpan() *protocol.Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *Member) GetUploadId() []byte {
+	if x != nil {
+		return x.UploadId
+	}
+	return nil
+}
+
 type Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 until the part is finished.
@@ -1421,7 +1577,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1589,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[16]
+	mi := &file_row_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1602,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{16}
+	return file_row_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1497,7 +1653,7 @@ type Intent struct {
 
 func (x *Intent) Reset() {
 	*x = Intent{}
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1665,7 @@ func (x *Intent) String() string {
 func (*Intent) ProtoMessage() {}
 
 func (x *Intent) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[17]
+	mi := &file_row_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1678,7 @@ func (x *Intent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Intent.ProtoReflect.Descriptor instead.
 func (*Intent) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{17}
+	return file_row_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Intent) GetIndex() uint64 {
@@ -1567,7 +1723,7 @@ func (x *Intent) GetClaimTimeoutMs() uint64 {
 	return 0
 }
 
-// Timer names an upload, one of its parts, an intent or, without upload_id and intent_index, a bucket.
+// Timer names an upload, one of its parts, an intent, a run upload or, without their IDs, a bucket.
 type Timer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	BucketId protocol.BucketID      `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
@@ -1575,15 +1731,17 @@ type Timer struct {
 	UploadId []byte                 `protobuf:"bytes,3,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	PartId   []byte                 `protobuf:"bytes,4,opt,name=part_id,json=partId,proto3" json:"part_id,omitempty"`
 	// Positive for a bucket that was sealed at Revision0, and 0 for a deleted one.
-	SealGeneration uint64 `protobuf:"varint,5,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
-	IntentIndex    uint64 `protobuf:"varint,150,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
+	SealGeneration uint64                  `protobuf:"varint,5,opt,name=seal_generation,json=sealGeneration,proto3" json:"seal_generation,omitempty"`
+	IntentIndex    uint64                  `protobuf:"varint,150,opt,name=intent_index,json=intentIndex,proto3" json:"intent_index,omitempty"`
+	RunUpload      *protocol.RunUploadName `protobuf:"bytes,400,opt,name=run_upload,json=runUpload,proto3" json:"run_upload,omitempty"`
+	RunUploadId    uint64                  `protobuf:"varint,401,opt,name=run_upload_id,json=runUploadId,proto3" json:"run_upload_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Timer) Reset() {
 	*x = Timer{}
-	mi := &file_row_proto_msgTypes[18]
+	mi := &file_row_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1753,7 @@ func (x *Timer) String() string {
 func (*Timer) ProtoMessage() {}
 
 func (x *Timer) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[18]
+	mi := &file_row_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1766,7 @@ func (x *Timer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timer.ProtoReflect.Descriptor instead.
 func (*Timer) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{18}
+	return file_row_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Timer) GetBucketId() protocol.BucketID {
@@ -1653,6 +1811,20 @@ func (x *Timer) GetIntentIndex() uint64 {
 	return 0
 }
 
+func (x *Timer) GetRunUpload() *protocol.RunUploadName {
+	if x != nil {
+		return x.RunUpload
+	}
+	return nil
+}
+
+func (x *Timer) GetRunUploadId() uint64 {
+	if x != nil {
+		return x.RunUploadId
+	}
+	return 0
+}
+
 type ClosedUpload struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the upload was committed or never existed.
@@ -1663,7 +1835,7 @@ type ClosedUpload struct {
 
 func (x *ClosedUpload) Reset() {
 	*x = ClosedUpload{}
-	mi := &file_row_proto_msgTypes[19]
+	mi := &file_row_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1675,7 +1847,7 @@ func (x *ClosedUpload) String() string {
 func (*ClosedUpload) ProtoMessage() {}
 
 func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_row_proto_msgTypes[19]
+	mi := &file_row_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1688,7 +1860,7 @@ func (x *ClosedUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosedUpload.ProtoReflect.Descriptor instead.
 func (*ClosedUpload) Descriptor() ([]byte, []int) {
-	return file_row_proto_rawDescGZIP(), []int{19}
+	return file_row_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ClosedUpload) GetIsAborted() bool {
@@ -1702,7 +1874,7 @@ var File_row_proto protoreflect.FileDescriptor
 
 const file_row_proto_rawDesc = "" +
 	"\n" +
-	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\x1a\n" +
+	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\x1a\x10run_upload.proto\x1a\n" +
 	"span.proto\"\xd0\t\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1821,7 +1993,7 @@ const file_row_proto_rawDesc = "" +
 	"\aOutcome\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12$\n" +
-	"\x0eissued_unix_ms\x18\x03 \x01(\x03R\fissuedUnixMs\"\xc9\x01\n" +
+	"\x0eissued_unix_ms\x18\x03 \x01(\x03R\fissuedUnixMs\"\xe7\x01\n" +
 	"\x06Upload\x12'\n" +
 	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\x12\x1d\n" +
 	"\n" +
@@ -1830,8 +2002,21 @@ const file_row_proto_rawDesc = "" +
 	"\n" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12#\n" +
 	"\n" +
-	"created_ms\x18\xe6\x01 \x01(\x04H\x00R\tcreatedMs\x88\x01\x01B\r\n" +
-	"\v_created_ms\"\x8a\x01\n" +
+	"created_ms\x18\xe6\x01 \x01(\x04H\x00R\tcreatedMs\x88\x01\x01\x12\x1c\n" +
+	"\tis_member\x18\x90\x03 \x01(\bR\bisMemberB\r\n" +
+	"\v_created_ms\"\xbb\x01\n" +
+	"\tRunUpload\x12*\n" +
+	"\x04name\x18\x01 \x01(\v2\x16.cpstore.RunUploadNameR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12$\n" +
+	"\x0elast_active_ms\x18\x03 \x01(\x04R\flastActiveMs\x12&\n" +
+	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12$\n" +
+	"\x0eactive_unix_ms\x18\x05 \x01(\x03R\factiveUnixMs\"\x94\x01\n" +
+	"\x06Member\x12)\n" +
+	"\acontent\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\acontent\x12\x1f\n" +
+	"\vinline_data\x18\x02 \x01(\fR\n" +
+	"inlineData\x12!\n" +
+	"\x04span\x18\x03 \x01(\v2\r.cpstore.SpanR\x04span\x12\x1b\n" +
+	"\tupload_id\x18\x04 \x01(\fR\buploadId\"\x8a\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12%\n" +
 	"\x0eattached_bytes\x18\x02 \x01(\x04R\rattachedBytes\x12\x1d\n" +
@@ -1845,14 +2030,17 @@ const file_row_proto_rawDesc = "" +
 	"\tsource_id\x18\x04 \x01(\x06R\bsourceId\x12\x1d\n" +
 	"\n" +
 	"holder_ids\x18\x05 \x03(\x06R\tholderIds\x12(\n" +
-	"\x10claim_timeout_ms\x18\x06 \x01(\x04R\x0eclaimTimeoutMs\"\xb9\x01\n" +
+	"\x10claim_timeout_ms\x18\x06 \x01(\x04R\x0eclaimTimeoutMs\"\x96\x02\n" +
 	"\x05Timer\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\x03 \x01(\fR\buploadId\x12\x17\n" +
 	"\apart_id\x18\x04 \x01(\fR\x06partId\x12'\n" +
 	"\x0fseal_generation\x18\x05 \x01(\x04R\x0esealGeneration\x12\"\n" +
-	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\"-\n" +
+	"\fintent_index\x18\x96\x01 \x01(\x04R\vintentIndex\x126\n" +
+	"\n" +
+	"run_upload\x18\x90\x03 \x01(\v2\x16.cpstore.RunUploadNameR\trunUpload\x12#\n" +
+	"\rrun_upload_id\x18\x91\x03 \x01(\x04R\vrunUploadId\"-\n" +
 	"\fClosedUpload\x12\x1d\n" +
 	"\n" +
 	"is_aborted\x18\x01 \x01(\bR\tisAbortedB@Z>github.com/curlew-genomics/cpstore/internal/metadata/shard/rowb\x06proto3"
@@ -1869,7 +2057,7 @@ func file_row_proto_rawDescGZIP() []byte {
 	return file_row_proto_rawDescData
 }
 
-var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_row_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_row_proto_goTypes = []any{
 	(*State)(nil),                    // 0: cpstore.row.State
 	(*AgeOrigin)(nil),                // 1: cpstore.row.AgeOrigin
@@ -1887,40 +2075,47 @@ var file_row_proto_goTypes = []any{
 	(*Garbage)(nil),                  // 13: cpstore.row.Garbage
 	(*Outcome)(nil),                  // 14: cpstore.row.Outcome
 	(*Upload)(nil),                   // 15: cpstore.row.Upload
-	(*Part)(nil),                     // 16: cpstore.row.Part
-	(*Intent)(nil),                   // 17: cpstore.row.Intent
-	(*Timer)(nil),                    // 18: cpstore.row.Timer
-	(*ClosedUpload)(nil),             // 19: cpstore.row.ClosedUpload
-	(*protocol.RetentionPolicy)(nil), // 20: cpstore.RetentionPolicy
-	(*protocol.Object)(nil),          // 21: cpstore.Object
-	(*protocol.Stripe)(nil),          // 22: cpstore.Stripe
-	(*protocol.Span)(nil),            // 23: cpstore.Span
-	(*protocol.Outcome)(nil),         // 24: cpstore.Outcome
-	(*protocol.Upload)(nil),          // 25: cpstore.Upload
-	(*protocol.DirectorySet)(nil),    // 26: cpstore.DirectorySet
+	(*RunUpload)(nil),                // 16: cpstore.row.RunUpload
+	(*Member)(nil),                   // 17: cpstore.row.Member
+	(*Part)(nil),                     // 18: cpstore.row.Part
+	(*Intent)(nil),                   // 19: cpstore.row.Intent
+	(*Timer)(nil),                    // 20: cpstore.row.Timer
+	(*ClosedUpload)(nil),             // 21: cpstore.row.ClosedUpload
+	(*protocol.RetentionPolicy)(nil), // 22: cpstore.RetentionPolicy
+	(*protocol.Object)(nil),          // 23: cpstore.Object
+	(*protocol.Stripe)(nil),          // 24: cpstore.Stripe
+	(*protocol.Span)(nil),            // 25: cpstore.Span
+	(*protocol.Outcome)(nil),         // 26: cpstore.Outcome
+	(*protocol.Upload)(nil),          // 27: cpstore.Upload
+	(*protocol.RunUploadName)(nil),   // 28: cpstore.RunUploadName
+	(*protocol.DirectorySet)(nil),    // 29: cpstore.DirectorySet
 }
 var file_row_proto_depIdxs = []int32{
 	4,  // 0: cpstore.row.State.cursors:type_name -> cpstore.row.Cursor
 	3,  // 1: cpstore.row.State.clock_window:type_name -> cpstore.row.ClockWindow
 	2,  // 2: cpstore.row.State.aborted_ranges:type_name -> cpstore.row.TimeRange
 	1,  // 3: cpstore.row.State.age_origin:type_name -> cpstore.row.AgeOrigin
-	20, // 4: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	21, // 5: cpstore.row.Version.object:type_name -> cpstore.Object
-	22, // 6: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
-	23, // 7: cpstore.row.Version.span:type_name -> cpstore.Span
+	22, // 4: cpstore.row.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	23, // 5: cpstore.row.Version.object:type_name -> cpstore.Object
+	24, // 6: cpstore.row.Version.stripe:type_name -> cpstore.Stripe
+	25, // 7: cpstore.row.Version.span:type_name -> cpstore.Span
 	6,  // 8: cpstore.row.Retained.version:type_name -> cpstore.row.Version
-	22, // 9: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
+	24, // 9: cpstore.row.Attempt.stripe:type_name -> cpstore.Stripe
 	12, // 10: cpstore.row.Attempt.retired_copies:type_name -> cpstore.row.Copy
 	10, // 11: cpstore.row.Attempt.indexed_fragments:type_name -> cpstore.row.IndexedFragment
 	6,  // 12: cpstore.row.Garbage.version:type_name -> cpstore.row.Version
-	24, // 13: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
-	25, // 14: cpstore.row.Upload.upload:type_name -> cpstore.Upload
-	26, // 15: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	26, // 13: cpstore.row.Outcome.outcome:type_name -> cpstore.Outcome
+	27, // 14: cpstore.row.Upload.upload:type_name -> cpstore.Upload
+	28, // 15: cpstore.row.RunUpload.name:type_name -> cpstore.RunUploadName
+	23, // 16: cpstore.row.Member.content:type_name -> cpstore.Object
+	25, // 17: cpstore.row.Member.span:type_name -> cpstore.Span
+	29, // 18: cpstore.row.Intent.directories:type_name -> cpstore.DirectorySet
+	28, // 19: cpstore.row.Timer.run_upload:type_name -> cpstore.RunUploadName
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_row_proto_init() }
@@ -1936,7 +2131,7 @@ func file_row_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_row_proto_rawDesc), len(file_row_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
