@@ -218,6 +218,12 @@ type CORSRule = objectio.CORSRule
 //	func (c *Checksum) UnmarshalText(text []byte) error
 type Checksum = objectio.Checksum
 
+// AbortRunUpload discards the files of an element of ListRunUploads. A publisher that is still running uploads them
+// again. Another owner's run upload needs a write grant on its prefix. After an error, repeat the call.
+func (c *Client) AbortRunUpload(ctx context.Context, info RunUploadInfo) error {
+	return c.objects.AbortRunUpload(ctx, info)
+}
+
 // AbortUpload discards an upload and its parts.
 func (c *Client) AbortUpload(ctx context.Context, bucket, key, uploadID string) error {
 	return c.objects.AbortUpload(ctx, bucket, key, uploadID)
@@ -354,6 +360,12 @@ func (c *Client) ListParts(
 	ctx context.Context, bucket, key, uploadID string, options ListPartsOptions,
 ) (PartPage, error) {
 	return c.objects.ListParts(ctx, bucket, key, uploadID, options)
+}
+
+// ListRunUploads returns the run uploads whose prefixes begin with prefix, in order of prefix and then of owner.
+// It omits those on whose prefixes the caller has no create or write grant.
+func (c *Client) ListRunUploads(ctx context.Context, bucket, prefix string) ([]RunUploadInfo, error) {
+	return c.objects.ListRunUploads(ctx, bucket, prefix)
 }
 
 // ListUploads returns one page of a bucket's multipart uploads.
@@ -996,6 +1008,19 @@ type Recoding = objectio.Recoding
 //	func (t RequestTiming) String() string
 type RequestTiming = objectio.RequestTiming
 
+// RunUploadInfo describes the files that an unfinished Publish has uploaded, and that are not yet visible.
+// The cluster discards them once it has been idle for multipart_timeout.
+//
+//	type RunUploadInfo struct {
+//		// Prefix ends with a slash. Owner is the publisher's access key.
+//		Bucket, Prefix, Owner string
+//		// A running publisher advances ActiveAt at least once in each stage_timeout.
+//		CreatedAt, ActiveAt time.Time
+//		FileCount           int64
+//		Size                int64
+//	}
+type RunUploadInfo = objectio.RunUploadInfo
+
 // StagedObject is content that is durable but invisible. Unless it is committed
 // within the cluster's stage_timeout, the cluster reclaims it. It holds no local resources.
 //
@@ -1284,7 +1309,8 @@ func (c *Client) HasListedKey(
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
-// It fails with ErrFileChanged if the directory changes during the call.
+// It fails with ErrFileChanged if the directory changes during the call, unless Until is set. If the caller could not
+// delete a stale file, for its grant or in a write-once bucket, no file is visible before that has been checked.
 // It never changes stored bytes: if the prefix holds other content, or a manifest of other files,
 // it fails with ErrPreconditionFailed. If deleting objects would resolve that, it wraps a *PublishConflictError.
 func (c *Client) Publish(
@@ -1506,6 +1532,15 @@ type PublishInPlaceOptions = runs.PublishInPlaceOptions
 //		Progress func(Progress)
 //		// OnWait is called once, if the call must wait for a Publish of other files to the same or an overlapping prefix.
 //		OnWait func()
+//		// Until, if set, is a glob like those of Exclude. The call uploads the directory while it is being written,
+//		// and publishes its final state once a matching file exists. It outlasts outages and changes, until its
+//		// context ends. Progress may then decrease. PlanPublish ignores it.
+//		Until string
+//		// TrustsModificationTimes asserts that no writer restores a file's modification time. Without it, a call
+//		// with Until reads each file again after the marker, if the file system has no change time.
+//		TrustsModificationTimes bool
+//		// OnWarning receives, about once a minute at most, a problem that a call with Until waits out.
+//		OnWarning func(error)
 //	}
 type PublishOptions = runs.PublishOptions
 

@@ -47,6 +47,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Hot shards, and the confirmation's round trip](hot-lookups.md)
 - [Listings after a mass deletion](listing-tombstones.md)
 - [Watching a prefix](watch.md)
+- [Publishing while the instrument writes](publish-until.md)
 - [Triggers, runs from S3, and visible digests](triggers-and-in-place.md)
 - [Prefix grants, create grants and the audit log](grants-and-audit-log.md)
 

@@ -12,6 +12,7 @@ import (
 func (a *application) addInPlaceMode(command *cobra.Command, options *client.PublishOptions, isDryRun *bool) {
 	isInPlace := command.Flags().Bool("in-place", false, "take no DIR, and publish the objects below the prefix")
 	command.MarkFlagsMutuallyExclusive("in-place", "follow-links")
+	command.MarkFlagsMutuallyExclusive("in-place", "until")
 	command.Long += "\n\nWith --in-place, make a run of the objects that are below the prefix, without a copy."
 	command.Example += "\n  cpstore publish --in-place runs/43"
 

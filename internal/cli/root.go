@@ -100,7 +100,7 @@ func (a *application) newRootCommand() *cobra.Command {
 		a.newRemoveCommand(),
 		a.newWaitCommand(), a.newWatchCommand(), a.newResolveCommand(), a.newWriteIDCommand(), a.newBucketCommand(),
 		a.newUndeleteCommand(), a.newUsageCommand(), a.newPresignCommand())
-	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand(), a.newVerifyCommand())
+	addGroup("Runs", a.newPublishCommand(), a.newDownloadCommand(), a.newVerifyCommand(), a.newUploadsCommand())
 	addGroup("Administration", a.newStatusCommand(), a.newFsckCommand(), a.newLocateCommand(), a.newKeyCommand(),
 		a.newDrainCommand(), a.newMaintenanceCommand(), a.newRebalanceCommand(), a.newSettingsCommand())
 	a.addLinuxCommands(addGroup)

@@ -27,6 +27,7 @@ func (a *application) newPublishCommand() *cobra.Command {
 		bar := a.newProgressBar("publish")
 		options.Progress = bar.setRunProgress
 		options.OnWait = a.reportPublishWait
+		options.OnWarning = func(err error) { fmt.Fprintln(a.stderr, "cpstore: warning:", err) }
 		run, err := store.Publish(ctx, arguments[0], bucket, prefix, options)
 		bar.close()
 		if err != nil {
@@ -41,10 +42,16 @@ func (a *application) newPublishCommand() *cobra.Command {
 		Long: "Upload a directory in parallel and commit its manifest last, only if absent.\n" +
 			"Modes, modification times, empty directories and symbolic links are kept.\n" +
 			"It fails if DIR has no files, or changes meanwhile.\n" +
+			"With --until, it uploads while DIR is being written, and publishes its final state.\n" +
 			"Running it again resumes, and restores deleted objects.",
-		Example: "  cpstore publish /data/run-42 runs/42 --exclude Thumbnail_Images --exclude '*.tmp' --md5",
-		Args:    cobra.ExactArgs(2),
+		Example: "  cpstore publish /data/run-42 runs/42 --exclude Thumbnail_Images --exclude '*.tmp' --md5\n" +
+			"  cpstore publish /data/run-43 runs/43 --until /CopyComplete.txt",
+		Args: cobra.ExactArgs(2),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			// An unset shell variable must not publish an unfinished directory.
+			if command.Flags().Changed("until") && (options.Until == "") {
+				return newUsageError("--until is the empty string")
+			}
 			if isDryRun {
 				return a.planPublish(command.Context(), arguments[0], arguments[1], options)
 			}
@@ -53,6 +60,9 @@ func (a *application) newPublishCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, excludeUsage)
+	flags.StringVar(&options.Until, "until", "", "upload meanwhile, and commit once a file that matches `GLOB` exists")
+	flags.BoolVar(&options.TrustsModificationTimes, "trust-mtime", false,
+		"with --until on SMB, FAT or FUSE: no writer restores a modification time, so do not read all files again")
 	flags.BoolVar(&isDryRun, "dry-run", false, "check DIR and list its entries, but upload nothing")
 	flags.BoolVar(&options.FollowsLinks, "follow-links", false, followLinksUsage)
 	flags.BoolVar(&options.Digests.MD5, "md5", false, "record each file's MD5 in the manifest and the object")

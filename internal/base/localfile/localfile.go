@@ -66,6 +66,9 @@ func useOpenFile(ctx context.Context, file *os.File, flag int, use func(*os.File
 // openFile is os.OpenFile for an existing file. For a FIFO, it waits for a peer or the end of ctx.
 func openFile(ctx context.Context, path string, flag int) (*os.File, error) {
 	info, err := os.Stat(path)
+	if (err == nil) && info.Mode().IsRegular() && (flag == os.O_RDONLY) {
+		return OpenSource(path)
+	}
 	if err != nil || info.Mode().Type() != fs.ModeNamedPipe {
 		return os.OpenFile(path, flag, 0)
 	}

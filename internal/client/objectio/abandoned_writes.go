@@ -81,7 +81,7 @@ func (c *Client) recordAbandonedWrite(ctx context.Context, t Target, command *pr
 	for index := 1; index < command.CountMembers(); index++ {
 		keys = append(keys, command.GetMember(index).Key)
 	}
-	addsVersions := (command.GetCommit() != nil) || (command.GetCommitPack() != nil) || (command.GetUndelete() != nil)
+	addsVersions := (command.GetCommit() != nil) || (command.GetPack() != nil) || (command.GetUndelete() != nil)
 	tracker.mutex.Lock()
 	defer tracker.mutex.Unlock()
 	tracker.writes = append(tracker.writes, abandonedWrite{

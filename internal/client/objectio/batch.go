@@ -96,6 +96,8 @@ type batchRequest struct {
 	memberCount, elementCount int
 	getKey                    func(index int) string
 	getEncodedBytes           func(index int) int
+	// countExtraElements, if set, adds to elementCount.
+	countExtraElements func(index int) int
 	// send is called concurrently, with the indexes of one batch in ascending order of key.
 	send func(ctx context.Context, indexes []int) error
 }
@@ -121,7 +123,11 @@ func (c *Client) forEachBatch(ctx context.Context, request batchRequest) error {
 		for shardIndex, indexes := range shards {
 			var budget batchBudget
 			for _, index := range indexes[:min(len(indexes), maxMemberCount)] {
-				if !budget.tryAddMember(request.getEncodedBytes(index), request.elementCount) {
+				elementCount := request.elementCount
+				if request.countExtraElements != nil {
+					elementCount += request.countExtraElements(index)
+				}
+				if !budget.tryAddMember(request.getEncodedBytes(index), elementCount) {
 					break
 				}
 			}
@@ -170,9 +176,10 @@ func runBatches[Member keyMember](
 	}
 	err := c.forEachBatch(ctx, batchRequest{
 		operation: operation, bucket: bucket, memberCount: len(members), send: proposeMembers,
-		elementCount:    keyMemberElementCount,
-		getKey:          func(index int) string { return members[index].GetKey() },
-		getEncodedBytes: func(index int) int { return members[index].SizeVT() },
+		elementCount:       keyMemberElementCount,
+		getKey:             func(index int) string { return members[index].GetKey() },
+		getEncodedBytes:    func(index int) int { return members[index].SizeVT() },
+		countExtraElements: func(index int) int { return countContentElements(members[index]) },
 	})
 	return results, err
 }
@@ -242,7 +249,7 @@ func (c *Client) sendBatch(
 		return nil, err
 	}
 	memberCount := command.CountMembers()
-	isSingle := (memberCount == 1) && (command.GetCommitPack().GetStripe() == nil)
+	isSingle := (memberCount == 1) && (command.GetCommitPack().GetStripe() == nil) && (command.RunUpload == nil)
 	if isSingle {
 		single := &protocol.Command{}
 		single.SelectMember(command.GetMember(0))

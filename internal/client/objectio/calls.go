@@ -210,9 +210,15 @@ func (c *Client) callBucketShards(
 func (c *Client) ProposeCommand(
 	ctx context.Context, t Target, command *protocol.Command, undecided error,
 ) (*protocol.CommandResult, error) {
+	return c.proposeToShard(ctx, c.GetShardID(t), t, command, undecided)
+}
+
+func (c *Client) proposeToShard(
+	ctx context.Context, shardID protocol.ShardID, t Target, command *protocol.Command, undecided error,
+) (*protocol.CommandResult, error) {
 	command.BucketId = t.bucketID
 	command.Key = t.Key
-	request := &protocol.ProposeRequest{ShardId: c.GetShardID(t), Command: command}
+	request := &protocol.ProposeRequest{ShardId: shardID, Command: command}
 	result := &protocol.CommandResult{}
 	request.ReaderId = t.readerID
 	request.Caller = protocol.GetCaller(ctx)

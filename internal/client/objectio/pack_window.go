@@ -30,12 +30,20 @@ func (c *Client) PutPlan(
 	ctx context.Context, window *PackWindow, plan PackPlan, maxMemberCount int, read MemberReader,
 	consume func([]PackEntry, []MemberResult) error,
 ) error {
+	return window.sendPlan(ctx, plan, maxMemberCount, read, c.PutPack, consume)
+}
+
+// sendPlan is PutPlan with send in place of PutPack.
+func (w *PackWindow) sendPlan(
+	ctx context.Context, plan PackPlan, maxMemberCount int, read MemberReader,
+	send func(context.Context, *Pack) ([]MemberResult, error), consume func([]PackEntry, []MemberResult) error,
+) error {
 	for remaining := plan.Entries; len(remaining) > 0; remaining = remaining[len(plan.Entries):] {
 		plan.Entries = remaining
 		if maxMemberCount > 0 {
 			plan.Entries = remaining[:min(maxMemberCount, len(remaining))]
 		}
-		entryCount, weight, err := window.acquireEntries(ctx, plan.Entries)
+		entryCount, weight, err := w.acquireEntries(ctx, plan.Entries)
 		if err != nil {
 			return ConvertError(ctx, err, ErrUnavailable)
 		}
@@ -44,10 +52,10 @@ func (c *Client) PutPlan(
 		startTime := time.Now()
 		var results []MemberResult
 		if err == nil {
-			results, err = c.PutPack(ctx, pack)
+			results, err = send(ctx, pack)
 			pack.Release()
 		}
-		window.releaseWeight(weight, time.Since(startTime) < maxPromptStripeDuration)
+		w.releaseWeight(weight, time.Since(startTime) < maxPromptStripeDuration)
 		if err == nil {
 			err = consume(plan.Entries, results)
 		}

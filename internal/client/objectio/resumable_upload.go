@@ -73,7 +73,7 @@ func (u *resumableUpload) findInterruptedUpload(ctx context.Context) error {
 		if (upload.Key != u.target.Key) || upload.IsMultipart || hasOtherOwner {
 			continue
 		}
-		parts, err := u.listParts(ctx, upload.UploadId)
+		parts, err := u.client.listFinishedParts(ctx, u.target, upload.UploadId, resumablePartETag)
 		if err != nil && !errors.Is(err, ErrUploadNotFound) {
 			return err
 		}
@@ -104,21 +104,23 @@ func (u *resumableUpload) listUploads(ctx context.Context) ([]*protocol.Upload, 
 	return response.GetUploads(), err
 }
 
-// listParts returns the finished parts of an upload that have resumablePartETag, by number.
-func (u *resumableUpload) listParts(ctx context.Context, uploadID []byte) (map[uint32]*protocol.Part, error) {
+// listFinishedParts returns the parts of an upload that have etag, by number.
+func (c *Client) listFinishedParts(
+	ctx context.Context, t Target, uploadID []byte, etag string,
+) (map[uint32]*protocol.Part, error) {
 	parts := map[uint32]*protocol.Part{}
 	request := &protocol.ListPartsRequest{
-		BucketId: u.target.bucketID, Key: u.target.Key, UploadId: uploadID, Limit: MaxPageSize,
+		BucketId: t.bucketID, Key: t.Key, UploadId: uploadID, Limit: MaxPageSize,
 	}
 	for {
 		response := &protocol.ListPartsResponse{}
-		err := u.client.queryShard(ctx, u.target, protocol.Method_LIST_PARTS, request, response)
+		err := c.queryShard(ctx, t, protocol.Method_LIST_PARTS, request, response)
 		if err != nil {
 			return nil, err
 		}
 		for _, part := range response.Parts {
 			request.AfterNumber = part.Number
-			if part.Etag == resumablePartETag {
+			if part.Etag == etag {
 				parts[part.Number] = part
 			}
 		}

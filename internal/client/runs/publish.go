@@ -32,6 +32,15 @@ type PublishOptions struct {
 	Progress func(Progress)
 	// OnWait is called once, if the call must wait for a Publish of other files to the same or an overlapping prefix.
 	OnWait func()
+	// Until, if set, is a glob like those of Exclude. The call uploads the directory while it is being written,
+	// and publishes its final state once a matching file exists. It outlasts outages and changes, until its
+	// context ends. Progress may then decrease. PlanPublish ignores it.
+	Until string
+	// TrustsModificationTimes asserts that no writer restores a file's modification time. Without it, a call
+	// with Until reads each file again after the marker, if the file system has no change time.
+	TrustsModificationTimes bool
+	// OnWarning receives, about once a minute at most, a problem that a call with Until waits out.
+	OnWarning func(error)
 }
 
 // publication is the state of one Publish call.
@@ -52,6 +61,10 @@ type publication struct {
 	hasLostRace bool
 	// isStored is set once the files of manifest have been uploaded or found.
 	isStored bool
+	// stager is set if the files stay invisible until all are uploaded.
+	stager *stager
+	// isDirectoryVerified is set once those files are being committed. A later change of the directory is ignored.
+	isDirectoryVerified bool
 	// writtenVersions corresponds to the states of scan. It holds the version that was written since the latest intent,
 	// and so needs no renewal, or 0.
 	writtenVersions []atomic.Uint64
@@ -76,7 +89,8 @@ type publication struct {
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
-// It fails with ErrFileChanged if the directory changes during the call.
+// It fails with ErrFileChanged if the directory changes during the call, unless Until is set. If the caller could not
+// delete a stale file, for its grant or in a write-once bucket, no file is visible before that has been checked.
 // It never changes stored bytes: if the prefix holds other content, or a manifest of other files,
 // it fails with ErrPreconditionFailed. If deleting objects would resolve that, it wraps a *PublishConflictError.
 func (c *Client) Publish(
@@ -84,7 +98,12 @@ func (c *Client) Publish(
 ) (RunInfo, error) {
 	ctx = admission.WithoutQueueBound(ctx)
 	p := c.newPublication(ctx, bucket, prefix, options)
-	run, err := p.publishRun(ctx, directory)
+	publish := p.publishDirectory
+	if options.Until != "" {
+		publish = p.publishUntil
+	}
+	run, err := publish(ctx, directory)
+	p.closeStager(ctx, err == nil)
 	if err != nil {
 		return RunInfo{}, objectio.WrapError("publish", bucket, prefix, err)
 	}
@@ -105,7 +124,7 @@ func (p *publication) getFullPath(file ManifestFile) string {
 	return p.scan.getFullPath(file.GetLocalPath())
 }
 
-func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo, error) {
+func (p *publication) publishDirectory(ctx context.Context, directory string) (RunInfo, error) {
 	err := p.scanAndValidate(ctx, directory)
 	if err != nil {
 		return RunInfo{}, err
@@ -119,6 +138,9 @@ func (p *publication) publishRun(ctx context.Context, directory string) (RunInfo
 		return RunInfo{}, err
 	}
 	p.fingerprint = p.scan.computeFingerprint()
+	if p.stager != nil {
+		p.stager.setScan(p.scan)
+	}
 	p.scan.waitUntilConclusive()
 	var run RunInfo
 	err = p.client.retryCommit(ctx, func() (err error) {
@@ -213,8 +235,13 @@ func (p *publication) storeFiles(ctx context.Context) error {
 		return err
 	}
 	p.manifest = p.scan.manifest
-	if p.isWriteOnce() {
-		return p.storeWriteOnceFiles(ctx)
+	p.isDirectoryVerified = false
+	err = p.openStagerIfFinal(ctx)
+	if err != nil {
+		return err
+	}
+	if p.isWriteOnce() || (p.stager != nil) {
+		return p.storeFinalFiles(ctx)
 	}
 	return p.storeFileList(ctx, p.manifest.Files, p.options.Progress)
 }
@@ -254,6 +281,7 @@ func (p *publication) restoreRun(ctx context.Context, run RunInfo) error {
 		return err
 	}
 	p.isStored = false
+	p.isDirectoryVerified = false
 	p.manifest = published
 	p.manifest.Files = p.scan.manifest.Files
 	copy(p.manifest.Files, published.Files)
@@ -478,6 +506,10 @@ func (p *publication) uploadFile(
 
 func (p *publication) recordUpload(path string, version uint64) {
 	p.uploadedCount.Add(1)
+	p.recordWrittenVersion(path, version)
+}
+
+func (p *publication) recordWrittenVersion(path string, version uint64) {
 	index, isFound := p.scan.fileIndex.findEncodedPath(path)
 	if isFound {
 		p.writtenVersions[index].Store(version)

@@ -24,17 +24,22 @@ func PlanPublish(ctx context.Context, directory, bucket, prefix string, options 
 	return newRunInfo(p.scan.manifest, objectio.ObjectInfo{Bucket: bucket, Key: joinKey(prefix, ManifestName)}), nil
 }
 
-// scanAndValidate sets p.scan.
-func (p *publication) scanAndValidate(ctx context.Context, directory string) error {
+// parseLocalRun checks the arguments, and reads nothing.
+func (p *publication) parseLocalRun(directory string) (localRun, error) {
 	// Such a run would enclose every other key, and DeletePrefix would refuse it.
 	if strings.TrimRight(p.prefix, "/") == "" {
-		return fmt.Errorf("%w: the prefix is empty", objectio.ErrInvalidArgument)
+		return localRun{}, fmt.Errorf("%w: the prefix is empty", objectio.ErrInvalidArgument)
 	}
 	exclude, err := parseGlobs(p.options.Exclude)
+	return localRun{directory: directory, exclude: exclude, followsLinks: p.options.FollowsLinks}, err
+}
+
+// scanAndValidate sets p.scan.
+func (p *publication) scanAndValidate(ctx context.Context, directory string) error {
+	local, err := p.parseLocalRun(directory)
 	if err != nil {
 		return err
 	}
-	local := localRun{directory: directory, exclude: exclude, followsLinks: p.options.FollowsLinks}
 	p.scan, err = local.scanDirectory(ctx)
 	if err != nil {
 		return err

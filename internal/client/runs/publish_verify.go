@@ -21,7 +21,7 @@ const (
 // verifyRun checks the objects and then the directory again, since hours may have passed since the first file.
 func (p *publication) verifyRun(ctx context.Context) error {
 	err := p.protectFiles(ctx)
-	if err != nil {
+	if (err != nil) || p.isDirectoryVerified {
 		return err
 	}
 	return p.verifyDirectory(ctx)

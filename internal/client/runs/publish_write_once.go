@@ -10,10 +10,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// storeWriteOnceFiles is storeFiles for a bucket in which each upload to an unused key is final. Those come last, so
+// storeFinalFiles is storeFiles for a caller that cannot undo an upload to an unused key. Those come last, so
 // that a publisher with a conflict makes none. A deleted key accepts only its former content, and only a put compares
 // that, so the uploads to such keys precede them.
-func (p *publication) storeWriteOnceFiles(ctx context.Context) error {
+func (p *publication) storeFinalFiles(ctx context.Context) error {
 	deletedFiles, otherFiles, err := p.partitionFiles(ctx)
 	if (err != nil) || p.hasConflicts() {
 		return err
@@ -22,10 +22,17 @@ func (p *publication) storeWriteOnceFiles(ctx context.Context) error {
 	if (err != nil) || p.hasConflicts() {
 		return err
 	}
-	err = p.storeFileList(ctx, otherFiles, p.newPartialReporter(deletedFiles))
+	storeFiles := p.storeFileList
+	if p.stager != nil {
+		storeFiles = p.stageFileList
+	}
+	err = storeFiles(ctx, otherFiles, p.newPartialReporter(deletedFiles))
 	p.manifest.Files = slices.Concat(deletedFiles, otherFiles)
 	slices.SortFunc(p.manifest.Files, func(a, b ManifestFile) int { return compareFilePath(a, b.Path) })
-	return err
+	if (err != nil) || (p.stager == nil) {
+		return err
+	}
+	return p.commitStagedFiles(ctx)
 }
 
 // storedFile is a file whose key has an object.

@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
 // MarkerName is the top-level file that Finish creates last.
@@ -100,6 +101,7 @@ func (i *Instrument) WriteCycles(ctx context.Context) error {
 
 // WriteCycle writes the next cycle.
 func (i *Instrument) WriteCycle() error {
+	i.recordError(WaitForClockTick(i.directory))
 	i.cycle++
 	cycleBytes := i.options.SizeBytes / int64(i.options.CycleCount)
 	metricsBytes := cycleBytes / metricsShare
@@ -128,6 +130,7 @@ func (i *Instrument) WriteCycle() error {
 
 // Finish makes a change of each kind, and then creates the marker.
 func (i *Instrument) Finish() error {
+	i.recordError(WaitForClockTick(i.directory))
 	if i.cycle > 0 {
 		i.correctCycle(1)
 		i.renameEntry("Logs", "CompletedLogs")
@@ -138,6 +141,24 @@ func (i *Instrument) Finish() error {
 	i.writeFile("RunCompletionStatus.xml", os.O_TRUNC, 700)
 	i.writeFile(MarkerName, os.O_TRUNC, 0)
 	return i.err
+}
+
+// WaitForClockTick returns once the file system of directory gives a write a later change time than any before.
+// In simulated time, a reader's own wait for that takes no real time. It has no effect except on Linux.
+func WaitForClockTick(directory string) error {
+	var first localfile.State
+	for runtime.GOOS == "linux" {
+		err := os.Chown(directory, -1, -1)
+		if err != nil {
+			return err
+		}
+		state, err := localfile.ReadState(directory)
+		if (err != nil) || (!first.IsZero() && state.IsInodeChangedSince(first)) {
+			return err
+		}
+		first = state
+	}
+	return nil
 }
 
 func formatBaseCallPath(lane, cycle int) string {

@@ -1,0 +1,301 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/fstest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
+)
+
+// settleTime lets a publisher see a change twice, and stage it.
+const settleTime = 5 * time.Second
+
+// publisher is a Publish with Until to the prefix "run".
+type publisher struct {
+	cancel context.CancelFunc
+	done   sync.WaitGroup
+	run    client.RunInfo
+	err    error
+}
+
+func (f *fixture) startPublisher(
+	store *client.Client, bucket, directory string, options client.PublishOptions,
+) *publisher {
+	p := &publisher{}
+	var ctx context.Context
+	// A deadline would replace the timeout of each request.
+	ctx, p.cancel = context.WithCancel(f.ctx)
+	time.AfterFunc(time.Hour, p.cancel)
+	options.Until = instrument.MarkerName
+	p.done.Go(func() { p.run, p.err = store.Publish(ctx, directory, bucket, "run", options) })
+	f.t.Cleanup(p.stopPublisher)
+	return p
+}
+
+func (p *publisher) stopPublisher() {
+	p.cancel()
+	p.done.Wait()
+}
+
+// requirePublished waits for p, and requires that the run is exactly directory and that nothing stays staged.
+func (f *fixture) requirePublished(p *publisher, bucket, directory string) {
+	f.t.Helper()
+	p.done.Wait()
+	require.NoError(f.t, p.err)
+	_, err := f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{Directory: directory})
+	require.NoError(f.t, err)
+	require.Equal(f.t, len(p.run.Manifest.Files)+1, f.countKeys(bucket))
+	require.Empty(f.t, f.listRunUploads(bucket))
+}
+
+func (f *fixture) countKeys(bucket string) (keyCount int) {
+	for _, err := range f.store.List(f.ctx, bucket, client.ListOptions{}) {
+		require.NoError(f.t, err)
+		keyCount++
+	}
+	return keyCount
+}
+
+func (f *fixture) listRunUploads(bucket string) []client.RunUploadInfo {
+	infos, err := f.store.ListRunUploads(f.ctx, bucket, "")
+	require.NoError(f.t, err)
+	return infos
+}
+
+// writeAt changes a file in place, or creates it.
+func writeAt(t *testing.T, path string, offset int64, size int) {
+	require.NoError(t, instrument.WaitForClockTick(filepath.Dir(path)))
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	require.NoError(t, err)
+	_, err = file.WriteAt(testutil.GenerateBytes(size), offset)
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
+func writeMarker(t *testing.T, directory string) {
+	writeAt(t, filepath.Join(directory, instrument.MarkerName), 0, 0)
+}
+
+// generateStagedRun returns a run with one large file, and enough small ones to be staged before the marker.
+func generateStagedRun() fstest.MapFS {
+	run := fstest.MapFS{"reads": {Data: testutil.GenerateBytes(3 << 20)}}
+	for index := range 30 {
+		run[fmt.Sprint("tiles/", index)] = &fstest.MapFile{Data: testutil.GenerateBytes(40_000)}
+	}
+	return run
+}
+
+func TestPublishUntilStoresTheFinalDirectoryOfAnInstrument(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		grant := admin.Grant{Bucket: writeOnceBucket, Prefix: "run", CanCreate: true}
+		creator := f.newClientWithGrants("creator", grant)
+		directory := t.TempDir()
+		const cycleCount = 8
+		sequencer, err := instrument.New(directory,
+			instrument.Options{CycleCount: cycleCount, SizeBytes: 20 << 20, ThumbnailCount: 10})
+		require.NoError(t, err)
+		options := client.PublishOptions{Digests: client.DigestSelection{MD5: true}}
+		p := f.startPublisher(creator, writeOnceBucket, directory, options)
+		for range cycleCount {
+			require.NoError(t, sequencer.WriteCycle())
+			time.Sleep(time.Second)
+			require.Zero(t, f.countKeys(writeOnceBucket))
+		}
+		require.Greater(t, f.listRunUploads(writeOnceBucket)[0].Size, int64(19<<20))
+
+		require.NoError(t, sequencer.Finish())
+		f.requirePublished(p, writeOnceBucket, directory)
+		require.Len(t, p.run.Manifest.Files, p.run.TransferredCount)
+		info, err := f.store.Stat(f.ctx, writeOnceBucket, "run/"+p.run.Manifest.Files[2].Path)
+		require.NoError(t, err)
+		require.True(t, info.IsImmutable)
+		require.NotEmpty(t, info.UserMetadata)
+
+		repeated := f.startPublisher(creator, writeOnceBucket, directory, options)
+		f.requirePublished(repeated, writeOnceBucket, directory)
+		require.Zero(t, repeated.run.TransferredCount)
+		unfinished := f.startPublisher(creator, writeOnceBucket, t.TempDir(), options)
+		unfinished.done.Wait()
+		require.ErrorIs(t, unfinished.err, client.ErrPreconditionFailed)
+	})
+}
+
+func TestPublishUntilUploadsOnlyTheChangedPartsOfALargeFile(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		path := filepath.Join(directory, "reads")
+		store, counter := f.newCountedClient()
+		p := f.startPublisher(store, bucket, directory, client.PublishOptions{})
+		requireUploadedBytes := func(expected int) {
+			t.Helper()
+			time.Sleep(settleTime)
+			require.InDelta(t, expected*3/2, counter.sentBytes.Swap(0), 100_000)
+		}
+		const appendBytes = 2 << 20
+		for index := range int64(3) {
+			writeAt(t, path, index*appendBytes, appendBytes)
+			requireUploadedBytes(appendBytes)
+		}
+		writeAt(t, path, appendBytes+5, 10)
+		requireUploadedBytes(appendBytes)
+
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path+".tmp", content, 0o600))
+		require.NoError(t, os.Rename(path+".tmp", path))
+		requireUploadedBytes(0)
+		require.NoError(t, os.Truncate(path, appendBytes*3/2))
+		requireUploadedBytes(appendBytes / 2)
+
+		writeMarker(t, directory)
+		requireUploadedBytes(0)
+		f.requirePublished(p, bucket, directory)
+	})
+}
+
+func TestPublishUntilDetectsChangesThatKeepSizeAndTime(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, generateStagedRun())
+		p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
+		time.Sleep(settleTime)
+		require.EqualValues(t, 31, f.listRunUploads(bucket)[0].FileCount)
+		for _, name := range []string{"reads", "tiles/7"} {
+			require.NoError(t, overwriteKeepingModificationTime(filepath.Join(directory, name)))
+		}
+		require.NoError(t, os.Remove(filepath.Join(directory, "tiles/8")))
+		writeMarker(t, directory)
+		f.requirePublished(p, bucket, directory)
+	})
+}
+
+func TestPublishUntilContinuesAfterARestartAndAnOutage(t *testing.T) {
+	shortenTimeout := func(options *simcluster.Options) { options.Settings.StageTimeout.Duration = 20 * time.Second }
+	runInConfiguredCluster(t, shortenTimeout, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, generateStagedRun())
+		first := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
+		time.Sleep(settleTime)
+		first.stopPublisher()
+		require.ErrorIs(t, first.err, context.Canceled)
+		require.NoError(t, overwriteKeepingModificationTime(filepath.Join(directory, "tiles/7")))
+
+		store, counter := f.newCountedClient()
+		var warnings []error
+		options := client.PublishOptions{OnWarning: func(err error) { warnings = append(warnings, err) }}
+		second := f.startPublisher(store, bucket, directory, options)
+		time.Sleep(settleTime)
+		f.Network.Isolate("counted")
+		writeAt(t, filepath.Join(directory, "more"), 0, 1<<20)
+		writeMarker(t, directory)
+		time.Sleep(2 * client.DefaultTimeout)
+		f.Network.Heal()
+		f.requirePublished(second, bucket, directory)
+		require.Equal(t, 3, second.run.TransferredCount)
+		require.Less(t, counter.sentBytes.Load(), int64(2<<20))
+		require.ErrorIs(t, errors.Join(warnings...), client.ErrUnavailable)
+	})
+}
+
+func TestAbortOfARunUploadReturnsItsSpaceAndSparesItsPublisher(t *testing.T) {
+	shortenTimeout := func(options *simcluster.Options) { options.Settings.StageTimeout.Duration = 20 * time.Second }
+	runInConfiguredCluster(t, shortenTimeout, func(t *testing.T, f *fixture) {
+		grant := admin.Grant{Bucket: bucket, CanCreate: true}
+		creator, other := f.newClientWithGrants("creator", grant), f.newClientWithGrants("other", grant)
+		directory := writeRun(t, generateStagedRun())
+		p := f.startPublisher(creator, bucket, directory, client.PublishOptions{})
+		time.Sleep(settleTime)
+		p.stopPublisher()
+		info := f.listRunUploads(bucket)[0]
+		require.Equal(t, "run/", info.Prefix)
+		require.EqualValues(t, 3<<20+30*40_000, info.Size)
+		require.ErrorIs(t, other.AbortRunUpload(f.ctx, info), client.ErrPermissionDenied)
+		stagedBytes := f.MeasureStorageBytes()
+		require.NoError(t, f.store.AbortRunUpload(f.ctx, info))
+		require.Empty(t, f.listRunUploads(bucket))
+		f.WaitUntil(reclamationBound, func() error {
+			if f.MeasureStorageBytes() > stagedBytes-info.Size {
+				return errors.New("the space has not returned")
+			}
+			return nil
+		})
+
+		// A renewal detects the first abort, and only the commit detects the second.
+		p = f.startPublisher(creator, bucket, directory, client.PublishOptions{})
+		for _, delay := range []time.Duration{settleTime, 25 * time.Second} {
+			time.Sleep(delay)
+			require.Equal(t, info.Size, f.listRunUploads(bucket)[0].Size)
+			require.NoError(t, f.store.AbortRunUpload(f.ctx, info))
+		}
+		writeMarker(t, directory)
+		f.requirePublished(p, bucket, directory)
+	})
+}
+
+func TestPublishUntilOutlastsChangesAfterTheMarker(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := writeRun(t, generateStagedRun())
+		writeMarker(t, filepath.Join(directory, "tiles"))
+		appendOnce := sync.OnceFunc(func() { writeAt(t, filepath.Join(directory, "tiles/3"), 40_000, 10) })
+		options := client.PublishOptions{Progress: func(progress client.Progress) {
+			if progress.DoneFileCount == progress.TotalFileCount {
+				appendOnce()
+			}
+		}}
+		f.requirePublished(f.startPublisher(f.store, bucket, directory, options), bucket, directory)
+	})
+}
+
+func TestPublishUntilRefusesBadArguments(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		publishUntil := func(directory, bucket, prefix, glob string) error {
+			_, err := f.store.Publish(f.ctx, directory, bucket, prefix, client.PublishOptions{Until: glob})
+			return err
+		}
+		directory := t.TempDir()
+		require.ErrorIs(t, publishUntil(directory, bucket, "run", "[a"), client.ErrInvalidArgument)
+		require.ErrorIs(t, publishUntil(directory, bucket, "", "done"), client.ErrInvalidArgument)
+		require.ErrorIs(t, publishUntil(directory, "absent", "run", "done"), client.ErrBucketNotFound)
+		require.ErrorIs(t, publishUntil(filepath.Join(directory, "absent"), bucket, "run", "done"), os.ErrNotExist)
+		reader := f.newClientWithGrants("reader", admin.Grant{Bucket: bucket, CanRead: true})
+		_, err := reader.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{Until: "done"})
+		require.ErrorIs(t, err, client.ErrPermissionDenied)
+	})
+}
+
+func TestGrowingFileDoesNotBlockAPrefixWithoutDeletes(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		require.NoError(t, f.store.CreateBucket(f.ctx, writeOnceBucket, client.BucketOptions{IsWriteOnce: true}))
+		creator := f.newClientWithGrants("creator", admin.Grant{Bucket: bucket, Prefix: "run", CanCreate: true})
+		for bucket, store := range map[string]*client.Client{bucket: creator, writeOnceBucket: f.store} {
+			directory := writeRun(t, generateStagedRun())
+			growOnce := sync.OnceFunc(func() {
+				writeAt(t, filepath.Join(directory, "reads"), 3<<20, 10)
+				writeAt(t, filepath.Join(directory, "tiles/3"), 40_000, 10)
+			})
+			options := client.PublishOptions{Progress: func(progress client.Progress) {
+				if progress.DoneFileCount == progress.TotalFileCount {
+					growOnce()
+				}
+			}}
+			_, err := store.Publish(f.ctx, directory, bucket, "run", options)
+			require.ErrorIs(t, err, client.ErrFileChanged)
+
+			p := &publisher{}
+			p.run, p.err = store.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{})
+			f.requirePublished(p, bucket, directory)
+			require.Equal(t, 2, p.run.TransferredCount)
+		}
+	})
+}

@@ -1,0 +1,279 @@
+package objectio
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// maxDroppedKeys keeps a RenewRunUpload with the longest keys within the size limit of a command.
+const maxDroppedKeys = 48
+
+// RunUpload holds files below one prefix that are durable but invisible, until CommitMembers makes them objects.
+// The cluster identifies it by the prefix and the access key, and keeps it for multipart_timeout after its last use.
+//
+// It caches what the shards hold. The cache decides only what is uploaded: a commit names the content that it expects.
+// Concurrent calls must have distinct keys.
+type RunUpload struct {
+	client *Client
+	// target has the prefix as its key.
+	target Target
+	window PackWindow
+
+	mutex sync.Mutex
+	// ids holds the highest known ID of the run upload in each shard, or 0 if the shard has not been used.
+	ids []uint64
+	// isLoaded is set for each shard whose members have been listed.
+	isLoaded []bool
+	members  map[string]stagedMember
+}
+
+// stagedMember is lost once its shard has reported a higher ID than runUploadID.
+type stagedMember struct {
+	runUploadID uint64
+	// content is unset for an upload that StageParts has not compared with a whole file.
+	content  Content
+	uploadID []byte
+	// parts holds the finished parts of uploadID by number. It is nil until they have been listed.
+	parts map[uint32]*protocol.Part
+	// contentParts are those of parts that hold content.
+	contentParts []*protocol.Part
+}
+
+// Content identifies the bytes of a file.
+type Content struct {
+	Size     int64
+	Checksum Checksum
+}
+
+// SupportsRunUploads requires that a bucket has been resolved.
+func (c *Client) SupportsRunUploads() bool { return c.supportsBatches() }
+
+// OpenRunUpload returns the caller's run upload for prefix, which ends with a slash. Its first use creates it.
+func (c *Client) OpenRunUpload(ctx context.Context, bucket, prefix string) (*RunUpload, error) {
+	t, err := c.resolveTarget(ctx, bucket, prefix)
+	if err != nil {
+		return nil, err
+	}
+	if !c.SupportsRunUploads() {
+		return nil, fmt.Errorf("%w: a run upload needs v0.5.0 on every metadata server", ErrInvalidArgument)
+	}
+	u := &RunUpload{client: c, target: t, members: map[string]stagedMember{}}
+	u.ids = make([]uint64, c.GetSettings().ShardCount)
+	u.isLoaded = make([]bool, len(u.ids))
+	return u, nil
+}
+
+// LoadMembers finds what an earlier process has staged in the shards of keys. It lists each shard once.
+func (u *RunUpload) LoadMembers(ctx context.Context, keys []string) error {
+	shardIDs := make([]protocol.ShardID, len(keys))
+	for index, key := range keys {
+		shardIDs[index] = u.getShardID(key)
+	}
+	slices.Sort(shardIDs)
+	return forEachShard(ctx, slices.Compact(shardIDs), u.loadShard)
+}
+
+// LoadAllMembers is LoadMembers for every shard. It also shows the run upload to operators before it has a member.
+func (u *RunUpload) LoadAllMembers(ctx context.Context) error {
+	err := u.renewShard(ctx, u.getShardID(u.target.Key), nil)
+	if err != nil {
+		return err
+	}
+	return forEachShard(ctx, ListShardIDs(uint32(len(u.ids))), u.loadShard)
+}
+
+// forEachShard calls visit concurrently, and returns its first error.
+func forEachShard(
+	ctx context.Context, shardIDs []protocol.ShardID, visit func(context.Context, protocol.ShardID) error,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentBatches)
+	for _, shardID := range shardIDs {
+		group.Go(func() error { return visit(ctx, shardID) })
+	}
+	return group.Wait()
+}
+
+func (u *RunUpload) listMembers(
+	ctx context.Context, shardID protocol.ShardID, afterKey string,
+) (*protocol.ListMembersResponse, error) {
+	request := &protocol.ListMembersRequest{
+		ShardId: shardID, BucketId: u.target.bucketID, Prefix: u.target.Key, AfterKey: afterKey,
+	}
+	response := &protocol.ListMembersResponse{}
+	call := rpc.Request{Method: protocol.Method_LIST_MEMBERS, Message: request, Response: response}
+	return response, u.client.callGroup(ctx, shardID, call, ErrUnavailable)
+}
+
+// MayDelete reports whether the caller's grants allow the delete of every key below the prefix.
+// It asks the shard of key.
+func (u *RunUpload) MayDelete(ctx context.Context, key string) (bool, error) {
+	response, err := u.listMembers(ctx, u.getShardID(key), "")
+	return response.MayDelete, err
+}
+
+func (u *RunUpload) loadShard(ctx context.Context, shardID protocol.ShardID) error {
+	for afterKey := ""; !u.isLoaded[shardID]; {
+		response, err := u.listMembers(ctx, shardID, afterKey)
+		if err != nil {
+			return err
+		}
+		u.recordID(shardID, response.RunUploadId)
+		for _, listed := range response.Members {
+			member := stagedMember{runUploadID: response.RunUploadId, uploadID: listed.UploadId}
+			member.content.Size = int64(listed.Size)
+			copy(member.content.Checksum[:], listed.Checksum)
+			u.setMember(listed.Key, member)
+			afterKey = listed.Key
+		}
+		u.isLoaded[shardID] = !response.IsTruncated
+	}
+	return nil
+}
+
+func (u *RunUpload) makeTarget(key string) Target {
+	t := u.target
+	t.Key = key
+	return t
+}
+
+func (u *RunUpload) getShardID(key string) protocol.ShardID {
+	return protocol.ComputeShardID(u.target.bucketID, key, uint32(len(u.ids)))
+}
+
+func (u *RunUpload) makeName() *protocol.RunUploadName {
+	return &protocol.RunUploadName{Prefix: u.target.Key}
+}
+
+func (u *RunUpload) recordID(shardID protocol.ShardID, runUploadID uint64) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.ids[shardID] = max(u.ids[shardID], runUploadID)
+}
+
+func (u *RunUpload) listUsedShards() (shardIDs []protocol.ShardID) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for shardID, runUploadID := range u.ids {
+		if runUploadID != 0 {
+			shardIDs = append(shardIDs, protocol.ShardID(shardID))
+		}
+	}
+	return shardIDs
+}
+
+func (u *RunUpload) getMember(key string) (_ stagedMember, isStaged bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	member, isStaged := u.members[key]
+	if !isStaged || (member.runUploadID != u.ids[u.getShardID(key)]) {
+		return stagedMember{}, false
+	}
+	return member, true
+}
+
+func (u *RunUpload) setMember(key string, member stagedMember) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.members[key] = member
+}
+
+func (u *RunUpload) forgetMember(key string) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	delete(u.members, key)
+}
+
+// GetContent returns what a commit of key would store. It is zero for a member that has only some parts of a file.
+func (u *RunUpload) GetContent(key string) (_ Content, isStaged bool) {
+	member, isStaged := u.getMember(key)
+	return member.content, isStaged
+}
+
+// proposeCommand sends a command that creates or renews the run upload of a shard, and returns its ID there.
+func (u *RunUpload) proposeCommand(
+	ctx context.Context, shardID protocol.ShardID, key string, command *protocol.Command,
+) (runUploadID uint64, err error) {
+	command.RunUpload = u.makeName()
+	result, err := u.client.proposeToShard(ctx, shardID, u.makeTarget(key), command, ErrUnavailable)
+	if err != nil {
+		return 0, err
+	}
+	u.recordID(shardID, result.RunUploadId)
+	return result.RunUploadId, nil
+}
+
+func (u *RunUpload) renewShard(ctx context.Context, shardID protocol.ShardID, droppedKeys []string) error {
+	renewal := &protocol.Command_RenewRunUpload{RenewRunUpload: &protocol.RenewRunUpload{DroppedKeys: droppedKeys}}
+	_, err := u.proposeCommand(ctx, shardID, u.target.Key, &protocol.Command{Operation: renewal})
+	return err
+}
+
+// RenewUntilDone keeps the run upload open until ctx ends. It also detects the shards that have lost their members.
+func (u *RunUpload) RenewUntilDone(ctx context.Context) {
+	for {
+		settings := u.client.GetSettings()
+		multipartTimeout := time.Duration(settings.MultipartTimeoutMs) * time.Millisecond
+		if async.Sleep(ctx, min(settings.StageTimeout(), multipartTimeout/renewalsPerTimeout)) != nil {
+			return
+		}
+		_ = forEachShard(ctx, u.listUsedShards(), func(ctx context.Context, shardID protocol.ShardID) error {
+			// An unavailable shard must not cancel the renewals of the others.
+			_ = u.renewShard(ctx, shardID, nil)
+			return nil
+		})
+	}
+}
+
+// DropMembers removes the members whose keys do not satisfy isKept.
+func (u *RunUpload) DropMembers(ctx context.Context, isKept func(key string) bool) error {
+	keysByShard := map[protocol.ShardID][]string{}
+	var shardIDs []protocol.ShardID
+	u.mutex.Lock()
+	for key := range u.members {
+		if !isKept(key) {
+			shardID := u.getShardID(key)
+			if keysByShard[shardID] == nil {
+				shardIDs = append(shardIDs, shardID)
+			}
+			keysByShard[shardID] = append(keysByShard[shardID], key)
+			// After a failure, the shard releases the member with the run upload.
+			delete(u.members, key)
+		}
+	}
+	u.mutex.Unlock()
+	return forEachShard(ctx, shardIDs, func(ctx context.Context, shardID protocol.ShardID) error {
+		for keys := range slices.Chunk(keysByShard[shardID], maxDroppedKeys) {
+			err := u.renewShard(ctx, shardID, keys)
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Abort discards the members that are not committed.
+func (u *RunUpload) Abort(ctx context.Context) error {
+	return u.client.abortRunUpload(ctx, u.target, "", u.listUsedShards())
+}
+
+func (c *Client) abortRunUpload(ctx context.Context, t Target, ownerKeyID string, shardIDs []protocol.ShardID) error {
+	return forEachShard(ctx, shardIDs, func(ctx context.Context, shardID protocol.ShardID) error {
+		command := &protocol.Command{
+			RunUpload: &protocol.RunUploadName{Prefix: t.Key, OwnerKeyId: ownerKeyID},
+			Operation: &protocol.Command_AbortRunUpload{AbortRunUpload: &protocol.AbortRunUpload{}},
+		}
+		_, err := c.proposeToShard(ctx, shardID, t, command, ErrUnavailable)
+		return err
+	})
+}

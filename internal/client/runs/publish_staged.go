@@ -1,0 +1,132 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+// A publisher that cannot replace a stale file must not show one. So it stages all files, checks that the directory
+// is unchanged, and only then commits them. See journal/publish-until.md.
+
+// abortTimeout bounds the delay of a call that has already succeeded.
+const abortTimeout = 5 * time.Second
+
+// openStagerIfFinal sets p.stager if the caller could not delete a file that it has committed.
+func (p *publication) openStagerIfFinal(ctx context.Context) error {
+	if (p.stager != nil) || !p.client.objects.SupportsRunUploads() {
+		return nil
+	}
+	upload, err := p.client.objects.OpenRunUpload(ctx, p.bucket, joinKey(p.prefix, ""))
+	if err != nil {
+		return err
+	}
+	mayDelete, err := upload.MayDelete(ctx, joinKey(p.prefix, ManifestName))
+	switch {
+	case errors.Is(err, objectio.ErrPermissionDenied):
+		// The grants name single keys, and not the prefix that a run upload needs.
+		return nil
+	case (err == nil) && (!mayDelete || p.isWriteOnce()):
+		p.startStager(ctx, upload)
+	}
+	return err
+}
+
+// startStager sets p.stager, and renews upload until closeStager.
+func (p *publication) startStager(ctx context.Context, upload *objectio.RunUpload) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var renewer sync.WaitGroup
+	renewer.Go(func() { upload.RenewUntilDone(ctx) })
+	p.stager = &stager{publication: p, upload: upload, stopRenewals: func() {
+		cancel()
+		renewer.Wait()
+	}}
+}
+
+// closeStager discards the run upload after a successful call. After a failure, the next call continues it.
+func (p *publication) closeStager(ctx context.Context, isPublished bool) {
+	if p.stager == nil {
+		return
+	}
+	p.stager.stopRenewals()
+	if isPublished {
+		ctx, cancel := context.WithTimeout(ctx, abortTimeout)
+		defer cancel()
+		_ = p.stager.upload.Abort(ctx) // After a failure, multipart_timeout discards it.
+	}
+}
+
+// stageFileList is storeFileList without the commits. The files that it has staged keep the version 0.
+func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, report func(Progress)) error {
+	s := p.stager
+	if s.scan != p.scan {
+		s.setScan(p.scan)
+	}
+	err := s.upload.LoadMembers(ctx, p.listKeys(files))
+	if err == nil {
+		err = s.stageFiles(ctx, files, report)
+	}
+	if err != nil {
+		return err
+	}
+	for index, file := range files {
+		entry := s.files[file.Path].entry
+		switch {
+		case file.Version != 0:
+		case entry == nil:
+			return s.fileErr
+		default:
+			files[index].Checksum = entry.Checksum
+			files[index].Digests = entry.Digests
+		}
+	}
+	return nil
+}
+
+// commitStagedFiles completes p.manifest after stageFileList, or finds conflicts.
+func (p *publication) commitStagedFiles(ctx context.Context) error {
+	err := p.verifyDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	p.isDirectoryVerified = true
+	var files []*ManifestFile
+	var commits []objectio.MemberCommit
+	for index, file := range p.manifest.Files {
+		if file.Version != 0 {
+			continue
+		}
+		commit := objectio.MemberCommit{Key: joinKey(p.prefix, file.Path), Content: file.getContent()}
+		commit.Options.IfAbsent = true
+		commit.Options.IsImmutable = true
+		objectio.AddDigestMetadata(&commit.Options, file.Digests)
+		files = append(files, &p.manifest.Files[index])
+		commits = append(commits, commit)
+	}
+	results, err := p.stager.upload.CommitMembers(ctx, commits)
+	for index, result := range results {
+		if result.Err != nil {
+			continue
+		}
+		file := files[index]
+		file.Version = result.Outcome.Version
+		p.recordWrittenVersion(file.Path, file.Version)
+		if p.stager.files[file.Path].isUploaded {
+			p.uploadedCount.Add(1)
+		}
+	}
+	if (err != nil) || !slices.ContainsFunc(files, func(file *ManifestFile) bool { return file.Version == 0 }) {
+		return err
+	}
+	// A shard has lost a member, or its key was taken. The local file still has the verified state, or fails its read.
+	p.isResumed.Store(true)
+	return p.storeFileList(ctx, p.manifest.Files, nil)
+}
+
+func (f ManifestFile) getContent() objectio.Content {
+	return objectio.Content{Size: f.Size, Checksum: f.Checksum}
+}

@@ -1,0 +1,207 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+// stager copies the files of the latest scan into a run upload, where they stay invisible and can be replaced.
+// See journal/publish-until.md.
+type stager struct {
+	tracker
+	publication *publication
+	upload      *objectio.RunUpload
+	scan        *directoryScan
+	// stopRenewals returns once the renewals of upload have ended.
+	stopRenewals func()
+
+	mutex sync.Mutex
+	// fileErr is the first error of a local file since the latest scan. It stops no other file.
+	fileErr error
+}
+
+// setScan is tracker.observeScan, after which the other methods take files of scan.
+func (s *stager) setScan(scan *directoryScan) (hasChanges bool) {
+	s.scan = scan
+	s.fileErr = nil
+	return s.observeScan(scan, time.Now())
+}
+
+func (s *stager) getKey(file ManifestFile) string { return joinKey(s.publication.prefix, file.Path) }
+
+// isStaged reports whether the member of file has the file's content.
+func (s *stager) isStaged(file ManifestFile) bool {
+	entry := s.files[file.Path].entry
+	content, hasMember := s.upload.GetContent(s.getKey(file))
+	return (entry != nil) && hasMember && (content == entry.getContent())
+}
+
+// isPacked reports whether a file is staged in a pack, as opposed to an upload of its own.
+func (s *stager) isPacked(file ManifestFile) bool {
+	objects := s.publication.client.objects
+	if objects.SupportsPacks() {
+		return file.Size < objectio.MaxMemberBytes
+	}
+	return file.Size == 0
+}
+
+// stageFiles makes each file a member. It uploads only what differs, and leaves the errors of local files in fileErr.
+func (s *stager) stageFiles(ctx context.Context, files []ManifestFile, report func(Progress)) error {
+	progress := newProgressCounter(files, report)
+	err := s.compareMembers(ctx, files)
+	if err != nil {
+		return err
+	}
+	var uploads []upload
+	var entries []objectio.PackEntry
+	for index, file := range files {
+		switch {
+		case (file.Version != 0) || s.isStaged(file):
+			progress.addProgress(file.Size, 1)
+		case s.isPacked(file):
+			entries = append(entries, objectio.PackEntry{Key: s.getKey(file), Size: int(file.Size), Index: index})
+		default:
+			uploads = append(uploads, upload{file: &files[index], size: file.Size})
+		}
+	}
+	p := s.publication
+	plans, err := p.client.objects.PlanPacks(ctx, p.bucket, entries)
+	if err != nil {
+		return err
+	}
+	for _, plan := range plans {
+		uploads = append(uploads, upload{plan: plan, size: int64(plan.SumSizes())})
+	}
+	stageWholeFile := func(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+		return s.stageLargeFile(ctx, *file, false, addBytes)
+	}
+	getSize := func(next *upload) int64 { return next.size }
+	return forEachTransfer(ctx, uploads, getSize, p.options.Concurrency, func(ctx context.Context, next *upload) error {
+		if next.file != nil {
+			return progress.processFile(ctx, next.file, stageWholeFile)
+		}
+		return s.stagePlan(ctx, next.plan, files, progress)
+	})
+}
+
+// stagePlan stages the files that the entries of plan index. One that cannot be read becomes a member without an entry.
+func (s *stager) stagePlan(
+	ctx context.Context, plan objectio.PackPlan, files []ManifestFile, progress *progressCounter,
+) error {
+	readMember := func(
+		ctx context.Context, entry objectio.PackEntry, content []byte, _ *objectio.PutOptions,
+	) (objectio.Checksum, error) {
+		return s.readPackedFile(ctx, files[entry.Index], content)
+	}
+	maxMemberCount := s.publication.options.Concurrency
+	return s.upload.StagePlan(ctx, plan, maxMemberCount, readMember, func(staged []objectio.PackEntry) {
+		for _, entry := range staged {
+			s.files[files[entry.Index].Path].isUploaded = true
+			progress.addProgress(int64(entry.Size), 1)
+		}
+	})
+}
+
+// compareMembers reads each packed file that has no entry, and whose member has its size.
+func (s *stager) compareMembers(ctx context.Context, files []ManifestFile) error {
+	files = slices.DeleteFunc(slices.Clone(files), func(file ManifestFile) bool {
+		content, hasMember := s.upload.GetContent(s.getKey(file))
+		return (s.files[file.Path].entry != nil) || !s.isPacked(file) || !hasMember || (content.Size != file.Size)
+	})
+	compareFile := func(ctx context.Context, file *ManifestFile) error {
+		_, err := s.readPackedFile(ctx, *file, make([]byte, file.Size))
+		return err
+	}
+	return forEachFile(ctx, files, s.publication.options.Concurrency, compareFile)
+}
+
+// readFile calls read once the state of file is conclusive, and records the entry that it returns if the file still
+// has that state. It returns no error of the local file.
+func (s *stager) readFile(
+	ctx context.Context, file ManifestFile, read func(*objectio.FileSource) (*ManifestFile, error),
+) error {
+	tracked := s.files[file.Path]
+	tracked.entry = nil
+	err := async.Sleep(ctx, time.Until(tracked.state.GetConclusiveTime()))
+	if err != nil {
+		return objectio.ConvertLocalError(ctx, err)
+	}
+	options := s.publication.options
+	err = s.scan.useFile(ctx, file.GetLocalPath(), options.Digests, func(source *objectio.FileSource) error {
+		entry, err := read(source)
+		if err != nil {
+			return err
+		}
+		info, err := source.Stat()
+		if err != nil {
+			return err
+		}
+		// The path may have named another file when it was opened. An ordinary publish tolerates a chmod.
+		state := localfile.GetState(source.File, info)
+		if state.IsModifiedSince(tracked.state) || ((options.Until != "") && state.IsInodeChangedSince(tracked.state)) {
+			return objectio.ErrFileChanged
+		}
+		tracked.entry = entry
+		return nil
+	})
+	_, isLocal := errors.AsType[*fs.PathError](err)
+	if errors.Is(err, objectio.ErrFileChanged) {
+		err = objectio.NewFileChangedError(s.scan.getFullPath(file.GetLocalPath()))
+		isLocal = true
+	}
+	if !isLocal && !errors.Is(err, objectio.ErrSourceSize) {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.fileErr == nil {
+		s.fileErr = err
+	}
+	return nil
+}
+
+// readPackedFile returns the checksum of content, which is not that of the file if the read has failed.
+func (s *stager) readPackedFile(ctx context.Context, file ManifestFile, content []byte) (objectio.Checksum, error) {
+	err := s.readFile(ctx, file, func(source *objectio.FileSource) (*ManifestFile, error) {
+		var err error
+		file.Checksum, err = source.ReadWhole(ctx, content)
+		file.Digests = source.GetDigests()
+		return &file, err
+	})
+	if s.files[file.Path].entry == nil {
+		// The buffer may hold earlier data of this process.
+		clear(content)
+		file.Checksum = xxh3.Hash128(content).Bytes()
+	}
+	return file.Checksum, err
+}
+
+// stageLargeFile is objectio.RunUpload.StageParts. With isGrowing, the file gets no entry.
+func (s *stager) stageLargeFile(ctx context.Context, file ManifestFile, isGrowing bool, addBytes func(int64)) error {
+	tracked := s.files[file.Path]
+	return s.readFile(ctx, file, func(source *objectio.FileSource) (*ManifestFile, error) {
+		digester := objectio.NewDigester(s.publication.options.Digests)
+		result, err := s.upload.StageParts(ctx, objectio.PartsRequest{
+			Key: s.getKey(file), Source: source, Size: file.Size, IsGrowing: isGrowing, Observer: &digester,
+			Progress: addBytes,
+		})
+		tracked.isUploaded = tracked.isUploaded || result.IsUploaded
+		if isGrowing {
+			return nil, err
+		}
+		tracked.rereadDuration = result.ReadDuration
+		file.Checksum = result.Checksum
+		file.Digests = digester.GetDigests()
+		return &file, err
+	})
+}

@@ -1,0 +1,75 @@
+package runs
+
+import (
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
+)
+
+// tracker remembers, across the scans of a directory, what each file held when it was last read. It performs no I/O.
+//
+// Invariant: a file has an entry only if a read produced it that began after the conclusive time of the file's state,
+// and every later scan has found that state. So a write during or after the read ends the entry at the next scan.
+type tracker struct {
+	// files has the files of the latest scan, by ManifestFile.Path.
+	files map[string]*trackedFile
+}
+
+type trackedFile struct {
+	// state is the earliest of the consecutive observations that equal the latest one.
+	state localfile.State
+	// firstSeenAt is the time of that observation, and isSettled is set once a second one has followed.
+	firstSeenAt time.Time
+	isSettled   bool
+	// hasGrown is set if the observation before state had a lower size.
+	hasGrown bool
+	// entry has the file's size, checksum and digests, or is nil.
+	entry *ManifestFile
+	// rereadDuration is the time that it last took to compare the file with its stored parts.
+	rereadDuration time.Duration
+	// isUploaded is set once this process has uploaded any content of the path.
+	isUploaded bool
+}
+
+// observeScan ends the entries of the files that may have changed, and reports whether scan differs from the previous
+// one. It replaces each state of scan by the earliest equal one, whose conclusive time is earlier.
+func (t *tracker) observeScan(scan *directoryScan, now time.Time) (hasChanges bool) {
+	files := make(map[string]*trackedFile, len(scan.states))
+	for index, state := range scan.states {
+		path := scan.manifest.Files[index].Path
+		file := t.files[path]
+		if file == nil {
+			file = &trackedFile{}
+		}
+		files[path] = file
+		if isSameState(file.state, state) {
+			file.isSettled = true
+			scan.states[index] = file.state
+			continue
+		}
+		hasChanges = hasChanges || !state.IsZero()
+		file.hasGrown = !file.state.IsZero() && (state.Size > file.state.Size)
+		file.state = state
+		file.firstSeenAt = now
+		file.isSettled = false
+		file.entry = nil
+	}
+	hasChanges = hasChanges || (len(files) != len(t.files))
+	t.files = files
+	return hasChanges
+}
+
+// isSameState is false for an unreadable file, and when a period ends in which a mapping may have hidden a write.
+func isSameState(earlier, later localfile.State) bool {
+	return !earlier.IsZero() && !later.IsZero() && !later.IsChangedSince(earlier) &&
+		(later.MayBeMapped == earlier.MayBeMapped)
+}
+
+// forgetEntries ends the entry of each file whose state satisfies isInconclusive.
+func (t *tracker) forgetEntries(isInconclusive func(localfile.State) bool) {
+	for _, file := range t.files {
+		if isInconclusive(file.state) {
+			file.entry = nil
+		}
+	}
+}

@@ -1,0 +1,304 @@
+package runs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/base/localfile"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// The pause between two scans doubles from minScanInterval while nothing changes. It ends at maxScanInterval, or
+	// at idleFactor times the duration of a scan if that is more.
+	minScanInterval = 100 * time.Millisecond
+	maxScanInterval = 2 * time.Second
+	// idleFactor also delays the next comparison of a large file that has changed, by the duration of the last one.
+	idleFactor = 10
+	// Small files wait until this much is due for each shard, so that its pack has some size. Those that replace a
+	// member are counted apart, so that a file that changes in every cycle is uploaded once more, at the marker.
+	heldBytesPerShard = 128 << 10
+	heldFilesPerShard = 8
+	// maxHoldingShardCount bounds what is left to upload at the marker.
+	maxHoldingShardCount = 256
+	maxRetryDelay        = 5 * time.Second
+	warningInterval      = time.Minute
+)
+
+var errNoChangeTime = errors.New("the file system has no reliable change time, so every file is read again after the " +
+	"marker; if no writer restores modification times, --trust-mtime (TrustsModificationTimes) avoids that")
+
+// follower is the state of a Publish with PublishOptions.Until.
+type follower struct {
+	*publication
+	marker markerSearch
+	// storedPaths holds the paths whose keys existed at the start. They cannot be replaced, so they are not staged.
+	storedPaths map[string]bool
+	// nextWarningAt limits the calls of PublishOptions.OnWarning.
+	nextWarningAt time.Time
+	// isRereadReported is set once errNoChangeTime has been reported.
+	isRereadReported bool
+}
+
+// publishUntil stages the directory until its marker exists, and then publishes it. It outlasts outages and changes.
+func (p *publication) publishUntil(ctx context.Context, directory string) (RunInfo, error) {
+	f := &follower{publication: p}
+	err := f.parseArguments(directory)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	for retryIndex := 0; ; retryIndex++ {
+		startTime := time.Now()
+		run, err := f.followAndPublish(ctx)
+		if (ctx.Err() != nil) || !isRetriedByFollower(err) {
+			return run, err
+		}
+		f.reportWarning(fmt.Errorf("trying again after this error: %w", err))
+		if time.Since(startTime) > warningInterval {
+			retryIndex = 0
+		}
+		if (p.stager != nil) && errors.Is(err, objectio.ErrFileChanged) {
+			p.stager.forgetEntries(func(state localfile.State) bool { return state.MayBeMapped })
+		}
+		err = async.Sleep(ctx, async.ComputeBackoff(retryIndex, markerPollInterval, maxRetryDelay))
+		if err != nil {
+			return RunInfo{}, objectio.ConvertLocalError(ctx, err)
+		}
+	}
+}
+
+func (f *follower) parseArguments(directory string) (err error) {
+	f.marker.run, err = f.parseLocalRun(directory)
+	if err != nil {
+		return err
+	}
+	f.marker.globs, err = parseGlobs([]string{f.options.Until})
+	if err != nil {
+		return err
+	}
+	_, err = os.ReadDir(directory)
+	return err
+}
+
+// isRetriedByFollower reports whether an outage, an expiry of staged data or a change of the directory explains err.
+func isRetriedByFollower(err error) bool {
+	runError, isRunError := errors.AsType[*RunError](err)
+	if isRunError {
+		return !slices.ContainsFunc(runError.Problems, isLastingProblem)
+	}
+	return slices.ContainsFunc([]error{
+		objectio.ErrFileChanged, objectio.ErrUnavailable, objectio.ErrOutcomeUnknown, objectio.ErrWriteIDExpired,
+		objectio.ErrAttemptExpired, objectio.ErrUploadNotFound, objectio.ErrInvalidPart,
+	}, func(sentinel error) bool { return errors.Is(err, sentinel) })
+}
+
+// isLastingProblem is false for an entry that was removed during the scan.
+func isLastingProblem(problem RunProblem) bool { return !errors.Is(problem.Err, fs.ErrNotExist) }
+
+func (f *follower) reportWarning(err error) {
+	if time.Now().Before(f.nextWarningAt) {
+		return
+	}
+	f.nextWarningAt = time.Now().Add(warningInterval)
+	f.client.objects.GetLogger().Warn("publish continues", "bucket", f.bucket, "prefix", f.prefix, "error", err)
+	if f.options.OnWarning != nil {
+		f.options.OnWarning(err)
+	}
+}
+
+// followAndPublish is one try. Each begins with what the earlier ones have staged.
+func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
+	hasMarker := f.marker.findMarker(ctx, "", true)
+	var err error
+	if !hasMarker {
+		err = f.checkPrefix(ctx)
+	}
+	if err == nil {
+		err = f.openRunUpload(ctx)
+	}
+	if (err == nil) && !hasMarker {
+		err = f.stageUntilMarker(ctx)
+	}
+	if err != nil {
+		return RunInfo{}, err
+	}
+	if !f.options.TrustsModificationTimes {
+		f.stager.forgetEntries(func(state localfile.State) bool { return !state.HasChangeTime() })
+	}
+	f.isStored = false
+	return f.publishDirectory(ctx, f.marker.run.directory)
+}
+
+// openRunUpload sets f.stager, and finds the members of an earlier process.
+func (f *follower) openRunUpload(ctx context.Context) error {
+	if f.stager == nil {
+		upload, err := f.client.objects.OpenRunUpload(ctx, f.bucket, joinKey(f.prefix, ""))
+		if err != nil {
+			return err
+		}
+		f.startStager(ctx, upload)
+	}
+	return f.stager.upload.LoadAllMembers(ctx)
+}
+
+// checkPrefix fails if the prefix can accept no new run, and otherwise sets storedPaths.
+func (f *follower) checkPrefix(ctx context.Context) error {
+	prefix := joinKey(f.prefix, "")
+	storedPaths := map[string]bool{}
+	for entry, err := range f.client.objects.List(ctx, f.bucket, objectio.ListOptions{Prefix: prefix}) {
+		if err != nil {
+			return err
+		}
+		storedPaths[strings.TrimPrefix(entry.Key, prefix)] = true
+	}
+	if storedPaths[ManifestName] {
+		return fmt.Errorf("%w: the directory has no marker, but %s", objectio.ErrPreconditionFailed, publishedAdvice)
+	}
+	f.storedPaths = storedPaths
+	return f.checkNoRemovedRun(ctx)
+}
+
+// stageUntilMarker returns nil once the marker has been seen. A scan that began earlier may lack the last changes.
+func (f *follower) stageUntilMarker(ctx context.Context) error {
+	// The marker interrupts a scan and a pause, but no upload.
+	waitContext, endWait := context.WithCancel(ctx)
+	var pollers sync.WaitGroup
+	defer pollers.Wait()
+	defer endWait()
+	pollers.Go(func() { f.marker.pollMarker(waitContext, false, endWait) })
+	pollers.Go(func() { f.marker.pollMarker(waitContext, true, endWait) })
+	for interval := minScanInterval; waitContext.Err() == nil; {
+		startTime := time.Now()
+		scan, err := f.marker.run.scanDirectory(waitContext)
+		scanDuration := time.Since(startTime)
+		interval = min(2*interval, max(maxScanInterval, idleFactor*scanDuration))
+		switch {
+		case waitContext.Err() != nil:
+		case errors.Is(err, objectio.ErrInvalidArgument):
+			return err
+		case err != nil:
+			f.reportWarning(err)
+		default:
+			if f.stager.setScan(scan) {
+				interval = max(minScanInterval, 2*scanDuration)
+			}
+			err = f.stageScan(ctx, scan)
+			if err != nil {
+				return err
+			}
+		}
+		_ = async.Sleep(waitContext, interval)
+	}
+	return objectio.ConvertLocalError(ctx, ctx.Err())
+}
+
+// stageScan is one pass over the files of the stager's scan.
+func (f *follower) stageScan(ctx context.Context, scan *directoryScan) error {
+	s := f.stager
+	dueFiles, growingFiles, smallFiles := f.selectFiles(scan)
+	err := s.compareMembers(ctx, smallFiles)
+	if err != nil {
+		return err
+	}
+	err = s.stageFiles(ctx, append(dueFiles, f.selectFullPools(smallFiles)...), nil)
+	if err != nil {
+		return err
+	}
+	stageGrowingFile := func(ctx context.Context, file *ManifestFile) error {
+		return s.stageLargeFile(ctx, *file, true, nil)
+	}
+	err = forEachFile(ctx, growingFiles, f.options.Concurrency, stageGrowingFile)
+	if err != nil {
+		return err
+	}
+	f.reportPass(scan)
+	// A share that is unmounted or failing looks like a directory whose files were deleted.
+	if (len(scan.manifest.Files) == 0) || slices.ContainsFunc(scan.problems, isLastingProblem) {
+		return nil
+	}
+	prefix := joinKey(f.prefix, "")
+	return s.upload.DropMembers(ctx, func(key string) bool { return s.files[key[len(prefix):]] != nil })
+}
+
+// selectFiles returns the large files to stage whole, those that still grow, and the small ones that have settled.
+func (f *follower) selectFiles(scan *directoryScan) (dueFiles, growingFiles, smallFiles []ManifestFile) {
+	s := f.stager
+	now := time.Now()
+	stripeBytes := int64(f.client.objects.GetSettings().ComputeMaxSpanBytes())
+	for _, file := range scan.manifest.Files {
+		if f.storedPaths[file.Path] || s.isStaged(file) {
+			continue
+		}
+		tracked := s.files[file.Path]
+		isQuiet := tracked.isSettled && now.After(tracked.state.GetConclusiveTime())
+		err := protocol.ValidateKey(s.getKey(file))
+		switch {
+		case err != nil:
+			scan.addProblem(file.GetLocalPath(), err)
+		case s.isPacked(file):
+			if isQuiet {
+				smallFiles = append(smallFiles, file)
+			}
+		case isQuiet && (now.Sub(tracked.firstSeenAt) >= idleFactor*tracked.rereadDuration):
+			dueFiles = append(dueFiles, file)
+		case tracked.hasGrown && !tracked.isSettled && (file.Size >= stripeBytes):
+			growingFiles = append(growingFiles, file)
+		}
+	}
+	return dueFiles, growingFiles, smallFiles
+}
+
+// selectFullPools returns the small files that must no longer be held back.
+func (f *follower) selectFullPools(smallFiles []ManifestFile) (selected []ManifestFile) {
+	pools := map[bool][]ManifestFile{}
+	for _, file := range smallFiles {
+		_, hasMember := f.stager.upload.GetContent(f.stager.getKey(file))
+		if !f.stager.isStaged(file) {
+			pools[hasMember] = append(pools[hasMember], file)
+		}
+	}
+	shardCount := min(int(f.client.objects.GetSettings().ShardCount), maxHoldingShardCount)
+	for _, pool := range pools {
+		if (len(pool) >= shardCount*heldFilesPerShard) || (sumSizes(pool) >= int64(shardCount)*heldBytesPerShard) {
+			selected = append(selected, pool...)
+		}
+	}
+	return selected
+}
+
+// reportPass reports the staged files, and whatever will fail or delay the commit.
+func (f *follower) reportPass(scan *directoryScan) {
+	s := f.stager
+	problems := slices.DeleteFunc(slices.Clone(scan.problems), func(p RunProblem) bool { return !isLastingProblem(p) })
+	hasNoChangeTime := func(state localfile.State) bool { return !state.IsZero() && !state.HasChangeTime() }
+	switch {
+	case len(problems) > 0:
+		f.reportWarning(newRunError(objectio.ErrInvalidArgument, "these entries cannot be published yet", problems))
+	case (s.fileErr != nil) && !errors.Is(s.fileErr, objectio.ErrFileChanged):
+		f.reportWarning(s.fileErr)
+	case !f.options.TrustsModificationTimes && !f.isRereadReported && slices.ContainsFunc(scan.states, hasNoChangeTime):
+		f.isRereadReported = true
+		f.nextWarningAt = time.Time{}
+		f.reportWarning(errNoChangeTime)
+	}
+	if f.options.Progress == nil {
+		return
+	}
+	progress := Progress{TotalBytes: sumSizes(scan.manifest.Files), TotalFileCount: len(scan.manifest.Files)}
+	for _, file := range scan.manifest.Files {
+		if s.isStaged(file) {
+			progress.DoneBytes += file.Size
+			progress.DoneFileCount++
+		}
+	}
+	f.options.Progress(progress)
+}
