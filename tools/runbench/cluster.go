@@ -58,15 +58,7 @@ func startCluster(t testing.TB, o options) *cluster {
 		testcluster.ReservePorts(t), storageCount, o.dataFragmentCount, o.parityFragmentCount, o.shardCount)
 	require.NoError(t, os.WriteFile(devcluster.GetOptionsPath(c.Directory), []byte(text), 0o600))
 
-	command := c.newCommand(o.serverCores, "dev", "--dir", c.Directory)
-	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
-	command.Stderr = os.Stderr
-	stdout, err := command.StdoutPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
-	t.Cleanup(func() { _ = command.Wait() }) // The error is the cancellation of t's context.
-	line, err := bufio.NewReader(stdout).ReadString('\n')
-	require.NoError(t, err, "%s ended before it was ready", command)
+	line := c.startUntilReady(o.serverCores, "dev", "--dir", c.Directory)
 	require.Regexp(t, "^ready.*https://", line, "expected a ready cluster with TLS")
 
 	description, err := os.ReadFile(filepath.Join(c.Directory, devcluster.DescriptionFileName))
@@ -75,6 +67,20 @@ func startCluster(t testing.TB, o options) *cluster {
 	_, err = c.runClient("bucket", "create", bucket)
 	require.NoError(t, err)
 	return c
+}
+
+// startUntilReady starts a command that ends with the test, and returns the first line of its output.
+func (c *cluster) startUntilReady(cores string, arguments ...string) string {
+	command := c.newCommand(cores, arguments...)
+	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
+	command.Stderr = os.Stderr
+	stdout, err := command.StdoutPipe()
+	require.NoError(c.t, err)
+	require.NoError(c.t, command.Start())
+	c.t.Cleanup(func() { _ = command.Wait() }) // The error is the cancellation of t's context.
+	line, err := bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(c.t, err, "%s ended before it was ready", command)
+	return line
 }
 
 // newCommand returns a command line of the measured binary, restricted to cores unless that is empty.

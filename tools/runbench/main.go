@@ -4,6 +4,7 @@ package main
 import (
 	"os"
 	"testing"
+	"time"
 
 	"github.com/spf13/pflag"
 
@@ -26,6 +27,8 @@ type options struct {
 	filesDirectory string
 	// serverCores and clientCores are arguments of taskset --cpu-list, or empty for all cores.
 	serverCores, clientCores string
+	// cycleInterval is the minimum duration of a cycle of the instrument.
+	cycleInterval time.Duration
 	// gatewayCount has no flag. Only the S3 mounts need a gateway.
 	gatewayCount int
 	// fileSystemNames selects among fileSystems, and roundCount is the number of measurements of each.
@@ -48,8 +51,11 @@ func main() {
 	pflag.StringSliceVar(&o.fileSystemNames, "file-systems", listFileSystemNames(), "what Mount/* compares")
 	pflag.IntVar(&o.roundCount, "rounds", 3, "measurements of each file system")
 	pflag.StringVar(&o.rclonePath, "rclone", ".tools/clients/bin/rclone", "the rclone program")
+	pflag.DurationVar(&o.cycleInterval, "cycle-interval", 200*time.Millisecond, "minimum duration of a cycle")
 
-	var benchmarks []runner.Benchmark
+	benchmarks := []runner.Benchmark{{Name: "Instrument", F: func(b *testing.B) {
+		reportInstrumentResult(b, measureInstrument(b, o))
+	}}}
 	for _, shape := range shapes {
 		benchmarks = append(benchmarks,
 			runner.Benchmark{Name: shape.name + "/Run", F: func(b *testing.B) {

@@ -47,13 +47,24 @@ func TestOneObjectIsMeasured(t *testing.T) {
 	requireResults(t, measureOneObject(t, newTinyOptions(t), shapes[0]), "publish", "verify", "download", "rm")
 }
 
-// The other file systems, and samtools, may not be installed.
-func TestTarOfAMountIsMeasured(t *testing.T) {
+func skipWithoutFUSE(t *testing.T) {
 	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
 	if err != nil {
 		t.Skipf("FUSE is not available: %v", err)
 	}
 	require.NoError(t, device.Close())
+}
+
+func TestInstrumentIsMeasured(t *testing.T) {
+	skipWithoutFUSE(t)
+	result := measureInstrument(t, newTinyOptions(t))
+	require.Positive(t, result.firstByteDelay)
+	require.Positive(t, result.uploadedBytes)
+}
+
+// The other file systems, and samtools, may not be installed.
+func TestTarOfAMountIsMeasured(t *testing.T) {
+	skipWithoutFUSE(t)
 	o := newTinyOptions(t)
 	o.fileSystemNames = []string{"cpstore"}
 	o.roundCount = 1

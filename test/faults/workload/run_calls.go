@@ -84,6 +84,9 @@ func (c runCaller) publishRun(source runSource, options client.PublishOptions) e
 	operation.Content = source.name
 	run, err := c.store.Publish(c.ctx, source.directory, c.bucket.name, c.prefix, options)
 	variant := string(history.Publish)
+	if options.Until != "" {
+		variant = "publish until"
+	}
 	switch {
 	case err == nil:
 		operation.Result = history.Committed
@@ -92,13 +95,18 @@ func (c runCaller) publishRun(source runSource, options client.PublishOptions) e
 			c.AddViolation(history.Runs, "publish of %s to %s returned %+v", source.name, c.prefix, run.Manifest)
 		}
 		if (run.TransferredCount > 0) && (run.TransferredCount < len(run.Manifest.Files)) {
-			variant = "resumed publish"
+			variant = "resumed " + variant
 		}
 	case errors.Is(err, client.ErrOutcomeUnknown):
 	case errors.Is(err, client.ErrPreconditionFailed):
 		operation.Result = history.PreconditionFailed
 		operation.StoredContents = c.listOtherSources(source)
-	case errors.Is(err, client.ErrUnavailable):
+		if options.Until != "" {
+			// Before the marker, any manifest is a conflict.
+			operation.StoredContents = append(operation.StoredContents, source.name)
+		}
+	case errors.Is(err, client.ErrUnavailable) && (options.Until == ""):
+		// With Until, an earlier try of the call may have had an unknown outcome.
 		operation.Result = history.Refused
 	}
 	c.checkRunWriteError(operation, err)

@@ -112,6 +112,10 @@ func (g *runGroup) runCommand(random *rand.Rand, destination string) {
 	source := g.sources[random.IntN(4)/3]
 	draw := random.IntN(100)
 	switch {
+	case draw < 12:
+		g.publishWhileWriting(random, path, source, destination+"-source")
+	case draw < 14:
+		g.abortRunUploads(random)
 	case draw < 40:
 		g.repeatCommand(random, path, func(caller runCaller, onProgress func(client.Progress)) error {
 			return caller.publishRun(source, client.PublishOptions{Concurrency: random.IntN(3), Progress: onProgress})

@@ -1,0 +1,66 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
+	const (
+		shardPackage = "./internal/metadata/shard"
+		shardPath    = "internal/metadata/shard/run_upload.go"
+		statePath    = "internal/base/localfile/state.go"
+		stagedPath   = runsDirectory + "publish_staged.go"
+		untilPath    = runsDirectory + "until.go"
+		endTest      = "TestEveryEndOfARunUploadReleasesItsMembers"
+	)
+	requireFailingTests(t, map[string]testedRule{
+		"commit-names-content": {
+			substitution{shardPath, "Equal(content.Checksum, commit.Object.Checksum)", "Equal(nil, nil)"},
+			shardPackage, "TestCommitOfMembersNamesTheirContent",
+		},
+		"commit-takes-member": {
+			substitution{shardPath, "if result.Outcome.GetVersion() == t.index {", "if result == nil {"},
+			shardPackage, "TestMembersAreInvisibleUntilCommitted",
+		},
+		"staging-is-fenced": {
+			substitution{shardPath, "err = t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)", ""},
+			shardPackage, "TestAbortedPackIsNotStaged",
+		},
+		"recovery-closes-run-uploads": {
+			substitution{"internal/metadata/shard/recovery.go",
+				"t.closeRunUploads(t.makeKey(tableRunUploads), math.MaxUint64)", ""},
+			shardPackage, endTest,
+		},
+		"owner-of-abort": {
+			substitution{"internal/metadata/run_upload.go",
+				"return s.authorizePrefixDeletion(view, keyID, command.BucketId, name.Prefix)", "return nil"},
+			"./client", "TestAbortOfARunUpload",
+		},
+		"change-time": {
+			substitution{statePath, "(s.changedUnixNs != earlier.changedUnixNs) || ", ""},
+			"./client", "TestPublishUntilDetectsChangesThatKeepSizeAndTime",
+		},
+		"inode-number": {
+			substitution{statePath, " || (s.number != earlier.number)", ""},
+			"./client", "TestPublishUntilDistinguishesContentsWithOneTimestamp",
+		},
+		"conclusive-time": {
+			substitution{statePath, ".Add(s.getTimestampResolution() + clockTick)", ""},
+			"./client", "TestPublishUntilDistinguishesContentsWithOneTimestamp",
+		},
+		"read-again-without-change-time": {
+			substitution{untilPath, "bool { return !state.HasChangeTime() }", "bool { return false }"},
+			"./client", "TestPublishUntilReadsAgainWithoutAChangeTime",
+		},
+		"end-of-mapping": {
+			substitution{runsDirectory + "tracker.go", "(later.MayBeMapped == earlier.MayBeMapped)", "true"},
+			"./client", "TestPublishUntilDetectsWritesThroughAMapping",
+		},
+		"scan-before-commit": {
+			substitution{stagedPath, "err := p.verifyDirectory(ctx)", "var err error"},
+			"./client", "TestPublishUntilOutlastsChangesAfterTheMarker",
+		},
+		"staging-without-deletes": {
+			substitution{stagedPath, "(!mayDelete || p.isWriteOnce())", "mayDelete && false"},
+			"./client", "TestGrowingFileDoesNotBlockAPrefixWithoutDeletes",
+		},
+	})
+}
