@@ -74,6 +74,9 @@ func runPhases(ctx context.Context, o *options) error {
 			err = errors.Join(err, c.runPhase(ctx, l, listed))
 		}
 	}
+	if ctx.Err() != nil {
+		return errors.Join(err, context.Cause(ctx))
+	}
 	verification := phase{name: "verification", run: func(*cluster, context.Context, figures) error {
 		return l.visitObjects(ctx, l.getObject)
 	}}
