@@ -31,6 +31,11 @@ func (t *table[ID, Record]) get(id ID) (result Record) {
 	return result
 }
 
+// isSharedWith takes constant time, since update copies the records.
+func (t *table[ID, Record]) isSharedWith(other *table[ID, Record]) bool {
+	return (len(t.records) == len(other.records)) && ((len(t.records) == 0) || (&t.records[0] == &other.records[0]))
+}
+
 // update returns the table with changes applied. viewEpoch is the epoch of the view that holds t.
 func (t *table[ID, Record]) update(changes []Record, viewEpoch uint64) table[ID, Record] {
 	if len(changes) == 0 {

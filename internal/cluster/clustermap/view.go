@@ -165,6 +165,11 @@ func (v *View) Delta(afterEpoch uint64) *protocol.ClusterMap {
 	return delta
 }
 
+// HasSameServers reports whether other shares v's settings, nodes and disks. It may be false for equal copies.
+func (v *View) HasSameServers(other *View) bool {
+	return (v.settings == other.settings) && v.nodes.isSharedWith(&other.nodes) && v.disks.isSharedWith(&other.disks)
+}
+
 // CountChangedDisks returns the number of disks that have changed after afterEpoch.
 func (v *View) CountChangedDisks(afterEpoch uint64) int { return len(v.disks.listChanges(afterEpoch)) }
 

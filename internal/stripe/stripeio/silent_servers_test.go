@@ -25,6 +25,22 @@ func (f *fixture) addPausedServers(count int, rack string) {
 	f.transfer.router.Install(delta)
 }
 
+func TestPickersAreRebuiltOnlyAfterAChangeOfTheServers(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		isRebuiltAfter := func(delta *protocol.ClusterMap) bool {
+			previous := f.transfer.getPickers()
+			delta.BaseEpoch, delta.Epoch = previous.view.Epoch(), previous.view.Epoch()+1
+			f.transfer.router.Install(delta)
+			require.Equal(f.t, delta.Epoch, f.transfer.getPickers().view.Epoch())
+			return f.transfer.getPickers().primary != previous.primary
+		}
+		require.False(f.t, isRebuiltAfter(&protocol.ClusterMap{Buckets: []*protocol.Bucket{{Id: 1, Name: "runs"}}}))
+		require.True(f.t, isRebuiltAfter(&protocol.ClusterMap{Nodes: []*protocol.Node{{Id: 3, IsDown: true}}}))
+		require.True(f.t, isRebuiltAfter(&protocol.ClusterMap{Disks: []*protocol.Disk{{Id: 3, NodeId: 3}}}))
+		require.True(f.t, isRebuiltAfter(&protocol.ClusterMap{Settings: &protocol.Settings{}}))
+	})
+}
+
 func TestHedgesLeaveAPausedRack(t *testing.T) {
 	runWithServers(t, func(f *fixture) {
 		f.warmUp()

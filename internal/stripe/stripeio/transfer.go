@@ -86,7 +86,7 @@ func (t *Transfer) PreconnectServers() {
 // GetHedgeCount returns the number of fragment requests that have been hedged.
 func (t *Transfer) GetHedgeCount() int64 { return t.hedgeCount.Load() }
 
-// getPickers builds them once per epoch, however many operations are waiting.
+// getPickers builds them once per change of the servers, however many operations are waiting.
 func (t *Transfer) getPickers() *pickers {
 	cached := t.pickers.Load()
 	if (cached != nil) && (cached.view == t.router.View()) {
@@ -96,12 +96,15 @@ func (t *Transfer) getPickers() *pickers {
 	defer t.pickersMutex.Unlock()
 	view := t.router.View()
 	cached = t.pickers.Load()
-	if (cached == nil) || (cached.view != view) {
-		cached = &pickers{view: view, primary: placement.NewPicker(view), caches: placement.NewCacheRing(view)}
-		cached.getFallback = sync.OnceValue(func() *placement.Picker { return placement.NewFallbackPicker(view) })
-		t.pickers.Store(cached)
+	next := &pickers{view: view}
+	if (cached != nil) && cached.view.HasSameServers(view) {
+		next.primary, next.getFallback, next.caches = cached.primary, cached.getFallback, cached.caches
+	} else {
+		next.primary, next.caches = placement.NewPicker(view), placement.NewCacheRing(view)
+		next.getFallback = sync.OnceValue(func() *placement.Picker { return placement.NewFallbackPicker(view) })
 	}
-	return cached
+	t.pickers.Store(next)
+	return next
 }
 
 // health orders disks by how likely they are to answer promptly.
