@@ -17,7 +17,8 @@ func newLargeMap(diskCount protocol.DiskID, revision uint32) *protocol.ClusterMa
 	clusterMap := newTestMap(1)
 	clusterMap.Settings.Revision = revision
 	for id := range diskCount {
-		clusterMap.Disks = append(clusterMap.Disks, &protocol.Disk{Epoch: 1, Id: id + 1, Path: fmt.Sprintf("%200d", id)})
+		disk := &protocol.Disk{Epoch: 1, Id: id + 1, Path: fmt.Sprintf("%200d", id)}
+		clusterMap.Disks = append(clusterMap.Disks, disk)
 	}
 	return clusterMap
 }

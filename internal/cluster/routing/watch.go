@@ -164,9 +164,7 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 			continue
 		}
 		if (view == nil) && (len(addresses) <= maxPreconnectedSeeds) {
-			for _, address := range addresses[nextIndex:] {
-				r.pool.Connect(address)
-			}
+			r.connectToAll(addresses[nextIndex:])
 		}
 		var hedgeTimer <-chan time.Time
 		if view == nil && nextIndex < len(addresses) {
@@ -180,6 +178,12 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 			err := protocol.Errorf(protocol.Code_UNAVAILABLE, "no answer to WATCH_MAP within %s", watchTimeout)
 			return "", cmp.Or[error](protocol.FindUnformedClusterError(lastError), err)
 		}
+	}
+}
+
+func (r *Router) connectToAll(addresses []string) {
+	for _, address := range addresses {
+		r.pool.Connect(address)
 	}
 }
 

@@ -1,9 +1,9 @@
 package multiraft
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -145,11 +145,12 @@ func (h *Host) GetStatus(groupID protocol.GroupID) (GroupStatus, bool) {
 
 // ListGroups returns the status of every local replica, ordered by group ID. It never blocks.
 func (h *Host) ListGroups() []GroupStatus {
-	var statuses []GroupStatus
-	for _, g := range *h.groups.Load() {
-		statuses = append(statuses, g.getStatus())
+	groups := *h.groups.Load()
+	statuses := slices.Grow([]GroupStatus(nil), len(groups))
+	// Several loops poll this, and a status is too large to sort.
+	for _, groupID := range slices.Sorted(maps.Keys(groups)) {
+		statuses = append(statuses, groups[groupID].getStatus())
 	}
-	slices.SortFunc(statuses, func(a, b GroupStatus) int { return cmp.Compare(a.GroupID, b.GroupID) })
 	return statuses
 }
 
