@@ -1,0 +1,43 @@
+# Costs that are products, on the way to 24,000 disks
+
+`bin/manyservers` runs a cluster as processes, and profiles each phase. The runs below had 2,880 to 14,400 disks on a machine of 32 cores that
+other work kept at a load of 20 to 130. Each is a single run, so they locate costs and do not compare speeds closely. [The map](client-map.md) has its own entry.
+
+## Found and fixed
+
+| Cost | Evidence | Change |
+|---|---|---|
+| Digests: disks × shards, all at once after a restart | 45% of the metadata servers' CPU. At 2,880 disks, 687 exchanges timed out and were repeated | Two processors per server compute digests. A storage server has one request open at each. An unanswered shard is retried after up to 6 rounds |
+| Those reads, and the verdicts', shared the clients' limit | At 7,200 disks: "this server has 32768 reads pending", and clients failed | Background reads have 4,096 of the 32,768, in the order of arrival. At 14,400 disks that error did not recur |
+| Each heartbeat scanned all disks for each led shard | 4% of the CPU at 2,880 disks | A leader follows the changed disks |
+| After a restart, each shard's report listed every disk | By count, 18 MB at 24,000 disks: above the limit of a heartbeat if a server leads 60 shards | A report names at most 1,024. Beyond that it has no `open_count_sum` |
+| The deleter asked for every shard's status in each of 32 phases | 21% of an idle server with 4,096 shards | It first checks for queued deletes |
+| A stripe beside an excluded rack scanned every disk | [The paused rack](bugs/paused-rack-stalls-put.md) | The best of 256 draws |
+| Moves off over 512 flash disks scanned every stripe; each moved fragment scanned every disk | By reading; not measured | Each scan samples 512 disks; an index by server |
+| `status --wait` polled every server four times a second | By reading | It pauses for twice the time of a poll, up to 2 s |
+
+**Why the shorter report is safe.** Its readers accept `suspect_disk_ids` only with the `open_count_sum` of their own map. Without it, `maintenance start`
+asks for another try, and the shard counts as not counted. A disk leaves a leader's candidates only once it is audited. It needs another audit only after its
+record changes, which adds it again. A recovery of the map may break that, so it causes a full scan.
+
+Backing off from a shard that *defers* a comparison was tried and dropped. A deferral is how a disk waits for a repair, and the two processors already bound its cost.
+
+## Idle shards still tick
+
+Six servers with 4,096 shards and one operation a second used 2.46 cores before these changes, and 1.93 after. The guess that ticks were most of it was wrong:
+in the profile of the second run, committing and applying them is about 40%, the Raft timers 13%, and the loops that poll every replica's status 13%.
+
+A lazy tick was designed and not built. An idle shard would claim up to 10 s in one tick, if no entry lies between that and the previous one, and a command would be preceded
+by the tick that is due. That is safe for leases. But ticks are also the only writes of an idle server, from which it learns that its disk hangs and that a follower is behind.
+Keys are hashed, so a cluster in use has no idle shard, and the target needs 256 shards: a sixteenth of this cost.
+
+## Left as they are
+
+| Cost | Measured | At 24,000 disks and 256 shards |
+|---|---|---|
+| One comparison of a disk with a shard | 20 to 30 µs beside its fragments | 2 to 3 minutes of one core for a pass over empty disks, shared by the metadata servers |
+| A leader's state for each reopened disk, for 1.5 × `stage_timeout` | 100 bytes | 600 MB over all metadata servers |
+| A row for each reopened disk in each replica | by count | 18 million rows. One audited epoch per shard would replace them, but changes the log's format |
+| Deletes and verdicts: a request per disk and metadata server | by count | with 36 metadata servers, 1,200 and 2,400 a second at each |
+| The control leader's plan, status and heartbeats | 36 ms a second; 84 at 48,000 disks (`BenchmarkIdleSecond`) | the same |
+| `status` | 210 bytes a disk | 5 MB |
