@@ -149,6 +149,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [Bottlenecks on the way to 240 servers](fleet.md)
 - [The fleet's rate, and the tail that remains](fleet-tail.md)
 - [The full cluster with a key for each client](full-fleet.md)
+- [Costs that are products, on the way to 24,000 disks](thousand-servers.md)
+- [A compact map, cached on disk](client-map.md)
 - [Separate machines of two cores, before v0.2.0](earlier-fleet-figures.md)
 
 ## Bugs

@@ -8,9 +8,9 @@ other work kept at a load of 20 to 130. Each is a single run, so they locate cos
 | Cost | Evidence | Change |
 |---|---|---|
 | Digests: disks × shards, all at once after a restart | 45% of the metadata servers' CPU. At 2,880 disks, 687 exchanges timed out and were repeated | Two processors per server compute digests. A storage server has one request open at each. An unanswered shard is retried after up to 6 rounds |
-| Those reads, and the verdicts', shared the clients' limit | At 7,200 disks: "this server has 32768 reads pending", and clients failed | Background reads have 4,096 of the 32,768, in the order of arrival. At 14,400 disks that error did not recur |
+| Those reads, and the verdicts', shared the clients' limit | At 7,200 disks: "this server has 32768 reads pending", and clients failed | Background reads have 4,096 of the 32,768, in the order of arrival. That error did not recur at 14,400 disks, although with the default timers instead of 60 s |
 | Each heartbeat scanned all disks for each led shard | 4% of the CPU at 2,880 disks | A leader follows the changed disks |
-| After a restart, each shard's report listed every disk | By count, 18 MB at 24,000 disks: above the limit of a heartbeat if a server leads 60 shards | A report names at most 1,024. Beyond that it has no `open_count_sum` |
+| After a restart, each shard's report listed every disk | By count, 14 MB a second at 24,000 disks, and above the limit of a heartbeat if a server leads 76 shards | A report names at most 1,024. Beyond that it has no `open_count_sum` |
 | The deleter asked for every shard's status in each of 32 phases | 21% of an idle server with 4,096 shards | It first checks for queued deletes |
 | A stripe beside an excluded rack scanned every disk | [The paused rack](bugs/paused-rack-stalls-put.md) | The best of 256 draws |
 | Moves off over 512 flash disks scanned every stripe; each moved fragment scanned every disk | By reading; not measured | Each scan samples 512 disks; an index by server |
