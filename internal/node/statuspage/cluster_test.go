@@ -182,8 +182,9 @@ func TestPageFollowsADrain(t *testing.T) {
 		}
 		require.NoError(t, admin.DrainNode(t.Context(), f.router, "storage-1"))
 		time.Sleep(500 * time.Millisecond)
+		fragmentBytes := uint64(protocol.ComputeFragmentSize(protocol.ComputeEncryptedSize(objectBytes), 4))
 		waitForDrain(func(drain admin.DrainProgress) bool {
-			return (drain.RemainingBytes > 0) && (drain.RemainingBytes == drain.RemainingFragmentCount*objectBytes/4)
+			return (drain.RemainingBytes > 0) && (drain.RemainingBytes == drain.RemainingFragmentCount*fragmentBytes)
 		})
 		page := f.requirePage("/", http.StatusOK, "<h2>healthy", `copying, about [\d.]+ [KM]iB in \d+ fragments left`)
 		waitForDrain(func(drain admin.DrainProgress) bool { return drain.RemainingFragmentCount == 0 })
