@@ -1,13 +1,14 @@
 # One format for small files, encryption and re-coding
 
-**This is a design. None of it is built.** The [primitives](#measured-primitives) are measured and [prefix delegation](#the-model) is
-model-checked; every other cost is calculated. Paths are below `internal/`, and `shard/` is `metadata/shard/`.
+Spans, encryption, byte-range reads and `object_layout` are built as [Layout](#layout), [Encryption](#encryption) and [Upgrade](#upgrade) describe; [their record](#what-building-it-changed)
+has the measurements. [Packs](packs.md) and [rewrites](pack-rewrite.md) are built too, and their entries replace the design here where they differ. All payloads are still inside TLS.
+[Prefix delegation](#the-model) is only model-checked, and the costs at 1,000 servers are calculated. Paths are below `internal/`, and `shard/` is `metadata/shard/`.
 
 Three problems change the same rows, so they get one format.
 
 - **Small files.** Each pays for a stripe, a log entry and lookups, and its k shrinks (`stripe/erasure/layout.go`). On v0.4.0 with 4+2,
   [`runbench`](../docs/benchmarking.md#whole-runs) stores `Tiles` in 2.41 times its size and `Chunks` in 2.57 times, and one object in 1.50 times.
-- **Encryption.** Storage disks hold plaintext. Storage servers accept any grant in the bucket (`authorizeFragment` in `storage/handlers.go`),
+- **Encryption.** On v0.4.0, storage disks hold plaintext. Storage servers accept any grant in the bucket (`authorizeFragment` in `storage/handlers.go`),
   so files that shared a stripe could read each other.
 - **Re-coding.** Rows name a stripe by the attempt ID that also seeds its checksums (`stripe/checksum`), so its coding cannot change.
 
@@ -103,7 +104,7 @@ Chunk i of a span is AES-256-GCM under the span's key, without associated data. 
 0 for the others. That is the STREAM construction. A key belongs to one span, so a chunk cannot be moved, and the row's size rules out truncation.
 Each tag but the last follows its chunk. The order of spans, and their sizes, rest on the rows, which arrive inside TLS.
 
-**Nonces.** The only function that encrypts draws the key itself and returns it: `EncryptSpan(destination, plaintext) Span`. So no key meets two
+**Nonces.** The only function that encrypts draws the key itself and returns it: `EncryptSpan(data, plaintextSize) *Span`. So no key meets two
 plaintexts, whatever happens to the source.
 
 | Event | Effect |
@@ -120,16 +121,16 @@ would have to fetch the key. *Keys derived from a pack's secret* save 32 bytes a
 **Tags.** They cost 0.024% of large objects, and 48 bytes of each row with the key. The last one is in the row because a segment pads each
 fragment to a page ([segment format](../docs/formats/segment.md#segments)). With its tag, a 64 KiB object at 2+3 would take 9 pages a fragment
 instead of 8: 12.5% more disk for `peak`. Objects of exactly 128 KiB, 256 KiB and so on still pay that page. Go's `Seal` appends the tag and `Open`
-expects it there, so a buffer needs 16 spare bytes, and concurrent members must not be sealed next to each other in place.
+expects it there, so the last chunk passes through a scratch buffer. That copy spares every buffer 16 spare bytes, and lets neighbours be sealed concurrently.
 
 **Chunk size.** A file of up to 64 KiB is one chunk of its own size, so smaller chunks help only short ranges of large files. Those read 64 KiB
 today too. 4 KiB chunks cost up to 14% more CPU and 0.39% of the space, and would put tags back into the 64 KiB object.
 
 **An 8 KiB get reads 8 KiB.** An earlier prototype read a whole block for it, 8 times its bytes. `ReadFragmentRequest` gains `byte_offset` and `byte_count`,
-and the reply then has no checksum table. The client asks for whole chunks of data fragments, and the tags verify them. After a bad tag, an error or
-the hedge delay it takes today's path (`readBlocks` in `stripe/stripeio/read.go`), which names the damaged fragment, reports it and decodes. If the
-blocks pass and a tag still fails, it decodes without each fragment of that chunk in turn, and then fails with `ErrChecksumMismatch`.
-A span without a key always takes the block path. So does a small stripe that is read from any k fragments.
+and the reply then has no checksum table. The client asks for whole chunks of data fragments, and the tags verify them. After an error or the hedge delay
+it decodes the same byte range from k other fragments. After a bad tag it reads whole blocks (`stripe/stripeio/span_read.go`), which names the damaged fragment, reports it and decodes. If the
+blocks pass and a tag still fails, it decodes without each fragment in turn, and then fails with `ErrChecksumMismatch`.
+A span without a key always takes the block path. So does a fragment that is read whole.
 Smaller blocks were rejected: a segment header of 2,048 bytes holds a fragment's whole table, and 4 MiB in blocks of 4 KiB need 8,192.
 
 **XXH3 stays,** over ciphertext, at 1.2 µs a block against 22 for GCM. Scrubbing (`storage/segment/read.go`), rebuilding (`storage/rebuild.go`),
@@ -137,7 +138,7 @@ copies, audits and adoption compare those checksums, and so need no key and no c
 
 **Comparisons use plaintext.** `Object.checksum`, `crc64`, the ETag and the parts' checksums are computed before encryption, and never reach a
 storage server. So `computeFingerprint` (`shard/outcome.go`), `HasSameContent` and `ComputeETag` do not change, and a retry with other keys replays
-its outcome. `copyStagedStripe` (`client/objectio/comparison.go`) reads staged bytes back, and must decrypt them.
+its outcome. `copyStagedSpan` (`client/objectio/comparison.go`) reads staged bytes back, and decrypts them.
 
 **Who gets a key.** A lookup or an `ExtendRead` with a range returns the spans of its own object, and needs a read grant on it. `ListParts` returns
 spans to the upload's owner, or with that grant. Keys are not in `Object`, so no listing, watch, outcome, audit record or manifest has one. Logs and traces
@@ -181,8 +182,9 @@ retention, and no command revives it. So a range that step 4 drops has no reader
 spans in the new stripe. An interrupted rewrite is a pending attempt, which the collector aborts. A concurrent repair changes locations but no bytes, so
 step 4 ignores it. Of two rewrites, the second fails its condition.
 
-A reader must plan again whenever it gets another stripe. Today `executeRead` (`client/objectio/locations.go`) fetches the descriptor after a failure and keeps its extent.
-After a rewrite, that extent selects other bytes, with valid block checksums, and a span without a key has no tag to detect it.
+A reader must plan again whenever it gets another stripe. In v0.4.0, `executeRead` fetches the descriptor after a failure and keeps its extent.
+After a rewrite, that extent would select other bytes, with valid block checksums, and a span without a key has no tag to detect it.
+So a planned read now holds only a range of a span, and each try derives its extents from the span's present location.
 
 **When.** A pack without live spans is deleted without a rewrite. Otherwise it is rewritten once no span has died for one `read_lease` and
 half of it is dead, or 24 h of shard time after its first death, whatever the share. The first rule copies at most one byte for each that it frees,
@@ -374,18 +376,18 @@ A reader that opens a directory's files in order gets a batched lookup of the ne
 
 ## Upgrade
 
-The new entries need a revision that no release has: 5, once v0.5.0 is released with revision 4. But clients of the previous release must keep working at every revision (`protocol/revision.go`), and they cannot decrypt.
-Below, v0.4.0 stands for that release. So a setting, `object_layout`, selects what writers produce. The leader copies it into each command, since apply reads no map.
+The new entries need revision 4. But clients of v0.4.0 must keep working at every revision (`protocol/revision.go`), and they cannot decrypt.
+So a setting, `object_layout`, selects what writers produce. The leader copies it into each command, since apply reads no map.
 
 | State | Behaviour |
 |---|---|
-| A new cluster | Layout 2 |
+| A new cluster | Layout 2, unless its inventory sets `object_layout = 1` for the sake of v0.4.0 readers |
 | An upgraded cluster | Layout 1: no encryption, packs, rewrites or delegations, and the shards refuse them. `status` says so |
 | `settings --object-layout 2` | Refused until every node runs the release: a revision counts only metadata servers, and an older storage server ignores `header_size` and `byte_offset`. Older nodes are refused from then on. It cannot be undone. The operator upgrades the clients first, since no server knows them all |
-| A v0.4.0 writer afterwards | Still writes layout 1, in plaintext. A metric counts those commits |
+| A v0.4.0 writer afterwards | Still writes layout 1, in plaintext. `cpstore_metadata_plaintext_stripes_total` counts those stripes |
 | A v0.4.0 reader afterwards | Reads what is still in layout 1. For a span with a key, or a rewritten pack, it gets an error that says to upgrade |
 
-A request for locations carries `accepts_spans`: lookups, provisional replies, `ExtendRead` and `ListParts`. The refusal's code must not mean "unreadable" or "absent" to an old client, whose `publish` would rewrite the file.
+A request for locations carries `accepts_spans`: lookups, provisional replies, `ExtendRead` and `ListParts`. The refusal is `INVALID_ARGUMENT`. Its code must not mean "unreadable" or "absent" to an old client, whose `publish` would rewrite the file.
 A reply with a key or a rewritten pack has its spans in a new field, and `stripes` stays empty. So even without that check, an old client fails with
 "no stripe at offset" (`client/objectio/locations.go`). Putting them into `stripes` was rejected: a range read checks no object checksum, and would deliver ciphertext.
 Switching automatically with the revision was rejected too, since old consumers would fail on every new run.
@@ -419,6 +421,42 @@ Go 1.26.8 on one AMD EPYC core, in µs of thread CPU time. Each is the median of
 | Reed-Solomon of 32 MiB at 8+3; 20+4 | 2,307; 4,191 | 2,096; 4,366 |
 
 So a key for each file costs about 1 µs, and a rewrite is bound by its I/O.
+
+## What building it changed
+
+| Subject | Design | Built, and why |
+|---|---|---|
+| Hedges of a byte range | Whole blocks | The same range of k fragments. Reed-Solomon works byte by byte and the tags verify the result, so a hedge of 8 KiB at k = 8 reads 64 KiB, not 512 |
+| Large reads | Blocks | Byte ranges too. A stored chunk has 65,552 bytes, so 16 chunks overlap 17 or 18 blocks, and neighbouring reads would fetch the same block twice. `is_streamed` replaces the block alignment by which a hard disk recognized a stream |
+| Encryption | Into another buffer | In place, last chunk first. A second buffer would double the memory of a put |
+| Decryption | In place | Into a new buffer. The cipher then also removes the gaps of the tags, and a read is one piece. Only the last chunk and one that crosses fragments are copied |
+| Thresholds | | Those of 256 KiB, for flash and for bulk connections, include four tags. Otherwise a 1 MiB object at k = 4 would have moved to hard disks |
+| `object_layout` | Checked by the control leader | Also by the command, and without effect below revision 4. A control leader of v0.4.0 would store it as an unknown field, and its shards would then take a span of one chunk for plaintext |
+| Entries at revision 3 | | A replica drops their span fields, because one of v0.4.0 ignores them and both must apply the same entry |
+| Provisional replies | | They have the span without its key. The ciphertext is fetched early, and decrypted with the key of the confirmed reply |
+
+**Why a read is safe.** A byte reaches the caller only after its block checksum, its tag or both have passed, and only an encrypted span may skip the first.
+The tag binds a chunk to its span's key and to its index, so a wrong fragment, offset or decoding fails it. A span never changes, so the lookup of a member may
+read its pack's location at a later index than its version row: that location is then valid for a lease from an even later time.
+
+**Cost.** `scripts/bench-local.sh /dev/shm` with `DEV_FLAGS='--tls --object-layout N'` and 4+2, for 6 s each, alternately. Other jobs kept the load of the 32 cores near 60,
+so only the generator's CPU time means much.
+
+| Workload | Measure | Layout 1 | Layout 2 |
+|---|---|---|---|
+| `large --size 64MiB --concurrency 2 --keys 4` | Generator CPU, ms an operation | 87, 89, 90 | 120, 116, 116 |
+| | Puts, MiB/s | 951, 885, 882 | 872, 885, 986 |
+| | Gets, MiB/s | 1,938, 1,937, 2,039 | 1,237, 1,401, 1,469 |
+| `peak --rate 3000 --keys 2000` | Generator CPU, µs an operation | 449, 540, 451 | 527, 489, 415 |
+
+That is 28 µs for each 64 KiB, against 22 to 25 for the cipher alone. **Large gets were about 30% slower** on that busy machine, since the client now decrypts twice: TLS, and then the span.
+In a profile of `large`, the copies of encryption and decryption were 2% of the client's CPU, and both layers of AES-GCM 45%. So only taking ciphertext out of TLS can return that time.
+`peak` is within the noise of these runs. Neither was measured on an idle machine.
+
+**v0.4.0, tried against layout 2.** `get --range`, `download`, `verify` and a repeated `publish` with an encrypted manifest fail with the message to upgrade. `watch --runs` warns and keeps such a manifest pending.
+`publish` of a new run and `rm --recursive` work.
+
+**Open.** A recovery of the control group from before the change restores layout 1, so new objects would be plaintext until the operator sets it again; `status` shows that, and no test covers it.
 
 ## Build order
 
