@@ -155,7 +155,7 @@ func (c *Client) checkRecoveredRun(
 ) error {
 	for manifest.Version != 0 {
 		run, err := c.readCurrentRun(ctx, bucket, manifest.Key)
-		var missingFiles []ManifestFile
+		var missingFiles []*ManifestFile
 		// A run that was copied through S3 may lack the content type.
 		if (err == nil) && (len(run.Manifest.Files) > 0) {
 			missingFiles, err = c.checkRunFiles(ctx, run, mode)
@@ -238,7 +238,7 @@ func isContentUnreadable(err error) bool {
 // checkRunFiles returns the files that run is known to lack. A retained version does not count, since a recovery may
 // have lost the delete of the manifest that preceded the file's.
 // With compareMultipartContent, it reads the unverified files until one differs or is unreadable.
-func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartCheck) ([]ManifestFile, error) {
+func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartCheck) ([]*ManifestFile, error) {
 	missingFiles, unverifiedFiles, err := c.listMissingFiles(ctx, run)
 	if (err != nil) || (len(missingFiles) > 0) || (mode == compareMultipartSize) {
 		return missingFiles, err
@@ -249,7 +249,7 @@ func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartC
 		err := c.readRunFile(ctx, run.ManifestInfo.Bucket, key, verifier, io.Discard)
 		switch {
 		case errors.Is(err, objectio.ErrVersionChanged):
-			return []ManifestFile{file}, nil
+			return []*ManifestFile{&file}, nil
 		case isContentUnreadable(err):
 			return nil, fmt.Errorf("compare the multipart object %q with the manifest: %w", key, err)
 		case err != nil:
@@ -263,7 +263,7 @@ func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartC
 // unverifiedFiles are multipart objects with the listed size, of which only a read shows the content.
 func (c *Client) listMissingFiles(
 	ctx context.Context, run RunInfo,
-) (missingFiles, unverifiedFiles []ManifestFile, _ error) {
+) (missingFiles []*ManifestFile, unverifiedFiles []ManifestFile, _ error) {
 	prefix := getManifestDirectory(run.ManifestInfo.Key)
 	files := run.Manifest.Files
 	isPresent := make([]bool, len(files))
@@ -284,9 +284,9 @@ func (c *Client) listMissingFiles(
 			unverifiedFiles = append(unverifiedFiles, files[index])
 		}
 	}
-	for index, file := range files {
+	for index := range files {
 		if !isPresent[index] {
-			missingFiles = append(missingFiles, file)
+			missingFiles = append(missingFiles, &files[index])
 		}
 	}
 	return missingFiles, unverifiedFiles, nil

@@ -23,15 +23,14 @@ func (c *Client) FindEnclosingManifests(ctx context.Context, bucket string, keys
 			if isAmongKeys || isVisited {
 				continue
 			}
-			run, err := c.readCurrentRun(ctx, bucket, manifestKey)
+			isListed, err := c.HasListedKey(ctx, bucket, manifestKey, func(listedKey string) bool {
+				_, isFound := slices.BinarySearch(keys, listedKey)
+				return isFound
+			})
 			if err != nil {
 				return manifestKeys, fmt.Errorf("find the manifests that list %q: %w", key, err)
 			}
-			isSelected := func(file ManifestFile) bool {
-				_, isFound := slices.BinarySearch(keys, directory+file.Path)
-				return isFound
-			}
-			if slices.ContainsFunc(run.Manifest.Files, isSelected) {
+			if isListed {
 				manifestKeys = append(manifestKeys, manifestKey)
 			}
 		}

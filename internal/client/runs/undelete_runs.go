@@ -183,7 +183,6 @@ func (r *prefixRestoration) openRun(
 	case err != nil:
 		return nil, err
 	}
-	run.Manifest.sortEntries()
 	if (!isAccepted && !hasManifestContentType(run.ManifestInfo)) || (!isSelected && isCopiedManifest(run, runs)) {
 		return runs, nil
 	}
