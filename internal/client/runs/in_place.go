@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // inPlaceSourceID is OpenIntent.source_id of every PublishInPlace. They upload no file, so they may share a claim.
@@ -215,26 +217,36 @@ func (p *inPlacePublication) confirmRun(ctx context.Context, run RunInfo) (RunIn
 
 // protectObjects makes each listed version immutable and renews it, and then checks that the prefix holds no others.
 func (p *inPlacePublication) protectObjects(ctx context.Context) error {
-	publisher := p.publisher
-	protectObject := func(ctx context.Context, file *ManifestFile) error {
-		info, _ := p.getObject(file)
-		isLost, err := publisher.isLostByRecovery(ctx, info)
-		if err != nil {
-			return err
-		}
-		if isLost {
-			return fmt.Errorf("%w: %q has lost its fragments in a recovery; upload it again",
-				objectio.ErrUnreadable, info.Key)
-		}
-		isRenewed, err := publisher.client.renewVersion(ctx, info, true)
-		if (err == nil) && !isRenewed {
-			return newObjectChangedError(info.Key, "replaced or deleted")
-		}
-		return err
-	}
-	err := forEachFile(ctx, publisher.manifest.Files, publisher.options.Concurrency, protectObject)
+	protectWindow := func(window []ManifestFile) error { return p.protectWindow(ctx, window) }
+	err := forEachWindow(p.publisher.manifest.Files, protectWindow)
 	if err != nil {
 		return err
 	}
 	return p.checkUnchanged(ctx)
+}
+
+func (p *inPlacePublication) protectWindow(ctx context.Context, files []ManifestFile) error {
+	publisher := p.publisher
+	checkFragments := func(ctx context.Context, file *ManifestFile) error {
+		info, _ := p.getObject(file)
+		isLost, err := publisher.isLostByRecovery(ctx, info)
+		if isLost {
+			return fmt.Errorf("%w: %q has lost its fragments in a recovery; upload it again",
+				objectio.ErrUnreadable, info.Key)
+		}
+		return err
+	}
+	err := forEachFile(ctx, files, publisher.options.Concurrency, checkFragments)
+	if err != nil {
+		return err
+	}
+	renewals := make([]*protocol.RenewMember, len(files))
+	for index, key := range publisher.listKeys(files) {
+		renewals[index] = &protocol.RenewMember{Key: key, Version: files[index].Version}
+	}
+	isRenewed, err := publisher.client.objects.RenewBatch(ctx, publisher.bucket, renewals, true)
+	if (err == nil) && slices.Contains(isRenewed, false) {
+		return newObjectChangedError(renewals[slices.Index(isRenewed, false)].Key, "replaced or deleted")
+	}
+	return err
 }

@@ -26,7 +26,18 @@ const (
 )
 
 // fileWindowCount bounds the files for which a call holds keys, plans or results beside their entries.
-const fileWindowCount = 500_000
+const fileWindowCount = 250_000
+
+// forEachWindow calls process for consecutive parts of files, with up to fileWindowCount each, until it fails.
+func forEachWindow(files []ManifestFile, process func(window []ManifestFile) error) error {
+	for window := range slices.Chunk(files, fileWindowCount) {
+		err := process(window)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // selectFormatVersion returns the lowest version that can represent m, whose JSON has sizeBytes.
 func (m Manifest) selectFormatVersion(sizeBytes int64) int {

@@ -3,7 +3,6 @@ package runs
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
@@ -26,14 +25,10 @@ type uploader struct {
 // storeFileList is storeFile for each of files. It packs the small ones, if the cluster accepts that.
 func (p *publication) storeFileList(ctx context.Context, files []ManifestFile, report func(Progress)) error {
 	progress := newProgressCounter(files, report)
-	for window := range slices.Chunk(files, fileWindowCount) {
+	return forEachWindow(files, func(window []ManifestFile) error {
 		u := &uploader{publication: p, files: window, progress: progress}
-		err := u.storeWindow(ctx)
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return u.storeWindow(ctx)
+	})
 }
 
 func (u *uploader) storeWindow(ctx context.Context) error {

@@ -66,7 +66,9 @@ func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, r
 	if s.scan != p.scan {
 		s.setScan(p.scan)
 	}
-	err := s.upload.LoadMembers(ctx, p.listKeys(files))
+	err := forEachWindow(files, func(window []ManifestFile) error {
+		return s.upload.LoadMembers(ctx, p.listKeys(window))
+	})
 	if err == nil {
 		err = s.stageFiles(ctx, files, report)
 	}
@@ -94,9 +96,21 @@ func (p *publication) commitStagedFiles(ctx context.Context) error {
 		return err
 	}
 	p.isDirectoryVerified = true
+	err = forEachWindow(p.manifest.Files, func(window []ManifestFile) error { return p.commitMembers(ctx, window) })
+	isUncommitted := func(file ManifestFile) bool { return file.Version == 0 }
+	if (err != nil) || !slices.ContainsFunc(p.manifest.Files, isUncommitted) {
+		return err
+	}
+	// A shard has lost a member, or its key was taken. The local file still has the verified state, or fails its read.
+	p.isResumed.Store(true)
+	return p.storeFileList(ctx, p.manifest.Files, nil)
+}
+
+// commitMembers sets the version of each staged file of window that it has committed.
+func (p *publication) commitMembers(ctx context.Context, window []ManifestFile) error {
 	var files []*ManifestFile
 	var commits []objectio.MemberCommit
-	for index, file := range p.manifest.Files {
+	for index, file := range window {
 		if file.Version != 0 {
 			continue
 		}
@@ -104,7 +118,7 @@ func (p *publication) commitStagedFiles(ctx context.Context) error {
 		commit.Options.IfAbsent = true
 		commit.Options.IsImmutable = true
 		objectio.AddDigestMetadata(&commit.Options, file.Digests)
-		files = append(files, &p.manifest.Files[index])
+		files = append(files, &window[index])
 		commits = append(commits, commit)
 	}
 	results, err := p.stager.upload.CommitMembers(ctx, commits)
@@ -119,12 +133,7 @@ func (p *publication) commitStagedFiles(ctx context.Context) error {
 			p.uploadedCount.Add(1)
 		}
 	}
-	if (err != nil) || !slices.ContainsFunc(files, func(file *ManifestFile) bool { return file.Version == 0 }) {
-		return err
-	}
-	// A shard has lost a member, or its key was taken. The local file still has the verified state, or fails its read.
-	p.isResumed.Store(true)
-	return p.storeFileList(ctx, p.manifest.Files, nil)
+	return err
 }
 
 func (f ManifestFile) getContent() objectio.Content {

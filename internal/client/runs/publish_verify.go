@@ -2,7 +2,6 @@ package runs
 
 import (
 	"context"
-	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -30,16 +29,13 @@ func (p *publication) verifyRun(ctx context.Context) error {
 // protectFiles is ensureStored for each file of p.manifest.
 func (p *publication) protectFiles(ctx context.Context) error {
 	ensureStored := func(ctx context.Context, file *ManifestFile) error { return p.ensureStored(ctx, file, nil) }
-	for window := range slices.Chunk(p.manifest.Files, fileWindowCount) {
+	return forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
 		uncheckedFiles, err := p.protectStoredFiles(ctx, window)
-		if err == nil {
-			err = forEachSelectedFile(ctx, uncheckedFiles, p.options.Concurrency, ensureStored)
-		}
 		if err != nil {
 			return err
 		}
-	}
-	return nil
+		return forEachSelectedFile(ctx, uncheckedFiles, p.options.Concurrency, ensureStored)
+	})
 }
 
 // protectStoredFiles is ensureStored, in batches, for the files whose objects need no read and no upload.

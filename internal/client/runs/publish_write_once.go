@@ -27,8 +27,11 @@ func (p *publication) storeFinalFiles(ctx context.Context) error {
 		storeFiles = p.stageFileList
 	}
 	err = storeFiles(ctx, otherFiles, p.newPartialReporter(deletedFiles))
-	p.manifest.Files = slices.Concat(deletedFiles, otherFiles)
-	slices.SortFunc(p.manifest.Files, func(a, b ManifestFile) int { return compareFilePath(a, b.Path) })
+	if len(deletedFiles) > 0 {
+		copy(p.manifest.Files, deletedFiles)
+		copy(p.manifest.Files[len(deletedFiles):], otherFiles)
+		slices.SortFunc(p.manifest.Files, func(a, b ManifestFile) int { return compareFilePath(a, b.Path) })
+	}
 	if (err != nil) || (p.stager == nil) {
 		return err
 	}
@@ -42,9 +45,30 @@ type storedFile struct {
 }
 
 // partitionFiles separates the files whose keys have a tombstone, and calls compareObject for those with an object.
+// Without a tombstone, otherFiles is p.manifest.Files itself.
 func (p *publication) partitionFiles(ctx context.Context) (deletedFiles, otherFiles []ManifestFile, err error) {
-	files := p.manifest.Files
-	isDeleted := make([]bool, len(files))
+	var isDeleted []bool
+	err = forEachWindow(p.manifest.Files, func(window []ManifestFile) error {
+		hasTombstone, err := p.compareFinalKeys(ctx, window)
+		isDeleted = append(isDeleted, hasTombstone...)
+		return err
+	})
+	if (err != nil) || !slices.Contains(isDeleted, true) {
+		return nil, p.manifest.Files, err
+	}
+	for index, file := range p.manifest.Files {
+		if isDeleted[index] {
+			deletedFiles = append(deletedFiles, file)
+		} else {
+			otherFiles = append(otherFiles, file)
+		}
+	}
+	return deletedFiles, otherFiles, nil
+}
+
+// compareFinalKeys is partitionFiles for a window. isDeleted corresponds to files.
+func (p *publication) compareFinalKeys(ctx context.Context, files []ManifestFile) (isDeleted []bool, err error) {
+	isDeleted = make([]bool, len(files))
 	var mutex sync.Mutex
 	var storedFiles []storedFile
 	err = p.client.objects.StatBatch(ctx, p.bucket, p.listKeys(files), true, func(index int, state objectio.KeyState) {
@@ -56,21 +80,13 @@ func (p *publication) partitionFiles(ctx context.Context) (deletedFiles, otherFi
 		}
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	getSize := func(stored *storedFile) int64 { return stored.file.Size }
 	compare := func(ctx context.Context, stored *storedFile) error {
 		return p.compareObject(ctx, stored.file, stored.info)
 	}
-	err = forEachTransfer(ctx, storedFiles, getSize, p.options.Concurrency, compare)
-	for index, file := range files {
-		if isDeleted[index] {
-			deletedFiles = append(deletedFiles, file)
-		} else {
-			otherFiles = append(otherFiles, file)
-		}
-	}
-	return deletedFiles, otherFiles, err
+	return isDeleted, forEachTransfer(ctx, storedFiles, getSize, p.options.Concurrency, compare)
 }
 
 // lookUpWriteOnceKey fails with ErrPreconditionFailed for a deleted key, and with ErrNotFound for an unused one.

@@ -43,7 +43,7 @@ func (s *stager) getKey(file ManifestFile) string { return joinKey(s.publication
 func (s *stager) isStaged(file ManifestFile) bool {
 	entry := s.files[file.Path].entry
 	content, hasMember := s.upload.GetContent(s.getKey(file))
-	return (entry != nil) && hasMember && (content == entry.getContent())
+	return (entry != nil) && hasMember && (content == entry.Content)
 }
 
 // isPacked reports whether a file is staged in a pack, as opposed to an upload of its own.
@@ -58,6 +58,10 @@ func (s *stager) isPacked(file ManifestFile) bool {
 // stageFiles makes each file a member. It uploads only what differs, and leaves the errors of local files in fileErr.
 func (s *stager) stageFiles(ctx context.Context, files []ManifestFile, report func(Progress)) error {
 	progress := newProgressCounter(files, report)
+	return forEachWindow(files, func(window []ManifestFile) error { return s.stageWindow(ctx, window, progress) })
+}
+
+func (s *stager) stageWindow(ctx context.Context, files []ManifestFile, progress *progressCounter) error {
 	err := s.compareMembers(ctx, files)
 	if err != nil {
 		return err
@@ -151,7 +155,9 @@ func (s *stager) readFile(
 		if state.IsModifiedSince(tracked.state) || ((options.Until != "") && state.IsInodeChangedSince(tracked.state)) {
 			return objectio.ErrFileChanged
 		}
-		tracked.entry = entry
+		if entry != nil {
+			tracked.entry = &trackedEntry{entry.getContent(), entry.Digests}
+		}
 		return nil
 	})
 	_, isLocal := errors.AsType[*fs.PathError](err)

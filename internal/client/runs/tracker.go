@@ -1,9 +1,11 @@
 package runs
 
 import (
+	"maps"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
 // tracker remembers, across the scans of a directory, what each file held when it was last read. It performs no I/O.
@@ -13,6 +15,8 @@ import (
 type tracker struct {
 	// files has the files of the latest scan, by ManifestFile.Path.
 	files map[string]*trackedFile
+	// scanCount is the number of calls of observeScan.
+	scanCount uint32
 }
 
 type trackedFile struct {
@@ -23,25 +27,38 @@ type trackedFile struct {
 	isSettled   bool
 	// hasGrown is set if the observation before state had a lower size.
 	hasGrown bool
-	// entry has the file's size, checksum and digests, or is nil.
-	entry *ManifestFile
-	// rereadDuration is the time that it last took to compare the file with its stored parts.
-	rereadDuration time.Duration
 	// isUploaded is set once this process has uploaded any content of the path.
 	isUploaded bool
+	// lastScan is tracker.scanCount at the latest observation.
+	lastScan uint32
+	// entry is nil unless the content is known.
+	entry *trackedEntry
+	// rereadDuration is the time that it last took to compare the file with its stored parts.
+	rereadDuration time.Duration
+}
+
+// trackedEntry is the part of a ManifestFile that a read produces.
+type trackedEntry struct {
+	objectio.Content
+	objectio.Digests
 }
 
 // observeScan ends the entries of the files that may have changed, and reports whether scan differs from the previous
 // one. It replaces each state of scan by the earliest equal one, whose conclusive time is earlier.
 func (t *tracker) observeScan(scan *directoryScan, now time.Time) (hasChanges bool) {
-	files := make(map[string]*trackedFile, len(scan.states))
+	if t.files == nil {
+		t.files = make(map[string]*trackedFile, len(scan.states))
+	}
+	earlierCount := len(t.files)
+	t.scanCount++
 	for index, state := range scan.states {
 		path := scan.manifest.Files[index].Path
 		file := t.files[path]
 		if file == nil {
 			file = &trackedFile{}
+			t.files[path] = file
 		}
-		files[path] = file
+		file.lastScan = t.scanCount
 		if isSameState(file.state, state) {
 			file.isSettled = true
 			scan.states[index] = file.state
@@ -54,9 +71,8 @@ func (t *tracker) observeScan(scan *directoryScan, now time.Time) (hasChanges bo
 		file.isSettled = false
 		file.entry = nil
 	}
-	hasChanges = hasChanges || (len(files) != len(t.files))
-	t.files = files
-	return hasChanges
+	maps.DeleteFunc(t.files, func(_ string, file *trackedFile) bool { return file.lastScan != t.scanCount })
+	return hasChanges || (len(t.files) != earlierCount)
 }
 
 // isSameState is false for an unreadable file, and when a period ends in which a mapping may have hidden a write.

@@ -134,6 +134,10 @@ func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
 	if !f.options.TrustsModificationTimes {
 		f.stager.forgetEntries(func(state localfile.State) bool { return !state.HasChangeTime() })
 	}
+	// The earlier scans need not stay in memory beside the final one.
+	f.stager.scan = nil
+	f.scan = nil
+	f.manifest = Manifest{}
 	f.isStored = false
 	return f.publishDirectory(ctx, f.marker.run.directory)
 }
@@ -177,6 +181,8 @@ func (f *follower) stageUntilMarker(ctx context.Context) error {
 	pollers.Go(func() { f.marker.pollMarker(waitContext, false, endWait) })
 	pollers.Go(func() { f.marker.pollMarker(waitContext, true, endWait) })
 	for interval := minScanInterval; waitContext.Err() == nil; {
+		// The previous scan need not stay in memory beside the next one.
+		f.stager.scan = nil
 		startTime := time.Now()
 		scan, err := f.marker.run.scanDirectory(waitContext)
 		scanDuration := time.Since(startTime)
@@ -204,19 +210,7 @@ func (f *follower) stageUntilMarker(ctx context.Context) error {
 // stageScan is one pass over the files of the stager's scan.
 func (f *follower) stageScan(ctx context.Context, scan *directoryScan) error {
 	s := f.stager
-	dueFiles, growingFiles, smallFiles := f.selectFiles(scan)
-	err := s.compareMembers(ctx, smallFiles)
-	if err != nil {
-		return err
-	}
-	err = s.stageFiles(ctx, append(dueFiles, f.selectFullPools(smallFiles)...), nil)
-	if err != nil {
-		return err
-	}
-	stageGrowingFile := func(ctx context.Context, file *ManifestFile) error {
-		return s.stageLargeFile(ctx, *file, true, nil)
-	}
-	err = forEachFile(ctx, growingFiles, f.options.Concurrency, stageGrowingFile)
+	err := forEachWindow(scan.manifest.Files, func(files []ManifestFile) error { return f.stageDueFiles(ctx, files) })
 	if err != nil {
 		return err
 	}
@@ -229,12 +223,30 @@ func (f *follower) stageScan(ctx context.Context, scan *directoryScan) error {
 	return s.upload.DropMembers(ctx, func(key string) bool { return s.files[key[len(prefix):]] != nil })
 }
 
+// stageDueFiles requires files of the stager's scan.
+func (f *follower) stageDueFiles(ctx context.Context, files []ManifestFile) error {
+	s := f.stager
+	dueFiles, growingFiles, smallFiles := f.selectFiles(files)
+	err := s.compareMembers(ctx, smallFiles)
+	if err != nil {
+		return err
+	}
+	err = s.stageFiles(ctx, append(dueFiles, f.selectFullPools(smallFiles)...), nil)
+	if err != nil {
+		return err
+	}
+	stageGrowingFile := func(ctx context.Context, file *ManifestFile) error {
+		return s.stageLargeFile(ctx, *file, true, nil)
+	}
+	return forEachFile(ctx, growingFiles, f.options.Concurrency, stageGrowingFile)
+}
+
 // selectFiles returns the large files to stage whole, those that still grow, and the small ones that have settled.
-func (f *follower) selectFiles(scan *directoryScan) (dueFiles, growingFiles, smallFiles []ManifestFile) {
+func (f *follower) selectFiles(files []ManifestFile) (dueFiles, growingFiles, smallFiles []ManifestFile) {
 	s := f.stager
 	now := time.Now()
 	stripeBytes := int64(f.client.objects.GetSettings().ComputeMaxSpanBytes())
-	for _, file := range scan.manifest.Files {
+	for _, file := range files {
 		if f.storedPaths[file.Path] || s.isStaged(file) {
 			continue
 		}
@@ -243,7 +255,7 @@ func (f *follower) selectFiles(scan *directoryScan) (dueFiles, growingFiles, sma
 		err := protocol.ValidateKey(s.getKey(file))
 		switch {
 		case err != nil:
-			scan.addProblem(file.GetLocalPath(), err)
+			s.scan.addProblem(file.GetLocalPath(), err)
 		case s.isPacked(file):
 			if isQuiet {
 				smallFiles = append(smallFiles, file)

@@ -18,7 +18,7 @@ func TestEachRuleOfPublishInPlaceHasAFailingTest(t *testing.T) {
 			"./client", "TestRemovalBeforeTheCommitInPlaceLeavesNoRun",
 		},
 		"immutable-files": {
-			substitution{inPlacePath, "renewVersion(ctx, info, true)", "renewVersion(ctx, info, false)"},
+			substitution{inPlacePath, "renewals, true)", "renewals, false)"},
 			"./client", "TestRunPublishedInPlaceIsLikeAnyOther",
 		},
 		"claim": {
