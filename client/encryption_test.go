@@ -35,15 +35,18 @@ func useObjectLayout1(options *simcluster.Options) {
 	options.Settings.ObjectLayout = protocol.ObjectLayout1
 }
 
+// raiseObjectLayout returns once the map of f.store has the new layout.
 func (f *fixture) raiseObjectLayout() {
 	_, err := admin.UpdateSettings(f.ctx, f.NewRouter("operator"), func(settings *protocol.Settings) {
 		settings.ObjectLayout = protocol.ObjectLayout2
 	})
 	require.NoError(f.t, err)
+	_, err = f.store.GetBucket(f.ctx, bucket)
+	require.NoError(f.t, err)
 }
 
-func (f *fixture) stagePartWith(store *client.Client, key, uploadID string, number int, data []byte) client.PartInfo {
-	staged, err := store.StagePart(f.ctx, bucket, key, uploadID, number, bytes.NewReader(data), client.PartOptions{})
+func (f *fixture) stagePartOf(key, uploadID string, number int, data []byte) client.PartInfo {
+	staged, err := f.store.StagePart(f.ctx, bucket, key, uploadID, number, bytes.NewReader(data), client.PartOptions{})
 	require.NoError(f.t, err)
 	part, err := staged.Finish(f.ctx, client.CommitOptions{})
 	require.NoError(f.t, err)
@@ -64,7 +67,7 @@ func TestNoWritePathLeavesPlaintextOnStorageDisks(t *testing.T) {
 
 		upload, err := f.store.CreateUpload(f.ctx, bucket, "parts", client.UploadOptions{})
 		require.NoError(t, err)
-		parts := []client.PartInfo{f.stagePartWith(f.store, "parts", upload.UploadID, 1, small)}
+		parts := []client.PartInfo{f.stagePartOf("parts", upload.UploadID, 1, small)}
 		_, err = f.store.CompleteUpload(f.ctx, bucket, "parts", upload.UploadID, parts, client.CompleteOptions{})
 		require.NoError(t, err)
 		f.requireContent("parts", small)
@@ -117,9 +120,9 @@ func TestUploadSpansTheChangeOfObjectLayout(t *testing.T) {
 		before, after := repeatMarker("before the change;", 100_000), repeatMarker("after the change;", 200_000)
 		upload, err := f.store.CreateUpload(f.ctx, bucket, "key", client.UploadOptions{})
 		require.NoError(t, err)
-		parts := []client.PartInfo{f.stagePartWith(f.store, "key", upload.UploadID, 1, before)}
+		parts := []client.PartInfo{f.stagePartOf("key", upload.UploadID, 1, before)}
 		f.raiseObjectLayout()
-		parts = append(parts, f.stagePartWith(f.newClient("later"), "key", upload.UploadID, 2, after))
+		parts = append(parts, f.stagePartOf("key", upload.UploadID, 2, after))
 		_, err = f.store.CompleteUpload(f.ctx, bucket, "key", upload.UploadID, parts, client.CompleteOptions{})
 		require.NoError(t, err)
 
@@ -135,7 +138,6 @@ func TestReaderWithoutSpansIsRefusedOnlyForEncryptedBytes(t *testing.T) {
 		data := testutil.GenerateBytes(smallSize)
 		f.putData("plaintext", data)
 		f.raiseObjectLayout()
-		f.store = f.newClient("later")
 		version := f.putData("encrypted", data).Version
 
 		router := f.NewRouter("old-client")

@@ -122,7 +122,11 @@ func (d *deployment) raiseObjectLayout(releasedExecutable string) {
 	d.runSuccessfully("settings", "--object-layout", "2")
 	require.NotContains(d.t, d.run("status").Stdout, "--object-layout 2")
 	require.Zero(d.t, d.runWithExecutable(releasedExecutable, "settings", "--scrub-rate", "1MiB").ExitCode)
-	d.runSuccessfully("put", sourcePath, bucketName+"/encrypted")
+	// A command takes its first map from any metadata server, which may not have the change yet.
+	d.waitUntil(func(t *assert.CollectT) {
+		d.runSuccessfully("put", sourcePath, bucketName+"/encrypted")
+		assert.NotZero(t, d.runWithExecutable(releasedExecutable, "get", bucketName+"/encrypted", "-").ExitCode)
+	})
 	require.Zero(d.t, d.runWithExecutable(releasedExecutable, "put", sourcePath, bucketName+"/released").ExitCode)
 
 	requireContent := func(executable, key string) {
