@@ -100,6 +100,15 @@ type Tree struct {
 	directoryPaths map[string]bool
 }
 
+// IsPartial reports whether an interrupted call has left a file of the layout.
+func (t *Tree) IsPartial(filePath string) bool {
+	if t.partialCount == 0 {
+		return false
+	}
+	index, isListed := t.layout.Files.FindFile(filePath)
+	return isListed && t.isPartial[index]
+}
+
 // WriteFile opens a file of the layout, has write fill it, and makes it durable. With isPartial, the file
 // was left by an interrupted call and has arbitrary content, which write must verify or truncate.
 func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bool) error) error {

@@ -90,7 +90,11 @@ func (c *Client) downloadRun(
 		DescriptorLimit: rpc.GetDescriptorLimit(),
 		WriteFiles: func(tree *localfile.Tree) error {
 			d.tree = tree
-			return processFiles(ctx, run.Manifest.Files, options.Concurrency, options.Progress, d.downloadFile)
+			lookup := fileLookup{
+				bucket: bucket, directory: joinKey(prefix, ""), files: run.Manifest.Files, isSelected: d.isBatched,
+				options: objectio.LookupBatchOptions{LocatesContent: true},
+			}
+			return c.processStoredFiles(ctx, lookup, options.Concurrency, options.Progress, d.downloadFile)
 		},
 	})
 	run.TransferredCount = int(d.transferredCount.Load())
@@ -178,9 +182,21 @@ type download struct {
 	transferredCount atomic.Int64
 }
 
-func (d *download) downloadFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+// isBatched excludes the files of an interrupted call, which may need no request.
+func (d *download) isBatched(file *ManifestFile) bool {
+	return isSmallFile(file) && !d.tree.IsPartial(file.GetLocalPath())
+}
+
+func (d *download) downloadFile(
+	ctx context.Context, file *ManifestFile, batched batchedFile, addBytes func(int64),
+) error {
 	key := joinKey(d.prefix, file.Path)
 	err := d.tree.WriteFile(file.GetLocalPath(), func(output *os.File, isPartial bool) error {
+		if batched.isMatched {
+			d.transferredCount.Add(1)
+			_, err := output.Write(batched.content)
+			return err
+		}
 		if isPartial {
 			err := d.resumeFile(ctx, key, *file, output, addBytes)
 			if !errors.Is(err, objectio.ErrVersionChanged) {

@@ -93,7 +93,13 @@ func (w *runWaiter) waitForFiles(parent context.Context, manifest objectio.Objec
 			cancel(errManifestReplaced)
 		}
 	})
-	err := forEachFile(ctx, files, maxFileWaitCount, w.waitForFile)
+	lookup := fileLookup{bucket: w.bucket, directory: joinKey(w.prefix, ""), files: files}
+	err := w.client.processStoredFiles(ctx, lookup, maxFileWaitCount, nil, w.waitForFile)
+	// The batches end at an outage, and the wait must not.
+	for retryIndex := 0; errors.Is(err, objectio.ErrUnavailable) && objectio.SleepBeforeRetry(ctx, retryIndex); {
+		retryIndex++
+		err = w.client.processStoredFiles(ctx, lookup, maxFileWaitCount, nil, w.waitForFile)
+	}
 	if errors.Is(context.Cause(ctx), errManifestReplaced) {
 		return errManifestReplaced
 	}
@@ -101,7 +107,10 @@ func (w *runWaiter) waitForFiles(parent context.Context, manifest objectio.Objec
 }
 
 // waitForFile returns once the metadata of a current or retained version agrees with file. It reads no content.
-func (w *runWaiter) waitForFile(ctx context.Context, file *ManifestFile) error {
+func (w *runWaiter) waitForFile(ctx context.Context, file *ManifestFile, batched batchedFile, _ func(int64)) error {
+	if batched.isMatched {
+		return nil
+	}
 	key := joinKey(w.prefix, file.Path)
 	info, err := w.client.objects.Stat(ctx, w.bucket, key)
 	err = checkRunObject(info, err, *file)

@@ -125,7 +125,7 @@ func forEachSelectedFile(
 	})
 }
 
-// forEachTransfer is forEachFile for any items. An explicit concurrency allows BaseTransferBytes for each one.
+// forEachTransfer is forEachFile for any items.
 func forEachTransfer[Item any](
 	parent context.Context, items []Item, getSize func(*Item) int64, concurrency int,
 	process func(context.Context, *Item) error,
@@ -135,42 +135,81 @@ func forEachTransfer[Item any](
 		queue[index] = &items[index]
 	}
 	slices.SortStableFunc(queue, func(a, b *Item) int { return cmp.Compare(getSize(b), getSize(a)) })
-	inFlightBytes := int64(min(concurrency, maxManifestEntryCount)) * objectio.BaseTransferBytes
-	workerCount := concurrency
-	if concurrency <= 0 {
-		concurrency = min(1+rpc.GetDescriptorLimit()/descriptorsPerFile, maxDefaultConcurrency)
-		workerCount = initialConcurrency
-		inFlightBytes = defaultInFlightBytes
-	}
-	budget := semaphore.NewWeighted(inFlightBytes)
-	var takenCount atomic.Int64
-	group, ctx := errgroup.WithContext(objectio.WithTransferWindow(parent))
-	group.SetLimit(concurrency)
-	var runWorker func() error
-	runWorker = func() error {
-		for {
-			index := int(takenCount.Add(1)) - 1
-			if index >= len(queue) {
-				return nil
-			}
-			weight := min(getSize(queue[index]), maxFileWeightBytes, inFlightBytes)
-			err := budget.Acquire(ctx, weight)
-			if err != nil {
-				return objectio.ConvertError(parent, err, objectio.ErrUnavailable)
-			}
-			startTime := time.Now()
-			err = process(ctx, queue[index])
+	return runTransfers(parent, concurrency, func(_ context.Context, submit transferSubmitter) error {
+		for _, item := range queue {
+			err := submit(getSize(item), func(ctx context.Context) error { return process(ctx, item) })
 			if err != nil {
 				return err
 			}
-			budget.Release(weight)
+		}
+		return nil
+	})
+}
+
+// transferSubmitter waits until a transfer of sizeBytes may start, and starts it. It is not safe for concurrent use.
+// It fails once the call of runTransfers has failed.
+type transferSubmitter func(sizeBytes int64, run func(context.Context) error) error
+
+// runTransfers runs the transfers that produce submits, and stops at the first error.
+// An explicit concurrency allows BaseTransferBytes for each one.
+func runTransfers(
+	parent context.Context, concurrency int, produce func(context.Context, transferSubmitter) error,
+) error {
+	inFlightBytes := int64(min(concurrency, maxManifestEntryCount)) * objectio.BaseTransferBytes
+	var allowedWorkerCount atomic.Int64
+	allowedWorkerCount.Store(int64(min(concurrency, maxManifestEntryCount)))
+	if concurrency <= 0 {
+		concurrency = min(1+rpc.GetDescriptorLimit()/descriptorsPerFile, maxDefaultConcurrency)
+		allowedWorkerCount.Store(initialConcurrency)
+		inFlightBytes = defaultInFlightBytes
+	}
+	budget := semaphore.NewWeighted(inFlightBytes)
+	group, ctx := errgroup.WithContext(objectio.WithTransferWindow(parent))
+	type transfer struct {
+		weight int64
+		run    func(context.Context) error
+	}
+	transfers := make(chan transfer)
+	runWorker := func() error {
+		for next := range transfers {
+			startTime := time.Now()
+			err := next.run(ctx)
+			if err != nil {
+				return err
+			}
+			budget.Release(next.weight)
 			if time.Since(startTime) < maxPromptFileDuration {
-				group.TryGo(runWorker)
+				allowedWorkerCount.Add(1)
 			}
 		}
+		return nil
 	}
-	for range min(workerCount, len(queue)) {
-		group.TryGo(runWorker)
+	workerCount := 0
+	submit := func(sizeBytes int64, run func(context.Context) error) error {
+		next := transfer{weight: min(sizeBytes, maxFileWeightBytes, inFlightBytes), run: run}
+		err := budget.Acquire(ctx, next.weight)
+		if err != nil {
+			return objectio.ConvertError(parent, err, objectio.ErrUnavailable)
+		}
+		select {
+		case transfers <- next:
+			return nil
+		default:
+		}
+		if (workerCount < concurrency) && (int64(workerCount) < allowedWorkerCount.Load()) {
+			workerCount++
+			group.Go(runWorker)
+		}
+		select {
+		case transfers <- next:
+			return nil
+		case <-ctx.Done():
+			return objectio.ConvertError(parent, ctx.Err(), objectio.ErrUnavailable)
+		}
 	}
+	group.Go(func() error {
+		defer close(transfers)
+		return produce(ctx, submit)
+	})
 	return group.Wait()
 }

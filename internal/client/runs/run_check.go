@@ -264,32 +264,21 @@ func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartC
 func (c *Client) listMissingFiles(
 	ctx context.Context, run RunInfo,
 ) (missingFiles []*ManifestFile, unverifiedFiles []ManifestFile, _ error) {
-	prefix := getManifestDirectory(run.ManifestInfo.Key)
-	files := run.Manifest.Files
-	isPresent := make([]bool, len(files))
-	for entry, err := range c.objects.List(ctx, run.ManifestInfo.Bucket, objectio.ListOptions{Prefix: prefix}) {
-		if err != nil {
-			return nil, nil, err
+	directory := getManifestDirectory(run.ManifestInfo.Key)
+	lookup := fileLookup{bucket: run.ManifestInfo.Bucket, directory: directory, files: run.Manifest.Files}
+	err := c.forEachFileWindow(ctx, lookup, func(window fileWindow) error {
+		for index, file := range window.files {
+			switch {
+			case !window.mayHoldFile(index):
+				missingFiles = append(missingFiles, file)
+			// Even the listed version shows nothing, since the versions of a copied manifest belong to other keys.
+			case !window.holdsFile(index):
+				unverifiedFiles = append(unverifiedFiles, *file)
+			}
 		}
-		index, isListed := slices.BinarySearchFunc(files, entry.Key[len(prefix):], compareFilePath)
-		if index == len(files) {
-			break
-		}
-		if !isListed {
-			continue
-		}
-		isPresent[index] = checkRunObject(entry.ObjectInfo, nil, files[index]) == nil
-		// Even the listed version shows nothing, since the versions of a copied manifest belong to other keys.
-		if isPresent[index] && (entry.PartCount > 0) {
-			unverifiedFiles = append(unverifiedFiles, files[index])
-		}
-	}
-	for index := range files {
-		if !isPresent[index] {
-			missingFiles = append(missingFiles, &files[index])
-		}
-	}
-	return missingFiles, unverifiedFiles, nil
+		return nil
+	})
+	return missingFiles, unverifiedFiles, err
 }
 
 // getRenamedKeyFormat returns the prefix of the new keys of a manifest, and the base of the version that follows it.

@@ -39,7 +39,7 @@ func (m *ManifestCheck) IsRunManifest(ctx context.Context, object objectio.Objec
 	if isPublished || (err != nil) {
 		return isPublished, IgnoreNonManifest(err)
 	}
-	// The first file spares the saved manifest of another run a whole read and a listing at each repetition.
+	// The first file spares the saved manifest of another run a whole read and the lookups at each repetition.
 	files, err := m.readFiles(ctx, object, 1)
 	if (err != nil) || (len(files) == 0) {
 		return (err == nil) && object.IsImmutable, IgnoreNonManifest(err)
@@ -106,14 +106,14 @@ func (m *ManifestCheck) readFiles(
 	return sample, err
 }
 
-// checkFiles fails unless each of files is stored. A listing omits the keys that the caller may not read.
+// checkFiles fails unless each of files is stored. A key that the caller may not read counts as absent.
 func (m *ManifestCheck) checkFiles(ctx context.Context, manifest objectio.ObjectInfo, files []ManifestFile) error {
 	missingFiles, unverifiedFiles, err := m.client.listMissingFiles(ctx, newRunInfo(Manifest{Files: files}, manifest))
+	if (len(missingFiles) > 0) || errors.Is(err, objectio.ErrPermissionDenied) {
+		return ErrFileNotStored
+	}
 	if err != nil {
 		return err
-	}
-	if len(missingFiles) > 0 {
-		return ErrFileNotStored
 	}
 	for _, file := range unverifiedFiles {
 		err := m.checkMultipartFile(ctx, manifest, file)

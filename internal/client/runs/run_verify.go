@@ -71,7 +71,11 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 			return RunInfo{}, err
 		}
 	}
-	err = processFiles(ctx, run.Manifest.Files, v.options.Concurrency, v.options.Progress, v.verifyFile)
+	lookup := fileLookup{bucket: v.bucket, directory: joinKey(v.prefix, ""), files: run.Manifest.Files}
+	if !v.options.IsQuick {
+		lookup.isSelected, lookup.options.LocatesContent = isSmallFile, true
+	}
+	err = v.client.processStoredFiles(ctx, lookup, v.options.Concurrency, v.options.Progress, v.verifyFile)
 	if (err != nil) || (v.scan == nil) || (len(v.problems) > 0) {
 		return run, err
 	}
@@ -123,14 +127,16 @@ func (v *verification) verifyLateChanges(ctx context.Context, include globSet) e
 	})
 }
 
-func (v *verification) verifyFile(ctx context.Context, file *ManifestFile, addBytes func(int64)) error {
+func (v *verification) verifyFile(
+	ctx context.Context, file *ManifestFile, batched batchedFile, addBytes func(int64),
+) error {
 	if v.scan != nil {
 		err := v.recordLocalDifference(ctx, *file)
 		if err != nil {
 			return err
 		}
 	}
-	err := v.verifyObject(ctx, *file, addBytes)
+	err := v.verifyObject(ctx, *file, batched, addBytes)
 	if ctx.Err() != nil {
 		return objectio.ConvertError(ctx, ctx.Err(), objectio.ErrUnavailable)
 	}
@@ -168,7 +174,18 @@ func (v *verification) verifyLocalFile(ctx context.Context, expected ManifestFil
 	return nil
 }
 
-func (v *verification) verifyObject(ctx context.Context, expected ManifestFile, addBytes func(int64)) error {
+func (v *verification) verifyObject(
+	ctx context.Context, expected ManifestFile, batched batchedFile, addBytes func(int64),
+) error {
+	digests := selectPresentDigests(expected.Digests)
+	if batched.isMatched {
+		if v.options.IsQuick || (digests == objectio.DigestSelection{}) {
+			return nil
+		}
+		verifier := newContentVerifier(expected, digests)
+		_, _ = verifier.Write(batched.content)
+		return verifier.checkContent()
+	}
 	key := joinKey(v.prefix, expected.Path)
 	if v.options.IsQuick {
 		info, err := v.client.objects.Stat(ctx, v.bucket, key)
@@ -176,6 +193,6 @@ func (v *verification) verifyObject(ctx context.Context, expected ManifestFile, 
 			return checkRunObject(info, err, expected)
 		}
 	}
-	verifier := newContentVerifier(expected, selectPresentDigests(expected.Digests))
+	verifier := newContentVerifier(expected, digests)
 	return v.client.readRunFile(ctx, v.bucket, key, verifier, objectio.NewProgressWriter(io.Discard, addBytes))
 }
