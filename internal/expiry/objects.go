@@ -50,8 +50,9 @@ func (p *pass) deleteObjects(ctx context.Context, due []runfence.Object) error {
 		return err
 	}
 	deleter := runfence.Deleter{
-		Concurrency: maxConcurrentRequests, Fence: p.fenceManifest, SelectAction: p.selectAction,
-		Delete: p.deleteObject, GetMapEpoch: func() uint64 { return p.Router.View().Epoch() },
+		Concurrency: maxConcurrentRequests, Fence: runfence.NewSingleFencer(maxConcurrentRequests, p.fenceManifest),
+		SelectAction: p.selectAction, Delete: p.deleteObject,
+		GetMapEpoch: func() uint64 { return p.Router.View().Epoch() },
 		OnKept: func(_ runfence.Object, manifestKey string) {
 			p.keptCount.Add(1)
 			p.keptManifestKey.Store(&manifestKey)

@@ -119,18 +119,27 @@ func newListRequest(
 func (c *Client) fetchListEntries(
 	ctx context.Context, method protocol.Method, request *protocol.ListObjectsRequest,
 ) (entries []*protocol.ListEntry, isTruncated bool, err error) {
-	type entryPage = shardPage[*protocol.ListEntry]
 	compareEntries := func(a, b *protocol.ListEntry) int {
 		return cmp.Or(cmp.Compare(a.Key, b.Key), cmp.Compare(b.Sequence, a.Sequence))
 	}
 	fetchPage := func(ctx context.Context, address string, shardIDs []protocol.ShardID) (entryPage, error) {
-		message := request.CloneVT()
-		message.ShardIds = shardIDs
-		response := &protocol.ListObjectsResponse{}
-		_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: message, Response: response})
-		return entryPage{response.Entries, response.IsTruncated, response.Redirects}, err
+		return c.fetchEntryPage(ctx, address, method, request, shardIDs)
 	}
 	return mergeShardPages(ctx, c, request.BucketId, int(request.Limit), compareEntries, fetchPage)
+}
+
+type entryPage = shardPage[*protocol.ListEntry]
+
+// fetchEntryPage sends request, for some of the shards, to one server.
+func (c *Client) fetchEntryPage(
+	ctx context.Context, address string, method protocol.Method, request *protocol.ListObjectsRequest,
+	shardIDs []protocol.ShardID,
+) (entryPage, error) {
+	message := request.CloneVT()
+	message.ShardIds = shardIDs
+	response := &protocol.ListObjectsResponse{}
+	_, err := c.router.Pool().Call(ctx, address, rpc.Request{Method: method, Message: message, Response: response})
+	return entryPage{response.Entries, response.IsTruncated, response.Redirects}, err
 }
 
 func newListEntry(bucket string, entry *protocol.ListEntry) (ListEntry, error) {

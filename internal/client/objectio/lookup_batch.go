@@ -140,18 +140,10 @@ func (l *batchLookup) lookUpGroup(ctx context.Context, indexes []int) error {
 		}
 		indexesByShard[shardID] = append(indexesByShard[shardID], index)
 	}
-	step, err := c.admitOperation(ctx, listings, noResource)
-	if err != nil {
-		return err
-	}
-	err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-		return c.callBucketShards(ctx, l.target.bucketID, shardIDs,
-			func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-				return l.askServer(ctx, address, shardIDs, indexesByShard)
-			})
-	})
-	endBatchStep(step, err)
-	return err
+	return c.queryShards(ctx, l.target.bucketID, shardIDs,
+		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
+			return l.askServer(ctx, address, shardIDs, indexesByShard)
+		})
 }
 
 // askServer visits the keys of the shards that the server does not redirect.

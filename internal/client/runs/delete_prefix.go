@@ -1,9 +1,11 @@
 package runs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 
@@ -17,6 +19,9 @@ import (
 
 // deleteConcurrency lets each shard commit many deletes with one sync.
 const deleteConcurrency = 512
+
+// maxKeptPageCount bounds the pages of a removal's first listing that stay in memory. It lists the others again.
+const maxKeptPageCount = 2
 
 // DeletePrefixOptions are the options of DeletePrefix.
 type DeletePrefixOptions struct {
@@ -41,6 +46,8 @@ type prefixDeletion struct {
 	manifests map[string]runfence.Object
 	// maxVersions holds the highest version of the first listing by shard. A higher one was written later, and stays.
 	maxVersions map[protocol.ShardID]uint64
+	// keptPages holds the start of the first listing.
+	keptPages []objectio.ObservedPage
 	// ignoredVersions maps the key of a manifest above prefix to a version that lists nothing below prefix.
 	ignoredVersions sync.Map
 
@@ -67,7 +74,7 @@ func (c *Client) DeletePrefix(
 	return deleted, objectio.WrapError("delete", bucket, prefix, err)
 }
 
-// deleteAll lists the prefix twice, so that its memory grows only with the number of manifests.
+// deleteAll lists a large prefix twice, so that its memory grows only with the number of manifests.
 func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	if d.prefix == "" {
 		return fmt.Errorf("%w: the prefix is empty, which would select the whole bucket", objectio.ErrInvalidArgument)
@@ -79,9 +86,9 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 		return err
 	}
 	deleter := &runfence.Deleter{
-		Concurrency: deleteConcurrency, Fence: d.fenceManifest, SelectAction: d.selectAction, Delete: d.deleteObject,
-		GetMapEpoch: d.client.getMapEpoch,
-		OnKept:      func(object runfence.Object, _ string) { d.recordKept(object.Key) },
+		Concurrency: deleteConcurrency, Fence: d.fenceManifests, SelectAction: d.selectAction,
+		Delete: d.deleteManifest, GetMapEpoch: d.client.getMapEpoch,
+		OnKept: func(object runfence.Object, _ string) { d.recordKept(object.Key) },
 	}
 	manifests, err := d.listManifests(ctx)
 	if err == nil {
@@ -90,7 +97,7 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// The second listing has the kept manifests again.
+	// The pages have the kept manifests again.
 	d.keptCount = 0
 	err = d.deletePages(ctx, deleter)
 	if (err == nil) && (d.keptCount > 0) {
@@ -101,59 +108,83 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	return err
 }
 
-// listManifests sets d.manifests, d.maxVersions and the totals.
-func (d *prefixDeletion) listManifests(ctx context.Context) (manifests []runfence.Object, _ error) {
+// listManifests sets d.manifests, d.maxVersions, d.keptPages and the totals.
+func (d *prefixDeletion) listManifests(ctx context.Context) (manifests []runfence.Object, err error) {
 	d.manifests = map[string]runfence.Object{}
 	d.maxVersions = map[protocol.ShardID]uint64{}
-	for entry, err := range d.client.objects.List(ctx, d.bucket, objectio.NewCompleteListOptions(d.prefix)) {
+	page := objectio.ObservedPage{IsTruncated: true}
+	for page.IsTruncated {
+		page, err = d.client.objects.ListObserved(ctx, d.bucket, d.prefix, page.LastKey)
 		if err != nil {
 			return nil, err
 		}
+		var pageBytes int64
+		for _, object := range page.Objects {
+			pageBytes += object.Size
+			shardID := d.getShardID(object.Key)
+			d.maxVersions[shardID] = max(d.maxVersions[shardID], object.Version)
+			if runfence.IsManifestKey(object.Key) {
+				d.manifests[object.Key] = object
+				manifests = append(manifests, object)
+			}
+		}
 		d.updateProgress(func(progress *Progress) {
-			progress.TotalFileCount++
-			progress.TotalBytes += entry.Size
+			progress.TotalFileCount += len(page.Objects)
+			progress.TotalBytes += pageBytes
 		})
-		shardID := d.getShardID(entry.Key)
-		d.maxVersions[shardID] = max(d.maxVersions[shardID], entry.Version)
-		if runfence.IsManifestKey(entry.Key) {
-			d.manifests[entry.Key] = objectio.NewObservedObject(entry)
-			manifests = append(manifests, d.manifests[entry.Key])
+		if len(d.keptPages) < maxKeptPageCount {
+			d.keptPages = append(d.keptPages, page)
 		}
 	}
 	return manifests, nil
 }
 
-// deletePages deletes one page of the listing while it fetches the next.
+// deletePages deletes the kept pages as one, and then one page of the second listing while it fetches the next.
 func (d *prefixDeletion) deletePages(parent context.Context, deleter *runfence.Deleter) error {
 	group, ctx := errgroup.WithContext(parent)
 	group.SetLimit(1)
-	options := objectio.NewCompleteListOptions(d.prefix)
-	for isTruncated := true; isTruncated; {
-		page, err := d.client.objects.ListPage(ctx, d.bucket, options)
-		var objects []runfence.Object
-		for _, entry := range page.Entries {
-			options.StartAfter = entry.Key
-			if entry.Version <= d.maxVersions[d.getShardID(entry.Key)] {
-				objects = append(objects, objectio.NewObservedObject(entry))
-			}
-		}
-		isTruncated = page.IsTruncated
+	var page objectio.ObservedPage
+	var objects []runfence.Object
+	for _, page = range d.keptPages {
+		objects = append(objects, page.Objects...)
+	}
+	d.keptPages = nil
+	group.Go(func() error { return d.deleteFiles(ctx, deleter, objects) })
+	for page.IsTruncated {
+		var err error
+		page, err = d.client.objects.ListObserved(ctx, d.bucket, d.prefix, page.LastKey)
+		objects := slices.DeleteFunc(page.Objects, func(object runfence.Object) bool {
+			return object.Version > d.maxVersions[d.getShardID(object.Key)]
+		})
 		group.Go(func() error {
 			if err != nil {
 				return err
 			}
-			return deleter.DeleteObjects(ctx, objects)
+			return d.deleteFiles(ctx, deleter, objects)
 		})
 	}
 	return group.Wait()
+}
+
+// deleteFiles fences the manifests above objects, which have been listed, and deletes those that no run keeps.
+func (d *prefixDeletion) deleteFiles(ctx context.Context, deleter *runfence.Deleter, objects []runfence.Object) error {
+	released, err := deleter.ReleaseFiles(ctx, objects)
+	if err == nil {
+		_, err = d.deleteObjects(ctx, released)
+	}
+	return err
 }
 
 func (d *prefixDeletion) getShardID(key string) protocol.ShardID {
 	return d.client.objects.GetShardID(objectio.Target{Key: key, Incarnation: d.incarnation})
 }
 
-func (d *prefixDeletion) fenceManifest(ctx context.Context, key string) (*protocol.FenceResult, error) {
-	return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)
+func (d *prefixDeletion) fenceManifests(ctx context.Context, keys []string) ([]*protocol.FenceResult, error) {
+	members := make([]*protocol.FenceMember, len(keys))
+	for index, key := range keys {
+		members[index] = &protocol.FenceMember{Key: key, Fence: newRemovalFence(key, d.prefix)}
+	}
+	return d.client.objects.FenceBatch(ctx, d.bucket, members)
 }
 
 func (d *prefixDeletion) selectAction(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
@@ -187,28 +218,41 @@ func (d *prefixDeletion) checkEnclosingRun(ctx context.Context, manifest runfenc
 	return nil
 }
 
-func (d *prefixDeletion) deleteObject(ctx context.Context, object runfence.Object) (isAbsent bool, err error) {
-	_, err = d.client.objects.Delete(
-		ctx, d.bucket, object.Key, objectio.DeleteOptions{Condition: objectio.NewUnchangedCondition(object)},
-	)
-	failure, isWrapped := errors.AsType[*objectio.Error](err)
-	switch {
-	case isWrapped && errors.Is(err, objectio.ErrPreconditionFailed):
-		if failure.CurrentVersion == object.Version {
+func (d *prefixDeletion) deleteManifest(ctx context.Context, manifest runfence.Object) (isAbsent bool, _ error) {
+	absentCount, err := d.deleteObjects(ctx, []runfence.Object{manifest})
+	return absentCount == 1, err
+}
+
+// deleteObjects deletes the objects that are unchanged, and counts the keys that were then absent.
+func (d *prefixDeletion) deleteObjects(ctx context.Context, objects []runfence.Object) (absentCount int, _ error) {
+	requests := make([]objectio.DeleteRequest, len(objects))
+	for index, object := range objects {
+		requests[index] = objectio.DeleteRequest{Key: object.Key, Condition: objectio.NewUnchangedCondition(object)}
+	}
+	results, err := d.client.objects.DeleteBatch(ctx, d.bucket, requests)
+	for index, result := range results {
+		object := objects[index]
+		failure, isWrapped := errors.AsType[*objectio.Error](result.Err)
+		switch {
+		case result.Err == nil:
+			absentCount++
+			d.updateProgress(func(progress *Progress) {
+				progress.DoneFileCount++
+				progress.DoneBytes += max(object.Size, d.manifests[object.Key].Size)
+			})
+		case !isWrapped || !errors.Is(result.Err, objectio.ErrPreconditionFailed):
+			err = cmp.Or(err, result.Err)
+		case failure.CurrentVersion == 0:
+			absentCount++
+		case failure.CurrentVersion == object.Version:
 			d.recordKept(object.Key)
 		}
-		return failure.CurrentVersion == 0, nil
-	case (err != nil) && (ctx.Err() != nil):
-		// A delete that arrives late fails once its object has been written or renewed.
-		return false, ctx.Err()
-	case err != nil:
-		return false, err
 	}
-	d.updateProgress(func(progress *Progress) {
-		progress.DoneFileCount++
-		progress.DoneBytes += max(object.Size, d.manifests[object.Key].Size)
-	})
-	return true, nil
+	if (err != nil) && (ctx.Err() != nil) {
+		// A delete that arrives late fails once its object has been written or renewed.
+		err = ctx.Err()
+	}
+	return absentCount, err
 }
 
 func (d *prefixDeletion) recordKept(key string) {

@@ -123,15 +123,19 @@ func (c *Client) renewVersion(
 	return err == nil, err
 }
 
-// fenceManifest precedes the removal of objects below removedPrefix, which ends with a slash or is empty.
-// It aborts no intent of an enclosing run that has no file there.
-func (c *Client) fenceManifest(ctx context.Context, bucket, key, removedPrefix string) (*protocol.FenceResult, error) {
+// newRemovalFence returns the fence of a manifest key that precedes the removal of objects below removedPrefix, which
+// ends with a slash or is empty. It aborts no intent of an enclosing run that has no file there.
+func newRemovalFence(key, removedPrefix string) *protocol.FenceManifest {
 	request := &protocol.FenceManifest{}
 	subdirectory, isEnclosed := strings.CutPrefix(removedPrefix, getManifestDirectory(key))
 	if isEnclosed {
 		request.Subdirectory = subdirectory
 	}
-	return c.proposeFence(ctx, bucket, key, request)
+	return request
+}
+
+func (c *Client) fenceManifest(ctx context.Context, bucket, key, removedPrefix string) (*protocol.FenceResult, error) {
+	return c.proposeFence(ctx, bucket, key, newRemovalFence(key, removedPrefix))
 }
 
 func (c *Client) proposeFence(

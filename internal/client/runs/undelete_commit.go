@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
@@ -69,7 +67,10 @@ func (r *prefixRestoration) restoreManifest(
 		return err
 	}
 	commit := func(intent objectio.Condition) error {
-		err := r.renewFiles(ctx, run)
+		err := r.renewFiles(ctx, getManifestDirectory(key), run.Manifest.Files, int(countCommitSlots(run.ManifestInfo)),
+			func(ctx context.Context, key string, file ManifestFile) error {
+				return r.renewFile(ctx, key, file, true)
+			})
 		if err != nil {
 			return err
 		}
@@ -87,14 +88,39 @@ func (r *prefixRestoration) restoreManifest(
 	})
 }
 
-func (r *prefixRestoration) renewFiles(parent context.Context, run RunInfo) error {
-	group, ctx := errgroup.WithContext(parent)
-	group.SetLimit(int(countCommitSlots(run.ManifestInfo)))
-	for _, file := range run.Manifest.Files {
-		key := getManifestDirectory(run.ManifestInfo.Key) + file.Path
-		group.Go(func() error { return r.renewFile(ctx, key, file, true) })
-	}
-	return group.Wait()
+// renewFiles renews a version with the content of each file below directory, in batches.
+// It calls renewOther concurrently for each file whose current version they have not renewed.
+func (r *prefixRestoration) renewFiles(
+	ctx context.Context, directory string, files []ManifestFile, concurrency int,
+	renewOther func(ctx context.Context, key string, file ManifestFile) error,
+) error {
+	lookup := fileLookup{bucket: r.bucket, directory: directory, files: files}
+	return r.client.forEachFileWindow(ctx, lookup, func(window fileWindow) error {
+		var members []*protocol.RenewMember
+		var memberFiles, otherFiles []*ManifestFile
+		for index, file := range window.files {
+			info := window.states[index].Info
+			if (info.Version != 0) && r.isKnownToHoldFile(info, *file) {
+				members = append(members, &protocol.RenewMember{Key: info.Key, Version: info.Version})
+				memberFiles = append(memberFiles, file)
+			} else {
+				otherFiles = append(otherFiles, file)
+			}
+		}
+		isRenewed, err := r.client.objects.RenewBatch(ctx, r.bucket, members, false)
+		if err != nil {
+			return err
+		}
+		for index, file := range memberFiles {
+			if !isRenewed[index] {
+				otherFiles = append(otherFiles, file)
+			}
+		}
+		getSize := func(**ManifestFile) int64 { return 0 }
+		return forEachTransfer(ctx, otherFiles, getSize, concurrency, func(ctx context.Context, file **ManifestFile) error {
+			return renewOther(ctx, directory+(*file).Path, **file)
+		})
+	})
 }
 
 // renewFile renews the version with the content of file. If mayRestore is set, it first restores a deleted one.
@@ -171,9 +197,9 @@ func (r *prefixRestoration) fenceReplacement(
 	var keptErr error
 	deleter := runfence.Deleter{
 		Concurrency: 1, GetMapEpoch: r.client.getMapEpoch,
-		Fence: func(ctx context.Context, key string) (*protocol.FenceResult, error) {
+		Fence: runfence.NewSingleFencer(1, func(ctx context.Context, key string) (*protocol.FenceResult, error) {
 			return r.fenceManifest(ctx, key, current.Key[:strings.LastIndexByte(current.Key, '/')+1])
-		},
+		}),
 		SelectAction: func(ctx context.Context, manifest runfence.Object) (runfence.Action, error) {
 			if manifest.Key == current.Key {
 				return runfence.IgnoreManifest, nil

@@ -141,9 +141,7 @@ func (r *prefixRestoration) undeleteManifest(
 		return r.client.objects.Undelete(ctx, r.bucket, key, options)
 	}
 	err = r.client.runWithIntent(ctx, r.bucket, key, files, func(intent objectio.Condition) error {
-		err := forEachFile(ctx, files, deleteConcurrency, func(ctx context.Context, file *ManifestFile) error {
-			return r.renewCurrentFile(ctx, getManifestDirectory(key)+file.Path, *file)
-		})
+		err := r.renewFiles(ctx, getManifestDirectory(key), files, deleteConcurrency, r.renewCurrentFile)
 		if err != nil {
 			return err
 		}

@@ -68,14 +68,31 @@ const (
 	IgnoreManifest
 )
 
+// Fencer proposes a FenceManifest for each of some distinct keys, in any order.
+type Fencer func(ctx context.Context, manifestKeys []string) ([]*protocol.FenceResult, error)
+
+// NewSingleFencer returns a Fencer that calls fence for up to concurrency keys at a time.
+func NewSingleFencer(
+	concurrency int, fence func(ctx context.Context, manifestKey string) (*protocol.FenceResult, error),
+) Fencer {
+	return func(ctx context.Context, manifestKeys []string) ([]*protocol.FenceResult, error) {
+		results := make([]*protocol.FenceResult, len(manifestKeys))
+		err := forEach(ctx, concurrency, len(manifestKeys), func(ctx context.Context, index int) (err error) {
+			results[index], err = fence(ctx, manifestKeys[index])
+			return err
+		})
+		return results, err
+	}
+}
+
 // Deleter deletes objects so that no current manifest lacks a file. It calls its functions concurrently.
 type Deleter struct {
 	// Concurrency bounds the calls in flight.
 	Concurrency int
 	// GetMapEpoch returns the epoch of the caller's map. The deletes fail if that predates a recovery of a shard.
 	GetMapEpoch func() uint64
-	// Fence proposes a FenceManifest. An intent that it leaves open keeps the run.
-	Fence func(ctx context.Context, manifestKey string) (*protocol.FenceResult, error)
+	// An intent that Fence leaves open keeps the run.
+	Fence Fencer
 	// SelectAction is called for a manifest only if no enclosing run is kept.
 	SelectAction func(ctx context.Context, manifest Object) (Action, error)
 	// Delete removes object on the condition Object.NewCondition, and reports whether the key was then absent.
@@ -96,15 +113,20 @@ type directory struct {
 // DeleteObjects deletes objects that were observed before the call, after the manifests that enclose them.
 // A manifest among them is deleted only if SelectAction says so.
 func (d *Deleter) DeleteObjects(ctx context.Context, objects []Object) error {
-	released, err := d.FenceObjects(ctx, objects)
+	released, err := d.ReleaseFiles(ctx, objects)
 	if err != nil {
 		return err
 	}
-	released = slices.DeleteFunc(released, func(object Object) bool { return IsManifestKey(object.Key) })
-	return forEach(ctx, d.Concurrency, released, func(ctx context.Context, object Object) error {
-		_, err := d.Delete(ctx, object)
+	return forEach(ctx, d.Concurrency, len(released), func(ctx context.Context, index int) error {
+		_, err := d.Delete(ctx, released[index])
 		return err
 	})
+}
+
+// ReleaseFiles is DeleteObjects for a caller that deletes the returned objects itself. None of them is a manifest.
+func (d *Deleter) ReleaseFiles(ctx context.Context, objects []Object) ([]Object, error) {
+	released, err := d.FenceObjects(ctx, objects)
+	return slices.DeleteFunc(released, func(object Object) bool { return IsManifestKey(object.Key) }), err
 }
 
 // FenceObjects is the part of DeleteObjects that concerns the manifests.
@@ -114,21 +136,22 @@ func (d *Deleter) FenceObjects(ctx context.Context, objects []Object) (released 
 	levels, parents := groupDirectories(objects)
 	// A nested manifest may be a file of an enclosing run, so its fence must observe it before that run's fence.
 	for _, level := range slices.Backward(levels) {
-		err := forEach(ctx, d.Concurrency, level, d.fenceDirectory)
+		err := d.fenceDirectories(ctx, level)
 		if err != nil {
 			return nil, err
 		}
 	}
 	for _, level := range levels {
-		err := forEach(ctx, d.Concurrency, level, func(ctx context.Context, target *directory) error {
-			return d.releaseDirectory(ctx, target, mapEpoch)
+		err := forEach(ctx, d.Concurrency, len(level), func(ctx context.Context, index int) error {
+			return d.releaseDirectory(ctx, level[index], mapEpoch)
 		})
 		if err != nil {
 			return nil, err
 		}
 	}
-	for _, object := range objects {
-		keptBy := parents[object.Key].keptBy
+	released = make([]Object, 0, len(objects))
+	for index, object := range objects {
+		keptBy := parents[index].keptBy
 		if keptBy == nil {
 			object.FenceMapEpoch = mapEpoch
 			released = append(released, object)
@@ -139,11 +162,15 @@ func (d *Deleter) FenceObjects(ctx context.Context, objects []Object) (released 
 	return released, nil
 }
 
-// groupDirectories returns the directories that enclose objects by depth, and the innermost one of each key.
-func groupDirectories(objects []Object) (levels [][]*directory, parents map[string]*directory) {
+// groupDirectories returns the directories that enclose objects by depth, and the innermost one of each object.
+func groupDirectories(objects []Object) (levels [][]*directory, parents []*directory) {
 	var byDepth []map[string]*directory
-	parents = map[string]*directory{}
-	for _, object := range objects {
+	parents = make([]*directory, len(objects))
+	for index, object := range objects {
+		if (index > 0) && (parents[index-1].prefix == object.Key[:strings.LastIndexByte(object.Key, '/')+1]) {
+			parents[index] = parents[index-1]
+			continue
+		}
 		var parent *directory
 		for depth, prefix := range slices.Collect(ListDirectories(object.Key)) {
 			if depth == len(byDepth) {
@@ -154,7 +181,7 @@ func groupDirectories(objects []Object) (levels [][]*directory, parents map[stri
 			}
 			parent = byDepth[depth][prefix]
 		}
-		parents[object.Key] = parent
+		parents[index] = parent
 	}
 	for _, level := range byDepth {
 		levels = append(levels, slices.Collect(maps.Values(level)))
@@ -162,8 +189,15 @@ func groupDirectories(objects []Object) (levels [][]*directory, parents map[stri
 	return levels, parents
 }
 
-func (d *Deleter) fenceDirectory(ctx context.Context, target *directory) (err error) {
-	target.fence, err = d.Fence(ctx, target.prefix+ManifestName)
+func (d *Deleter) fenceDirectories(ctx context.Context, targets []*directory) error {
+	keys := make([]string, len(targets))
+	for index, target := range targets {
+		keys[index] = target.prefix + ManifestName
+	}
+	fences, err := d.Fence(ctx, keys)
+	for index, fence := range fences {
+		targets[index].fence = fence
+	}
 	return err
 }
 
@@ -200,19 +234,17 @@ func (d *Deleter) releaseManifest(
 	return d.Delete(ctx, manifest)
 }
 
-// forEach calls process for the items concurrently, and starts no call after an error.
-func forEach[Item any](
-	parent context.Context, concurrency int, items []Item, process func(context.Context, Item) error,
-) error {
+// forEach calls process for the indexes below count concurrently, and starts no call after an error.
+func forEach(parent context.Context, concurrency, count int, process func(context.Context, int) error) error {
 	group, ctx := errgroup.WithContext(parent)
 	group.SetLimit(concurrency)
-	for _, item := range items {
+	for index := range count {
 		group.Go(func() error {
 			err := ctx.Err()
 			if err != nil {
 				return err
 			}
-			return process(ctx, item)
+			return process(ctx, index)
 		})
 	}
 	return group.Wait()

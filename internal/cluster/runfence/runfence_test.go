@@ -51,10 +51,10 @@ func TestDeleterFencesInnermostFirstAndDeletesOutermostFirst(t *testing.T) {
 				Concurrency: 1,
 				// The epoch advances with each fence.
 				GetMapEpoch: func() uint64 { return uint64(1 + len(calls)) },
-				Fence: func(_ context.Context, key string) (*protocol.FenceResult, error) {
+				Fence: NewSingleFencer(1, func(_ context.Context, key string) (*protocol.FenceResult, error) {
 					calls = append(calls, "fence "+key)
 					return results[key], nil
-				},
+				}),
 				SelectAction: func(_ context.Context, manifest Object) (Action, error) {
 					return map[uint64]Action{1: test.outerAction, 2: DeleteManifest}[manifest.Version], nil
 				},

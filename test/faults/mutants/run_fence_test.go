@@ -26,8 +26,8 @@ var runFenceMutants = map[string]substitution{
 	"publish-renewal": {runsDirectory + "publish.go", "return writtenVersion == version",
 		"return writtenVersion != 0"},
 	"undelete-renewal": {
-		runsDirectory + "undelete_commit.go", "isRenewed, err = r.client.renewVersion(ctx, info, false)",
-		"isRenewed = true",
+		runsDirectory + "undelete_commit.go", "isRenewed, err := r.client.objects.RenewBatch(ctx, r.bucket, members, false)",
+		"isRenewed := make([]bool, len(members)); var err error; memberFiles = nil",
 	},
 	"manifest-renewal": {
 		runsDirectory + "publish.go", "err := p.renewManifest(ctx, run)", "var err error",
@@ -40,11 +40,19 @@ var runFenceMutants = map[string]substitution{
 	"version-condition": {"internal/client/objectio/private.go", "IfVersion: object.Version, renewalIndex",
 		"renewalIndex"},
 	"listing-before-fence": {
-		runsDirectory + "delete_prefix.go", "return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)", `
-		if _, isFenced := d.ignoredVersions.LoadOrStore("fenced "+key, true); isFenced {
-			return &protocol.FenceResult{}, nil
+		runsDirectory + "delete_prefix.go", "return d.client.objects.FenceBatch(ctx, d.bucket, members)", `
+		fences := make([]*protocol.FenceResult, len(keys))
+		for index, member := range members {
+			var err error
+			fences[index] = &protocol.FenceResult{}
+			if _, isFenced := d.ignoredVersions.LoadOrStore("fenced "+member.Key, true); !isFenced {
+				fences[index], err = d.client.proposeFence(ctx, d.bucket, member.Key, member.Fence)
+			}
+			if err != nil {
+				return nil, err
+			}
 		}
-		return d.client.fenceManifest(ctx, d.bucket, key, d.prefix)`,
+		return fences, nil`,
 	},
 	"nested-fence-first": {deleterPath, "range slices.Backward(levels) {", "range levels {"},
 	"outer-manifest-first": {
