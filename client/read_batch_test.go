@@ -7,6 +7,7 @@ import (
 	"testing/fstest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
@@ -30,10 +31,12 @@ func (f *fixture) publishTiles(count int) (files fstest.MapFS, keys []string) {
 
 // planReads looks keys up, and plans the reads of those that are readable in a batch.
 func (f *fixture) planReads(keys []string) ([]objectio.KeyState, []objectio.BatchRead) {
-	states := make([]objectio.KeyState, len(keys))
+	states, isVisited := make([]objectio.KeyState, len(keys)), make([]bool, len(keys))
 	options := objectio.LookupBatchOptions{LocatesContent: true}
-	err := f.store.GetObjectClient().LookUpBatch(f.ctx, bucket, keys, options, func(index int, state objectio.KeyState) {
-		states[index] = state
+	objects := f.store.GetObjectClient()
+	err := objects.LookUpBatch(f.ctx, bucket, keys, options, func(index int, state objectio.KeyState) {
+		assert.False(f.t, isVisited[index], "key %q is visited twice", keys[index])
+		states[index], isVisited[index] = state, true
 	})
 	require.NoError(f.t, err)
 	var indexes []int
@@ -140,5 +143,51 @@ func TestBatchedReadNeedsItsLease(t *testing.T) {
 		requireContents(t, files, f.executeReads(keys, reads))
 		time.Sleep(time.Second)
 		require.NotContains(t, f.executeReads(keys, reads), "run/4")
+	})
+}
+
+func TestBatchedVerifyAndDownloadFindAReplacedFile(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		files, _ := f.publishTiles(12)
+		_, err := f.store.Delete(f.ctx, bucket, "run/6", client.DeleteOptions{})
+		require.NoError(t, err)
+		f.putData("run/6", make([]byte, len(files["6"].Data)))
+		for _, isQuick := range []bool{false, true} {
+			_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{IsQuick: isQuick})
+			require.ErrorIs(t, err, client.ErrVerificationFailed)
+		}
+		_, err = f.store.Download(f.ctx, bucket, "run", t.TempDir(), client.DownloadOptions{})
+		require.ErrorIs(t, err, client.ErrVersionChanged)
+	})
+}
+
+func TestFileThatABatchCannotReadIsNotTakenForVerified(t *testing.T) {
+	runInConfiguredCluster(t, useOneShard, func(t *testing.T, f *fixture) {
+		f.publishTiles(12)
+		f.killFragmentHolders("run/0")
+		_, err := f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
+		require.ErrorIs(t, err, client.ErrUnreadable)
+	})
+}
+
+// The run has several windows of lookups, and more pages than a removal keeps.
+func TestRunOfManyPagesIsVerifiedAndRemoved(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 2 }
+	runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+		const fileCount = 3500
+		_, err := f.publishRun(writeUniformRun(t, fileCount, 1), "run")
+		require.NoError(t, err)
+		var progress client.Progress
+		options := client.VerifyOptions{Progress: func(reported client.Progress) { progress = reported }}
+		_, err = f.store.Verify(f.ctx, bucket, "run", options)
+		require.NoError(t, err)
+		require.Equal(t, fileCount, progress.DoneFileCount)
+
+		deleted, err := f.store.DeletePrefix(f.ctx, bucket, "run", client.DeletePrefixOptions{})
+		require.NoError(t, err)
+		require.Equal(t, fileCount+1, deleted.ObjectCount)
+		page, err := f.store.ListPage(f.ctx, bucket, client.ListOptions{})
+		require.NoError(t, err)
+		require.Empty(t, page.Entries)
 	})
 }

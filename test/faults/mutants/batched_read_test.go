@@ -1,0 +1,48 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
+	const serverPath = "internal/metadata/lookup_batch.go"
+	const objectsDirectory = "internal/client/objectio/"
+	const readPath = runsDirectory + "run_read.go"
+	requireFailingTests(t, map[string]testedRule{
+		"confirmation": {
+			substitution{
+				serverPath, "s.confirmShards(ctx, slices.Collect(maps.Keys(lookups)))",
+				`s.confirmShardsWith(ctx, slices.Collect(maps.Keys(lookups)),
+					func(_ context.Context, shardIDs []protocol.ShardID, done func(int, error)) error {
+						for index, shardID := range shardIDs {
+							done(index, s.shards[shardID].beginRead().checkResult(nil))
+						}
+						return nil
+					})`,
+			},
+			"./client", "TestBatchedLookupFollowsANewLeader",
+		},
+		"grant-of-each-key": {
+			substitution{serverPath, "if err != nil {\n\t\t\treturn nil, err\n\t\t}", "if err != nil { continue }"},
+			"./test/access", "TestEachMemberNeedsItsOwnGrantAndIsAudited",
+		},
+		"read-lease": {
+			substitution{objectsDirectory + "read_batch.go", "&& hasLease {", "&& (hasLease || true) {"},
+			"./client", "TestBatchedReadNeedsItsLease",
+		},
+		"redirected-shard": {
+			substitution{objectsDirectory + "lookup_batch.go", "!isRedirected &&", "(!isRedirected || true) &&"},
+			"./client", "TestBatchedLookupFollowsANewLeader",
+		},
+		"listed-content": {
+			substitution{readPath, "&& (checkRunObject(*info, nil, *w.files[index]) == nil)", ""},
+			"./client", "TestBatchedVerifyAndDownloadFindAReplacedFile",
+		},
+		"failed-read": {
+			substitution{readPath, "isMatched: isRead,", "isMatched: true,"},
+			"./client", "TestFileThatABatchCannotReadIsNotTakenForVerified",
+		},
+		"end-of-page": {
+			substitution{objectsDirectory + "list_observed.go", "LastKey < page.LastKey", "LastKey > page.LastKey"},
+			"./client", "TestRunOfManyPagesIsVerifiedAndRemoved",
+		},
+	})
+}
