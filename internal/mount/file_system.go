@@ -110,6 +110,12 @@ func (s *fileSystem) Lookup(_ <-chan struct{}, in *fuse.InHeader, name string, o
 	parent := s.nodes.getEntry(in.NodeId)
 	lookUp := func() (namespace.Entry, error) { return s.names.LookUp(*parent, name) }
 	entry, err := runUntilKilled(in.Pid, lookUp, nil)
+	if errors.Is(err, fs.ErrNotExist) && parent.BelongsToRun() {
+		// Each samtools command looks for two other index files. Node ID 0 makes the kernel cache the absence.
+		*out = fuse.EntryOut{}
+		out.SetEntryTimeout(namespace.MaxObservationAge)
+		return fuse.OK
+	}
 	if err != nil {
 		return s.convertError("lookup", parent.ID.Path+name, err)
 	}

@@ -8,10 +8,12 @@ import (
 
 const (
 	maxReadAheadBytes = 32 << 20
-	// maxReorderBytes is how far a read may be from the end of a sequence, and still belong to it.
+	// These bound how far a read may be from the end of a sequence, and still belong to it.
+	minReorderBytes = 128 << 10
 	maxReorderBytes = 1 << 20
-	// minSequentialBytes is the length from which a sequence of unknown extent gets a read-ahead.
-	minSequentialBytes = 256 << 10
+	// A speculative sequence that has consumed minSequentialBytes gets a read-ahead of at least minReadAheadBytes.
+	minSequentialBytes = 16 << 10
+	minReadAheadBytes  = 256 << 10
 )
 
 // readAheadWindow decides what a sequence of reads fetches. It grows with the bytes that the sequence has consumed,
@@ -25,7 +27,7 @@ type readAheadWindow struct {
 
 // newReadAheadWindow reads a short remainder in one step, as a provisional fetch does.
 func newReadAheadWindow(start, end int64, isEndExpected bool) readAheadWindow {
-	return readAheadWindow{start: start, end: end, isSpeculative: !isEndExpected && (end-start > minSequentialBytes)}
+	return readAheadWindow{start: start, end: end, isSpeculative: !isEndExpected && (end-start > minReadAheadBytes)}
 }
 
 // computeSize returns the number of bytes to fetch ahead of position.
@@ -37,7 +39,7 @@ func (w readAheadWindow) computeSize(position int64) int64 {
 	case consumedBytes < minSequentialBytes:
 		return 0
 	}
-	return min(consumedBytes/2, maxReadAheadBytes)
+	return min(max(consumedBytes/2, minReadAheadBytes), maxReadAheadBytes)
 }
 
 // computeEnd returns the offset below which extents may start.

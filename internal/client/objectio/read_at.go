@@ -27,7 +27,7 @@ type sequence struct {
 // continuesWith tolerates a distance that is small beside the bytes read, so random reads start no read-ahead.
 func (s *sequence) continuesWith(offset int64) bool {
 	distance := max(offset-s.nextOffset, s.nextOffset-offset)
-	return distance <= min(s.byteCount/2, maxReorderBytes)
+	return distance <= min(max(s.byteCount/2, minReorderBytes), maxReorderBytes)
 }
 
 // readSequence fills destination, which must be within the object.

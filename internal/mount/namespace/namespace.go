@@ -100,6 +100,9 @@ func (e Entry) ComputeInodeNumber() uint64 {
 	return xxh3.HashStringSeed(path, e.ID.Version)>>1 + uint64(e.fileIndex) + 1
 }
 
+// BelongsToRun reports whether e is a run's own directory, or is inside it.
+func (e Entry) BelongsToRun() bool { return e.run != nil }
+
 // IsInsideRun reports whether a manifest lists e.
 func (e Entry) IsInsideRun() bool { return (e.run != nil) && (e.ID != getRunID(e.run)) }
 

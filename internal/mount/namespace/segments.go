@@ -19,7 +19,7 @@ const (
 	// segmentFileCount leaves a tenth of a page for other keys.
 	segmentFileCount = objectio.MaxPageSize * 9 / 10
 	// maxSegmentAge bounds the delay with which another key appears in the listing of a run's directory.
-	maxSegmentAge = 250 * time.Millisecond
+	maxSegmentAge = 200 * time.Millisecond
 )
 
 // segment describes the keys that the manifest does not list, relative to the run's prefix.
