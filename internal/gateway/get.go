@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -127,6 +128,11 @@ func (c *call) sendVersion(
 	err = selectRange(reader, selected.offset, selected.length)
 	if err != nil {
 		return err
+	}
+	if (selected.length >= minSeekableBytes) && ((requested == nil) || objectio.IsOpenEnded(*requested)) {
+		// Tools that seek abandon such a response.
+		connlimit.LimitUnsentBytes(c.request.Context(), maxUnsentBytes)
+		objectio.StartSpeculatively(reader)
 	}
 	return c.sendBody(reader, selected)
 }

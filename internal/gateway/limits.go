@@ -29,6 +29,10 @@ const (
 	// writeBlockBytes is the unit in which a response is sent. Each block
 	// restarts writeBlockTimeout and rechecks the access key.
 	writeBlockBytes = 512 << 10
+	// A response without an end in its request gets maxUnsentBytes from minSeekableBytes on. The kernel would accept
+	// 4 MiB at once, and the read-ahead would take that for a fast reader. See journal/extent-reader.md.
+	minSeekableBytes = 32 << 20
+	maxUnsentBytes   = 128 << 10
 )
 
 // Limits of a request.

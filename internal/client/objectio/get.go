@@ -35,6 +35,9 @@ func (r Range) resolve(size int64) (offset, end int64, isValid bool) {
 	return r.Offset, r.Offset + min(r.Length, size-r.Offset), true
 }
 
+// IsOpenEnded reports whether r selects the rest of the object. Programs that seek, such as samtools, abandon that.
+func IsOpenEnded(r Range) bool { return (r.Length == 0) && (r.Suffix == 0) }
+
 // GetOptions are the options of Get, GetTo and GetFile.
 type GetOptions struct {
 	// Range is nil for the whole object. One that selects no byte fails with ErrInvalidRange.
@@ -181,9 +184,7 @@ func (r *Reader) SetRange(selected Range) error {
 			ErrInvalidRange, selected.Offset, selected.Length, selected.Suffix, r.info.Size)
 		return &Error{Operation: "get", Bucket: r.info.Bucket, Key: r.info.Key, Size: r.info.Size, Err: err}
 	}
-	// Programs that seek, such as samtools, request the rest of the object and abandon it.
-	isOpenEnded := (selected.Length == 0) && (selected.Suffix == 0)
-	r.stream.restart(newReadAheadWindow(offset, end, !isOpenEnded))
+	r.stream.restart(newReadAheadWindow(offset, end, !IsOpenEnded(selected)))
 	return nil
 }
 

@@ -27,6 +27,9 @@ func (s *stream) restart(window readAheadWindow) {
 	}
 }
 
+// StartSpeculatively gives reader the read-ahead of an open-ended range. It must precede the first read.
+func StartSpeculatively(reader *Reader) { reader.stream.extents.window.isSpeculative = true }
+
 // read waits for at most one extent.
 func (s *stream) read(destination []byte) (int, error) {
 	readCount := 0

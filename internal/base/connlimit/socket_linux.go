@@ -25,3 +25,18 @@ func HasPeerClosed(ctx context.Context) bool {
 	})
 	return (err != nil) || (events[0].Revents != 0)
 }
+
+// LimitUnsentBytes bounds what a request's socket holds beyond the peer's receive window, from now on.
+// The socket also works without that, so errors are ignored.
+func LimitUnsentBytes(ctx context.Context, limitBytes int) {
+	socket, isSocket := ctx.Value(contextKey{}).(*connection).Conn.(syscall.Conn)
+	if !isSocket {
+		return
+	}
+	rawConn, err := socket.SyscallConn()
+	if err == nil {
+		_ = rawConn.Control(func(descriptor uintptr) {
+			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limitBytes)
+		})
+	}
+}

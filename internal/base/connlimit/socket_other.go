@@ -4,5 +4,8 @@ package connlimit
 
 import "context"
 
+// LimitUnsentBytes does nothing.
+func LimitUnsentBytes(context.Context, int) {}
+
 // HasPeerClosed returns false, since only Linux has POLLRDHUP.
 func HasPeerClosed(context.Context) bool { return false }
