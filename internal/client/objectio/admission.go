@@ -144,6 +144,9 @@ func (c *Client) ReadSpans(ctx context.Context, ranges ...stripeio.SpanRange) ([
 		step := c.limiter.StartStep(ctx, fragmentReads)
 		plaintexts, err := c.transfer.ReadSpans(ctx, ranges...)
 		endStep(step, byteCount, err)
+		if err == nil {
+			c.addReadBytes(byteCount)
+		}
 		return plaintexts, ConvertError(ctx, err, ErrUnavailable)
 	})
 }

@@ -64,6 +64,44 @@ func (r *StoredRun) OpenFile(ctx context.Context, file ManifestFile) (*objectio.
 	return reader, objectio.WrapError("open", r.manifest.Bucket, key, err)
 }
 
+// ReadSmallFiles calls visit once for each of files, concurrently, and returns afterwards. content is a copy of the
+// listed bytes, which are those of info. It is nil for a file that is left to OpenFile, such as a large one.
+func (r *StoredRun) ReadSmallFiles(
+	ctx context.Context, files []ManifestFile, visit func(index int, info objectio.ObjectInfo, content []byte),
+) {
+	keys := make([]string, len(files))
+	for index, file := range files {
+		keys[index] = getManifestDirectory(r.manifest.Key) + file.Path
+	}
+	states := make([]objectio.KeyState, len(files))
+	options := objectio.LookupBatchOptions{LocatesContent: true}
+	saveState := func(index int, state objectio.KeyState) { states[index] = state }
+	err := r.client.objects.LookUpBatch(ctx, r.manifest.Bucket, keys, options, saveState)
+	var readableIndexes []int
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for index, state := range states {
+		if (err == nil) && state.IsReadableInBatch() && (checkRunObject(state.Info, nil, files[index]) == nil) {
+			readableIndexes = append(readableIndexes, index)
+		} else {
+			calls.Go(func() { visit(index, objectio.ObjectInfo{}, nil) })
+		}
+	}
+	for _, read := range objectio.PlanBatchReads(states, readableIndexes) {
+		calls.Go(func() {
+			// ReadBatch returns only the errors of this function.
+			_ = r.client.objects.ReadBatch(ctx, read, func(index int, content []byte, isRead bool) error {
+				var copied []byte
+				if isRead {
+					copied = append([]byte{}, content...)
+				}
+				visit(index, states[index].Info, copied)
+				return nil
+			})
+		})
+	}
+}
+
 func (r *StoredRun) openFileVersion(
 	ctx context.Context, key string, file ManifestFile, versionID objectio.VersionID,
 ) (*objectio.Reader, error) {

@@ -17,10 +17,12 @@ const idleFileTimeout = 2 * time.Second
 type File struct {
 	names *Namespace
 	entry Entry
-	// done is closed once reader and err are set.
-	done   chan struct{}
-	reader *objectio.Reader
-	err    error
+	// done is closed once either err is set, or info and one of reader and content.
+	done    chan struct{}
+	info    objectio.ObjectInfo
+	reader  *objectio.Reader
+	content []byte
+	err     error
 	// readBytes is the sum of the sizes of all reads.
 	readBytes atomic.Int64
 
@@ -103,6 +105,8 @@ func (n *Namespace) acquireFile(entry Entry) (file *File, isNew bool) {
 func (f *File) finishOpen(reader *objectio.Reader, err error) {
 	if err != nil {
 		f.preventFurtherUsers()
+	} else {
+		f.info = reader.Info()
 	}
 	f.reader = reader
 	f.err = err
@@ -121,13 +125,17 @@ func (n *Namespace) addIdleReader(entry Entry, reader *objectio.Reader) {
 }
 
 // GetInfo describes the version that f reads.
-func (f *File) GetInfo() objectio.ObjectInfo { return f.reader.Info() }
+func (f *File) GetInfo() objectio.ObjectInfo { return f.info }
 
 // ReadAt fills destination with verified bytes, or fails. The range must be within the file.
 func (f *File) ReadAt(destination []byte, offset int64) error {
 	isFirstRead := f.readBytes.Add(int64(len(destination))) == int64(len(destination))
 	if isFirstRead && (f.entry.run != nil) {
 		f.names.advanceWalk(f)
+	}
+	if f.content != nil {
+		copy(destination, f.content[offset:][:len(destination)])
+		return nil
 	}
 	readCount, err := f.reader.ReadAt(destination, offset)
 	if readCount == len(destination) {
@@ -146,6 +154,9 @@ func (f *File) Close() {
 	f.userCount--
 	switch {
 	case f.userCount > 0:
+	case isClosed(f.done) && (f.content != nil):
+		// Idle contents would add up to gigabytes.
+		table.removeFile(f)
 	case f.idleTimer == nil:
 		f.idleTimer = time.AfterFunc(idleFileTimeout, f.closeIfIdle)
 	default:
@@ -158,11 +169,11 @@ func (f *File) closeIfIdle() {
 	table := &f.names.files
 	table.mutex.Lock()
 	isIdle := f.userCount == 0
-	if isIdle && (table.files[f.entry.ID] == f) {
-		delete(table.files, f.entry.ID)
+	if isIdle {
+		table.removeFile(f)
 	}
 	table.mutex.Unlock()
-	if isIdle && (f.err == nil) {
+	if isIdle && (f.reader != nil) {
 		_ = f.reader.Close()
 	}
 }
@@ -171,7 +182,12 @@ func (f *File) preventFurtherUsers() {
 	table := &f.names.files
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	if table.files[f.entry.ID] == f {
-		delete(table.files, f.entry.ID)
+	table.removeFile(f)
+}
+
+// removeFile requires the mutex.
+func (t *fileTable) removeFile(file *File) {
+	if t.files[file.entry.ID] == file {
+		delete(t.files, file.entry.ID)
 	}
 }

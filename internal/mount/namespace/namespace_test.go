@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -381,6 +382,15 @@ func TestWalkFetchesEachFileOnceAndAhead(t *testing.T) {
 		require.Greater(t, countFetchedFiles(fileBytes, allIndexes[:10]...), 15)
 		require.Equal(t, 10, countFetchedFiles(100, allIndexes[:10]...))
 		require.Equal(t, 4, countFetchedFiles(fileBytes, 0, 10, 20, 30))
+
+		// The read-ahead reaches a file with other content.
+		f.deleteObject("42/10")
+		f.putObject("42/10", run["11"], client.PutOptions{})
+		f.mountPrefix("42")
+		for _, index := range allIndexes[:12] {
+			_, err := f.readFile(f.requireEntry(fmt.Sprintf("%02d", index)))
+			require.Equal(t, index == 10, errors.Is(err, objectio.ErrVersionChanged), "file %d: %v", index, err)
+		}
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 )
 
 const (
@@ -78,31 +79,47 @@ func (n *Namespace) advanceWalk(file *File) {
 	w.latest = file
 	w.releaseFiles(file.entry.fileIndex)
 	limitBytes := min(maxWalkAheadBytes, maxTotalAheadBytes/int64(len(table.walks)))
-	// A quarter of the window is refilled at a time, which lets the requests share packets.
+	// A quarter of the window is refilled at a time, with one batched lookup.
 	limitCount := min(w.fileCount-1, maxAheadFileCount)
 	if (len(w.ahead) > limitCount*3/4) || (w.aheadBytes > limitBytes*3/4) {
 		return
 	}
+	limitCount = min(limitCount, len(t.manifest.Files)-1-file.entry.fileIndex)
+	var added []*File
 	for (len(w.ahead) < limitCount) && (w.aheadBytes < limitBytes) {
 		index := file.entry.fileIndex + len(w.ahead) + 1
-		if index == len(t.manifest.Files) {
-			return
-		}
 		next, isNew := n.acquireFile(t.getFileEntry(index))
 		w.ahead = append(w.ahead, next)
 		w.aheadBytes += getAheadBytes(next)
 		if isNew {
-			go n.fetchAhead(next)
+			added = append(added, next)
 		}
+	}
+	if len(added) > 0 {
+		go n.fetchAhead(t, added)
 	}
 }
 
-func (n *Namespace) fetchAhead(file *File) {
-	reader, err := n.openReader(file.entry)
-	if err == nil {
-		objectio.StartReadAhead(reader, getAheadBytes(file))
+// fetchAhead reads the small files whole, and opens the others.
+func (n *Namespace) fetchAhead(t *tree, files []*File) {
+	listedFiles := make([]runs.ManifestFile, len(files))
+	for index, file := range files {
+		listedFiles[index] = t.manifest.Files[file.entry.fileIndex]
 	}
-	file.finishOpen(reader, err)
+	t.run.ReadSmallFiles(n.ctx, listedFiles, func(index int, info objectio.ObjectInfo, content []byte) {
+		file := files[index]
+		if content != nil {
+			file.info = info
+			file.content = content
+			close(file.done)
+			return
+		}
+		reader, err := n.openReader(file.entry)
+		if err == nil {
+			objectio.StartReadAhead(reader, getAheadBytes(file))
+		}
+		file.finishOpen(reader, err)
+	})
 }
 
 // selectWalk requires the mutex. It returns the walk that file continues, or a new one.

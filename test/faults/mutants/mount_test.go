@@ -19,6 +19,8 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 			"Path: info.Key", "TestOpenFileKeepsItsVersion"),
 		"multipart-content": makeRule("internal/client/runs/run_open.go", "if isPublishedVersion || ",
 			"if true || isPublishedVersion || ", "TestFileWithOtherContentThanTheManifestFails"),
+		"batched-content": makeRule("internal/client/runs/run_open.go",
+			" && (checkRunObject(state.Info, nil, files[index]) == nil)", "", "TestWalkFetchesEachFileOnceAndAhead"),
 		"failed-read-ahead": {
 			substitution{"internal/client/objectio/extent_reader.go", " || (x.isDone() && (x.err != nil))", ""},
 			"./client", "TestFailedReadAheadIsRepeated",
