@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Publishes generated sequencing runs to a local cluster. A pipeline watches their prefix, downloads each
-# run and verifies every byte, while three servers are killed and the pipeline itself is restarted.
+# Publishes generated sequencing runs to a local cluster, the first while it is being written. A watch starts a pipeline
+# for each, which verifies every byte through a mount, while three servers are killed and the watch is restarted.
+# Without FUSE, the pipeline downloads the runs.
 #
 # Usage: demo.sh CPSTORE_BINARY
 # BASE_PORT (default 7600) is the first of 100 ports; READ_SET_MIB (default 256) is the size of a run's reads.
@@ -8,7 +9,7 @@ set -euo pipefail
 
 cpstore=$(realpath "$1")
 work_directory=$(mktemp -d)
-export CPSTORE_CONFIG=$work_directory/cluster/client.toml
+export cpstore work_directory CPSTORE_CONFIG=$work_directory/cluster/client.toml
 : "${READ_SET_MIB:=256}"
 
 clean_up() {
@@ -39,6 +40,7 @@ generate_run() (
 	for cycle_directory in Data/Intensities/BaseCalls/L00{1,2}/C{1..50}.1; do
 		mkdir -p "$cycle_directory"
 		head -c 64K /dev/urandom >"$cycle_directory/surface_1.cbcl"
+		head -c 1K /dev/urandom >>InterOp/QMetricsOut.bin
 	done
 	for read_name in R1 R2; do
 		head -c "$((READ_SET_MIB * 512))K" /dev/urandom >"Analysis/1/fastq/sample-1_$read_name.fastq.gz"
@@ -47,64 +49,88 @@ generate_run() (
 	touch CopyComplete.txt
 )
 
-publish_run() { "$cpstore" publish "$work_directory/instrument/$1" "runs/sequencer-1/$1"; }
+# publish_run NAME [FLAG]...
+publish_run() { "$cpstore" publish "$work_directory/instrument/$1" "runs/sequencer-1/$1" "${@:2}"; }
 
-# consume_runs reads the lines of the watch, and writes the name of each verified run to descriptor 3.
-consume_runs() {
-	local manifest_path run_name
-	while read -r manifest_path _; do
-		run_name=$(basename "$(dirname "$manifest_path")")
-		echo "pipeline: found $run_name"
-		if "$cpstore" download "$(dirname "$manifest_path")" "$work_directory/$run_name" &&
-			diff -r --no-dereference "$work_directory/instrument/$run_name" "$work_directory/$run_name"; then
-			echo "$run_name" >&3
-		else
-			echo "a failure of $run_name" >&3
-		fi
-		rm -rf "${work_directory:?}/$run_name"
-	done
+# consume_run is the pipeline. It compares the run at CPSTORE_PREFIX with its source.
+consume_run() {
+	local run_name=${CPSTORE_PREFIX##*/} input=$work_directory/mount/$CPSTORE_PREFIX
+	echo "pipeline: started for $run_name"
+	if [[ $uses_mount != true ]]; then
+		input=$work_directory/$run_name
+		"$cpstore" download "$CPSTORE_BUCKET/$CPSTORE_PREFIX" "$input"
+	fi
+	diff -r --no-dereference "$work_directory/instrument/$run_name" "$input"
+	echo "pipeline: every byte of $run_name is identical"
+	rm -rf "${work_directory:?}/$run_name"
+}
+export -f consume_run
+
+# start_mount sets uses_mount.
+start_mount() {
+	local ready_line
+	mkdir "$work_directory/mount"
+	"$cpstore" mount runs "$work_directory/mount" >"$work_directory/mount-ready" &
+	mount_pid=$!
+	export uses_mount=true
+	if read -r ready_line <"$work_directory/mount-ready"; then
+		echo "$ready_line"
+	else
+		uses_mount=false
+		echo "FUSE is not available, so the pipeline downloads each run"
+	fi
 }
 
-start_pipeline() {
-	"$cpstore" watch runs/sequencer-1/ --runs --cursor-file "$work_directory/cursor" \
-		>"$work_directory/events" &
+stop_mount() {
+	if [[ $uses_mount == true ]]; then
+		kill "$mount_pid"
+		wait "$mount_pid"
+	fi
+}
+
+# start_watch opens descriptor 3, which gets a line for each run whose pipeline has succeeded.
+start_watch() {
+	"$cpstore" watch runs/sequencer-1/ --runs --cursor-file "$work_directory/cursor" --json \
+		--max-tries 1 --exec -- bash -ec consume_run >"$work_directory/events" &
 	watch_pid=$!
-	consume_runs <"$work_directory/events" &
-	consumer_pid=$!
+	exec 3<"$work_directory/events"
 }
 
-stop_pipeline() {
+stop_watch() {
 	kill "$watch_pid"
-	wait "$consumer_pid"
+	wait "$watch_pid" || true
 }
 
 wait_for_run() {
 	local result
-	read -r -t 300 -u 3 result || result="nothing within 300 s"
-	if [[ $result != "$1" ]]; then
-		echo "the pipeline reported $result, expected $1" >&2
+	read -r -t 300 -u 3 result || result=nothing
+	if [[ $result != *"/$1/manifest.json"* ]]; then
+		echo "the watch reported $result, expected $1" >&2
 		exit 1
 	fi
-	echo "pipeline: every byte of $1 is identical"
 }
 
 print_step "Starting 3 metadata servers, 8 storage servers and an S3 gateway"
-mkfifo "$work_directory"/{ready,events,results}
+mkfifo "$work_directory"/{ready,mount-ready,events}
 "$cpstore" dev --dir "$work_directory/cluster" --base-port "${BASE_PORT:-7600}" >"$work_directory/ready" &
 read -r ready_line <"$work_directory/ready"
 echo "$ready_line"
 "$cpstore" bucket create runs --write-once
-exec 3<>"$work_directory/results"
 
-print_step "Generating 3 runs, each with 100 base call files and $READ_SET_MIB MiB of reads"
-for run_name in run-00{1,2,3}; do
-	generate_run "$run_name"
-done
+print_step "Mounting the bucket, and watching runs/sequencer-1/ to start a pipeline for each run"
+start_mount
+start_watch
 
-print_step "Starting a pipeline that watches runs/sequencer-1/, and publishing the first run"
-start_pipeline
-publish_run run-001
+print_step "Publishing the first run while it is written: 100 base call files and $READ_SET_MIB MiB of reads"
+mkdir -p "$work_directory/instrument/run-001"
+publish_run run-001 --until CopyComplete.txt &
+publish_pid=$!
+generate_run run-001
+echo "instrument: wrote CopyComplete.txt"
+wait "$publish_pid"
 wait_for_run run-001
+generate_run run-002
+generate_run run-003
 
 print_step "Killing two storage servers and a metadata leader as the second run is published"
 leader=$("$cpstore" locate runs/sequencer-1/run-001/manifest.json | sed -n 's/^leader: //p')
@@ -116,16 +142,16 @@ kill_node "$leader"
 wait "$publish_pid"
 wait_for_run run-002
 
-print_step "Stopping the pipeline, and publishing the third run"
-stop_pipeline
+print_step "Stopping the watch, and publishing the third run"
+stop_watch
 publish_run run-003
 
-print_step "Restarting the pipeline; its cursor selects only the run that it has missed"
-start_pipeline
+print_step "Restarting the watch; its cursor selects only the run that it has missed"
+start_watch
 wait_for_run run-003
-stop_pipeline
+stop_watch
 
-print_step "Downloading the first run again, without its fragments on the killed servers"
-consume_runs <<<runs/sequencer-1/run-001/manifest.json
-wait_for_run run-001
+print_step "Downloading the first run, without its fragments on the killed servers"
+stop_mount
+uses_mount=false CPSTORE_BUCKET=runs CPSTORE_PREFIX=sequencer-1/run-001 consume_run
 echo "verified: every byte of the 3 runs is identical"
