@@ -85,6 +85,7 @@ func (n *Namespace) listOtherEntries(prefix string, layers []layer, minTime time
 	for _, file := range files {
 		_, isShadowed := slices.BinarySearchFunc(directories, file.ID.Path+"/",
 			func(directory Entry, path string) int { return strings.Compare(directory.ID.Path, path) })
+		n.unshadowedKeys.setHint(file.ID.Path, !isShadowed)
 		if isShadowed {
 			n.logger.Warn("omitting an object that has the name of a directory", "key", file.ID.Path)
 		} else {

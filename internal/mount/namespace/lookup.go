@@ -3,16 +3,11 @@ package namespace
 import (
 	"errors"
 	"io/fs"
-	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
-	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
-
-// firstProbePageSize suffices for most directories, since their first key is plain or belongs to a committed run.
-const firstProbePageSize = 4
 
 // LookUp resolves a name in a directory, or fails with fs.ErrNotExist. The directory's own run has precedence,
 // then the other current runs from the outermost on, then a subdirectory, and then a plain object.
@@ -56,12 +51,26 @@ func (n *Namespace) lookUpCurrentEntry(parent Entry, name string, minTime time.T
 	if !isValidKey(key) {
 		return Entry{}, fs.ErrNotExist
 	}
+	if n.unshadowedKeys.getHint(key) {
+		entry, err := n.lookUpKey(key, false, minTime)
+		if !errors.Is(err, fs.ErrNotExist) {
+			return entry, err
+		}
+	}
 	exclusiveLayers, err := n.loadExclusiveLayer(parent, key+"/")
 	if err != nil {
 		return Entry{}, err
 	}
-	// The segment spares a probe. A run or an object of that name needs only a lookup, and so appears at once.
-	directory, err := n.lookUpDirectory(key+"/", len(exclusiveLayers) == 0, minTime)
+	entry, err := n.lookUpKey(key, len(exclusiveLayers) == 0, minTime)
+	if err == nil {
+		n.unshadowedKeys.setHint(key, entry.Mode.IsRegular())
+	}
+	return entry, err
+}
+
+// lookUpKey resolves a name that no enclosing run has. A run or an object of that name needs no probe.
+func (n *Namespace) lookUpKey(key string, mayProbe bool, minTime time.Time) (Entry, error) {
+	directory, err := n.lookUpDirectory(key+"/", mayProbe, minTime)
 	if errors.Is(err, fs.ErrNotExist) {
 		return n.lookUpPlainFile(key)
 	}
@@ -124,7 +133,7 @@ func (n *Namespace) lookUpDirectory(prefix string, mayProbe bool, minTime time.T
 	isVisible := false
 	if (err == nil) && (run == nil) && mayProbe {
 		isVisible, err = n.visibleDirectories.observe(prefix, minTime, func() (bool, error) {
-			return n.probeDirectory(prefix)
+			return n.checkVisibility(prefix)
 		})
 	}
 	if (err == nil) && (run == nil) {
@@ -141,53 +150,4 @@ func (n *Namespace) lookUpDirectory(prefix string, mayProbe bool, minTime time.T
 		return Entry{ID: ID{Path: prefix}, Mode: defaultDirectoryMode, ModifiedAt: n.root.ModifiedAt}, nil
 	}
 	return Entry{}, fs.ErrNotExist
-}
-
-// probeDirectory reports whether a plain object or another prefix's run is below prefix. It stops with false
-// at a run of prefix itself, whose directory must not outlast it. It lists all keys of an unfinished publish.
-func (n *Namespace) probeDirectory(prefix string) (isVisible bool, _ error) {
-	options := objectio.ListOptions{Prefix: prefix, Limit: firstProbePageSize}
-	for {
-		page, err := n.objects.ListPage(n.ctx, n.bucket, options)
-		if isAbsent(err) {
-			return false, nil
-		}
-		if (err != nil) || (len(page.Entries) == 0) {
-			return false, err
-		}
-		hasPlainObject := slices.ContainsFunc(page.Entries, func(entry objectio.ListEntry) bool {
-			return isPlainObject(entry.ObjectInfo)
-		})
-		if hasPlainObject {
-			return true, nil
-		}
-		run, err := n.findListedRun(prefix, page.Entries)
-		if run != nil {
-			return getRunPrefix(run) != prefix, nil
-		}
-		if (err != nil) || !page.IsTruncated {
-			return false, err
-		}
-		options.StartAfter = page.Entries[len(page.Entries)-1].Key
-		options.Limit = objectio.MaxPageSize
-	}
-}
-
-// findListedRun returns a run at or below prefix whose manifest is among entries, or nil.
-// It also tries the manifests above the first entry, which may be listed only many pages later.
-func (n *Namespace) findListedRun(prefix string, entries []objectio.ListEntry) (*runs.StoredRun, error) {
-	minTime := time.Now()
-	for index, entry := range entries {
-		if (index > 0) && !runfence.IsManifestKey(entry.Key) {
-			continue
-		}
-		found, err := n.findEnclosingRuns(entry.Key, len(prefix), minTime)
-		if err != nil {
-			return nil, err
-		}
-		if len(found) > 0 {
-			return found[0], nil
-		}
-	}
-	return nil, nil
 }

@@ -48,11 +48,15 @@ type Namespace struct {
 	currentRuns        observationCache[*runs.StoredRun]
 	visibleDirectories observationCache[bool]
 	segments           observationCache[segment]
-	manifestChecks     manifestCheckTable
-	trees              treeCache
-	finds              findCounters
-	walks              walkTable
-	files              fileTable
+	// evidenceKeys maps a prefix to the key of a plain object or a manifest that has made it visible.
+	evidenceKeys hintTable[string]
+	// unshadowedKeys holds the plain objects that had no directory of the same name.
+	unshadowedKeys hintTable[bool]
+	manifestChecks manifestCheckTable
+	trees          treeCache
+	finds          findCounters
+	walks          walkTable
+	files          fileTable
 }
 
 // ID identifies an Entry.

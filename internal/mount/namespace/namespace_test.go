@@ -16,6 +16,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
@@ -322,6 +323,57 @@ func TestKeysThatAreNoPathsAreOmitted(t *testing.T) {
 		f.requireTree(contents{"d/": "", "d/ok": "d/ok", "marker/": "", "both/": "", "both/a": "both/a"})
 		f.requireAbsent("\xff")
 		f.requireAbsent(strings.Repeat("a", objectio.MaxKeyBytes))
+	})
+}
+
+func TestHintsDoNotOutlastTheirKeys(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.putObject("a/b/1", "", client.PutOptions{})
+		f.putObject("a/b/2", "", client.PutOptions{})
+		f.putObject("c", "", client.PutOptions{})
+		f.publishRun("d/42", contents{"1": ""})
+		f.readTree(f.GetRoot())
+		f.deleteObject("a/b/1")
+		f.deleteObject("c")
+		f.putObject("c/1", "", client.PutOptions{})
+		f.deleteObject("d/42/manifest.json")
+		require.True(t, f.requireEntry("c").Mode.IsDir())
+		f.requireTree(contents{"a/": "", "a/b/": "", "a/b/2": "", "c/": "", "c/1": ""})
+
+		// A publish replaces the key that made the directories visible.
+		f.deleteObject("a/b/2")
+		f.putObject("a/b/2", "", client.PutOptions{IsImmutable: true})
+		f.requireTree(contents{"c/": "", "c/1": ""})
+
+		f.putObject("e", "", client.PutOptions{})
+		f.requireEntry("e")
+		f.putObject("e/1", "", client.PutOptions{})
+		time.Sleep(2 * hintPeriod)
+		f.requireEntry("e/1")
+	})
+}
+
+func TestGrantOnAPrefixSuffices(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.publishRun("lab/a/42", contents{"1": "granted"})
+		f.publishRun("lab/b/42", contents{"1": "denied"})
+		f.putObject("other", "denied", client.PutOptions{})
+		grants := []admin.Grant{{Bucket: bucket, Prefix: "lab/a/", CanRead: true}}
+		key, err := admin.CreateKey(f.Context(), f.cluster.NewRouter("admin"), "reader", false, grants)
+		require.NoError(t, err)
+		clientConfig := f.cluster.NewClientConfig("reader")
+		clientConfig.AccessKey = key.ID
+		clientConfig.SecretKey = key.Secret
+		objects, err := objectio.New(clientConfig)
+		require.NoError(t, err)
+		defer objects.Close()
+		_, err = New(f.Context(), objects, bucket, "lab/b")
+		require.ErrorIs(t, err, objectio.ErrPermissionDenied)
+		f.Namespace, err = New(f.Context(), objects, bucket, "")
+		require.NoError(t, err)
+		f.requireTree(contents{"lab/": "", "lab/a/": "", "lab/a/42/": "", "lab/a/42/1": "granted"})
+		f.requireAbsent("lab/b")
+		f.requireAbsent("other")
 	})
 }
 
