@@ -1,0 +1,66 @@
+# The mount
+
+Each job copied a run before it read a byte. The S3 mounts were no way out: they show the files of an unfinished publish, cache listings
+past its commit, and lose links, modes and times. [The manual](../docs/mount.md) has the behaviour, and [the extent reader](extent-reader.md) the reads within a file.
+
+All times below are from one shared 32-core VM with a load average of 30 to 140, a local cluster with TLS and 256 shards, and data on tmpfs. Use only their ratios.
+
+## Why it is safe
+
+1. **No file of an unfinished publish is visible.** Every publisher since v0.3.0 commits only immutable files. The mount shows an immutable object only as an entry
+   of a manifest that [`watch --runs`](watch.md) would report. A directory outside of runs exists only if a lookup or a listing has just found a plain object or a run below it.
+   A prefix's own run is never such evidence, or its empty directory would outlast it.
+2. **A run is whole.** Its entries come from one version of its manifest, and not from a listing. The node of its directory holds that version, and so do all nodes below it.
+   So only one name changes at a commit or a removal. Where the mount point is inside a run, that is several names: the kernel may cache none of them,
+   and they are resolved from one observation of the manifest. A prefix has one such request in flight, so observations never go back in time.
+3. **A run appears at once.** A name is reported absent only after requests that began during the call. Below a run, the kernel and a segment (below) may each be a little older.
+4. **A file has the listed content.** An open accepts a current or retained version only with the manifest's size and checksum. A multipart object has no such checksum. It is accepted
+   if it is the immutable version that an immutable manifest lists, and otherwise only after a whole read.
+5. **The page cache never mixes versions.** The kernel keeps one for each node ID. An ID is never reused, and stands for one version of a key, or for one entry of one version of a manifest.
+   Nothing is ever invalidated, so there is no race with an invalidation. A read is never short, since the kernel would truncate the file.
+6. **An open file keeps its version** through the read lease of its Reader, or holds all its bytes. The lookup of a plain object already opens it, so an overwrite before the open cannot fail that.
+7. **The cache on disk cannot be wrong.** Each load checks an XXH3-128 of the bytes, seeded with the bucket, key, version, write ID, size, checksum and chunk index. So it needs no lock, sync or recovery.
+   Only an authorized lookup yields those values, and only the file's owner can write or read it.
+
+`test/mount` checks 1, 2, 5 and 6 under kills, overwrites and removals. Rules 1 and 3 to 7 have mutants.
+
+**At 1,000 servers with one down,** an idle mount sends only lease renewals for its open files. A job inside a run costs one lookup of the manifest every 0.1 s, one lookup for each open, and at most one listing,
+of 32 requests, for each active segment every 0.2 s. A dead storage server costs a hedge, and a dead metadata server an election's wait.
+
+## Decisions
+
+| Subject | Chosen | Rejected |
+|---|---|---|
+| Recognizing a publish's files | The immutable flag, which listings carry and old publishers set. It also hides a Go program's own immutable objects | A new flag, which v0.4.0 does not set. The manifest's intent, which ends with an interrupted publisher, and takes a log entry to read |
+| Freshness | A lookup of the manifest when a path is used | A watch: it reports no deletes, and every mount would receive every commit |
+| Other keys below a run | Shown, since pipelines publish results there | Hiding them, which would need no listing |
+| The manifest | Can be opened, and is not listed, so `diff -r` with the source is empty and a trigger's key exists | |
+| Interrupts | A waiting call ends only if its thread has a fatal signal | `EINTR` for each of FUSE's interrupts, which include `SIGCHLD` |
+| The cache on disk | Plaintext chunks in one set-associative file, for one user | Ciphertext by pack, as [designed](object-format.md#the-extent-reader): it decrypts at each use, omits layout 1, and needs a trusted writer anyway |
+| Library | go-fuse's raw interface, with a node table of 60 lines | Its `fs` package, which identifies nodes by their inode numbers |
+
+## Speed
+
+`bin/runbench Mount/` measures it. The first version had no read-ahead, and listed each directory.
+
+| Bottleneck | Change | Before | After |
+|---|---|---|---|
+| A listing took 8 to 15 ms, for each directory and each absent name | One flat page, a **segment** of 900 files, shows for 0.2 s that its directories have no other keys | `tar` of `Chunks`: 3.6 ms a file | 0.47 ms, with the next row |
+| A lookup and a read for each file | A **walk** fetches up to 128 files ahead. Only a read that misses the caches advances it, so a second `tar` fetches nothing | `tar` of `Tiles`: 1.4 ms a file | 0.47 ms |
+| A Reader for each small file | One batched lookup for each refill | 3.3–3.5 s of user CPU for 11,520 files; 6.0–6.6 s | 2.7–3.0 s; 6.7–7.4 s, so no faster on this machine |
+| samtools looks for two absent indexes, at 2 ms each, and waited for four reads | The kernel caches an absence below a run for 0.1 s; read-ahead starts at the second read | 100 queries: 1.97 s | 1.38–1.44 s; 0.78 from a local file |
+| Each `stat` of a plain object listed `NAME/` | A hint remembers that there was no such directory; a visible directory is confirmed by a lookup of one key | `ls -l` of 3,000: 30 s | 8.9 s |
+
+A `tar` is now bound by the kernel's three requests for each file: half of the mount's CPU time is in system calls.
+
+### A large sequential read
+
+For 2 GiB, `dd bs=1M` took 1.36 to 1.49 s, of which 1.27 were its own system time: it allocates each page of the page cache, and copies it. `get` took 0.60 to 0.67 s to `/dev/null`, which
+touches no page, and 2.1 to 2.5 s to a file. So one reader exceeds the rate of `get` to a file, and reaches 45% of that to `/dev/null`. More needs other threads to fill the page cache. None of these was built:
+
+| Option | Why not |
+|---|---|
+| `FOPEN_DIRECT_IO` | Jobs would share no page cache, and each small read would be a request. A program can choose `O_DIRECT` itself |
+| `FUSE_NOTIFY_STORE` from several threads | It locks pages, uninterruptibly as far as we know. If the mount is killed while one of them awaits a read, it could not exit, and its jobs would hang |
+| `posix_fadvise` by the mount on its own files | The same during its `open`, unless a second process does it. It also needs a hidden name for each node, and gaps that show the reader's progress |
+| A larger `read_ahead_kb` in sysfs | It needs root, and the reader still allocates the pages. It should help programs with small reads, and was not measured |
