@@ -84,6 +84,8 @@ Start with [the commit protocol](commit-protocol.md).
 
 ## The client
 
+- [The mount](mount.md)
+- [One extent reader](extent-reader.md)
 - [Client transfers: memory, pipelining and runs](client-transfers.md)
 - [Large transfers](large-transfers.md)
 - [Hedging reads and writes](hedging.md)

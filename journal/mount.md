@@ -3,7 +3,7 @@
 Each job copied a run before it read a byte. The S3 mounts were no way out: they show the files of an unfinished publish, cache listings
 past its commit, and lose links, modes and times. [The manual](../docs/mount.md) has the behaviour, and [the extent reader](extent-reader.md) the reads within a file.
 
-All times below are from one shared 32-core VM with a load average of 30 to 140, a local cluster with TLS and 256 shards, and data on tmpfs. Use only their ratios.
+All times below are from one shared 32-core VM with a load average of 30 to 140, a local cluster with TLS and 256 shards, and data on tmpfs. They locate bottlenecks, and are no results.
 
 ## Why it is safe
 
@@ -22,7 +22,7 @@ All times below are from one shared 32-core VM with a load average of 30 to 140,
 7. **The cache on disk cannot be wrong.** Each load checks an XXH3-128 of the bytes, seeded with the bucket, key, version, write ID, size, checksum and chunk index. So it needs no lock, sync or recovery.
    Only an authorized lookup yields those values, and only the file's owner can write or read it.
 
-`test/mount` checks 1, 2, 5 and 6 under kills, overwrites and removals. Rules 1 and 3 to 7 have mutants.
+`test/mount` checks 1, 2, 5 and 6 under kills, overwrites and removals. Rules 1, 3, 4, 5 and 7 have mutants.
 
 **At 1,000 servers with one down,** an idle mount sends only lease renewals for its open files. A job inside a run costs one lookup of the manifest every 0.1 s, one lookup for each open, and at most one listing,
 of 32 requests, for each active segment every 0.2 s. A dead storage server costs a hedge, and a dead metadata server an election's wait.
@@ -41,7 +41,7 @@ of 32 requests, for each active segment every 0.2 s. A dead storage server costs
 
 ## Speed
 
-`bin/runbench Mount/` measures it. The first version had no read-ahead, and listed each directory.
+`bin/runbench Mount/` measures it. The first version had no read-ahead, and listed each directory. The first two rows compare single runs under different loads.
 
 | Bottleneck | Change | Before | After |
 |---|---|---|---|

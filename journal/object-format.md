@@ -366,6 +366,8 @@ With packs per shard, a publisher that flushes every cycle makes 256 small packs
 
 ## The extent reader
 
+[It is built](extent-reader.md), and [the mount](mount.md#decisions) caches plaintext instead.
+
 One reader serves the mount, `Read`, `ReadAt` and the gateway. It maps an object range to chunks, those to a stripe range, and that to fragment ranges; `PlanExtent`
 takes `header_size` into account. Read-ahead grows in whole chunks, and decryption comes last.
 
