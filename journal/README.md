@@ -14,7 +14,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Retained versions and undelete](retained-versions.md)
 - [S3 versioning and expiry](lifecycle-expiry.md)
 - [Ordering a manifest's commit against the deletes of its files](run-fence.md)
-- [One format for small files, encryption and re-coding](object-format.md): a design, not yet built
+- [One format for small files, encryption and re-coding](object-format.md)
 - [Claims of publishers](publish-claims.md)
 - [Splitting the client](client-packages.md)
 - [Deleting a bucket and creating it again](bucket-deletion.md)
