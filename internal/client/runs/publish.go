@@ -129,7 +129,12 @@ func (p *publication) publishDirectory(ctx context.Context, directory string) (R
 	if err != nil {
 		return RunInfo{}, err
 	}
-	err = p.checkFormatSupport(ctx)
+	return p.publishScan(ctx)
+}
+
+// publishScan requires a valid p.scan.
+func (p *publication) publishScan(ctx context.Context) (RunInfo, error) {
+	err := p.checkFormatSupport(ctx)
 	if err != nil {
 		return RunInfo{}, err
 	}
@@ -138,9 +143,6 @@ func (p *publication) publishDirectory(ctx context.Context, directory string) (R
 		return RunInfo{}, err
 	}
 	p.fingerprint = p.scan.computeFingerprint()
-	if p.stager != nil {
-		p.stager.setScan(p.scan)
-	}
 	p.scan.waitUntilConclusive()
 	var run RunInfo
 	err = p.client.retryCommit(ctx, func() (err error) {

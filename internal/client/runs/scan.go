@@ -40,6 +40,8 @@ type localRun struct {
 	directory    string
 	exclude      globSet
 	followsLinks bool
+	// getEarlierState, if set, returns the zero State or one that a file has had. That may save system calls.
+	getEarlierState func(path string) localfile.State
 }
 
 // getFullPath does not clean the directory's path, in which ".." may follow a symbolic link.
@@ -90,7 +92,11 @@ func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
 	})
 	s.fileIndex.addHashTable()
 	err = forEachIndex(ctx, len(paths), func(index int) {
-		s.states[index] = w.readState(localfile.State{}, unescapeText(s.fileIndex.getPath(index)))
+		var earlier localfile.State
+		if r.getEarlierState != nil {
+			earlier = r.getEarlierState(paths[index])
+		}
+		s.states[index] = w.readState(earlier, unescapeText(s.fileIndex.getPath(index)))
 	})
 	err = w.convertScanError(ctx, err)
 	if err != nil {

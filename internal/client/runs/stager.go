@@ -11,7 +11,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
-	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
@@ -34,7 +33,7 @@ type stager struct {
 func (s *stager) setScan(scan *directoryScan) (hasChanges bool) {
 	s.scan = scan
 	s.fileErr = nil
-	return s.observeScan(scan, time.Now())
+	return s.observeScan(scan)
 }
 
 func (s *stager) getKey(file ManifestFile) string { return joinKey(s.publication.prefix, file.Path) }
@@ -48,11 +47,7 @@ func (s *stager) isStaged(file ManifestFile) bool {
 
 // isPacked reports whether a file is staged in a pack, as opposed to an upload of its own.
 func (s *stager) isPacked(file ManifestFile) bool {
-	objects := s.publication.client.objects
-	if objects.SupportsPacks() {
-		return file.Size < objectio.MaxMemberBytes
-	}
-	return file.Size == 0
+	return s.publication.client.objects.FitsPack(file.Size)
 }
 
 // stageFiles makes each file a member. It uploads only what differs, and leaves the errors of local files in fileErr.
@@ -136,7 +131,7 @@ func (s *stager) readFile(
 ) error {
 	tracked := s.files[file.Path]
 	tracked.entry = nil
-	err := async.Sleep(ctx, time.Until(tracked.state.GetConclusiveTime()))
+	err := async.Sleep(ctx, time.Until(tracked.conclusiveAt))
 	if err != nil {
 		return objectio.ConvertLocalError(ctx, err)
 	}
@@ -151,7 +146,7 @@ func (s *stager) readFile(
 			return err
 		}
 		// The path may have named another file when it was opened. An ordinary publish tolerates a chmod.
-		state := localfile.GetState(source.File, info)
+		state := tracked.state.GetNextState(source.File, info)
 		if state.IsModifiedSince(tracked.state) || ((options.Until != "") && state.IsInodeChangedSince(tracked.state)) {
 			return objectio.ErrFileChanged
 		}

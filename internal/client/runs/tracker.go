@@ -20,11 +20,12 @@ type tracker struct {
 }
 
 type trackedFile struct {
-	// state is the earliest of the consecutive observations that equal the latest one.
+	// state is the latest observation.
 	state localfile.State
-	// firstSeenAt is the time of that observation, and isSettled is set once a second one has followed.
-	firstSeenAt time.Time
-	isSettled   bool
+	// conclusiveAt belongs to the earliest of the consecutive observations that equal it.
+	conclusiveAt time.Time
+	// isSettled is set once there are two of those.
+	isSettled bool
 	// hasGrown is set if the observation before state had a lower size.
 	hasGrown bool
 	// isUploaded is set once this process has uploaded any content of the path.
@@ -43,9 +44,8 @@ type trackedEntry struct {
 	objectio.Digests
 }
 
-// observeScan ends the entries of the files that may have changed, and reports whether scan differs from the previous
-// one. It replaces each state of scan by the earliest equal one, whose conclusive time is earlier.
-func (t *tracker) observeScan(scan *directoryScan, now time.Time) (hasChanges bool) {
+// observeScan ends the entries of the files that may have changed, and reports whether scan differs from the previous.
+func (t *tracker) observeScan(scan *directoryScan) (hasChanges bool) {
 	if t.files == nil {
 		t.files = make(map[string]*trackedFile, len(scan.states))
 	}
@@ -61,18 +61,27 @@ func (t *tracker) observeScan(scan *directoryScan, now time.Time) (hasChanges bo
 		file.lastScan = t.scanCount
 		if isSameState(file.state, state) {
 			file.isSettled = true
-			scan.states[index] = file.state
+			file.state = state
 			continue
 		}
 		hasChanges = hasChanges || !state.IsZero()
 		file.hasGrown = !file.state.IsZero() && (state.Size > file.state.Size)
 		file.state = state
-		file.firstSeenAt = now
+		file.conclusiveAt = state.GetConclusiveTime()
 		file.isSettled = false
 		file.entry = nil
 	}
 	maps.DeleteFunc(t.files, func(_ string, file *trackedFile) bool { return file.lastScan != t.scanCount })
 	return hasChanges || (len(t.files) != earlierCount)
+}
+
+// getState returns the zero State for an unknown path.
+func (t *tracker) getState(path string) localfile.State {
+	file := t.files[path]
+	if file == nil {
+		return localfile.State{}
+	}
+	return file.state
 }
 
 // isSameState is false for an unreadable file, and when a period ends in which a mapping may have hidden a write.

@@ -139,7 +139,16 @@ func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
 	f.scan = nil
 	f.manifest = Manifest{}
 	f.isStored = false
-	return f.publishDirectory(ctx, f.marker.run.directory)
+	f.scan, err = f.marker.run.scanDirectory(ctx)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	f.stager.setScan(f.scan)
+	err = f.validateScan()
+	if err != nil {
+		return RunInfo{}, err
+	}
+	return f.publishScan(ctx)
 }
 
 // openRunUpload sets f.stager, and finds the members of an earlier process.
@@ -150,6 +159,7 @@ func (f *follower) openRunUpload(ctx context.Context) error {
 			return err
 		}
 		f.startStager(ctx, upload)
+		f.marker.run.getEarlierState = f.stager.getState
 	}
 	return f.stager.upload.LoadAllMembers(ctx)
 }
@@ -251,7 +261,7 @@ func (f *follower) selectFiles(files []ManifestFile) (dueFiles, growingFiles, sm
 			continue
 		}
 		tracked := s.files[file.Path]
-		isQuiet := tracked.isSettled && now.After(tracked.state.GetConclusiveTime())
+		isQuiet := tracked.isSettled && now.After(tracked.conclusiveAt)
 		err := protocol.ValidateKey(s.getKey(file))
 		switch {
 		case err != nil:
@@ -260,7 +270,7 @@ func (f *follower) selectFiles(files []ManifestFile) (dueFiles, growingFiles, sm
 			if isQuiet {
 				smallFiles = append(smallFiles, file)
 			}
-		case isQuiet && (now.Sub(tracked.firstSeenAt) >= idleFactor*tracked.rereadDuration):
+		case isQuiet && (now.Sub(tracked.conclusiveAt) >= idleFactor*tracked.rereadDuration):
 			dueFiles = append(dueFiles, file)
 		case tracked.hasGrown && !tracked.isSettled && (file.Size >= stripeBytes):
 			growingFiles = append(growingFiles, file)
