@@ -257,6 +257,29 @@ func TestPublishUntilOutlastsChangesAfterTheMarker(t *testing.T) {
 	})
 }
 
+func TestPublishUntilDuringAnUpgrade(t *testing.T) {
+	useLayout1 := func(options *simcluster.Options) { options.Settings.ObjectLayout = 1 }
+	for name, test := range map[string]struct {
+		configure   func(*simcluster.Options)
+		expectedErr error
+	}{"layout 1": {useLayout1, nil}, "previous revision": {simcluster.UseMinRevision, client.ErrInvalidArgument}} {
+		t.Run(name, func(t *testing.T) {
+			runInConfiguredCluster(t, test.configure, func(t *testing.T, f *fixture) {
+				directory := writeRun(t, generateRun())
+				writeMarker(t, directory)
+				p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{})
+				p.done.Wait()
+				require.ErrorIs(t, p.err, test.expectedErr)
+				creator := f.newClientWithGrants("creator", admin.Grant{Bucket: bucket, CanCreate: true})
+				_, err := creator.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{})
+				require.NoError(t, err)
+				_, err = f.store.Verify(f.ctx, bucket, "run", client.VerifyOptions{Directory: directory})
+				require.NoError(t, err)
+			})
+		})
+	}
+}
+
 func TestPublishUntilRefusesBadArguments(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		publishUntil := func(directory, bucket, prefix, glob string) error {

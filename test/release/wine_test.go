@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,6 +52,22 @@ func TestWindowsClientExchangesRunsWithLinux(t *testing.T) {
 	w.run("wine", windowsClient, "get", "runs/object", `existing\summary.txt`)
 	w.run("cmp", "run/reads/b.bam", "existing/summary.txt")
 	require.Contains(t, w.run("wine", windowsClient, "rm", "runs/windows", "--recursive"), "4 objects")
+
+	w.run("cp", "--recursive", "run", "growing")
+	w.run("dd", "if=/dev/urandom", "of=growing/large", "bs=1M", "count=2")
+	publisher := w.newCommand("wine", windowsClient, "publish", "growing", "runs/until", "--until", "done")
+	var warnings strings.Builder
+	publisher.Stderr = &warnings
+	require.NoError(t, publisher.Start())
+	for !strings.Contains(w.run(linuxClient, "uploads", "list"), "2.0 MiB") {
+		time.Sleep(100 * time.Millisecond)
+	}
+	w.run("touch", "--reference=growing/large", "earlier")
+	w.run("dd", "if=/dev/urandom", "of=growing/large", "count=1", "conv=notrunc")
+	w.run("touch", "--reference=earlier", "growing/large", "growing/done")
+	require.NoError(t, publisher.Wait(), &warnings)
+	t.Log("warnings:", &warnings)
+	w.run(linuxClient, "verify", "runs/until", "growing")
 
 	invalidNames := []string{`..\outside`, "stream:name", "NUL", "dot.", "what?"}
 	for _, name := range invalidNames {

@@ -20,6 +20,14 @@ func countContentElements(member keyMember) int {
 	return memberElementCount + partElementCount*len(packMember.Parts)
 }
 
+// FitsPack reports whether StagePlan accepts an object. In object layout 1, it accepts only inline ones.
+func (c *Client) FitsPack(size int64) bool {
+	if c.SupportsPacks() {
+		return size < MaxMemberBytes
+	}
+	return size <= int64(min(c.GetSettings().InlineLimitBytes, maxInlineMemberBytes))
+}
+
 // StagePlan is PutPlan, but makes the objects members, in place of the earlier ones of their keys.
 func (u *RunUpload) StagePlan(
 	ctx context.Context, plan PackPlan, maxMemberCount int, read MemberReader, onStaged func([]PackEntry),
