@@ -101,6 +101,29 @@ func (r *reader) getMember(runUploadID uint64, key string) *row.Member {
 	return member
 }
 
+// readMembers is getMember for the ascending keys of a batch. One iterator costs less than their reads.
+func (r *reader) readMembers(runUploadID uint64, named []*protocol.PackMember) []*row.Member {
+	members := make([]*row.Member, len(named))
+	rows := r.makeMemberKey(runUploadID, "")
+	iterator := r.openIterator(rows, rows.computeEnd())
+	if iterator == nil {
+		return members
+	}
+	defer func() { r.recordError(iterator.Close()) }()
+	for index := range named {
+		key := r.makeMemberKey(runUploadID, named[index].Key)
+		if iterator.SeekGE(key) && bytes.Equal(iterator.Key(), key) {
+			value, err := iterator.ValueAndErr()
+			r.recordError(err)
+			members[index] = &row.Member{}
+			r.decodeRow(key, value, members[index])
+		}
+		// The next seek would clear the error.
+		r.recordError(iterator.Error())
+	}
+	return members
+}
+
 // findRunUpload returns the command's run upload, or nil. It closes one from before a deletion of the bucket.
 func (t *transaction) findRunUpload() *row.RunUpload {
 	runUpload := t.getRunUpload(t.command.BucketId, t.command.RunUpload)
@@ -253,9 +276,11 @@ func (t *transaction) applyStagePack(pack *protocol.CommitPack) *protocol.Error 
 // applyCommitMembers commits each key with the content of its member.
 func (t *transaction) applyCommitMembers(pack *protocol.CommitPack) *protocol.Error {
 	runUploadID := t.findRunUpload().GetId()
+	members := t.readMembers(runUploadID, pack.Members)
+	t.detectNewKeys()
 	for index, named := range pack.Members {
 		result := t.applyMember(t.command.GetMember(index), func() *protocol.Error {
-			return t.commitMember(t.getMember(runUploadID, named.Key), named.Parts)
+			return t.commitMember(members[index], named.Parts)
 		})
 		if result.Outcome.GetVersion() == t.index {
 			t.deleteRow(t.makeMemberKey(runUploadID, named.Key))

@@ -204,3 +204,35 @@ func TestRunUploadRefusesKeysOutsideItsPrefix(t *testing.T) {
 		r.requireRefusal(protocol.Code_INVALID_ARGUMENT, command)
 	}
 }
+
+// BenchmarkCommitMembers commits one shard's share of a run of 31,000 files, whose members are in tables.
+func BenchmarkCommitMembers(b *testing.B) {
+	const packCount, membersPerPack, runCount = 15, 8, 256
+	r := newBenchmarkReplica(b)
+	var commits [][]byte
+	runIndex := 0
+	for b.Loop() {
+		if len(commits) == 0 {
+			b.StopTimer()
+			for range runCount {
+				prefix := fmt.Sprintf("run/%06x/", runIndex)
+				runIndex++
+				var runKeys []string
+				for packIndex := range packCount {
+					var keys []string
+					for index := range membersPerPack {
+						keys = append(keys, fmt.Sprintf("%s%02d/%d", prefix, packIndex, index))
+					}
+					r.stageMembers(keys...)
+					runKeys = append(runKeys, keys...)
+				}
+				commits = append(commits, r.encodeCommand(r.newCommitMembers(runKeys...)))
+			}
+			require.NoError(b, r.db.Flush())
+			b.StartTimer()
+		}
+		results := r.applyEntries(commits[0])[0].MemberResults
+		require.Nil(b, results[len(results)-1].Error)
+		commits = commits[1:]
+	}
+}

@@ -35,7 +35,7 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			"./client", "TestAbortOfARunUpload",
 		},
 		"change-time": {
-			substitution{statePath, "(s.changedUnixNs != earlier.changedUnixNs) || ", ""},
+			substitution{runsDirectory + "tracker.go", "later.IsChangedSince(", "later.IsModifiedSince("},
 			"./client", "TestPublishUntilDetectsChangesThatKeepSizeAndTime",
 		},
 		"inode-number": {
