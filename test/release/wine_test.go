@@ -28,14 +28,39 @@ func (w *workspace) createWinePrefix() {
 		"-o", "wine/drive_c/windows/system32/bcryptprimitives.dll")
 }
 
-func TestWindowsClientExchangesRunsWithLinux(t *testing.T) {
+const windowsClient = "cpstore-windows-amd64/cpstore.exe"
+
+// startWindowsWorkspace returns a workspace with a cluster, the directory "run" and both clients.
+func startWindowsWorkspace(t *testing.T) (_ *workspace, linuxClient string) {
 	w := newWorkspace(t)
-	linuxClient := filepath.Join(w.unpackArchive(runtime.GOARCH), "cpstore")
+	linuxClient = filepath.Join(w.unpackArchive(runtime.GOARCH), "cpstore")
 	w.runMainJob(linuxClient)
 	w.run("tar", "-xzf", filepath.Join(w.checkout, "dist", "cpstore-windows-amd64.tar.gz"))
-	const windowsClient = "cpstore-windows-amd64/cpstore.exe"
 	w.createWinePrefix()
+	return w, linuxClient
+}
 
+func TestWindowsClientDetectsARestoredTimeBeforeTheMarker(t *testing.T) {
+	w, linuxClient := startWindowsWorkspace(t)
+	w.run("cp", "--recursive", "run", "growing")
+	w.run("dd", "if=/dev/urandom", "of=growing/large", "bs=1M", "count=2")
+	publisher := w.newCommand("wine", windowsClient, "publish", "growing", "runs/until", "--until", "done")
+	var warnings strings.Builder
+	publisher.Stderr = &warnings
+	require.NoError(t, publisher.Start())
+	for !strings.Contains(w.run(linuxClient, "uploads", "list"), "2.0 MiB") {
+		time.Sleep(100 * time.Millisecond)
+	}
+	w.run("touch", "--reference=growing/large", "earlier")
+	w.run("dd", "if=/dev/urandom", "of=growing/large", "count=1", "conv=notrunc")
+	w.run("touch", "--reference=earlier", "growing/large", "growing/done")
+	require.NoError(t, publisher.Wait(), &warnings)
+	require.Empty(t, warnings.String(), "the file system was not recognized as local NTFS")
+	w.run(linuxClient, "verify", "runs/until", "growing")
+}
+
+func TestWindowsClientExchangesRunsWithLinux(t *testing.T) {
+	w, linuxClient := startWindowsWorkspace(t)
 	w.run("mkdir", "run/Prüfung", "existing")
 	w.run("touch", "--date=@1000000000", "run/summary.txt")
 	w.run("wine", windowsClient, "publish", `.\run\`, "runs/windows", "--md5")
@@ -52,22 +77,6 @@ func TestWindowsClientExchangesRunsWithLinux(t *testing.T) {
 	w.run("wine", windowsClient, "get", "runs/object", `existing\summary.txt`)
 	w.run("cmp", "run/reads/b.bam", "existing/summary.txt")
 	require.Contains(t, w.run("wine", windowsClient, "rm", "runs/windows", "--recursive"), "4 objects")
-
-	w.run("cp", "--recursive", "run", "growing")
-	w.run("dd", "if=/dev/urandom", "of=growing/large", "bs=1M", "count=2")
-	publisher := w.newCommand("wine", windowsClient, "publish", "growing", "runs/until", "--until", "done")
-	var warnings strings.Builder
-	publisher.Stderr = &warnings
-	require.NoError(t, publisher.Start())
-	for !strings.Contains(w.run(linuxClient, "uploads", "list"), "2.0 MiB") {
-		time.Sleep(100 * time.Millisecond)
-	}
-	w.run("touch", "--reference=growing/large", "earlier")
-	w.run("dd", "if=/dev/urandom", "of=growing/large", "count=1", "conv=notrunc")
-	w.run("touch", "--reference=earlier", "growing/large", "growing/done")
-	require.NoError(t, publisher.Wait(), &warnings)
-	t.Log("warnings:", &warnings)
-	w.run(linuxClient, "verify", "runs/until", "growing")
 
 	invalidNames := []string{`..\outside`, "stream:name", "NUL", "dot.", "what?"}
 	for _, name := range invalidNames {
