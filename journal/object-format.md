@@ -245,7 +245,7 @@ therefore hold a key or an ordinal beside the index: a reply can end within an e
 A batched lookup sends one request to each metadata server. The client sorts the spans by pack and offset, and joins neighbours into one read.
 
 The manifest stays one JSON object without spans, so it can be copied. Above today's [limits](../docs/formats/manifest.md#limits) it has `format_version` 3, up to 10 million entries, and both sides stream it.
-Up to 256 pairs of a path and a byte offset in its attributes let a glob with a fixed prefix read only its part.
+Up to 256 pairs of a path and a byte offset in its attributes let a glob with a fixed prefix read only its part. [What was built](manifests.md) has the figures.
 
 ### Packs per shard
 
