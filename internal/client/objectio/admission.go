@@ -11,7 +11,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
-	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
 
 // The resources that are not those of one metadata server.
@@ -131,22 +130,4 @@ func (c *Client) readPieces(ctx context.Context, read plannedRead, isFirst bool)
 	pieces, err := c.transfer.NewSpanRead(ctx, read.SpanRange).ReadPieces(ctx)
 	endStep(step, read.CountBytes(), err)
 	return pieces, err
-}
-
-// ReadSpans reads ranges of valid spans of one stripe, and the bytes between them, in one step. It returns the verified
-// plaintext of each range, in a buffer that the caller releases. It neither renews a lease nor retries.
-func (c *Client) ReadSpans(ctx context.Context, ranges ...stripeio.SpanRange) ([]*buffer.Buffer, error) {
-	byteCount := 0
-	for _, selected := range ranges {
-		byteCount += selected.CountBytes()
-	}
-	return runInWindow(ctx, byteCount, func() ([]*buffer.Buffer, error) {
-		step := c.limiter.StartStep(ctx, fragmentReads)
-		plaintexts, err := c.transfer.ReadSpans(ctx, ranges...)
-		endStep(step, byteCount, err)
-		if err == nil {
-			c.addReadBytes(byteCount)
-		}
-		return plaintexts, ConvertError(ctx, err, ErrUnavailable)
-	})
 }

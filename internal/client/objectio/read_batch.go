@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
 )
@@ -94,31 +95,46 @@ func planBatchRead(states []KeyState, indexes []int) BatchRead {
 func (c *Client) ReadBatch(
 	ctx context.Context, read BatchRead, visit func(index int, content []byte, isRead bool) error,
 ) error {
-	contents := make([][]byte, len(read.Indexes))
-	var ranges []stripeio.SpanRange
+	stored, isFetched := c.fetchSpans(ctx, read)
+	defer stored.Release()
 	for position, index := range read.Indexes {
 		state := &read.states[index]
-		contents[position] = state.inlineData
-		if state.located != nil {
-			ranges = append(ranges, stripeio.SpanRange{Located: state.located, End: int(state.Info.Size)})
+		content := state.inlineData
+		var plaintext *buffer.Buffer
+		if isFetched {
+			plaintext, _ = stored.DecodeRange(position)
+			content = plaintext.GetBytes()
 		}
-	}
-	// The objects of one stripe come from one reply, and so have one lease.
-	hasLease := time.Since(read.states[read.Indexes[0]].requestedAt) < c.GetSettings().ReadLease()
-	if (len(ranges) > 0) && hasLease {
-		plaintexts, _ := c.ReadSpans(ctx, ranges...)
-		defer stripeio.ReleaseAll(plaintexts)
-		for position, plaintext := range plaintexts {
-			contents[position] = plaintext.Bytes
-		}
-	}
-	for position, index := range read.Indexes {
-		info, content := read.states[index].Info, contents[position]
-		isRead := (int64(len(content)) == info.Size) && (verifyInlineData(info, content) == nil)
+		isRead := (int64(len(content)) == state.Info.Size) && (verifyInlineData(state.Info, content) == nil)
 		err := visit(index, content, isRead)
+		plaintext.Release()
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// fetchSpans reads the spans of read, unless its objects are inline, in one step.
+func (c *Client) fetchSpans(ctx context.Context, read BatchRead) (_ stripeio.StoredRanges, isFetched bool) {
+	// The objects of one stripe come from one reply, and so have one lease.
+	first := &read.states[read.Indexes[0]]
+	if (first.located == nil) || (time.Since(first.requestedAt) >= c.GetSettings().ReadLease()) {
+		return stripeio.StoredRanges{}, false
+	}
+	ranges := make([]stripeio.SpanRange, len(read.Indexes))
+	for position, index := range read.Indexes {
+		state := &read.states[index]
+		ranges[position] = stripeio.SpanRange{Located: state.located, End: int(state.Info.Size)}
+	}
+	stored, err := runInWindow(ctx, int(read.ByteCount), func() (stripeio.StoredRanges, error) {
+		step := c.limiter.StartStep(ctx, fragmentReads)
+		stored, err := c.transfer.NewSpanRead(ctx, ranges...).FetchRanges(ctx)
+		endStep(step, int(read.ByteCount), err)
+		return stored, err
+	})
+	if err == nil {
+		c.addReadBytes(int(read.ByteCount))
+	}
+	return stored, err == nil
 }

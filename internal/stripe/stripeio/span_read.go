@@ -69,7 +69,7 @@ func (r SpanRange) decode(pieces [][]byte) (*buffer.Buffer, error) {
 }
 
 // SpanRead is the read of one or more ranges of the spans in one stripe, and of the bytes between them.
-// It ends with one call of either ReadPieces or CancelRequests, and is not safe for concurrent use.
+// It ends with one call of ReadPieces, FetchRanges or CancelRequests, and is not safe for concurrent use.
 //
 // Invariant: each byte that it returns has passed a block checksum, a GCM tag or both.
 type SpanRead struct {
@@ -140,10 +140,29 @@ func (s *SpanRead) ReadPieces(ctx context.Context) ([]*buffer.Buffer, error) {
 	return s.readRanges(ctx)
 }
 
-// ReadSpans is NewSpanRead and ReadPieces, but always returns one buffer for each range.
-func (t *Transfer) ReadSpans(ctx context.Context, ranges ...SpanRange) ([]*buffer.Buffer, error) {
-	return t.NewSpanRead(ctx, ranges...).readRanges(ctx)
+// StoredRanges holds the unverified bytes of a SpanRead. It must be released.
+type StoredRanges struct {
+	read   *SpanRead
+	stored []*buffer.Buffer
 }
+
+// FetchRanges is ReadPieces for a caller that decodes one range at a time, so that its plaintexts stay in the
+// processor's cache. It does not search for the fragment that makes a tag fail.
+func (s *SpanRead) FetchRanges(ctx context.Context) (StoredRanges, error) {
+	stored, err := s.fetchStoredBytes(ctx)
+	return StoredRanges{read: s, stored: stored}, err
+}
+
+// DecodeRange returns the verified plaintext of one range, in a buffer that the caller releases.
+func (r StoredRanges) DecodeRange(index int) (*buffer.Buffer, error) {
+	var pieces [protocol.MaxStripeFragments][]byte
+	selected := r.read.ranges[index]
+	offset, end := selected.ComputeStripeBounds()
+	return selected.decode(appendSlices(pieces[:0], r.stored, offset-r.read.offset, end-r.read.offset))
+}
+
+// Release accepts the zero value.
+func (r StoredRanges) Release() { ReleaseAll(r.stored) }
 
 func (s *SpanRead) readRanges(ctx context.Context) ([]*buffer.Buffer, error) {
 	plaintexts, err := s.fetchAndDecode(ctx)
@@ -169,18 +188,16 @@ func (s *SpanRead) readRanges(ctx context.Context) ([]*buffer.Buffer, error) {
 }
 
 func (s *SpanRead) fetchAndDecode(ctx context.Context) ([]*buffer.Buffer, error) {
-	stored, err := s.fetchStoredBytes(ctx)
+	stored, err := s.FetchRanges(ctx)
 	if err != nil {
 		return nil, err
 	}
-	defer ReleaseAll(stored)
+	defer stored.Release()
 	span := tracing.StartSpan(ctx, "decrypt")
 	defer span.End()
 	plaintexts := make([]*buffer.Buffer, len(s.ranges))
-	var pieces [protocol.MaxStripeFragments][]byte
-	for index, selected := range s.ranges {
-		offset, end := selected.ComputeStripeBounds()
-		plaintexts[index], err = selected.decode(appendSlices(pieces[:0], stored, offset-s.offset, end-s.offset))
+	for index := range s.ranges {
+		plaintexts[index], err = stored.DecodeRange(index)
 		if err != nil {
 			ReleaseAll(plaintexts)
 			return nil, err

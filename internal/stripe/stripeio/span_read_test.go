@@ -118,8 +118,9 @@ func TestNeighboursShareOneRead(t *testing.T) {
 	runWithServers(t, func(f *fixture) {
 		spans := f.stagePack(true, 0, slices.Repeat([]int{8192}, 64)...)
 		requestCount := f.countRequests(func() {
-			plaintexts, err := f.transfer.ReadSpans(f.t.Context(),
-				spans[1].selectAll(), SpanRange{spans[2].LocatedSpan, 5, 9}, spans[4].selectAll())
+			plaintexts, err := f.transfer.NewSpanRead(f.t.Context(),
+				spans[1].selectAll(), SpanRange{spans[2].LocatedSpan, 5, 9}, spans[4].selectAll(),
+			).ReadPieces(f.t.Context())
 			require.NoError(t, err)
 			require.Len(t, plaintexts, 3)
 			require.Equal(t, spans[1].plaintext, plaintexts[0].Bytes)
@@ -164,7 +165,7 @@ func TestDamageThatPassesTheBlockChecksumsIsNeverDelivered(t *testing.T) {
 
 		damageFragment(4)
 		damageFragment(5)
-		_, err := f.transfer.ReadSpans(f.t.Context(), spans[16].selectAll())
+		_, err := f.transfer.NewSpanRead(f.t.Context(), spans[16].selectAll()).ReadPieces(f.t.Context())
 		require.ErrorIs(t, err, encryption.ErrTagMismatch)
 	})
 }

@@ -25,7 +25,7 @@ func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
 			"./test/access", "TestEachMemberNeedsItsOwnGrantAndIsAudited",
 		},
 		"read-lease": {
-			substitution{objectsDirectory + "read_batch.go", "&& hasLease {", "&& (hasLease || true) {"},
+			substitution{objectsDirectory + "read_batch.go", "Settings().ReadLease())", "Settings().ReadLease()*9)"},
 			"./client", "TestBatchedReadNeedsItsLease",
 		},
 		"redirected-shard": {
