@@ -139,9 +139,10 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 	defer directory.Close()
 	fileCount := content.Layout.Files.CountFiles()
 	tree := &Tree{
-		root: root, layout: content.Layout, hasDefaultACL: hasDefaultACL(s.path),
-		isPartial: make([]bool, fileCount), directoryPaths: map[string]bool{".": true},
-		defersSyncs: fileCount >= minSyncfsFileCount && hasReliableSyncfs(directory),
+		root: root, directory: directory, layout: content.Layout, hasDefaultACL: hasDefaultACL(s.path),
+		isPartial:          make([]bool, fileCount),
+		directoryCreations: map[string]func() error{".": func() error { return nil }},
+		defersSyncs:        fileCount >= minSyncfsFileCount && hasReliableSyncfs(directory),
 	}
 	err = tree.pruneDirectory(".")
 	if err != nil {
@@ -187,7 +188,11 @@ func probeCreationPermissions(root *os.Root) (fs.FileMode, error) {
 func (t *Tree) checkEntriesExist() error {
 	for _, paths := range []iter.Seq[string]{t.layout.listFilePaths, maps.Keys(t.layout.LinkTargets)} {
 		for entryPath := range paths {
-			_, err := t.root.Lstat(entryPath)
+			// Root opens each element of a path, but also accepts one that is too long for one system call.
+			_, err := os.Lstat(filepath.Join(t.root.Name(), entryPath))
+			if err != nil {
+				_, err = t.root.Lstat(entryPath)
+			}
 			if err != nil {
 				return fmt.Errorf("check the staging directory %s: %w", t.root.Name(), err)
 			}

@@ -214,3 +214,18 @@ func changeModificationTime(_ *os.Root, _ string, file *os.File, modifiedAt time
 		}
 	}
 }
+
+// openBeneath is Root.OpenFile with one system call, instead of two for each element of entryPath.
+// directory is that of root. Root takes over after any error, such as that of a kernel before 5.6.
+func openBeneath(
+	root *os.Root, directory *os.File, entryPath string, flags int, permissions fs.FileMode,
+) (*os.File, error) {
+	descriptor, err := unix.Openat2(int(directory.Fd()), entryPath, &unix.OpenHow{
+		Flags: uint64(flags | unix.O_CLOEXEC), Mode: uint64(permissions.Perm()),
+		Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS,
+	})
+	if err != nil {
+		return root.OpenFile(entryPath, flags, permissions)
+	}
+	return os.NewFile(uintptr(descriptor), root.Name()+"/"+entryPath), nil
+}

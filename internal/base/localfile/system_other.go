@@ -43,3 +43,7 @@ func changeModificationTime(root *os.Root, entryPath string, _ *os.File, modifie
 
 // getChangeUnixNs is needed only for a settled State, which only Linux has.
 func getChangeUnixNs(fs.FileInfo) int64 { return 0 }
+
+func openBeneath(root *os.Root, _ *os.File, entryPath string, flags int, permissions fs.FileMode) (*os.File, error) {
+	return root.OpenFile(entryPath, flags, permissions)
+}

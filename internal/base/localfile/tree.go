@@ -81,10 +81,12 @@ func (l Layout) hasTopLevelName(name string) bool {
 
 // Tree is the staging directory of one WriteDirectory call. It is safe for concurrent use.
 //
-// Nothing is written outside it: all access is through an os.Root, and symbolic links are created last.
+// Nothing is written outside it: every path is resolved beneath root, and symbolic links are created last.
 type Tree struct {
-	root   *os.Root
-	layout Layout
+	root *os.Root
+	// directory is the open directory of root.
+	directory *os.File
+	layout    Layout
 	// isPartial corresponds to layout.Files, and is set for the partialCount files that an interrupted call has left.
 	isPartial    []bool
 	partialCount int
@@ -96,8 +98,8 @@ type Tree struct {
 	defersSyncs bool
 
 	mutex sync.Mutex
-	// directoryPaths holds the directories that exist.
-	directoryPaths map[string]bool
+	// directoryCreations maps each requested directory to the function that creates it once.
+	directoryCreations map[string]func() error
 }
 
 // IsPartial reports whether an interrupted call has left a file of the layout.
@@ -161,21 +163,23 @@ func (t *Tree) openFile(filePath string, attributes Attributes, isPartial bool) 
 	}
 	// O_EXCL also detects two paths that the file system takes for one, such as "a" and "A".
 	permissions := attributes.getInitialPermissions(0o666)
-	return t.root.OpenFile(filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
+	return openBeneath(t.root, t.directory, filePath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, permissions)
 }
 
 // createDirectory creates directoryPath and its parents, unless they exist.
 func (t *Tree) createDirectory(directoryPath string) error {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.createDirectoryLocked(directoryPath)
+	create := t.directoryCreations[directoryPath]
+	if create == nil {
+		create = sync.OnceValue(func() error { return t.addDirectory(directoryPath) })
+		t.directoryCreations[directoryPath] = create
+	}
+	t.mutex.Unlock()
+	return create()
 }
 
-func (t *Tree) createDirectoryLocked(directoryPath string) error {
-	if t.directoryPaths[directoryPath] {
-		return nil
-	}
-	err := t.createDirectoryLocked(path.Dir(directoryPath))
+func (t *Tree) addDirectory(directoryPath string) error {
+	err := t.createDirectory(path.Dir(directoryPath))
 	if err != nil {
 		return err
 	}
@@ -184,11 +188,10 @@ func (t *Tree) createDirectoryLocked(directoryPath string) error {
 	if (err == nil) && (t.creationPermissions&ownerPermissions != ownerPermissions) {
 		err = t.addOwnerPermissions(directoryPath)
 	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
+	if errors.Is(err, fs.ErrExist) {
+		return nil
 	}
-	t.directoryPaths[directoryPath] = true
-	return nil
+	return err
 }
 
 func (t *Tree) addOwnerPermissions(entryPath string) error {
@@ -262,7 +265,7 @@ func (t *Tree) createRemainingEntries(ctx context.Context) error {
 func (t *Tree) finishDirectories(keepsMovable bool, descriptorLimit int) error {
 	var group errgroup.Group
 	group.SetLimit(min(max(descriptorLimit/descriptorLimitPerSync, 1), maxSyncConcurrency))
-	for directoryPath := range t.directoryPaths {
+	for directoryPath := range t.directoryCreations {
 		attributes := t.layout.Directories[directoryPath]
 		// The owner can always list a directory, so they can be finished in any order.
 		attributes.Permissions |= 0o500
@@ -276,7 +279,7 @@ func (t *Tree) finishDirectories(keepsMovable bool, descriptorLimit int) error {
 
 func (t *Tree) finishDirectory(directoryPath string, attributes Attributes) error {
 	// The trailing element fails if a file has taken the name, on a file system that ignores case.
-	directory, err := t.root.Open(directoryPath + "/.")
+	directory, err := openBeneath(t.root, t.directory, directoryPath+"/.", os.O_RDONLY, 0)
 	if err != nil {
 		return err
 	}
