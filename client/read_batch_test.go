@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -114,16 +115,19 @@ func TestBatchedLookupFollowsANewLeader(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		files, keys := f.publishTiles(30)
 		f.planReads(keys)
-		// The deposed leader still reaches the client, and has the earlier version.
+		// The leader still reaches the client, and does not know yet that it has lost its followers.
 		deposed := f.getShardLeader(keys[0])
 		for _, node := range f.ListNodes(config.RoleMetadata) {
 			f.Network.Block(node.Config.Name, deposed.Config.Name)
 			f.Network.Block(deposed.Config.Name, node.Config.Name)
 		}
-		f.Network.Block("writer", deposed.Config.Name)
-		_, err := f.newClient("writer").Delete(f.ctx, bucket, keys[0], client.DeleteOptions{})
-		require.NoError(t, err)
-		delete(files, keys[0][len("run/"):])
+		ctx, cancel := context.WithTimeout(f.ctx, 50*time.Millisecond)
+		defer cancel()
+		err := f.store.GetObjectClient().StatBatch(ctx, bucket, keys, false, func(index int, _ objectio.KeyState) {
+			assert.NotZero(t, index, "a leader without a quorum has answered")
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+
 		_, reads := f.planReads(keys)
 		requireContents(t, files, f.executeReads(keys, reads))
 	})

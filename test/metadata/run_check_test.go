@@ -378,7 +378,7 @@ func TestRunCheckDoesNotEndWhileManifestIsUnreadable(t *testing.T) {
 	})
 }
 
-// The run has more files than DeletePrefix deletes at once, so most deletes of its only page follow the recovery.
+// The fences of the run's only page precede the recovery, and all its deletes follow it.
 func TestRemovalThatSpansRecoveryKeepsFilesOfRestoredManifest(t *testing.T) {
 	const host = "remover"
 	runSimulation(t, nil, func(t *testing.T, f *fixture) {
@@ -389,12 +389,14 @@ func TestRemovalThatSpansRecoveryKeepsFilesOfRestoredManifest(t *testing.T) {
 		remover, err := client.New(clientConfig)
 		require.NoError(t, err)
 		defer remover.Close()
-		isolated := make(chan struct{})
+		const replyDelay = 100 * time.Millisecond
+		manifestDeleted := make(chan struct{})
 		options := client.DeletePrefixOptions{Progress: func(progress client.Progress) {
-			// The manifest is the first.
-			if progress.DoneFileCount == 2 {
-				f.Network.Isolate(host)
-				close(isolated)
+			if progress.DoneFileCount == 1 {
+				for _, node := range f.ListNodes(config.RoleMetadata) {
+					f.Network.SetDelay(node.Config.Name, host, replyDelay)
+				}
+				close(manifestDeleted)
 			}
 		}}
 		results := make(chan error, 1)
@@ -402,7 +404,13 @@ func TestRemovalThatSpansRecoveryKeepsFilesOfRestoredManifest(t *testing.T) {
 			_, err := remover.DeletePrefix(t.Context(), bucketName, "42", options)
 			results <- err
 		}()
-		<-isolated
+		<-manifestDeleted
+		// The reply to the second fence, that of the bucket's root, is then in transit.
+		time.Sleep(replyDelay * 3 / 2)
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.Block(host, node.Config.Name)
+		}
+		time.Sleep(replyDelay)
 		f.restoreMetadata(source)
 		f.Network.Heal()
 		err = <-results
