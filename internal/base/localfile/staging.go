@@ -1,6 +1,7 @@
 package localfile
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -144,6 +145,8 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 		directoryCreations: map[string]func() error{".": func() error { return nil }},
 		defersSyncs:        fileCount >= minSyncfsFileCount && hasReliableSyncfs(directory),
 	}
+	tree.earlySyncs.SetLimit(1)
+	defer func() { _ = tree.earlySyncs.Wait() }() // Only a call that has failed has not waited yet.
 	err = tree.pruneDirectory(".")
 	if err != nil {
 		return err
@@ -162,7 +165,8 @@ func (s *stagingDirectory) buildTree(ctx context.Context, content Content, keeps
 	}
 	err = tree.finishDirectories(keepsMovable, content.DescriptorLimit)
 	if err == nil && tree.defersSyncs {
-		err = syncFileSystem(directory)
+		// A descriptor reports each writeback error once, so an early sync may have the only report.
+		err = cmp.Or(syncFileSystem(directory), tree.earlySyncs.Wait())
 	}
 	if err != nil {
 		return err

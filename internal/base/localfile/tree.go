@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -96,6 +97,9 @@ type Tree struct {
 	creationPermissions fs.FileMode
 	// defersSyncs means that one sync of the file system follows, instead of one for each entry.
 	defersSyncs bool
+	// earlySyncs runs while files are written, with defersSyncs. unsyncedFileCount counts those since its last start.
+	earlySyncs        errgroup.Group
+	unsyncedFileCount atomic.Int64
 
 	mutex sync.Mutex
 	// directoryCreations maps each requested directory to the function that creates it once.
@@ -142,6 +146,7 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 		return err
 	}
 	if t.defersSyncs {
+		t.startEarlySync()
 		return file.Close()
 	}
 	// Once the file is closed, the kernel may evict its inode, and with it the record of a failed writeback.
@@ -151,6 +156,17 @@ func (t *Tree) WriteFile(filePath string, write func(file *os.File, isPartial bo
 		return t.setModificationTime(filePath, nil, attributes)
 	}
 	return err
+}
+
+// startEarlySync follows the write of a file. It lets the device work during the transfer, and replaces no sync.
+func (t *Tree) startEarlySync() {
+	if t.unsyncedFileCount.Add(1) <= minSyncfsFileCount {
+		return
+	}
+	isStarted := t.earlySyncs.TryGo(func() error { return syncFileSystem(t.directory) })
+	if isStarted {
+		t.unsyncedFileCount.Store(0)
+	}
 }
 
 func (t *Tree) openFile(filePath string, attributes Attributes, isPartial bool) (*os.File, error) {

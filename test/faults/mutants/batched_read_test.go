@@ -40,6 +40,10 @@ func TestEachRuleOfBatchedReadsHasAFailingTest(t *testing.T) {
 			substitution{readPath, "isMatched: isRead,", "isMatched: true,"},
 			"./client", "TestFileThatABatchCannotReadIsNotTakenForVerified",
 		},
+		"error-of-early-sync": {
+			substitution{"internal/base/localfile/staging.go", ", tree.earlySyncs.Wait())", ")"},
+			"./internal/base/localfile", "TestEarlySyncReplacesNoSyncAndLosesNoError",
+		},
 		"end-of-page": {
 			substitution{objectsDirectory + "list_observed.go", "LastKey < page.LastKey", "LastKey > page.LastKey"},
 			"./client", "TestRunOfManyPagesIsVerifiedAndRemoved",
