@@ -58,6 +58,22 @@ A recovery from an older copy can name a stripe that a lost rewrite has deleted,
 Twelve variants each remove one rule and fail. Eleven are rules above, and `ABANDONED_COPY` shows the first limit. A further one shows that the model reaches an adoption after the second recovery.
 A variant without `expected_attempt_id` gave no counterexample before its search ran out of memory, at 19 million states. Rule 3 seems to cover that check, and it stays.
 
+## Measured
+
+One run of `cpstore dev` with 10 storage servers and a read lease of 5 s, on a loaded machine. The run has 2,000 files of 90 KB, or 172 MiB. The space is `du` of the storage servers, sampled every 8 s.
+
+| Step | MiB | Reached within |
+|---|---|---|
+| Idle | 6 | |
+| Published as 4+2 | 265 | |
+| Every tenth file deleted | 240, after a peak of 492 | 33 s |
+| Re-coded as 8+2 | 201, after a peak of 372 | 16 s |
+| All but four files deleted | 8 | 25 s |
+
+The peaks are the old stripes' leases, since all packs were due together.
+
+The fault harness finds a pack that dies with its first span, a rewrite from wrong offsets, and a missing search, each with its first simulated seed. Five runs of real processes, of 40 s each, missed the last one.
+
 ## What changed from the design
 
 | Design | Built | Why |

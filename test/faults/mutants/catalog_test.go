@@ -14,7 +14,9 @@ type mutant struct {
 	// needsManySeeds marks a mutant that most seeds miss.
 	needsManySeeds bool
 	// needsProcesses marks a mutant whose fault has no effect in simulation.
-	needsProcesses   bool
+	needsProcesses bool
+	// needsSimulation marks a mutant that short runs of processes miss.
+	needsSimulation  bool
 	expectedPromises []history.Promise
 	// substitutions also disable the assertions that restate the mechanism, so that the checks must find its absence.
 	substitutions []substitution
@@ -53,6 +55,37 @@ var mutants = []mutant{
 			},
 			// With a delay of 0, the garbage queue's cursor enters the slot that still receives rows.
 			{"internal/metadata/shard/assertions.go", "bytes.Compare(position, processed) >= 0", "position != nil"},
+		},
+	},
+	{
+		name:             "pack-neighbours",
+		faultKinds:       "duplicate",
+		simulatedFlags:   []string{"-lease=15s", "-duration=2m"},
+		expectedPromises: []history.Promise{history.Durability},
+		substitutions: []substitution{
+			{"internal/metadata/shard/pack.go", "case len(liveRanges) == 0:", "case true:"},
+		},
+	},
+	{
+		name:             "rewritten-offsets",
+		faultKinds:       "duplicate",
+		simulatedFlags:   []string{"-lease=15s", "-duration=2m"},
+		expectedPromises: []history.Promise{history.Integrity},
+		substitutions: []substitution{
+			{
+				"internal/stripe/stripeio/rewrite.go",
+				"endOffset := int(position + (end - start))", "position = 0; endOffset := int(end - start)",
+			},
+		},
+	},
+	{
+		name:             "rewrite-adoption",
+		faultKinds:       "recover",
+		simulatedFlags:   []string{"-lease=2s", "-duration=3m"},
+		needsSimulation:  true,
+		expectedPromises: []history.Promise{history.Durability},
+		substitutions: []substitution{
+			{"internal/metadata/repair/search.go", "s.rewrites.addUnreadablePack(records[index], health)", "_ = index"},
 		},
 	},
 	{

@@ -167,6 +167,8 @@ func TestMutantsAreDetected(t *testing.T) {
 		if !tested.needsProcesses {
 			t.Run(tested.name+"/simulated", tested.testInSimulation)
 		}
-		t.Run(tested.name+"/processes", tested.testOnProcesses)
+		if !tested.needsSimulation {
+			t.Run(tested.name+"/processes", tested.testOnProcesses)
+		}
 	}
 }
