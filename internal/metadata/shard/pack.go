@@ -35,7 +35,7 @@ func (p keyspace) makePackUsageKey(packID []byte) rowKey {
 // for a pack that is being rewritten.
 func (r *reader) findPack(packID []byte) *pack {
 	attempt := r.getAttempt(packID)
-	if (attempt.GetStripe() != nil) && !attempt.IsRetired {
+	if (attempt.GetStripe() != nil) && !attempt.IsRetired && (len(attempt.PackId) == 0) {
 		return &pack{attempt: attempt, storedRanges: rangeset.New(0, attempt.Stripe.Size)}
 	}
 	location := &row.PackLocation{}

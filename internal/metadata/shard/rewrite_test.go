@@ -67,6 +67,7 @@ func TestRewriteMovesLiveSpansAndKeepsOldStripeForOneLease(t *testing.T) {
 	r.requireSuccess(rewrite)
 	r.requireSuccess(rewrite)
 	require.Empty(t, r.listSparsePacks())
+	require.Nil(t, r.findPack(second.AttemptId), "a rewritten stripe is no pack of its own")
 	for position, span := range []*protocol.Span{spans[1], spans[3]} {
 		require.Equal(t, second.AttemptId, r.locateSpan(span).Stripe.AttemptId)
 		require.EqualValues(t, position*testSpanSize, r.locateSpan(span).StripeOffset)
