@@ -63,7 +63,7 @@ func (h *StripeHeader) NewStripe() *Stripe {
 	return &Stripe{
 		AttemptId: h.AttemptId, Size: rangeset.Set(h.Ranges).CountBytes(), DataFragmentCount: h.DataFragmentCount,
 		HeaderSize: uint32(h.ComputeEncodedSize()),
-		DiskIds: make([]DiskID, fragmentCount), Checksums: make([]uint64, fragmentCount),
+		DiskIds:    make([]DiskID, fragmentCount), Checksums: make([]uint64, fragmentCount),
 	}
 }
 

@@ -27,7 +27,9 @@ func TestEachRuleOfPackRewritesHasAFailingTest(t *testing.T) {
 			shardTests, "TestRewriteCannotDropSpanBeforeItsLeaseEnds",
 		},
 		"rewrite-fence": {
-			substitution{shardPath + "rewrite.go", "t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)", "t.result.Error"},
+			substitution{
+				shardPath + "rewrite.go", "t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)", "t.result.Error",
+			},
 			shardTests, "TestRewriteIsFenced",
 		},
 		"old-stripe-outlives-lease": {
