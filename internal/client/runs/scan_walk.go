@@ -10,19 +10,26 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"syscall"
 	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
 // directoryPageSize bounds the entries of one directory in memory.
-const directoryPageSize = 1 << 16
+const directoryPageSize = 1 << 13
 
 // directoryWalk lists the entries of a localRun, and opens no file.
 type directoryWalk struct {
 	localRun
+	// readers bounds the directories that are read concurrently.
+	readers errgroup.Group
+	// mutex guards the following fields during walkRun.
+	mutex sync.Mutex
 	// visitFile receives the local path of each file, in no particular order.
 	visitFile func(localPath string)
 	fileCount int
@@ -36,7 +43,9 @@ type directoryWalk struct {
 func (w *directoryWalk) walkRun(ctx context.Context) error {
 	subdirectories, _, err := w.readDirectory("")
 	if err == nil {
+		w.readers.SetLimit(scanConcurrency - 1)
 		err = w.addDirectories(ctx, subdirectories)
+		err = cmp.Or(err, w.readers.Wait())
 	}
 	w.manifest.sortEntries()
 	return err
@@ -63,7 +72,7 @@ func (w *directoryWalk) checkLimits() error {
 	return nil
 }
 
-// subdirectory is an entry that readDirectory leaves to its caller, so that one directory is open at a time.
+// subdirectory is an entry that readDirectory leaves to its caller, so that a reader has one directory open.
 type subdirectory struct {
 	localPath string
 	entry     fs.DirEntry
@@ -82,6 +91,7 @@ func (w *directoryWalk) readDirectory(directoryPath string) (subdirectories []su
 		entries, err := directory.ReadDir(directoryPageSize)
 		isEmpty = isEmpty && (len(entries) == 0)
 		slices.SortFunc(entries, func(a, b fs.DirEntry) int { return cmp.Compare(a.Name(), b.Name()) })
+		w.mutex.Lock()
 		for _, entry := range entries {
 			localPath := prefix + entry.Name()
 			switch {
@@ -95,6 +105,7 @@ func (w *directoryWalk) readDirectory(directoryPath string) (subdirectories []su
 			}
 		}
 		err = cmp.Or(w.checkLimits(), err)
+		w.mutex.Unlock()
 		if errors.Is(err, io.EOF) {
 			return subdirectories, isEmpty, nil
 		}
@@ -104,31 +115,42 @@ func (w *directoryWalk) readDirectory(directoryPath string) (subdirectories []su
 	}
 }
 
+// addDirectories passes each directory to a new reader, or reads it itself if there are enough.
 func (w *directoryWalk) addDirectories(ctx context.Context, directories []subdirectory) error {
 	for _, next := range directories {
-		subdirectories, isEmpty, err := w.readDirectory(next.localPath)
-		// This directory belongs to the file system, and only root can read it.
-		if (next.localPath == localfile.RecoveryDirectoryName) && isEmpty {
+		if w.readers.TryGo(func() error { return w.addTree(ctx, next) }) {
 			continue
 		}
-		w.addProblem(next.localPath, err)
-		var directory ManifestDirectory
-		directory.Path, directory.IsEscaped = encodePath(next.localPath, w.hasEntry)
-		info, err := next.entry.Info()
-		w.addProblem(next.localPath, err)
-		if err == nil {
-			directory.recordAttributes(info.Mode(), info.ModTime())
-		}
-		w.manifest.Directories = append(w.manifest.Directories, directory)
-		err = w.checkLimits()
-		if err == nil {
-			err = w.addDirectories(ctx, subdirectories)
-		}
+		err := w.addTree(ctx, next)
 		if err != nil {
 			return err
 		}
 	}
 	return ctx.Err()
+}
+
+func (w *directoryWalk) addTree(ctx context.Context, root subdirectory) error {
+	subdirectories, isEmpty, readErr := w.readDirectory(root.localPath)
+	// This directory belongs to the file system, and only root can read it.
+	if (root.localPath == localfile.RecoveryDirectoryName) && isEmpty {
+		return nil
+	}
+	var directory ManifestDirectory
+	directory.Path, directory.IsEscaped = encodePath(root.localPath, w.hasEntry)
+	info, infoErr := root.entry.Info()
+	if infoErr == nil {
+		directory.recordAttributes(info.Mode(), info.ModTime())
+	}
+	w.mutex.Lock()
+	w.addProblem(root.localPath, readErr)
+	w.addProblem(root.localPath, infoErr)
+	w.manifest.Directories = append(w.manifest.Directories, directory)
+	err := cmp.Or(w.checkLimits(), ctx.Err())
+	w.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return w.addDirectories(ctx, subdirectories)
 }
 
 // addLeaf adds an entry that is no directory.
