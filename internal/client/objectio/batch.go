@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -17,9 +18,12 @@ import (
 
 const (
 	// maxConcurrentBatches bounds the batches in flight of one call.
-	maxConcurrentBatches = 64
+	maxConcurrentBatches = 256
 	// maxConcurrentSingles replaces it below Revision4, where each member is sent as a command of its own.
 	maxConcurrentSingles = 512
+	// maxServerMemberCount bounds the members that a client has in flight at one metadata server. Admission counts
+	// requests, but a server applies each member, and the commits of all other clients wait behind them.
+	maxServerMemberCount = 2 * protocol.MaxBatchMembers
 	// memberFramingBytes covers the tag and the length of a member, and the fields that the leader adds.
 	memberFramingBytes = 16
 	// batchElementCount covers the elements of a request besides its members; see rpc.ComputeElementLimit.
@@ -237,8 +241,14 @@ func (c *Client) sendBatch(
 	ctx context.Context, t Target, command *protocol.Command, undecided error,
 ) ([]*protocol.MemberResult, error) {
 	commits := c.getLeaderResource(t, admission.Commits)
+	memberCount := command.CountMembers()
+	slots := c.getMemberSlots(commits.Address)
+	err := slots.Acquire(ctx, int64(memberCount))
+	if err != nil {
+		return nil, ConvertError(ctx, err, ErrUnavailable)
+	}
+	defer slots.Release(int64(memberCount))
 	var step admission.Step
-	var err error
 	// These continue an operation that has been admitted.
 	if (command.GetCommitPack().GetStripe() != nil) || (command.GetResolveBatch() != nil) {
 		step = c.limiter.StartStep(ctx, commits)
@@ -248,7 +258,6 @@ func (c *Client) sendBatch(
 	if err != nil {
 		return nil, err
 	}
-	memberCount := command.CountMembers()
 	isSingle := (memberCount == 1) && (command.GetCommitPack().GetStripe() == nil) && (command.RunUpload == nil)
 	if isSingle {
 		single := &protocol.Command{}
@@ -272,6 +281,12 @@ func (c *Client) sendBatch(
 			undecided, len(result.MemberResults), memberCount)
 	}
 	return result.MemberResults, nil
+}
+
+// getMemberSlots returns the semaphore of maxServerMemberCount for an address, which is empty for an unknown leader.
+func (c *Client) getMemberSlots(address string) *semaphore.Weighted {
+	slots, _ := c.memberSlots.LoadOrStore(address, semaphore.NewWeighted(maxServerMemberCount))
+	return slots.(*semaphore.Weighted)
 }
 
 // endBatchStep is endStep for a batch, whose latency grows with its size and so is no sign of congestion.

@@ -56,8 +56,10 @@ type Client struct {
 	fullShards        fullShards
 	// stagingSwaps maps a swapKey to its *stagingSwap.
 	stagingSwaps sync.Map
-	signer       awssign.Credential
-	accessKey    string
+	// memberSlots maps the address of a metadata server to its *semaphore.Weighted; see getMemberSlots.
+	memberSlots sync.Map
+	signer      awssign.Credential
+	accessKey   string
 }
 
 // Option adjusts a Client.
