@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -18,6 +20,8 @@ import (
 type session struct {
 	native nativeStore
 	s3     s3Store
+	// objects has the batched calls, which the public client uses only for runs.
+	objects *objectio.Client
 	// ctx ends when the client is killed.
 	ctx   context.Context
 	close func()
@@ -40,6 +44,10 @@ func (w *Workload) newSession(name string) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
+	objects, err := objectio.New(clientConfig)
+	if err != nil {
+		return nil, errors.Join(err, native.Close())
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	transport := &http.Transport{
 		TLSClientConfig: tlsConfig, MaxIdleConnsPerHost: w.options.WorkerCount, DisableCompression: true,
@@ -50,7 +58,7 @@ func (w *Workload) newSession(name string) (*session, error) {
 		},
 	}
 	return &session{
-		native: nativeStore{Client: native, name: name},
+		native: nativeStore{Client: native, name: name}, objects: objects,
 		s3: s3Store{
 			name: name + "/s3", endpoints: w.options.S3Endpoints, transport: transport,
 			signer:    sigv4.NewSigner(clientConfig.AccessKey, clientConfig.SecretKey, "us-east-1"),
@@ -59,6 +67,7 @@ func (w *Workload) newSession(name string) (*session, error) {
 		ctx: ctx,
 		close: sync.OnceFunc(func() {
 			native.Close()
+			objects.Close()
 			cancel()
 			transport.CloseIdleConnections()
 		}),

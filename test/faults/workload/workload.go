@@ -247,6 +247,8 @@ func (w *Workload) runCall(random *rand.Rand, k *key) {
 		ctx, cancel := caller.newCallContext(random)
 		defer cancel()
 		switch {
+		case draw == 53:
+			w.readGroup(ctx, caller, k.group)
 		case draw >= 40:
 			w.statKey(ctx, caller.pickStore(random), k)
 		case k.group.repeatsContent:
