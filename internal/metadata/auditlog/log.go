@@ -148,6 +148,10 @@ func (w *streamWriter) enqueueRecord(record *Record) {
 	w.queue = append(w.queue, record)
 	w.queuedBytes += recordBytes + len(record.Key) + len(record.Request)
 	async.Notify(w.wakeUp)
+	// The batches of a run's removal can fill the queue within syncInterval.
+	if w.queuedBytes >= maxQueuedBytes/8 {
+		async.Notify(w.syncRequested)
+	}
 }
 
 func (w *streamWriter) takeRecords() []*Record {

@@ -119,6 +119,19 @@ func TestEachStreamKeepsItsNewestRecordsWithinItsLimit(t *testing.T) {
 	})
 }
 
+func TestBurstOfRecordsEndsThePauseBetweenBatches(t *testing.T) {
+	runWithLog(t, func(f *fixture) {
+		key := strings.Repeat("k", 1000)
+		for range 8 {
+			for range maxQueuedBytes / 4 / len(key) {
+				f.log.AppendRecord(Deletes, &Record{Key: key})
+			}
+			time.Sleep(syncInterval / 10)
+		}
+		require.Zero(f, f.getDroppedCount())
+	})
+}
+
 func TestContinuesAfterExternalRotation(t *testing.T) {
 	runWithLog(t, func(f *fixture) {
 		f.writeKeys(Deletes, "first")
