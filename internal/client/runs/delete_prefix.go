@@ -143,7 +143,7 @@ func (d *prefixDeletion) listManifests(ctx context.Context) (manifests []runfenc
 func (d *prefixDeletion) deletePages(parent context.Context, deleter *runfence.Deleter) error {
 	group, ctx := errgroup.WithContext(parent)
 	group.SetLimit(1)
-	var page objectio.ObservedPage
+	page := objectio.ObservedPage{IsTruncated: true}
 	var objects []runfence.Object
 	for _, page = range d.keptPages {
 		objects = append(objects, page.Objects...)

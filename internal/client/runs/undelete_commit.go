@@ -117,9 +117,10 @@ func (r *prefixRestoration) renewFiles(
 			}
 		}
 		getSize := func(**ManifestFile) int64 { return 0 }
-		return forEachTransfer(ctx, otherFiles, getSize, concurrency, func(ctx context.Context, file **ManifestFile) error {
+		renew := func(ctx context.Context, file **ManifestFile) error {
 			return renewOther(ctx, directory+(*file).Path, **file)
-		})
+		}
+		return forEachTransfer(ctx, otherFiles, getSize, concurrency, renew)
 	})
 }
 

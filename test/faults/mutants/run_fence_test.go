@@ -26,7 +26,8 @@ var runFenceMutants = map[string]substitution{
 	"publish-renewal": {runsDirectory + "publish.go", "return writtenVersion == version",
 		"return writtenVersion != 0"},
 	"undelete-renewal": {
-		runsDirectory + "undelete_commit.go", "isRenewed, err := r.client.objects.RenewBatch(ctx, r.bucket, members, false)",
+		runsDirectory + "undelete_commit.go",
+		"isRenewed, err := r.client.objects.RenewBatch(ctx, r.bucket, members, false)",
 		"isRenewed := make([]bool, len(members)); var err error; memberFiles = nil",
 	},
 	"manifest-renewal": {
@@ -41,6 +42,7 @@ var runFenceMutants = map[string]substitution{
 		"renewalIndex"},
 	"listing-before-fence": {
 		runsDirectory + "delete_prefix.go", "return d.client.objects.FenceBatch(ctx, d.bucket, members)", `
+		d.keptPages = nil
 		fences := make([]*protocol.FenceResult, len(keys))
 		for index, member := range members {
 			var err error
