@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
@@ -194,4 +195,24 @@ func TestRunOfManyPagesIsVerifiedAndRemoved(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, page.Entries)
 	})
+}
+
+func TestBatchedReadsSucceedOnASlowLink(t *testing.T) {
+	for name, fileSize := range map[string]int{"members": smallSize / 4, "inline": 4096} {
+		t.Run(name, func(t *testing.T) {
+			configure := func(options *simcluster.Options) {
+				useOneShard(options)
+				if name == "inline" {
+					options.Settings.ObjectLayout = protocol.ObjectLayout1
+				}
+			}
+			runInConfiguredCluster(t, configure, func(t *testing.T, f *fixture) {
+				_, err := f.publishRun(writeUniformRun(t, 4<<20/fileSize, fileSize), "run")
+				require.NoError(t, err)
+				store := f.newSlowClient(rate.NewLimiter(60_000, slowLinkPacketBytes))
+				_, err = store.Verify(f.ctx, bucket, "run", client.VerifyOptions{})
+				require.NoError(t, err)
+			})
+		})
+	}
 }

@@ -57,7 +57,8 @@ func (c *Client) StatBatch(
 // is linearizable by itself. It calls visit concurrently, once for each index of keys unless it fails, and starts anew
 // if the bucket is deleted and created again.
 func (c *Client) LookUpBatch(
-	ctx context.Context, bucket string, keys []string, options LookupBatchOptions, visit func(index int, state KeyState),
+	ctx context.Context, bucket string, keys []string, options LookupBatchOptions,
+	visit func(index int, state KeyState),
 ) error {
 	err := c.runWithBucket(ctx, bucket, func(current Incarnation) error {
 		if options.LocatesContent {

@@ -28,7 +28,9 @@ type BatchRead struct {
 	Indexes []int
 	// ByteCount is the size of all objects.
 	ByteCount int64
-	states    []KeyState
+	// Window, if set, divides the read while the link may be slow.
+	Window *PackWindow
+	states []KeyState
 }
 
 // IsReadableInBatch reports whether the lookup has located all of an object below MaxMemberBytes.
@@ -95,8 +97,38 @@ func planBatchRead(states []KeyState, indexes []int) BatchRead {
 func (c *Client) ReadBatch(
 	ctx context.Context, read BatchRead, visit func(index int, content []byte, isRead bool) error,
 ) error {
+	isLimited := (read.Window != nil) && (len(read.Indexes) > 1) && (read.states[read.Indexes[0]].located != nil)
+	if !isLimited {
+		return c.readObjects(ctx, read, func() {}, visit)
+	}
+	remaining := make([]PackEntry, len(read.Indexes))
+	for position, index := range read.Indexes {
+		remaining[position].Size = int(read.states[index].Info.Size)
+	}
+	for len(remaining) > 0 {
+		objectCount, weight, err := read.Window.acquireEntries(ctx, remaining)
+		if err != nil {
+			return ConvertError(ctx, err, ErrUnavailable)
+		}
+		part := BatchRead{Indexes: read.Indexes[:objectCount], states: read.states}
+		startTime := time.Now()
+		onFetched := func() { read.Window.releaseWeight(weight, time.Since(startTime) < maxPromptStripeDuration) }
+		err = c.readObjects(ctx, part, onFetched, visit)
+		if err != nil {
+			return err
+		}
+		remaining, read.Indexes = remaining[objectCount:], read.Indexes[objectCount:]
+	}
+	return nil
+}
+
+// readObjects is ReadBatch without a window. It calls onFetched before visit.
+func (c *Client) readObjects(
+	ctx context.Context, read BatchRead, onFetched func(), visit func(index int, content []byte, isRead bool) error,
+) error {
 	stored, isFetched := c.fetchSpans(ctx, read)
 	defer stored.Release()
+	onFetched()
 	for position, index := range read.Indexes {
 		state := &read.states[index]
 		content := state.inlineData
@@ -123,18 +155,20 @@ func (c *Client) fetchSpans(ctx context.Context, read BatchRead) (_ stripeio.Sto
 		return stripeio.StoredRanges{}, false
 	}
 	ranges := make([]stripeio.SpanRange, len(read.Indexes))
+	byteCount := 0
 	for position, index := range read.Indexes {
 		state := &read.states[index]
 		ranges[position] = stripeio.SpanRange{Located: state.located, End: int(state.Info.Size)}
+		byteCount += int(state.Info.Size)
 	}
-	stored, err := runInWindow(ctx, int(read.ByteCount), func() (stripeio.StoredRanges, error) {
+	stored, err := runInWindow(ctx, byteCount, func() (stripeio.StoredRanges, error) {
 		step := c.limiter.StartStep(ctx, fragmentReads)
 		stored, err := c.transfer.NewSpanRead(ctx, ranges...).FetchRanges(ctx)
-		endStep(step, int(read.ByteCount), err)
+		endStep(step, byteCount, err)
 		return stored, err
 	})
 	if err == nil {
-		c.addReadBytes(int(read.ByteCount))
+		c.addReadBytes(byteCount)
 	}
 	return stored, err == nil
 }

@@ -15,7 +15,7 @@ import (
 // The files of a run are looked up in windows of consecutive paths, whose members are neighbours in their packs.
 // A window grows after each prompt lookup. See journal/batched-reads.md.
 const (
-	minLookupWindowCount = 1024
+	minLookupWindowCount = 256
 	maxLookupWindowCount = 16 * 1024
 	lookupWindowGrowth   = 4
 )
@@ -122,10 +122,11 @@ type storedFileProcessor func(ctx context.Context, file *ManifestFile, batched b
 
 // storedFileTransfers is the state of one processStoredFiles call.
 type storedFileTransfers struct {
-	client   *Client
-	lookup   fileLookup
-	progress *progressCounter
-	process  storedFileProcessor
+	client     *Client
+	lookup     fileLookup
+	progress   *progressCounter
+	process    storedFileProcessor
+	packWindow objectio.PackWindow
 }
 
 // processStoredFiles is processFiles for all files of lookup. Those that it does not select come first.
@@ -173,6 +174,7 @@ func (t *storedFileTransfers) submitWindow(submit transferSubmitter, window file
 		}
 	}
 	for _, read := range objectio.PlanBatchReads(window.states, readIndexes) {
+		read.Window = &t.packWindow
 		err := submit(read.ByteCount, func(ctx context.Context) error {
 			return t.client.objects.ReadBatch(ctx, read, func(index int, content []byte, isRead bool) error {
 				return t.processFile(ctx, window.files[index], batchedFile{isMatched: isRead, content: content})
