@@ -24,7 +24,7 @@ var runFenceMutants = map[string]substitution{
 		"condition = objectio.Condition{IfAbsent: true}"},
 	"undelete-intent": {runsDirectory + "undelete_commit.go", "objectio.RequireIntent(&condition, intent)", ""},
 	"publish-renewal": {runsDirectory + "publish.go", "return writtenVersion == version",
-		"return writtenVersion != 0"},
+		"return true || (writtenVersion == version)"},
 	"undelete-renewal": {
 		runsDirectory + "undelete_commit.go",
 		"isRenewed, err := r.client.objects.RenewBatch(ctx, r.bucket, members, false)",
