@@ -322,3 +322,27 @@ func TestGrowingFileDoesNotBlockAPrefixWithoutDeletes(t *testing.T) {
 		}
 	})
 }
+
+func TestConcurrentPublishersShareARunUpload(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		creator := f.newClientWithGrants("creator", admin.Grant{Bucket: bucket, CanCreate: true})
+		run := generateStagedRun()
+		for index := range 4 {
+			run[fmt.Sprint("lanes/", index)] = &fstest.MapFile{Data: testutil.GenerateBytes(1 << 20)}
+		}
+		directory := writeRun(t, run)
+		publishers := make([]publisher, 3)
+		for index := range publishers {
+			p := &publishers[index]
+			p.done.Go(func() {
+				p.run, p.err = creator.Publish(f.ctx, directory, bucket, "run", client.PublishOptions{})
+			})
+		}
+		for index := range publishers {
+			publishers[index].done.Wait()
+		}
+		for index := range publishers {
+			f.requirePublished(&publishers[index], bucket, directory)
+		}
+	})
+}

@@ -84,6 +84,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 ## Publishing and its claims
 
 - [One slow put cut a client's conditional writes to a tenth for good](commit-window-never-regrows.md)
+- [Two publishers of one directory replaced each other's uploads](concurrent-publishers-replace-uploads.md)
 - [`confirm-recovery` downloaded every multipart file of every run](confirmation-reads-multipart-files.md)
 - [`--exclude` omitted files that its glob did not describe](exclude-omits-other-files.md)
 - [A publisher that succeeded left its claim](finished-publisher-leaves-claim.md)

@@ -122,7 +122,28 @@ func (u *RunUpload) MayDelete(ctx context.Context, key string) (bool, error) {
 }
 
 func (u *RunUpload) loadShard(ctx context.Context, shardID protocol.ShardID) error {
-	for afterKey := ""; !u.isLoaded[shardID]; {
+	if u.isLoaded[shardID] {
+		return nil
+	}
+	err := u.forEachStoredMember(ctx, shardID, u.setMember)
+	u.isLoaded[shardID] = err == nil
+	return err
+}
+
+// reloadMember replaces the cached member of key by the shard's, which another process may have staged.
+func (u *RunUpload) reloadMember(ctx context.Context, key string) error {
+	u.forgetMember(key)
+	return u.forEachStoredMember(ctx, u.getShardID(key), func(storedKey string, member stagedMember) {
+		if storedKey == key {
+			u.setMember(key, member)
+		}
+	})
+}
+
+func (u *RunUpload) forEachStoredMember(
+	ctx context.Context, shardID protocol.ShardID, visit func(key string, member stagedMember),
+) error {
+	for afterKey := ""; ; {
 		response, err := u.listMembers(ctx, shardID, afterKey)
 		if err != nil {
 			return err
@@ -132,12 +153,13 @@ func (u *RunUpload) loadShard(ctx context.Context, shardID protocol.ShardID) err
 			member := stagedMember{runUploadID: response.RunUploadId, uploadID: listed.UploadId}
 			member.content.Size = int64(listed.Size)
 			copy(member.content.Checksum[:], listed.Checksum)
-			u.setMember(listed.Key, member)
+			visit(listed.Key, member)
 			afterKey = listed.Key
 		}
-		u.isLoaded[shardID] = !response.IsTruncated
+		if !response.IsTruncated {
+			return nil
+		}
 	}
-	return nil
 }
 
 func (u *RunUpload) makeTarget(key string) Target {

@@ -1,6 +1,7 @@
 package objectio
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -17,7 +18,7 @@ import (
 const (
 	// A full part at offset o holds o / partGrowthDivisor bytes, rounded up to whole stripes.
 	partGrowthDivisor = 256
-	// After maxShortPartNumber parts, an append replaces a last part that is below that quotient or minGrowingPartBytes.
+	// After maxShortPartNumber parts, an append replaces a last part below that quotient or minGrowingPartBytes.
 	maxShortPartNumber  = 1000
 	minGrowingPartBytes = 1 << 20
 	// maxConcurrentParts bounds the parts of one file that are in flight.
@@ -78,7 +79,8 @@ func planParts(stored map[uint32]*protocol.Part, fileSize, stripeBytes int64) (p
 
 // StageParts makes a file that is not empty the member of its key, and uploads only the parts that differ.
 // The member's content is exactly the bytes that the observer has received. If the source changes meanwhile, those
-// may be a mixture, or the call fails with ErrFileChanged.
+// may be a mixture, or the call fails with ErrFileChanged. After ErrUploadNotFound, the next call continues the upload
+// that has replaced the lost one, so that two processes do not keep replacing each other's.
 func (u *RunUpload) StageParts(ctx context.Context, request PartsRequest) (result PartsResult, _ error) {
 	member, err := u.openMemberUpload(ctx, request.Key)
 	if err == nil {
@@ -86,7 +88,7 @@ func (u *RunUpload) StageParts(ctx context.Context, request PartsRequest) (resul
 		u.setMember(request.Key, member)
 	}
 	if errors.Is(err, ErrUploadNotFound) {
-		u.forgetMember(request.Key)
+		err = cmp.Or(u.reloadMember(ctx, request.Key), err)
 	}
 	return result, u.makeTarget(request.Key).wrapError("stage", err)
 }

@@ -14,6 +14,10 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
+// maxLostUploadCount bounds the retries of one file. Each other publisher with the same access key can end an upload
+// three times: by its own upload, by its commit, and by its abort of the run upload.
+const maxLostUploadCount = 12
+
 // stager copies the files of the latest scan into a run upload, where they stay invisible and can be replaced.
 // See journal/publish-until.md.
 type stager struct {
@@ -187,8 +191,18 @@ func (s *stager) readPackedFile(ctx context.Context, file ManifestFile, content 
 	return file.Checksum, err
 }
 
-// stageLargeFile is objectio.RunUpload.StageParts. With isGrowing, the file gets no entry.
+// stageLargeFile repeats stageParts if the file's upload is lost.
 func (s *stager) stageLargeFile(ctx context.Context, file ManifestFile, isGrowing bool, addBytes func(int64)) error {
+	err := s.stageParts(ctx, file, isGrowing, addBytes)
+	for lossCount := 1; errors.Is(err, objectio.ErrUploadNotFound) && (lossCount <= maxLostUploadCount); lossCount++ {
+		// The first try has reported some of the file's bytes.
+		err = s.stageParts(ctx, file, isGrowing, nil)
+	}
+	return err
+}
+
+// stageParts is objectio.RunUpload.StageParts. With isGrowing, the file gets no entry.
+func (s *stager) stageParts(ctx context.Context, file ManifestFile, isGrowing bool, addBytes func(int64)) error {
 	tracked := s.files[file.Path]
 	return s.readFile(ctx, file, func(source *objectio.FileSource) (*ManifestFile, error) {
 		digester := objectio.NewDigester(s.publication.options.Digests)
