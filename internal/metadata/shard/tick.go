@@ -61,6 +61,7 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	t.expireTimers(queueStageTimers, tick.StageTimeoutMs)
 	t.expireTimers(queueMultipartTimers, tick.MultipartTimeoutMs)
 	t.expireVersions()
+	t.purgeRemovedRun()
 	t.collectGarbage()
 	t.processReleases()
 	t.saveState()
