@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -26,14 +25,10 @@ func (s *Server) handleLookupBatch(
 	response := &protocol.LookupBatchResponse{Results: make([]*protocol.LookupBatchResult, len(keys))}
 	results := make([]protocol.LookupBatchResult, len(keys))
 	lookups := map[protocol.ShardID][]shard.BatchedLookup{}
-	owner := s.shards[s.computeShardID(request.BucketId, request.DelegatedPrefix+protocol.DelegationOwnerName)]
 	for index, key := range keys {
 		state, err := s.admitKey(call, request.BucketId, key, clustermap.Read)
 		if err != nil {
 			return nil, err
-		}
-		if (request.DelegatedPrefix != "") && strings.HasPrefix(key, request.DelegatedPrefix) {
-			state = owner
 		}
 		response.Results[index] = &results[index]
 		lookups[state.id] = append(lookups[state.id], shard.BatchedLookup{Key: key, Result: &results[index]})

@@ -77,7 +77,7 @@ func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsReques
 	}
 	for index, forwarded := range request.Lookups {
 		r := forwarded.Request
-		if r == nil || r.WaitMs != 0 || s.computeRoutedShardID(r.BucketId, r.Key, r.DelegatedPrefix) != request.ShardId {
+		if r == nil || r.WaitMs != 0 || s.computeShardID(r.BucketId, r.Key) != request.ShardId {
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 				"lookup %d must have a key of shard %d and no wait_ms", index, request.ShardId)
 		}

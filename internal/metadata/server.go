@@ -273,8 +273,6 @@ func (s *Server) registerHandlers() {
 	rpc.Handle(server, protocol.Method_LIST_MEMBERS, rpc.AccessKey, trackHandler(s, s.handleListMembers))
 	rpc.Handle(server, protocol.Method_LIST_RUN_UPLOADS, rpc.AccessKey, trackHandler(s, s.handleListRunUploads))
 	rpc.Handle(server, protocol.Method_LIST_PARTS, rpc.AccessKey, trackHandler(s, s.handleListParts))
-	rpc.Handle(server, protocol.Method_BEGIN_DELEGATION, rpc.AccessKey, trackHandler(s, s.handleBeginDelegation))
-	rpc.Handle(server, protocol.Method_DELEGATE_SHARDS, rpc.AccessNode, trackHandler(s, s.handleDelegateShards))
 	rpc.Handle(server, protocol.Method_LOOKUP_BATCH, rpc.AccessKey, trackHandler(s, s.handleLookupBatch))
 	rpc.Handle(server, protocol.Method_GET_OUTCOME, rpc.AccessKey, trackHandler(s, s.handleGetOutcome))
 	rpc.Handle(server, protocol.Method_LIST_NONEMPTY_BUCKETS, rpc.AccessNode,

@@ -34,10 +34,8 @@ type LookupBatchRequest struct {
 	IsRunCheck        bool `protobuf:"varint,5,opt,name=is_run_check,json=isRunCheck,proto3" json:"is_run_check,omitempty"`
 	// Asks for the content of each inline object, and for the location of each object that has one span.
 	LocatesContent bool `protobuf:"varint,6,opt,name=locates_content,json=locatesContent,proto3" json:"locates_content,omitempty"`
-	// If set, the sender knows that this prefix of its keys is delegated.
-	DelegatedPrefix string `protobuf:"bytes,600,opt,name=delegated_prefix,json=delegatedPrefix,proto3" json:"delegated_prefix,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LookupBatchRequest) Reset() {
@@ -110,13 +108,6 @@ func (x *LookupBatchRequest) GetLocatesContent() bool {
 		return x.LocatesContent
 	}
 	return false
-}
-
-func (x *LookupBatchRequest) GetDelegatedPrefix() string {
-	if x != nil {
-		return x.DelegatedPrefix
-	}
-	return ""
 }
 
 // LookupBatchResponse grants a read lease on each location, counted from when the request was sent.
@@ -265,7 +256,7 @@ var File_lookup_batch_proto protoreflect.FileDescriptor
 const file_lookup_batch_proto_rawDesc = "" +
 	"\n" +
 	"\x12lookup_batch.proto\x12\acpstore\x1a\x0emetadata.proto\x1a\fobject.proto\x1a\n" +
-	"span.proto\"\x95\x02\n" +
+	"span.proto\"\xe9\x01\n" +
 	"\x12LookupBatchRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vjoined_keys\x18\x02 \x01(\tR\n" +
@@ -274,8 +265,7 @@ const file_lookup_batch_proto_rawDesc = "" +
 	"\x12detects_tombstones\x18\x04 \x01(\bR\x11detectsTombstones\x12 \n" +
 	"\fis_run_check\x18\x05 \x01(\bR\n" +
 	"isRunCheck\x12'\n" +
-	"\x0flocates_content\x18\x06 \x01(\bR\x0elocatesContent\x12*\n" +
-	"\x10delegated_prefix\x18\xd8\x04 \x01(\tR\x0fdelegatedPrefix\"\xa7\x01\n" +
+	"\x0flocates_content\x18\x06 \x01(\bR\x0elocatesContent\"\xa7\x01\n" +
 	"\x13LookupBatchResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cpstore.LookupBatchResultR\aresults\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12/\n" +

@@ -29,7 +29,6 @@ func (m *LookupBatchRequest) CloneVT() *LookupBatchRequest {
 	r.DetectsTombstones = m.DetectsTombstones
 	r.IsRunCheck = m.IsRunCheck
 	r.LocatesContent = m.LocatesContent
-	r.DelegatedPrefix = m.DelegatedPrefix
 	if rhs := m.KeySizes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -136,9 +135,6 @@ func (this *LookupBatchRequest) EqualVT(that *LookupBatchRequest) bool {
 		return false
 	}
 	if this.LocatesContent != that.LocatesContent {
-		return false
-	}
-	if this.DelegatedPrefix != that.DelegatedPrefix {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -278,15 +274,6 @@ func (m *LookupBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.DelegatedPrefix) > 0 {
-		i -= len(m.DelegatedPrefix)
-		copy(dAtA[i:], m.DelegatedPrefix)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DelegatedPrefix)))
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc2
 	}
 	if m.LocatesContent {
 		i--
@@ -525,10 +512,6 @@ func (m *LookupBatchRequest) SizeVT() (n int) {
 	}
 	if m.LocatesContent {
 		n += 2
-	}
-	l = len(m.DelegatedPrefix)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -806,38 +789,6 @@ func (m *LookupBatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LocatesContent = bool(v != 0)
-		case 600:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelegatedPrefix", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DelegatedPrefix = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

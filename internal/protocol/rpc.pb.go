@@ -58,8 +58,6 @@ const (
 	Method_LIST_RUN_UPLOADS      Method = 195
 	Method_LIST_VERSIONS         Method = 125 // Takes ListObjectsRequest; returns ListObjectsResponse.
 	Method_LOOKUP_BATCH          Method = 180
-	Method_BEGIN_DELEGATION      Method = 184
-	Method_DELEGATE_SHARDS       Method = 185
 	// Every metadata server.
 	Method_WATCH_MAP           Method = 40 // Returns ClusterMap.
 	Method_RAFT_MESSAGES       Method = 41 // One-way; the payload is a multiraft batch.
@@ -146,8 +144,6 @@ var (
 		195: "LIST_RUN_UPLOADS",
 		125: "LIST_VERSIONS",
 		180: "LOOKUP_BATCH",
-		184: "BEGIN_DELEGATION",
-		185: "DELEGATE_SHARDS",
 		40:  "WATCH_MAP",
 		41:  "RAFT_MESSAGES",
 		42:  "RAFT_SNAPSHOT",
@@ -225,8 +221,6 @@ var (
 		"LIST_RUN_UPLOADS":      195,
 		"LIST_VERSIONS":         125,
 		"LOOKUP_BATCH":          180,
-		"BEGIN_DELEGATION":      184,
-		"DELEGATE_SHARDS":       185,
 		"WATCH_MAP":             40,
 		"RAFT_MESSAGES":         41,
 		"RAFT_SNAPSHOT":         42,
@@ -334,8 +328,6 @@ const (
 	Code_INVALID_RANGE      Code = 33
 	Code_READ_LEASE_EXPIRED Code = 34
 	Code_ALREADY_EXISTS     Code = 35
-	// The owner of Error.delegated_prefix serves the key.
-	Code_DELEGATED Code = 90
 	// Storage faults.
 	Code_CORRUPT      Code = 40
 	Code_DISK_FULL    Code = 41
@@ -367,7 +359,6 @@ var (
 		33: "INVALID_RANGE",
 		34: "READ_LEASE_EXPIRED",
 		35: "ALREADY_EXISTS",
-		90: "DELEGATED",
 		40: "CORRUPT",
 		41: "DISK_FULL",
 		42: "DISK_OFFLINE",
@@ -395,7 +386,6 @@ var (
 		"INVALID_RANGE":       33,
 		"READ_LEASE_EXPIRED":  34,
 		"ALREADY_EXISTS":      35,
-		"DELEGATED":           90,
 		"CORRUPT":             40,
 		"DISK_FULL":           41,
 		"DISK_OFFLINE":        42,
@@ -445,10 +435,9 @@ type Error struct {
 	// With UNAVAILABLE: ProposeRequest.deadline has passed or is on another clock. This is the server's present time.
 	ClockReading *ClockReading `protobuf:"bytes,190,opt,name=clock_reading,json=clockReading,proto3" json:"clock_reading,omitempty"`
 	// From REBUILD_FRAGMENTS or COPY_FRAGMENTS: the target disk that did not store its fragment, or 0.
-	RefusingDiskId  DiskID `protobuf:"varint,14,opt,name=refusing_disk_id,json=refusingDiskId,proto3" json:"refusing_disk_id,omitempty"`
-	DelegatedPrefix string `protobuf:"bytes,600,opt,name=delegated_prefix,json=delegatedPrefix,proto3" json:"delegated_prefix,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RefusingDiskId DiskID `protobuf:"varint,14,opt,name=refusing_disk_id,json=refusingDiskId,proto3" json:"refusing_disk_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -535,13 +524,6 @@ func (x *Error) GetRefusingDiskId() DiskID {
 		return x.RefusingDiskId
 	}
 	return 0
-}
-
-func (x *Error) GetDelegatedPrefix() string {
-	if x != nil {
-		return x.DelegatedPrefix
-	}
-	return ""
 }
 
 // ClockReading is a time on the monotonic clock of one server process.
@@ -942,7 +924,7 @@ var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\trpc.proto\x12\acpstore\"\x89\x03\n" +
+	"\trpc.proto\x12\acpstore\"\xdd\x02\n" +
 	"\x05Error\x12!\n" +
 	"\x04code\x18\x01 \x01(\x0e2\r.cpstore.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -951,8 +933,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\x13is_cluster_unformed\x18\f \x01(\bR\x11isClusterUnformed\x12.\n" +
 	"\x13is_genesis_mismatch\x18\r \x01(\bR\x11isGenesisMismatch\x12;\n" +
 	"\rclock_reading\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\fclockReading\x12(\n" +
-	"\x10refusing_disk_id\x18\x0e \x01(\rR\x0erefusingDiskId\x12*\n" +
-	"\x10delegated_prefix\x18\xd8\x04 \x01(\tR\x0fdelegatedPrefix\"H\n" +
+	"\x10refusing_disk_id\x18\x0e \x01(\rR\x0erefusingDiskId\"H\n" +
 	"\fClockReading\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
@@ -983,7 +964,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xee\v\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xc1\v\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -1016,9 +997,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\fLIST_MEMBERS\x10\xc2\x01\x12\x15\n" +
 	"\x10LIST_RUN_UPLOADS\x10\xc3\x01\x12\x11\n" +
 	"\rLIST_VERSIONS\x10}\x12\x11\n" +
-	"\fLOOKUP_BATCH\x10\xb4\x01\x12\x15\n" +
-	"\x10BEGIN_DELEGATION\x10\xb8\x01\x12\x14\n" +
-	"\x0fDELEGATE_SHARDS\x10\xb9\x01\x12\r\n" +
+	"\fLOOKUP_BATCH\x10\xb4\x01\x12\r\n" +
 	"\tWATCH_MAP\x10(\x12\x11\n" +
 	"\rRAFT_MESSAGES\x10)\x12\x11\n" +
 	"\rRAFT_SNAPSHOT\x10*\x12\x0f\n" +
@@ -1068,7 +1047,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\fFORGET_MOUNT\x10O\x12\x11\n" +
 	"\rUPDATE_BUCKET\x10Z\x12\x10\n" +
 	"\fCANCEL_DRAIN\x10Q\x12\x13\n" +
-	"\x0fREPORT_ACTIVITY\x10_*\xfe\x03\n" +
+	"\x0fREPORT_ACTIVITY\x10_*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1094,8 +1073,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\fINVALID_PART\x10 \x12\x11\n" +
 	"\rINVALID_RANGE\x10!\x12\x16\n" +
 	"\x12READ_LEASE_EXPIRED\x10\"\x12\x12\n" +
-	"\x0eALREADY_EXISTS\x10#\x12\r\n" +
-	"\tDELEGATED\x10Z\x12\v\n" +
+	"\x0eALREADY_EXISTS\x10#\x12\v\n" +
 	"\aCORRUPT\x10(\x12\r\n" +
 	"\tDISK_FULL\x10)\x12\x10\n" +
 	"\fDISK_OFFLINE\x10*\"\x04\b\x1d\x10\x1dB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"

@@ -33,7 +33,6 @@ func (m *Error) CloneVT() *Error {
 	r.IsGenesisMismatch = m.IsGenesisMismatch
 	r.ClockReading = m.ClockReading.CloneVT()
 	r.RefusingDiskId = m.RefusingDiskId
-	r.DelegatedPrefix = m.DelegatedPrefix
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -212,9 +211,6 @@ func (this *Error) EqualVT(that *Error) bool {
 		return false
 	}
 	if !this.ClockReading.EqualVT(that.ClockReading) {
-		return false
-	}
-	if this.DelegatedPrefix != that.DelegatedPrefix {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -424,15 +420,6 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.DelegatedPrefix) > 0 {
-		i -= len(m.DelegatedPrefix)
-		copy(dAtA[i:], m.DelegatedPrefix)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DelegatedPrefix)))
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc2
 	}
 	if m.ClockReading != nil {
 		size, err := m.ClockReading.MarshalToSizedBufferVT(dAtA[:i])
@@ -899,10 +886,6 @@ func (m *Error) SizeVT() (n int) {
 		l = m.ClockReading.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	l = len(m.DelegatedPrefix)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1274,38 +1257,6 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 			if err := m.ClockReading.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 600:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelegatedPrefix", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DelegatedPrefix = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

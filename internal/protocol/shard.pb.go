@@ -57,8 +57,6 @@ type Command struct {
 	// From Revision4, for the operations of run_upload.proto. A CreateUpload with it makes the upload a member, in place
 	// of the earlier one of its key. That upload has no idle timer of its own.
 	RunUpload *RunUploadName `protobuf:"bytes,400,opt,name=run_upload,json=runUpload,proto3" json:"run_upload,omitempty"`
-	// If set, the sender knows that this prefix of its keys is delegated.
-	DelegatedPrefix string `protobuf:"bytes,600,opt,name=delegated_prefix,json=delegatedPrefix,proto3" json:"delegated_prefix,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -98,8 +96,6 @@ type Command struct {
 	//	*Command_RecordAudits
 	//	*Command_RecordBackup
 	//	*Command_ReplaceStripe
-	//	*Command_Delegate
-	//	*Command_RemoveRun
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -245,13 +241,6 @@ func (x *Command) GetRunUpload() *RunUploadName {
 		return x.RunUpload
 	}
 	return nil
-}
-
-func (x *Command) GetDelegatedPrefix() string {
-	if x != nil {
-		return x.DelegatedPrefix
-	}
-	return ""
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -594,24 +583,6 @@ func (x *Command) GetReplaceStripe() *ReplaceStripe {
 	return nil
 }
 
-func (x *Command) GetDelegate() *Delegation {
-	if x != nil {
-		if x, ok := x.Operation.(*Command_Delegate); ok {
-			return x.Delegate
-		}
-	}
-	return nil
-}
-
-func (x *Command) GetRemoveRun() *RemoveRun {
-	if x != nil {
-		if x, ok := x.Operation.(*Command_RemoveRun); ok {
-			return x.RemoveRun
-		}
-	}
-	return nil
-}
-
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -770,14 +741,6 @@ type Command_ReplaceStripe struct {
 	ReplaceStripe *ReplaceStripe `protobuf:"bytes,500,opt,name=replace_stripe,json=replaceStripe,proto3,oneof"`
 }
 
-type Command_Delegate struct {
-	Delegate *Delegation `protobuf:"bytes,601,opt,name=delegate,proto3,oneof"`
-}
-
-type Command_RemoveRun struct {
-	RemoveRun *RemoveRun `protobuf:"bytes,602,opt,name=remove_run,json=removeRun,proto3,oneof"`
-}
-
 func (*Command_Commit) isCommand_Operation() {}
 
 func (*Command_Delete) isCommand_Operation() {}
@@ -851,10 +814,6 @@ func (*Command_RecordAudits) isCommand_Operation() {}
 func (*Command_RecordBackup) isCommand_Operation() {}
 
 func (*Command_ReplaceStripe) isCommand_Operation() {}
-
-func (*Command_Delegate) isCommand_Operation() {}
-
-func (*Command_RemoveRun) isCommand_Operation() {}
 
 // OpenIntent announces a commit of the key, which is a run's manifest; see package runfence. It creates the key's
 // intent, or resets the idle timer of the existing one. Needs Revision3.
@@ -2724,11 +2683,9 @@ type LookupRequest struct {
 	// Set by the renewal of a read lease. An absent version is then NOT_FOUND even in a sealed bucket.
 	IsRenewal bool `protobuf:"varint,290,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	// The client reads LookupResponse.spans. Otherwise it gets an error in place of a reply with that field.
-	AcceptsSpans bool `protobuf:"varint,15,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
-	// If set, the sender knows that this prefix of its keys is delegated.
-	DelegatedPrefix string `protobuf:"bytes,600,opt,name=delegated_prefix,json=delegatedPrefix,proto3" json:"delegated_prefix,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	AcceptsSpans  bool `protobuf:"varint,15,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -2873,13 +2830,6 @@ func (x *LookupRequest) GetAcceptsSpans() bool {
 	return false
 }
 
-func (x *LookupRequest) GetDelegatedPrefix() string {
-	if x != nil {
-		return x.DelegatedPrefix
-	}
-	return ""
-}
-
 // LookupResponse grants a read lease, counted from when the request was sent.
 // An absent key is a NOT_FOUND error.
 type LookupResponse struct {
@@ -2895,11 +2845,9 @@ type LookupResponse struct {
 	// Absent if later lookups of the shard should go to its leader.
 	Route *LookupRoute `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
 	// The reader's session has another content, and keeps it until a lookup with opened_object.
-	NeedsReopen bool `protobuf:"varint,210,opt,name=needs_reopen,json=needsReopen,proto3" json:"needs_reopen,omitempty"`
-	// Set for the manifest of a delegated prefix.
-	DelegatedPrefix string `protobuf:"bytes,600,opt,name=delegated_prefix,json=delegatedPrefix,proto3" json:"delegated_prefix,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	NeedsReopen   bool `protobuf:"varint,210,opt,name=needs_reopen,json=needsReopen,proto3" json:"needs_reopen,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupResponse) Reset() {
@@ -2988,153 +2936,12 @@ func (x *LookupResponse) GetNeedsReopen() bool {
 	return false
 }
 
-func (x *LookupResponse) GetDelegatedPrefix() string {
-	if x != nil {
-		return x.DelegatedPrefix
-	}
-	return ""
-}
-
-// Delegation is an entry, and the row that it writes.
-type Delegation struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Prefix       string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	OwnerShardId ShardID                `protobuf:"varint,2,opt,name=owner_shard_id,json=ownerShardId,proto3" json:"owner_shard_id,omitempty"`
-	// Set only on the owner, once every shard has delegated the prefix.
-	IsAccepted  bool   `protobuf:"varint,3,opt,name=is_accepted,json=isAccepted,proto3" json:"is_accepted,omitempty"`
-	LastVersion uint64 `protobuf:"varint,4,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	// The index of the last RemoveRun. A version up to it is absent.
-	RemovalIndex uint64 `protobuf:"varint,5,opt,name=removal_index,json=removalIndex,proto3" json:"removal_index,omitempty"`
-	// While ticks delete those versions: the lowest key that may still have one.
-	PurgeKey      string `protobuf:"bytes,6,opt,name=purge_key,json=purgeKey,proto3" json:"purge_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Delegation) Reset() {
-	*x = Delegation{}
-	mi := &file_shard_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Delegation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Delegation) ProtoMessage() {}
-
-func (x *Delegation) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Delegation.ProtoReflect.Descriptor instead.
-func (*Delegation) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *Delegation) GetPrefix() string {
-	if x != nil {
-		return x.Prefix
-	}
-	return ""
-}
-
-func (x *Delegation) GetOwnerShardId() ShardID {
-	if x != nil {
-		return x.OwnerShardId
-	}
-	return 0
-}
-
-func (x *Delegation) GetIsAccepted() bool {
-	if x != nil {
-		return x.IsAccepted
-	}
-	return false
-}
-
-func (x *Delegation) GetLastVersion() uint64 {
-	if x != nil {
-		return x.LastVersion
-	}
-	return 0
-}
-
-func (x *Delegation) GetRemovalIndex() uint64 {
-	if x != nil {
-		return x.RemovalIndex
-	}
-	return 0
-}
-
-func (x *Delegation) GetPurgeKey() string {
-	if x != nil {
-		return x.PurgeKey
-	}
-	return ""
-}
-
-// RemoveRun deletes all keys below the delegated prefix of the command's key, which is a manifest.
-type RemoveRun struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The manifest's version.
-	IfVersion     uint64 `protobuf:"varint,1,opt,name=if_version,json=ifVersion,proto3" json:"if_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RemoveRun) Reset() {
-	*x = RemoveRun{}
-	mi := &file_shard_proto_msgTypes[32]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RemoveRun) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RemoveRun) ProtoMessage() {}
-
-func (x *RemoveRun) ProtoReflect() protoreflect.Message {
-	mi := &file_shard_proto_msgTypes[32]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RemoveRun.ProtoReflect.Descriptor instead.
-func (*RemoveRun) Descriptor() ([]byte, []int) {
-	return file_shard_proto_rawDescGZIP(), []int{32}
-}
-
-func (x *RemoveRun) GetIfVersion() uint64 {
-	if x != nil {
-		return x.IfVersion
-	}
-	return 0
-}
-
 var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\"\xdf\x17\n" +
+	"span.proto\"\xc9\x16\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -3153,8 +2960,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12$\n" +
 	"\robject_layout\x18\xc0\x02 \x01(\rR\fobjectLayout\x126\n" +
 	"\n" +
-	"run_upload\x18\x90\x03 \x01(\v2\x16.cpstore.RunUploadNameR\trunUpload\x12*\n" +
-	"\x10delegated_prefix\x18\xd8\x04 \x01(\tR\x0fdelegatedPrefix\x12)\n" +
+	"run_upload\x18\x90\x03 \x01(\v2\x16.cpstore.RunUploadNameR\trunUpload\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +
@@ -3202,10 +3008,7 @@ const file_shard_proto_rawDesc = "" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
 	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackup\x12@\n" +
-	"\x0ereplace_stripe\x18\xf4\x03 \x01(\v2\x16.cpstore.ReplaceStripeH\x00R\rreplaceStripe\x122\n" +
-	"\bdelegate\x18\xd9\x04 \x01(\v2\x13.cpstore.DelegationH\x00R\bdelegate\x124\n" +
-	"\n" +
-	"remove_run\x18\xda\x04 \x01(\v2\x12.cpstore.RemoveRunH\x00R\tremoveRunB\v\n" +
+	"\x0ereplace_stripe\x18\xf4\x03 \x01(\v2\x16.cpstore.ReplaceStripeH\x00R\rreplaceStripeB\v\n" +
 	"\toperation\"\xa9\x01\n" +
 	"\n" +
 	"OpenIntent\x127\n" +
@@ -3349,7 +3152,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\x96\x05\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xea\x04\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3369,10 +3172,9 @@ const file_shard_proto_rawDesc = "" +
 	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstone\x12\x1e\n" +
 	"\n" +
 	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewal\x12#\n" +
-	"\raccepts_spans\x18\x0f \x01(\bR\facceptsSpans\x12*\n" +
-	"\x10delegated_prefix\x18\xd8\x04 \x01(\tR\x0fdelegatedPrefixJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\raccepts_spans\x18\x0f \x01(\bR\facceptsSpansJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\xf7\x02\n" +
+	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\xcb\x02\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12*\n" +
@@ -3382,20 +3184,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
 	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12*\n" +
 	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12\"\n" +
-	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopen\x12*\n" +
-	"\x10delegated_prefix\x18\xd8\x04 \x01(\tR\x0fdelegatedPrefix\"\xd0\x01\n" +
-	"\n" +
-	"Delegation\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12$\n" +
-	"\x0eowner_shard_id\x18\x02 \x01(\rR\fownerShardId\x12\x1f\n" +
-	"\vis_accepted\x18\x03 \x01(\bR\n" +
-	"isAccepted\x12!\n" +
-	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12#\n" +
-	"\rremoval_index\x18\x05 \x01(\x04R\fremovalIndex\x12\x1b\n" +
-	"\tpurge_key\x18\x06 \x01(\tR\bpurgeKey\"*\n" +
-	"\tRemoveRun\x12\x1d\n" +
-	"\n" +
-	"if_version\x18\x01 \x01(\x04R\tifVersionB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopenB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_shard_proto_rawDescOnce sync.Once
@@ -3409,7 +3198,7 @@ func file_shard_proto_rawDescGZIP() []byte {
 	return file_shard_proto_rawDescData
 }
 
-var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_shard_proto_goTypes = []any{
 	(*Command)(nil),            // 0: cpstore.Command
 	(*OpenIntent)(nil),         // 1: cpstore.OpenIntent
@@ -3442,45 +3231,43 @@ var file_shard_proto_goTypes = []any{
 	(*AuditedDisk)(nil),        // 28: cpstore.AuditedDisk
 	(*LookupRequest)(nil),      // 29: cpstore.LookupRequest
 	(*LookupResponse)(nil),     // 30: cpstore.LookupResponse
-	(*Delegation)(nil),         // 31: cpstore.Delegation
-	(*RemoveRun)(nil),          // 32: cpstore.RemoveRun
-	(*RetentionPolicy)(nil),    // 33: cpstore.RetentionPolicy
-	(*Caller)(nil),             // 34: cpstore.Caller
-	(*RunUploadName)(nil),      // 35: cpstore.RunUploadName
-	(*Undelete)(nil),           // 36: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 37: cpstore.DeleteVersion
-	(*FenceManifest)(nil),      // 38: cpstore.FenceManifest
-	(*CommitPack)(nil),         // 39: cpstore.CommitPack
-	(*DeleteBatch)(nil),        // 40: cpstore.DeleteBatch
-	(*RenewBatch)(nil),         // 41: cpstore.RenewBatch
-	(*ResolveBatch)(nil),       // 42: cpstore.ResolveBatch
-	(*FenceBatch)(nil),         // 43: cpstore.FenceBatch
-	(*StagePack)(nil),          // 44: cpstore.StagePack
-	(*CommitMembers)(nil),      // 45: cpstore.CommitMembers
-	(*RenewRunUpload)(nil),     // 46: cpstore.RenewRunUpload
-	(*AbortRunUpload)(nil),     // 47: cpstore.AbortRunUpload
-	(*ReplaceStripe)(nil),      // 48: cpstore.ReplaceStripe
-	(*DirectorySet)(nil),       // 49: cpstore.DirectorySet
-	(*Error)(nil),              // 50: cpstore.Error
-	(*Outcome)(nil),            // 51: cpstore.Outcome
-	(*FenceResult)(nil),        // 52: cpstore.FenceResult
-	(*MemberResult)(nil),       // 53: cpstore.MemberResult
-	(*Write)(nil),              // 54: cpstore.Write
-	(*Condition)(nil),          // 55: cpstore.Condition
-	(*Object)(nil),             // 56: cpstore.Object
-	(*Stripe)(nil),             // 57: cpstore.Stripe
-	(*Part)(nil),               // 58: cpstore.Part
-	(*Span)(nil),               // 59: cpstore.Span
-	(*Upload)(nil),             // 60: cpstore.Upload
-	(*GuardedLookup)(nil),      // 61: cpstore.GuardedLookup
-	(*LocatedSpan)(nil),        // 62: cpstore.LocatedSpan
-	(*LookupRoute)(nil),        // 63: cpstore.LookupRoute
+	(*RetentionPolicy)(nil),    // 31: cpstore.RetentionPolicy
+	(*Caller)(nil),             // 32: cpstore.Caller
+	(*RunUploadName)(nil),      // 33: cpstore.RunUploadName
+	(*Undelete)(nil),           // 34: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 35: cpstore.DeleteVersion
+	(*FenceManifest)(nil),      // 36: cpstore.FenceManifest
+	(*CommitPack)(nil),         // 37: cpstore.CommitPack
+	(*DeleteBatch)(nil),        // 38: cpstore.DeleteBatch
+	(*RenewBatch)(nil),         // 39: cpstore.RenewBatch
+	(*ResolveBatch)(nil),       // 40: cpstore.ResolveBatch
+	(*FenceBatch)(nil),         // 41: cpstore.FenceBatch
+	(*StagePack)(nil),          // 42: cpstore.StagePack
+	(*CommitMembers)(nil),      // 43: cpstore.CommitMembers
+	(*RenewRunUpload)(nil),     // 44: cpstore.RenewRunUpload
+	(*AbortRunUpload)(nil),     // 45: cpstore.AbortRunUpload
+	(*ReplaceStripe)(nil),      // 46: cpstore.ReplaceStripe
+	(*DirectorySet)(nil),       // 47: cpstore.DirectorySet
+	(*Error)(nil),              // 48: cpstore.Error
+	(*Outcome)(nil),            // 49: cpstore.Outcome
+	(*FenceResult)(nil),        // 50: cpstore.FenceResult
+	(*MemberResult)(nil),       // 51: cpstore.MemberResult
+	(*Write)(nil),              // 52: cpstore.Write
+	(*Condition)(nil),          // 53: cpstore.Condition
+	(*Object)(nil),             // 54: cpstore.Object
+	(*Stripe)(nil),             // 55: cpstore.Stripe
+	(*Part)(nil),               // 56: cpstore.Part
+	(*Span)(nil),               // 57: cpstore.Span
+	(*Upload)(nil),             // 58: cpstore.Upload
+	(*GuardedLookup)(nil),      // 59: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 60: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 61: cpstore.LookupRoute
 }
 var file_shard_proto_depIdxs = []int32{
 	4,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
-	33, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
-	34, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
-	35, // 3: cpstore.Command.run_upload:type_name -> cpstore.RunUploadName
+	31, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
+	32, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
+	33, // 3: cpstore.Command.run_upload:type_name -> cpstore.RunUploadName
 	6,  // 4: cpstore.Command.commit:type_name -> cpstore.Commit
 	8,  // 5: cpstore.Command.delete:type_name -> cpstore.Delete
 	9,  // 6: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
@@ -3490,20 +3277,20 @@ var file_shard_proto_depIdxs = []int32{
 	13, // 10: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
 	14, // 11: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
 	15, // 12: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	36, // 13: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	37, // 14: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	34, // 13: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	35, // 14: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
 	1,  // 15: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
 	2,  // 16: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
-	38, // 17: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
-	39, // 18: cpstore.Command.commit_pack:type_name -> cpstore.CommitPack
-	40, // 19: cpstore.Command.delete_batch:type_name -> cpstore.DeleteBatch
-	41, // 20: cpstore.Command.renew_batch:type_name -> cpstore.RenewBatch
-	42, // 21: cpstore.Command.resolve_batch:type_name -> cpstore.ResolveBatch
-	43, // 22: cpstore.Command.fence_batch:type_name -> cpstore.FenceBatch
-	44, // 23: cpstore.Command.stage_pack:type_name -> cpstore.StagePack
-	45, // 24: cpstore.Command.commit_members:type_name -> cpstore.CommitMembers
-	46, // 25: cpstore.Command.renew_run_upload:type_name -> cpstore.RenewRunUpload
-	47, // 26: cpstore.Command.abort_run_upload:type_name -> cpstore.AbortRunUpload
+	36, // 17: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
+	37, // 18: cpstore.Command.commit_pack:type_name -> cpstore.CommitPack
+	38, // 19: cpstore.Command.delete_batch:type_name -> cpstore.DeleteBatch
+	39, // 20: cpstore.Command.renew_batch:type_name -> cpstore.RenewBatch
+	40, // 21: cpstore.Command.resolve_batch:type_name -> cpstore.ResolveBatch
+	41, // 22: cpstore.Command.fence_batch:type_name -> cpstore.FenceBatch
+	42, // 23: cpstore.Command.stage_pack:type_name -> cpstore.StagePack
+	43, // 24: cpstore.Command.commit_members:type_name -> cpstore.CommitMembers
+	44, // 25: cpstore.Command.renew_run_upload:type_name -> cpstore.RenewRunUpload
+	45, // 26: cpstore.Command.abort_run_upload:type_name -> cpstore.AbortRunUpload
 	16, // 27: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
 	17, // 28: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
 	18, // 29: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
@@ -3517,43 +3304,41 @@ var file_shard_proto_depIdxs = []int32{
 	26, // 37: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
 	27, // 38: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
 	3,  // 39: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	48, // 40: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
-	31, // 41: cpstore.Command.delegate:type_name -> cpstore.Delegation
-	32, // 42: cpstore.Command.remove_run:type_name -> cpstore.RemoveRun
-	49, // 43: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	50, // 44: cpstore.CommandResult.error:type_name -> cpstore.Error
-	51, // 45: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	30, // 46: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	52, // 47: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	53, // 48: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
-	54, // 49: cpstore.Commit.write:type_name -> cpstore.Write
-	55, // 50: cpstore.Commit.condition:type_name -> cpstore.Condition
-	56, // 51: cpstore.Commit.object:type_name -> cpstore.Object
-	57, // 52: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	58, // 53: cpstore.Commit.parts:type_name -> cpstore.Part
-	7,  // 54: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	59, // 55: cpstore.Commit.span:type_name -> cpstore.Span
-	54, // 56: cpstore.Delete.write:type_name -> cpstore.Write
-	55, // 57: cpstore.Delete.condition:type_name -> cpstore.Condition
-	54, // 58: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	60, // 59: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	57, // 60: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	59, // 61: cpstore.AttachAttempt.span:type_name -> cpstore.Span
-	58, // 62: cpstore.FinishPart.part:type_name -> cpstore.Part
-	54, // 63: cpstore.SetTags.write:type_name -> cpstore.Write
-	57, // 64: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	28, // 65: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	61, // 66: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	56, // 67: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	57, // 68: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	62, // 69: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	58, // 70: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	63, // 71: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	46, // 40: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
+	47, // 41: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	48, // 42: cpstore.CommandResult.error:type_name -> cpstore.Error
+	49, // 43: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	30, // 44: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	50, // 45: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	51, // 46: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
+	52, // 47: cpstore.Commit.write:type_name -> cpstore.Write
+	53, // 48: cpstore.Commit.condition:type_name -> cpstore.Condition
+	54, // 49: cpstore.Commit.object:type_name -> cpstore.Object
+	55, // 50: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	56, // 51: cpstore.Commit.parts:type_name -> cpstore.Part
+	7,  // 52: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	57, // 53: cpstore.Commit.span:type_name -> cpstore.Span
+	52, // 54: cpstore.Delete.write:type_name -> cpstore.Write
+	53, // 55: cpstore.Delete.condition:type_name -> cpstore.Condition
+	52, // 56: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	58, // 57: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	55, // 58: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	57, // 59: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	56, // 60: cpstore.FinishPart.part:type_name -> cpstore.Part
+	52, // 61: cpstore.SetTags.write:type_name -> cpstore.Write
+	55, // 62: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	28, // 63: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	59, // 64: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	54, // 65: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	55, // 66: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	60, // 67: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	56, // 68: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	61, // 69: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	70, // [70:70] is the sub-list for method output_type
+	70, // [70:70] is the sub-list for method input_type
+	70, // [70:70] is the sub-list for extension type_name
+	70, // [70:70] is the sub-list for extension extendee
+	0,  // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3608,8 +3393,6 @@ func file_shard_proto_init() {
 		(*Command_RecordAudits)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_ReplaceStripe)(nil),
-		(*Command_Delegate)(nil),
-		(*Command_RemoveRun)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -3617,7 +3400,7 @@ func file_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_shard_proto_rawDesc), len(file_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,6 @@ func (m *Command) CloneVT() *Command {
 	r.RequiredOwnerKeyId = m.RequiredOwnerKeyId
 	r.ObjectLayout = m.ObjectLayout
 	r.RunUpload = m.RunUpload.CloneVT()
-	r.DelegatedPrefix = m.DelegatedPrefix
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -386,24 +385,6 @@ func (m *Command_ReplaceStripe) CloneVT() isCommand_Operation {
 	}
 	r := new(Command_ReplaceStripe)
 	r.ReplaceStripe = m.ReplaceStripe.CloneVT()
-	return r
-}
-
-func (m *Command_Delegate) CloneVT() isCommand_Operation {
-	if m == nil {
-		return (*Command_Delegate)(nil)
-	}
-	r := new(Command_Delegate)
-	r.Delegate = m.Delegate.CloneVT()
-	return r
-}
-
-func (m *Command_RemoveRun) CloneVT() isCommand_Operation {
-	if m == nil {
-		return (*Command_RemoveRun)(nil)
-	}
-	r := new(Command_RemoveRun)
-	r.RemoveRun = m.RemoveRun.CloneVT()
 	return r
 }
 
@@ -1084,7 +1065,6 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.DetectsTombstone = m.DetectsTombstone
 	r.IsRenewal = m.IsRenewal
 	r.AcceptsSpans = m.AcceptsSpans
-	r.DelegatedPrefix = m.DelegatedPrefix
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1105,7 +1085,6 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r.TagsRevision = m.TagsRevision
 	r.Route = m.Route.CloneVT()
 	r.NeedsReopen = m.NeedsReopen
-	r.DelegatedPrefix = m.DelegatedPrefix
 	if rhs := m.Stripes; rhs != nil {
 		tmpContainer := make([]*Stripe, len(rhs))
 		for k, v := range rhs {
@@ -1140,45 +1119,6 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 }
 
 func (m *LookupResponse) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Delegation) CloneVT() *Delegation {
-	if m == nil {
-		return (*Delegation)(nil)
-	}
-	r := new(Delegation)
-	r.Prefix = m.Prefix
-	r.OwnerShardId = m.OwnerShardId
-	r.IsAccepted = m.IsAccepted
-	r.LastVersion = m.LastVersion
-	r.RemovalIndex = m.RemovalIndex
-	r.PurgeKey = m.PurgeKey
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Delegation) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *RemoveRun) CloneVT() *RemoveRun {
-	if m == nil {
-		return (*RemoveRun)(nil)
-	}
-	r := new(RemoveRun)
-	r.IfVersion = m.IfVersion
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *RemoveRun) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1246,9 +1186,6 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !this.RunUpload.EqualVT(that.RunUpload) {
-		return false
-	}
-	if this.DelegatedPrefix != that.DelegatedPrefix {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2186,56 +2123,6 @@ func (this *Command_ReplaceStripe) EqualVT(thatIface isCommand_Operation) bool {
 	return true
 }
 
-func (this *Command_Delegate) EqualVT(thatIface isCommand_Operation) bool {
-	that, ok := thatIface.(*Command_Delegate)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Delegate, that.Delegate; p != q {
-		if p == nil {
-			p = &Delegation{}
-		}
-		if q == nil {
-			q = &Delegation{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *Command_RemoveRun) EqualVT(thatIface isCommand_Operation) bool {
-	that, ok := thatIface.(*Command_RemoveRun)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.RemoveRun, that.RemoveRun; p != q {
-		if p == nil {
-			p = &RemoveRun{}
-		}
-		if q == nil {
-			q = &RemoveRun{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *OpenIntent) EqualVT(that *OpenIntent) bool {
 	if this == that {
 		return true
@@ -3122,9 +3009,6 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.IsRenewal != that.IsRenewal {
 		return false
 	}
-	if this.DelegatedPrefix != that.DelegatedPrefix {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3207,67 +3091,11 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 	if this.NeedsReopen != that.NeedsReopen {
 		return false
 	}
-	if this.DelegatedPrefix != that.DelegatedPrefix {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *LookupResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*LookupResponse)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *Delegation) EqualVT(that *Delegation) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Prefix != that.Prefix {
-		return false
-	}
-	if this.OwnerShardId != that.OwnerShardId {
-		return false
-	}
-	if this.IsAccepted != that.IsAccepted {
-		return false
-	}
-	if this.LastVersion != that.LastVersion {
-		return false
-	}
-	if this.RemovalIndex != that.RemovalIndex {
-		return false
-	}
-	if this.PurgeKey != that.PurgeKey {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Delegation) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Delegation)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *RemoveRun) EqualVT(that *RemoveRun) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.IfVersion != that.IfVersion {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *RemoveRun) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*RemoveRun)
 	if !ok {
 		return false
 	}
@@ -3311,15 +3139,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
-	}
-	if len(m.DelegatedPrefix) > 0 {
-		i -= len(m.DelegatedPrefix)
-		copy(dAtA[i:], m.DelegatedPrefix)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DelegatedPrefix)))
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc2
 	}
 	if m.RunUpload != nil {
 		size, err := m.RunUpload.MarshalToSizedBufferVT(dAtA[:i])
@@ -4221,48 +4040,6 @@ func (m *Command_ReplaceStripe) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa2
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Command_Delegate) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_Delegate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Delegate != nil {
-		size, err := m.Delegate.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xca
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Command_RemoveRun) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Command_RemoveRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.RemoveRun != nil {
-		size, err := m.RemoveRun.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xd2
 	}
 	return len(dAtA) - i, nil
 }
@@ -6055,15 +5832,6 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.DelegatedPrefix) > 0 {
-		i -= len(m.DelegatedPrefix)
-		copy(dAtA[i:], m.DelegatedPrefix)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DelegatedPrefix)))
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc2
-	}
 	if m.IsRenewal {
 		i--
 		if m.IsRenewal {
@@ -6227,15 +5995,6 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.DelegatedPrefix) > 0 {
-		i -= len(m.DelegatedPrefix)
-		copy(dAtA[i:], m.DelegatedPrefix)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DelegatedPrefix)))
-		i--
-		dAtA[i] = 0x25
-		i--
-		dAtA[i] = 0xc2
-	}
 	if m.NeedsReopen {
 		i--
 		if m.NeedsReopen {
@@ -6319,116 +6078,6 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Delegation) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Delegation) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Delegation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.PurgeKey) > 0 {
-		i -= len(m.PurgeKey)
-		copy(dAtA[i:], m.PurgeKey)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PurgeKey)))
-		i--
-		dAtA[i] = 0x32
-	}
-	if m.RemovalIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalIndex))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.LastVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastVersion))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.IsAccepted {
-		i--
-		if m.IsAccepted {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.OwnerShardId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnerShardId))
-		i--
-		dAtA[i] = 0x10
-	}
-	if len(m.Prefix) > 0 {
-		i -= len(m.Prefix)
-		copy(dAtA[i:], m.Prefix)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Prefix)))
-		i--
-		dAtA[i] = 0xa
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *RemoveRun) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *RemoveRun) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *RemoveRun) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IfVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfVersion))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *Command) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6490,10 +6139,6 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.RunUpload != nil {
 		l = m.RunUpload.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.DelegatedPrefix)
-	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6940,30 +6585,6 @@ func (m *Command_ReplaceStripe) SizeVT() (n int) {
 	_ = l
 	if m.ReplaceStripe != nil {
 		l = m.ReplaceStripe.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Command_Delegate) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Delegate != nil {
-		l = m.Delegate.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
-func (m *Command_RemoveRun) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.RemoveRun != nil {
-		l = m.RemoveRun.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -7667,10 +7288,6 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.IsRenewal {
 		n += 3
 	}
-	l = len(m.DelegatedPrefix)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7716,53 +7333,6 @@ func (m *LookupResponse) SizeVT() (n int) {
 	}
 	if m.NeedsReopen {
 		n += 3
-	}
-	l = len(m.DelegatedPrefix)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Delegation) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	l = len(m.Prefix)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.OwnerShardId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwnerShardId))
-	}
-	if m.IsAccepted {
-		n += 2
-	}
-	if m.LastVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastVersion))
-	}
-	if m.RemovalIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalIndex))
-	}
-	l = len(m.PurgeKey)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *RemoveRun) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.IfVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9713,120 +9283,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_ReplaceStripe{ReplaceStripe: v}
-			}
-			iNdEx = postIndex
-		case 600:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelegatedPrefix", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DelegatedPrefix = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 601:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Delegate", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Operation.(*Command_Delegate); ok {
-				if err := oneof.Delegate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Delegation{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Operation = &Command_Delegate{Delegate: v}
-			}
-			iNdEx = postIndex
-		case 602:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RemoveRun", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Operation.(*Command_RemoveRun); ok {
-				if err := oneof.RemoveRun.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &RemoveRun{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Operation = &Command_RemoveRun{RemoveRun: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -14534,38 +13990,6 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
-		case 600:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelegatedPrefix", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DelegatedPrefix = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14864,300 +14288,6 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsReopen = bool(v != 0)
-		case 600:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DelegatedPrefix", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DelegatedPrefix = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Delegation) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Delegation: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Delegation: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Prefix", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Prefix = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OwnerShardId", wireType)
-			}
-			m.OwnerShardId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OwnerShardId |= ShardID(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAccepted", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsAccepted = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastVersion", wireType)
-			}
-			m.LastVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RemovalIndex", wireType)
-			}
-			m.RemovalIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RemovalIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PurgeKey", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PurgeKey = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *RemoveRun) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: RemoveRun: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RemoveRun: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IfVersion", wireType)
-			}
-			m.IfVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.IfVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

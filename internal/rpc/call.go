@@ -182,7 +182,6 @@ func ConvertError(err error) *protocol.Error {
 		result.Code = cause.Code
 		result.LeaderNodeId = cause.LeaderNodeId
 		result.Route = cause.Route
-		result.DelegatedPrefix = cause.DelegatedPrefix
 		result.IsClusterUnformed = cause.IsClusterUnformed
 		result.IsGenesisMismatch = cause.IsGenesisMismatch
 		result.ClockReading = cause.ClockReading

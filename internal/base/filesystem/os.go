@@ -188,7 +188,7 @@ func (f *osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 		bufferCount := countBuffersWithin(vector, writebackBytes)
 		isSplit = bufferCount < len(vector)
 		err := f.retry("pwritev", func() (err error) {
-			count, err = unix.Pwritev(f.descriptor, cutBuffers(vector[:bufferCount], maxWriteCallBytes), offset)
+			count, err = unix.Pwritev(f.descriptor, vector[:bufferCount], offset)
 			return err
 		})
 		if err != nil {
@@ -198,21 +198,6 @@ func (f *osFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 			return io.ErrShortWrite
 		}
 	}
-}
-
-// maxWriteCallBytes keeps the page cache from allocating folios of 1 MiB or more. A hypervisor that takes back free
-// memory must fault those in, which would hide the gain of full stripes.
-const maxWriteCallBytes = 512 << 10
-
-// cutBuffers returns the first limitBytes of buffers.
-func cutBuffers(buffers [][]byte, limitBytes int) [][]byte {
-	for index, buffer := range buffers {
-		if len(buffer) >= limitBytes {
-			return append(buffers[:index:index], buffer[:limitBytes])
-		}
-		limitBytes -= len(buffer)
-	}
-	return buffers
 }
 
 // countBuffersWithin returns how many leading buffers have at most limitBytes together, but at least 1.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -70,21 +69,16 @@ func (c *Client) supportsBatches() bool {
 }
 
 // sortByShard returns the indexes of keyCount distinct keys for each shard that has any, in ascending order of key.
-func (c *Client) sortByShard(incarnation Incarnation, keyCount int, getKey func(int) string) ([][]int, error) {
+func (c *Client) sortByShard(bucketID protocol.BucketID, keyCount int, getKey func(int) string) ([][]int, error) {
 	shardCount := c.GetSettings().ShardCount
 	groups := make([][]int, shardCount)
-	var prefix string
-	var shardID protocol.ShardID
 	for index := range keyCount {
 		key := getKey(index)
 		err := protocol.ValidateKey(key)
 		if err != nil {
 			return nil, ConvertInvalid(err)
 		}
-		if (prefix == "") || !strings.HasPrefix(key, prefix) {
-			prefix = c.findRoute(incarnation, key)
-			shardID = protocol.ComputeShardID(incarnation.bucketID, protocol.GetRoutingKey(key, prefix), shardCount)
-		}
+		shardID := protocol.ComputeShardID(bucketID, key, shardCount)
 		groups[shardID] = append(groups[shardID], index)
 	}
 	for _, group := range groups {
@@ -96,11 +90,7 @@ func (c *Client) sortByShard(incarnation Incarnation, keyCount int, getKey func(
 			}
 		}
 	}
-	var routedGroups [][]int
-	for _, group := range groups {
-		routedGroups = append(routedGroups, c.groupByRoute(incarnation, group, getKey)...)
-	}
-	return routedGroups, nil
+	return slices.DeleteFunc(groups, func(group []int) bool { return len(group) == 0 }), nil
 }
 
 // batchRequest describes the members of the batches of one call. They have distinct keys, and no content.
@@ -122,7 +112,7 @@ func (c *Client) forEachBatch(ctx context.Context, request batchRequest) error {
 	if err != nil {
 		return WrapError(request.operation, request.bucket, "", err)
 	}
-	shards, err := c.sortByShard(incarnation, request.memberCount, request.getKey)
+	shards, err := c.sortByShard(incarnation.bucketID, request.memberCount, request.getKey)
 	if err != nil {
 		return WrapError(request.operation, request.bucket, "", err)
 	}
@@ -181,14 +171,6 @@ func runBatches[Member keyMember](
 			return err
 		}
 		err := c.runWithWrite(ctx, operation, bucket, batch[0].GetKey(), Identity{}, propose)
-		if errors.Is(err, errRedirected) {
-			var batchResults []MemberResult
-			batchResults, err = runBatches(ctx, c, operation, bucket, batch, buildCommand)
-			for position, result := range batchResults {
-				results[indexes[position]] = result
-			}
-			return err
-		}
 		if err != nil {
 			for _, index := range indexes {
 				results[index].Err = err

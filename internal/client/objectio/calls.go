@@ -39,8 +39,7 @@ func (t Target) wrapError(operation string, err error) error {
 }
 
 func (c *Client) newAttemptID(t Target) protocol.AttemptID {
-	routingKey := protocol.GetRoutingKey(t.Key, c.findRoute(t.Incarnation, t.Key))
-	return protocol.NewAttemptID(t.bucketID, protocol.HashKey(t.bucketID, routingKey), c.wallClock())
+	return protocol.NewAttemptID(t.bucketID, protocol.HashKey(t.bucketID, t.Key), c.wallClock())
 }
 
 // errNoDisks replaces every answer of a cluster that is not in use. Metadata servers without their data may have formed
@@ -182,8 +181,7 @@ func (c *Client) RunStep(ctx context.Context, undecided error, call func(context
 
 // GetShardID returns the shard of a resolved key.
 func (c *Client) GetShardID(t Target) protocol.ShardID {
-	routingKey := protocol.GetRoutingKey(t.Key, c.findRoute(t.Incarnation, t.Key))
-	return protocol.ComputeShardID(t.bucketID, routingKey, c.GetSettings().ShardCount)
+	return protocol.ComputeShardID(t.bucketID, t.Key, c.GetSettings().ShardCount)
 }
 
 // queryShard sends a read-only request to the leader of the key's shard.
@@ -227,7 +225,7 @@ func (c *Client) queryShards(
 func (c *Client) ProposeCommand(
 	ctx context.Context, t Target, command *protocol.Command, undecided error,
 ) (*protocol.CommandResult, error) {
-	return c.proposeRouted(ctx, t, command, undecided)
+	return c.proposeToShard(ctx, c.GetShardID(t), t, command, undecided)
 }
 
 func (c *Client) proposeToShard(
@@ -244,7 +242,7 @@ func (c *Client) proposeToShard(
 	call.CallLog = tracing.NewCallLog(ctx)
 	span := tracing.StartSpan(ctx, getStageName(command))
 	defer span.EndWait(call.CallLog)
-	return result, c.callRouted(ctx, request.ShardId, t, call, undecided)
+	return result, c.callGroup(ctx, request.ShardId, call, undecided)
 }
 
 func getStageName(command *protocol.Command) string {

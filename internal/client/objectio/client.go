@@ -58,11 +58,8 @@ type Client struct {
 	stagingSwaps sync.Map
 	// memberSlots maps the address of a metadata server to its *semaphore.Weighted; see getMemberSlots.
 	memberSlots sync.Map
-	// routes has a key for each known route. hasRoutes is set once it is not empty.
-	routes    sync.Map
-	hasRoutes atomic.Bool
-	signer    awssign.Credential
-	accessKey string
+	signer      awssign.Credential
+	accessKey   string
 }
 
 // Option adjusts a Client.

@@ -38,22 +38,12 @@ func (c *Client) ListObserved(ctx context.Context, bucket, prefix, startAfter st
 		if err != nil {
 			return err
 		}
-		t := Target{bucket: bucket, Key: prefix + protocol.DelegationOwnerName, Incarnation: current}
-		if c.findRoute(current, prefix) != "" {
-			request.Limit = uint32(getPageSize(maxObservedObjects))
-			page, err = c.listShard(ctx, request, c.GetShardID(t))
-			return err
-		}
 		if startAfter != "" {
 			page, err = c.listEachShard(ctx, request)
 			return err
 		}
 		entries, isTruncated, err := c.fetchListEntries(ctx, protocol.Method_LIST_OBJECTS, request)
 		page = newObservedPage(entries, isTruncated)
-		if page.IsTruncated {
-			// The reply has the route of a delegated prefix.
-			_, _ = c.LookUpKey(ctx, t, &protocol.LookupRequest{}, nil)
-		}
 		return err
 	})
 	if err != nil {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -67,21 +66,14 @@ func (c *Client) LookUpBatch(
 		}
 		target := Target{bucket: bucket, Incarnation: current}
 		lookup := &batchLookup{client: c, target: target, keys: keys, options: options, visit: visit}
-		for {
-			err := lookup.lookUpAll(ctx)
-			if !errors.Is(err, errRedirected) {
-				return err
-			}
-		}
+		return lookup.lookUpAll(ctx)
 	})
 	return WrapError("look up", bucket, "", err)
 }
 
-func (l *batchLookup) getKey(index int) string { return l.keys[index] }
-
 // lookUpAll divides the keys in the order of their shards, so that few requests open each shard.
 func (l *batchLookup) lookUpAll(ctx context.Context) error {
-	shards, err := l.client.sortByShard(l.target.Incarnation, len(l.keys), l.getKey)
+	shards, err := l.client.sortByShard(l.target.bucketID, len(l.keys), func(index int) string { return l.keys[index] })
 	if err != nil {
 		return err
 	}
@@ -103,13 +95,7 @@ func (l *batchLookup) lookUpAll(ctx context.Context) error {
 			if len(indexes) == 1 {
 				return l.lookUpSingle(ctx, indexes[0])
 			}
-			for _, group := range l.client.groupByRoute(l.target.Incarnation, indexes, l.getKey) {
-				err := l.lookUpGroup(ctx, group)
-				if err != nil {
-					return err
-				}
-			}
-			return nil
+			return l.lookUpGroup(ctx, indexes)
 		})
 	}
 	return group.Wait()
@@ -148,35 +134,22 @@ func (l *batchLookup) lookUpGroup(ctx context.Context, indexes []int) error {
 	shardCount := c.GetSettings().ShardCount
 	indexesByShard := make([][]int, shardCount)
 	var shardIDs []protocol.ShardID
-	prefix := c.findRoute(l.target.Incarnation, l.keys[indexes[0]])
-	shardID := protocol.ComputeShardID(l.target.bucketID, prefix+protocol.DelegationOwnerName, shardCount)
 	for _, index := range indexes {
-		if prefix == "" {
-			shardID = protocol.ComputeShardID(l.target.bucketID, l.keys[index], shardCount)
-		}
+		shardID := protocol.ComputeShardID(l.target.bucketID, l.keys[index], shardCount)
 		if indexesByShard[shardID] == nil {
 			shardIDs = append(shardIDs, shardID)
 		}
 		indexesByShard[shardID] = append(indexesByShard[shardID], index)
 	}
-	var isRedirected atomic.Bool
-	err := c.queryShards(ctx, l.target.bucketID, shardIDs,
+	return c.queryShards(ctx, l.target.bucketID, shardIDs,
 		func(ctx context.Context, address string, shardIDs []protocol.ShardID) ([]*protocol.Redirect, error) {
-			redirects, err := l.askServer(ctx, address, prefix, shardIDs, indexesByShard)
-			if c.learnRoute(l.target.Incarnation, err) {
-				isRedirected.Store(true)
-			}
-			return redirects, err
+			return l.askServer(ctx, address, shardIDs, indexesByShard)
 		})
-	if isRedirected.Load() {
-		return errRedirected
-	}
-	return err
 }
 
 // askServer visits the keys of the shards that the server does not redirect.
 func (l *batchLookup) askServer(
-	ctx context.Context, address, delegatedPrefix string, shardIDs []protocol.ShardID, indexesByShard [][]int,
+	ctx context.Context, address string, shardIDs []protocol.ShardID, indexesByShard [][]int,
 ) ([]*protocol.Redirect, error) {
 	var keys []string
 	for _, shardID := range shardIDs {
@@ -187,7 +160,6 @@ func (l *batchLookup) askServer(
 	request := &protocol.LookupBatchRequest{
 		BucketId: l.target.bucketID, DetectsTombstones: l.options.DetectsTombstones,
 		LocatesContent: l.options.LocatesContent, IsRunCheck: protocol.IsRunCheck(ctx),
-		DelegatedPrefix: delegatedPrefix,
 	}
 	request.EncodeKeys(keys)
 	response := &protocol.LookupBatchResponse{}

@@ -77,7 +77,7 @@ func (c *Client) PlanPacks(ctx context.Context, bucket string, entries []PackEnt
 	if err != nil {
 		return nil, err
 	}
-	groups, err := c.sortByShard(incarnation, len(entries), func(index int) string {
+	groups, err := c.sortByShard(incarnation.bucketID, len(entries), func(index int) string {
 		return entries[index].Key
 	})
 	var plans []PackPlan

@@ -33,16 +33,8 @@ func (c *Client) LookUpKey(
 	request.Key = t.Key
 	request.AcceptsSpans = true
 	err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
-		for {
-			request.DelegatedPrefix = c.findRoute(t.Incarnation, t.Key)
-			routingKey := protocol.GetRoutingKey(t.Key, request.DelegatedPrefix)
-			shardID := protocol.ComputeShardID(t.bucketID, routingKey, c.GetSettings().ShardCount)
-			response, err = c.router.CallLookup(ctx, shardID, request, onProvisional)
-			if !c.learnRoute(t.Incarnation, err) {
-				c.addRoute(t.Incarnation, response.GetDelegatedPrefix())
-				return err
-			}
-		}
+		response, err = c.router.CallLookup(ctx, c.GetShardID(t), request, onProvisional)
+		return err
 	})
 	return response, err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -22,7 +21,7 @@ import (
 const deleteConcurrency = 512
 
 // maxKeptPageCount bounds the pages of a removal's first listing that stay in memory. It lists the others again.
-const maxKeptPageCount = 132
+const maxKeptPageCount = 2
 
 // DeletePrefixOptions are the options of DeletePrefix.
 type DeletePrefixOptions struct {
@@ -85,12 +84,6 @@ func (d *prefixDeletion) deleteAll(ctx context.Context) error {
 	d.incarnation, err = d.client.objects.ResolveBucket(ctx, d.bucket, objectio.Incarnation{})
 	if err != nil {
 		return err
-	}
-	if os.Getenv("CPSTORE_REMOVES_BY_KEY") == "" {
-		isRemoved, err := d.client.objects.RemoveRun(ctx, d.bucket, d.prefix)
-		if isRemoved || (err != nil) {
-			return err
-		}
 	}
 	deleter := &runfence.Deleter{
 		Concurrency: deleteConcurrency, Fence: d.fenceManifests, SelectAction: d.selectAction,

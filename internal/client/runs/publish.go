@@ -43,9 +43,6 @@ type PublishOptions struct {
 	OnWarning func(error)
 }
 
-// minDelegatedFileCount is the size from which a run is worth a permanent row on every shard.
-const minDelegatedFileCount = 1024
-
 // publication is the state of one Publish call.
 type publication struct {
 	client         *Client
@@ -62,8 +59,6 @@ type publication struct {
 	waitReport sync.Once
 	// hasLostRace is set once another publisher's manifest has refused a commit, which leaves the intent open.
 	hasLostRace bool
-	// isPrefixEmpty is set if the prefix was just delegated, which shows that it had no key.
-	isPrefixEmpty bool
 	// isStored is set once the files of manifest have been uploaded or found.
 	isStored bool
 	// stager is set if the files stay invisible until all are uploaded.
@@ -180,13 +175,6 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 	}
 	if err != nil {
 		return RunInfo{}, err
-	}
-	p.isPrefixEmpty = false
-	if (len(p.scan.manifest.Files) >= minDelegatedFileCount) && (p.prefix != "") && (p.options.Until == "") {
-		p.isPrefixEmpty, err = p.client.objects.BeginDelegation(ctx, p.bucket, joinKey(p.prefix, ""))
-		if err != nil {
-			return RunInfo{}, err
-		}
 	}
 	if !p.isStored {
 		p.scan.resetFiles()

@@ -72,9 +72,7 @@ func (p *publication) planUploads(ctx context.Context, files []ManifestFile) (up
 
 // storePack is storeFile for the files of plan.
 func (u *uploader) storePack(ctx context.Context, plan objectio.PackPlan) (err error) {
-	if !u.isPrefixEmpty {
-		plan.Entries, err = u.compareStoredEntries(ctx, plan.Entries)
-	}
+	plan.Entries, err = u.compareStoredEntries(ctx, plan.Entries)
 	if (err != nil) || u.hasConflicts() {
 		return err
 	}

@@ -17,8 +17,6 @@ type ObjectIterator struct {
 	reader
 	iterator *listingIterator
 	bucket   rowKey
-	shard    *Shard
-	bucketID protocol.BucketID
 }
 
 // NewObjectIterator returns an iterator over the keys that begin with prefix.
@@ -27,7 +25,6 @@ func (s *Shard) NewObjectIterator(
 ) (*ObjectIterator, error) {
 	i := &ObjectIterator{
 		reader: reader{keyspace: s.keyPrefix, source: db}, bucket: s.keyPrefix.makeVersionKey(bucketID, ""),
-		shard: s, bucketID: bucketID,
 	}
 	_, checkErr := s.checkQueriedBucket(bucketID)
 	if checkErr != nil {
@@ -43,11 +40,11 @@ func (s *Shard) NewObjectIterator(
 
 // SeekGE moves to the first key at or above start, and reports whether there is one.
 func (i *ObjectIterator) SeekGE(start []byte) bool {
-	return i.skipRemovedRuns(i.iterator.SeekGE(slices.Concat(i.bucket, start)))
+	return i.iterator.SeekGE(slices.Concat(i.bucket, start))
 }
 
 // Next moves to the next key, and reports whether there is one.
-func (i *ObjectIterator) Next() bool { return i.skipRemovedRuns(i.iterator.NextPrefix()) }
+func (i *ObjectIterator) Next() bool { return i.iterator.NextPrefix() }
 
 // Key returns the current key, which is valid until the iterator moves.
 func (i *ObjectIterator) Key() []byte { return i.iterator.Key()[len(i.bucket):] }

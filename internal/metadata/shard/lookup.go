@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"strings"
-
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
@@ -38,17 +36,10 @@ func (s *Shard) LookupCached(request *protocol.LookupRequest) (*protocol.LookupR
 func (s *Shard) lookUpKey(
 	r *reader, request *protocol.LookupRequest, isSnapshot bool,
 ) (*protocol.LookupResponse, error) {
-	refusal := s.checkRoute(request.BucketId, request.Key, request.DelegatedPrefix)
-	if refusal != nil {
-		return nil, refusal
-	}
 	if ((request.VersionId != 0) || request.DetectsTombstone) && !isSnapshot {
 		return nil, nil
 	}
 	version := r.findVersion(request.BucketId, request.Key, request.VersionId)
-	if s.isRemovedWithRun(request.BucketId, request.Key, version) {
-		version = nil
-	}
 	switch {
 	case r.err != nil:
 		return nil, r.err
@@ -80,9 +71,6 @@ func (s *Shard) lookUpKey(
 	// A span never changes, so its pack may be read at a later index. Only a snapshot shows that the pack lacks it.
 	if !isSnapshot && (len(response.Spans) > 0) && (response.Spans[0].Stripe == nil) {
 		return nil, nil
-	}
-	if strings.HasSuffix(request.Key, protocol.DelegationOwnerName) {
-		response.DelegatedPrefix = s.FindDelegation(request.BucketId, request.Key).GetPrefix()
 	}
 	if request.IncludeParts {
 		response.Parts = r.listCommittedParts(version)

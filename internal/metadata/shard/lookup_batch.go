@@ -23,10 +23,6 @@ func (s *Shard) LookupBatch(
 	keys := make([]string, len(lookups))
 	for index, lookup := range lookups {
 		keys[index] = lookup.Key
-		refusal := s.checkRoute(request.BucketId, lookup.Key, request.DelegatedPrefix)
-		if refusal != nil {
-			return refusal
-		}
 	}
 	if !slices.IsSorted(keys) {
 		return newInvalidError("the keys of a shard are not in ascending order")
@@ -35,7 +31,7 @@ func (s *Shard) LookupBatch(
 		packs := map[string]*pack{}
 		for index, version := range r.readVersions(request.BucketId, keys) {
 			result := lookups[index].Result
-			if (version == nil) || s.isRemovedWithRun(request.BucketId, keys[index], version) {
+			if version == nil {
 				hasAbsentKey = true
 				result.HasTombstone = request.DetectsTombstones &&
 					r.getRow(r.makeTombstoneKey(request.BucketId, keys[index]), nil)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -99,12 +98,6 @@ type Shard struct {
 	rows            atomic.Pointer[rowCache]
 	scannedRowCount atomic.Int64
 	tombstones      *TombstoneRanges
-	// delegations maps a delegatedPrefix to its *protocol.Delegation.
-	delegations sync.Map
-	// hasRemovedRun is set once a delegation has a removal_index.
-	hasRemovedRun atomic.Bool
-	// purgedPrefixes holds the delegations with a purge_key, in the order of their rows. Only Apply uses it.
-	purgedPrefixes []delegatedPrefix
 
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
@@ -157,7 +150,6 @@ func (s *Shard) Load(source pebble.Reader) error {
 	s.loadBuckets(r)
 	s.loadDisks(r)
 	s.loadAudits(r)
-	s.loadDelegations(r)
 	if r.err != nil {
 		return fmt.Errorf("load shard %d: %w", s.id, r.err)
 	}
@@ -239,9 +231,6 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 			if err != nil {
 				t.result.Error = newInvalidError("%v", err)
 			} else {
-				t.result.Error = t.checkCommandRoute()
-			}
-			if t.result.Error == nil {
 				t.raiseRevision()
 				t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
 				t.applyBucketStamp()
@@ -293,10 +282,6 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyCommit(operation.Commit)
 	case *protocol.Command_Delete:
 		return t.applyDelete(operation.Delete)
-	case *protocol.Command_Delegate:
-		return t.applyDelegate(operation.Delegate)
-	case *protocol.Command_RemoveRun:
-		return t.applyRemoveRun(operation.RemoveRun)
 	case *protocol.Command_StagePack:
 		return t.applyStagePack(operation.StagePack.Pack)
 	case *protocol.Command_CommitMembers:

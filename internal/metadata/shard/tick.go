@@ -61,7 +61,6 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	t.expireTimers(queueStageTimers, tick.StageTimeoutMs)
 	t.expireTimers(queueMultipartTimers, tick.MultipartTimeoutMs)
 	t.expireVersions()
-	t.purgeRemovedRun()
 	t.collectGarbage()
 	t.processReleases()
 	t.saveState()

@@ -33,7 +33,7 @@ func ValidateCommand(command *protocol.Command) error {
 	case *protocol.Command_ReplaceStripe:
 		return validateReplaceStripe(command, operation.ReplaceStripe)
 	case *protocol.Command_SealBucket, *protocol.Command_UnsealBucket, *protocol.Command_SyncBucket,
-		*protocol.Command_FenceDisks, *protocol.Command_Delegate:
+		*protocol.Command_FenceDisks:
 		return nil
 	case *protocol.Command_IndexAttempts, *protocol.Command_CompactIndex, *protocol.Command_RecordAudits:
 		return validateIndexCommand(command)
@@ -104,8 +104,7 @@ func validateKeyOperation(command *protocol.Command) error {
 		return cmp.Or(validateTagsWrite(command), validateMetadata(nil, operation.SetTags.GetTags()))
 	case *protocol.Command_OpenIntent, *protocol.Command_RenewVersion, *protocol.Command_FenceManifest:
 		return validateRunCommand(command)
-	case *protocol.Command_ExtendRead, *protocol.Command_RenewRunUpload, *protocol.Command_AbortRunUpload,
-		*protocol.Command_RemoveRun:
+	case *protocol.Command_ExtendRead, *protocol.Command_RenewRunUpload, *protocol.Command_AbortRunUpload:
 		return nil
 	}
 	return newInvalidError("command has no known operation")
@@ -222,8 +221,7 @@ func validateNewStripe(command *protocol.Command, stripe *protocol.Stripe) error
 		)
 	}
 	id := protocol.AttemptID(stripe.AttemptId)
-	routingKey := protocol.GetRoutingKey(command.Key, command.DelegatedPrefix)
-	if id.BucketID() != command.BucketId || id.KeyHash() != protocol.HashKey(command.BucketId, routingKey) {
+	if id.BucketID() != command.BucketId || id.KeyHash() != protocol.HashKey(command.BucketId, command.Key) {
 		return newInvalidError(
 			"attempt %s was not created for key %.100q of bucket %d", id, command.Key, command.BucketId,
 		)
