@@ -103,7 +103,10 @@ func (p *publication) verifyDirectory(ctx context.Context) error {
 		if err != nil || len(uncertainFiles) == 0 {
 			return err
 		}
-		err = forEachSelectedFile(ctx, uncertainFiles, p.options.Concurrency, p.verifyContent)
+		// A read holds no stripe in memory, so it weighs less than a transfer.
+		getWeight := func(file **ManifestFile) int64 { return min((*file).Size, defaultInFlightBytes/scanConcurrency) }
+		err = forEachTransfer(ctx, uncertainFiles, getWeight, p.options.Concurrency,
+			func(ctx context.Context, file **ManifestFile) error { return p.verifyContent(ctx, *file) })
 		if err != nil {
 			return err
 		}
@@ -111,12 +114,16 @@ func (p *publication) verifyDirectory(ctx context.Context) error {
 	return objectio.NewFileChangedError(p.getFullPath(*uncertainFiles[0]))
 }
 
+// verifyContent reads the file once. That is its second read, and the next scan checks its state.
 func (p *publication) verifyContent(ctx context.Context, file *ManifestFile) error {
-	local, err := p.scan.describeFile(ctx, *file, objectio.DigestSelection{})
-	if err == nil && !local.hasSameContent(*file) {
-		return objectio.NewFileChangedError(p.getFullPath(*file))
-	}
-	return err
+	var noDigests objectio.DigestSelection
+	return p.scan.useFile(ctx, file.GetLocalPath(), noDigests, func(source *objectio.FileSource) error {
+		checksum, err := objectio.ComputeChecksum(ctx, source.File)
+		if (err == nil) && (checksum != file.Checksum) {
+			return objectio.NewFileChangedError(p.getFullPath(*file))
+		}
+		return err
+	})
 }
 
 // rescanDirectory updates the states of p.scan, and returns the files of which only the change time differs.
