@@ -350,19 +350,7 @@ So measure in that order. Keep delegation only if packs per shard, with batched 
 
 ## Publishing while the instrument writes
 
-`publish --until` opens a **run upload** on each shard that it uses. That has an owner key, is listed like a multipart upload, and lasts for `multipart_timeout` without a renewal,
-so it outlives a restart and an outage of hours.
-
-- `StagePack` accepts a pack, and writes its members to `M`, where no lookup sees them. A member replaces the staged one of its path, whose span dies. `DropMembers` removes paths.
-- A large file's member holds the parts of its own upload. After an append or a rewrite, parts with an unchanged checksum are kept. Spans need no alignment.
-- A member records its source's size and modification time. A restarted publisher lists the members and compares checksums, so it keeps no local state. A renamed file is uploaded again.
-- At the marker, the publisher scans again and stages the differences. It then claims the prefix by opening the intent, since `computeSourceID` needs the final files, and waits if another publisher has the claim.
-  It sends `CommitMembers` for each 1,024 rows, and commits the manifest; or it sends one `CommitRun`.
-  `CommitMembers` applies the rules of `CommitPack`, and names each member's checksum.
-- No key exists before its content is final, so a create grant and a write-once bucket suffice. An ordinary `publish` can stage in the same way, so that a growing file no longer blocks its prefix.
-- An abort, a timeout or a recovery (`discardUploadedParts`) releases all members.
-
-With packs per shard, a publisher that flushes every cycle makes 256 small packs each time. It should hold files back until a pack has k × 32 KiB, within a bound on the bytes that wait for the marker.
+Members of a **run upload** are packs and uploads that no lookup sees until `CommitMembers`. [That entry](publish-until.md) has the design as built, and what was rejected of the first one.
 
 ## The extent reader
 

@@ -1,7 +1,7 @@
 # Publishing while the instrument writes
 
 An upload could begin only when sequencing had ended: for 3 TB that is, by calculation, 55 minutes at 10 Gbit/s. Publishing between cycles committed a part of a run, and then refused the whole.
-The manual is [publish-until.md](../docs/publish-until.md). This entry replaces the section of that name in [the object format](object-format.md#publishing-while-the-instrument-writes).
+The manual is [publish-until.md](../docs/publish-until.md). It builds on [the object format](object-format.md).
 
 ## Decisions
 
@@ -50,4 +50,39 @@ Calculated for 256 shards, 8+3 and 100 instruments.
 
 ## Measurements
 
-`runbench Instrument`, with 10 GB in 31,000 files, read its first byte through the mount 1.35 s after the marker. That is one run, on 32 shared cores with a load above 30.
+`runbench Instrument`: 10 GB in 31,000 files, 300 cycles of 0.2 s, 256 shards, 4+2, TLS, the cluster's data on tmpfs. **The 32 cores were shared with other jobs,** so the times mostly follow the load,
+and single runs of different builds cannot be compared. Every run was verified against its directory.
+
+| Build | Source | Load after the run | From the marker to the first byte through the mount, s | Publisher's CPU, s |
+|---|---|---|---|---|
+| First version | ext4 | 32 | 1.35 | 119 |
+| A stat for an unchanged file, and longer pauses between scans | ext4 | 107 | 1.91 | 60 |
+| One iterator for the members of a commit | ext4 | 62; 57; 58; 100; 98 | 1.64; 1.11; 1.60; 2.24; 2.54 | 63 to 75 |
+| The same | tmpfs | 43 | 2.51 | 129 |
+| One read of a file that may be mapped, 16 at a time | tmpfs | 50; 65 | 2.74; 1.69 | 108 |
+
+The storage servers wrote 1.03 to 1.05 times the instrument's bytes, without parity. That includes their headers, padding and hedges, and seven rewritten parts of 16 MB, which are 0.011 of it.
+`TestPublishUntilUploadsOnlyTheChangedPartsOfALargeFile` counts the bytes of each kind of change.
+
+The run of 1.11 s, with timestamps added to the publisher:
+
+| Phase | ms |
+|---|---|
+| Seeing the marker, and ending the current pass | 83 |
+| The first scan; its validation and the claim | 105; 44 |
+| Nested claims; the lookups for conflicts | 32; 41 |
+| Staging the rest, with a read of the 200 MB file whose header had just changed | 278 |
+| The second scan | 75 |
+| `CommitMembers` | 325 |
+| The lookups before the manifest; the manifest | 38; 42 |
+| The mount's first read | 45 |
+
+The commit was the largest phase, and two reads for each file were most of it. One iterator for the members, and one seek that finds all keys absent, took an entry of 120 files
+from 2.4 ms to 1.1 or 1.2 (`BenchmarkCommitMembers`, two alternating runs). What remains is proportional to the number of files, so a run of millions takes far longer than a second.
+
+## What went wrong
+
+- A file's state had no inode number, so two files with equal timestamps could be confused after a rename of their directories. Windows and macOS had no change time at all.
+- Go opens a file on Windows without `FILE_SHARE_DELETE`, so a scan could have failed the instrument's own rename.
+- The tracker first kept a file's earliest state, to keep its conclusive time. That made the mutant for mappings survive, and prevented the cheaper stat. It now keeps only that time.
+- A release that ticks queue while they process that queue could fall behind its cursor. A member's upload is therefore queued under the next index.

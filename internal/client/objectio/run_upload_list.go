@@ -37,7 +37,8 @@ func (c *Client) ListRunUploads(ctx context.Context, bucket, prefix string) ([]R
 		defer mutex.Unlock()
 		name := [2]string{summary.Name.GetPrefix(), summary.Name.GetOwnerKeyId()}
 		createdAt := convertTime(summary.CreatedUnixMs)
-		info := cmp.Or(infos[name], RunUploadInfo{Bucket: bucket, Prefix: name[0], Owner: name[1], CreatedAt: createdAt})
+		first := RunUploadInfo{Bucket: bucket, Prefix: name[0], Owner: name[1], CreatedAt: createdAt}
+		info := cmp.Or(infos[name], first)
 		info.CreatedAt = convertTime(min(summary.CreatedUnixMs, info.CreatedAt.UnixMilli()))
 		info.ActiveAt = convertTime(max(summary.ActiveUnixMs, info.ActiveAt.UnixMilli()))
 		info.FileCount += int64(summary.MemberCount)
