@@ -162,6 +162,17 @@ func TestEveryEndOfARunUploadReleasesItsMembers(t *testing.T) {
 	}
 }
 
+func TestRunUploadsThatExpireInOneTickReleaseTheirUploads(t *testing.T) {
+	r := newReplica(t)
+	_, stripe := r.stageLargeMember()
+	later := r.newStagePack("run/a")
+	later.RunUpload.OwnerKeyId = "other"
+	r.requireSuccess(later)
+	r.advanceTime(testMultipartMs + 5000)
+	r.requireVerdict(verdictDead, stripe)
+	r.requireNoLeak()
+}
+
 func TestLargeRunUploadIsListedAndReleasedInSteps(t *testing.T) {
 	r := newReplica(t)
 	const packCount, membersPerPack = 150, 10

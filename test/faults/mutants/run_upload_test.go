@@ -29,6 +29,10 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 				"t.closeRunUploads(t.makeKey(tableRunUploads), math.MaxUint64)", ""},
 			shardPackage, endTest,
 		},
+		"release-follows-cursor": {
+			substitution{shardPath, "addUint64(t.index+1)", "addUint64(t.index)"},
+			shardPackage, "TestRunUploadsThatExpireInOneTick",
+		},
 		"owner-of-abort": {
 			substitution{"internal/metadata/run_upload.go",
 				"return s.authorizePrefixDeletion(view, keyID, command.BucketId, name.Prefix)", "return nil"},
