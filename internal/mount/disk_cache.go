@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -17,29 +18,30 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/mount/namespace"
 )
 
-// maxPendingStores bounds the reads whose bytes are not in the cache yet. Further reads wait.
-const maxPendingStores = 16
+// maxPendingBytes bounds the chunks that have been read and are not in the cache yet. Further reads wait.
+const maxPendingBytes = 64 << 20
 
 // diskCache reads files through a chunkcache.Cache. Only a File, which an authorized lookup has opened, selects chunks.
 type diskCache struct {
-	chunks *chunkcache.Cache
-	logger *slog.Logger
-	// stores has one unit for each pending store.
-	stores   *semaphore.Weighted
-	warnings rate.Sometimes
+	chunks       *chunkcache.Cache
+	logger       *slog.Logger
+	pendingBytes *semaphore.Weighted
+	// storeMutex lets concurrent stores sleep. They would otherwise spin on the lock of the file's inode.
+	storeMutex sync.Mutex
+	warnings   rate.Sometimes
 }
 
 func newDiskCache(chunks *chunkcache.Cache, logger *slog.Logger) *diskCache {
 	return &diskCache{
-		chunks: chunks, logger: logger, stores: semaphore.NewWeighted(maxPendingStores),
+		chunks: chunks, logger: logger, pendingBytes: semaphore.NewWeighted(maxPendingBytes),
 		warnings: rate.Sometimes{Interval: time.Minute},
 	}
 }
 
 // close waits for the pending stores.
 func (c *diskCache) close() {
-	_ = c.stores.Acquire(context.Background(), maxPendingStores) // It fails only with its context.
-	defer c.stores.Release(maxPendingStores)
+	_ = c.pendingBytes.Acquire(context.Background(), maxPendingBytes) // It fails only with its context.
+	defer c.pendingBytes.Release(maxPendingBytes)
 	_ = c.chunks.Close() // A lost write is a miss.
 }
 
@@ -82,9 +84,9 @@ func (c *diskCache) readAt(file *namespace.File, destination []byte, offset int6
 		chunks.Release()
 		return err
 	}
-	_ = c.stores.Acquire(context.Background(), 1) // It fails only with its context.
+	_ = c.pendingBytes.Acquire(context.Background(), end-start) // It fails only with its context.
 	go func() {
-		defer c.stores.Release(1)
+		defer c.pendingBytes.Release(end - start)
 		defer chunks.Release()
 		c.storeChunks(id, chunkIndex, missing)
 	}()
@@ -92,6 +94,8 @@ func (c *diskCache) readAt(file *namespace.File, destination []byte, offset int6
 }
 
 func (c *diskCache) storeChunks(id chunkcache.ContentID, chunkIndex int64, data []byte) {
+	c.storeMutex.Lock()
+	defer c.storeMutex.Unlock()
 	for chunk := range slices.Chunk(data, chunkcache.ChunkBytes) {
 		err := c.chunks.StoreChunk(id, chunkIndex, chunk)
 		if err != nil {
