@@ -80,7 +80,11 @@ func measureFileSystems(t testing.TB, o options, workload mountWorkload) []stepR
 			}
 		}
 		if job.getKey != "" {
-			m.measureStep("get", 1, [][]string{{"get", getRunPath(0) + "/" + job.getKey, os.DevNull}})
+			objectPath := getRunPath(0) + "/" + job.getKey
+			destination := filepath.Join(m.localDirectory, "copy")
+			m.measureStep("get", 1, [][]string{{"get", objectPath, os.DevNull}})
+			m.measureStep("get-file", 1, [][]string{{"get", objectPath, destination}})
+			require.NoError(t, os.Remove(destination))
 		}
 	}
 	return m.results
