@@ -50,17 +50,18 @@ of 32 requests, for each active segment every 0.2 s. A dead storage server costs
 | A Reader for each small file | One batched lookup for each refill | 3.3–3.5 s of user CPU for 11,520 files; 6.0–6.6 s | 2.7–3.0 s; 6.7–7.4 s, so no faster on this machine |
 | samtools looks for two absent indexes, at 2 ms each, and waited for four reads | The kernel caches an absence below a run for 0.1 s; read-ahead starts at the second read | 100 queries: 1.97 s | 1.38–1.44 s; 0.78 from a local file |
 | Each `stat` of a plain object listed `NAME/` | A hint remembers that there was no such directory; a visible directory is confirmed by a lookup of one key | `ls -l` of 3,000: 30 s | 8.9 s |
+| Concurrent writes to the cache file spun on its inode's lock | One at a time | 5.2–6.6 s of system time for 2 GiB | 3.5–4.0 s |
 
 A `tar` is now bound by the kernel's three requests for each file: half of the mount's CPU time is in system calls.
 
 ### A large sequential read
 
 For 2 GiB, `dd bs=1M` took 1.36 to 1.49 s, of which 1.27 were its own system time: it allocates each page of the page cache, and copies it. `get` took 0.60 to 0.67 s to `/dev/null`, which
-touches no page, and 2.1 to 2.5 s to a file. So one reader exceeds the rate of `get` to a file, and reaches 45% of that to `/dev/null`. More needs other threads to fill the page cache. None of these was built:
+touches no page, and 2.1 to 2.5 s to a file. So one reader reaches 45% of the rate of `get` to `/dev/null`, and **misses the target of 70%**. Against `get` to a file, it had 150% here and 72% in a later series. More needs other threads to fill the page cache. None of these was built:
 
 | Option | Why not |
 |---|---|
-| `FOPEN_DIRECT_IO` | Jobs would share no page cache, and each small read would be a request. A program can choose `O_DIRECT` itself |
+| `FOPEN_DIRECT_IO` | Jobs would share no page cache, and each small read would be a request. A program can choose `O_DIRECT` itself: `dd iflag=direct` took 1.1 to 1.6 s where `get` took 0.5 to 1.1 |
 | `FUSE_NOTIFY_STORE` from several threads | It locks pages, uninterruptibly as far as we know. If the mount is killed while one of them awaits a read, it could not exit, and its jobs would hang |
-| `posix_fadvise` by the mount on its own files | The same during its `open`, unless a second process does it. It also needs a hidden name for each node, and gaps that show the reader's progress |
+| `posix_fadvise` by the mount on its own files | The same during its `open`, unless a second process does it. It also needs a hidden name for each node, and gaps that show the reader's progress. Advice from a thread of the reader itself, as a bound, took a read from 2.8 s to 1.5–2.0 where `get` took 0.5 to 1.1, so it would miss the target too |
 | A larger `read_ahead_kb` in sysfs | It needs root, and the reader still allocates the pages. It should help programs with small reads, and was not measured |

@@ -144,6 +144,7 @@ func testJobsFetchAFileOnce(f *fixture) {
 	}
 	jobs.Wait()
 	receivedBytes := f.measureReceivedBytes(process)
+	f.Logf("the mount received %.2f times the file", float64(receivedBytes)/float64(len(reference)))
 	require.GreaterOrEqual(f, receivedBytes, len(reference))
 	// A hedge reads k fragments in place of one.
 	require.Less(f, receivedBytes, 5*len(reference))
