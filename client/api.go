@@ -1402,9 +1402,10 @@ type DeletedObjects = runs.DeletedObjects
 //		Include []string
 //		// ManifestVersionID, if set, selects a retained version of the manifest, such as that of a deleted run.
 //		ManifestVersionID VersionID
-//		// Concurrency and Progress are as in PublishOptions.
+//		// Concurrency bounds the transfers in flight, each of one file or of up to 64 small ones. 0 selects the default.
 //		Concurrency int
-//		Progress    func(Progress)
+//		// Progress is as in PublishOptions.
+//		Progress func(Progress)
 //	}
 type DownloadOptions = runs.DownloadOptions
 
@@ -1616,7 +1617,7 @@ type UndeletePrefixOptions = runs.UndeletePrefixOptions
 //		Directory string
 //		// IsQuick compares the stored checksums of the objects instead of reading them.
 //		IsQuick bool
-//		// Include is as in DownloadOptions, and the rest is as in PublishOptions. Globs apply to both sides.
+//		// Include and Concurrency are as in DownloadOptions, the rest as in PublishOptions. Globs apply to both sides.
 //		Include, Exclude []string
 //		FollowsLinks     bool
 //		Concurrency      int

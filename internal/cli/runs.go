@@ -14,10 +14,11 @@ import (
 )
 
 const (
-	concurrencyUsage = "transfers in flight, and small files in each (default: automatic)"
-	excludeUsage     = "omit what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
-	includeUsage     = "take only what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
-	followLinksUsage = "treat a symbolic link to a regular file as that file"
+	concurrencyUsage     = "transfers in flight, and small files in each (default: automatic)"
+	readConcurrencyUsage = "transfers in flight, each of one file or of up to 64 small ones (default: automatic)"
+	excludeUsage         = "omit what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
+	includeUsage         = "take only what matches `GLOB`; one without \"/\" matches a name at any depth; repeatable"
+	followLinksUsage     = "treat a symbolic link to a regular file as that file"
 )
 
 func (a *application) newPublishCommand() *cobra.Command {
@@ -192,7 +193,7 @@ func (a *application) newDownloadCommand() *cobra.Command {
 	addVersionIDFlag(command, &options.ManifestVersionID, "use the retained version of the manifest with this `ID`")
 	flags.BoolVar(&options.Wait, "wait", false, "wait for the manifest, and for the files of a copied run")
 	flags.Var((*longDuration)(&options.WaitTimeout), "timeout", "as --wait, but at most this long")
-	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
+	flags.IntVar(&options.Concurrency, "concurrency", 0, readConcurrencyUsage)
 	return command
 }
 
@@ -229,7 +230,7 @@ func (a *application) newVerifyCommand() *cobra.Command {
 	flags.StringArrayVar(&options.Include, "include", nil, includeUsage)
 	flags.StringArrayVar(&options.Exclude, "exclude", nil, excludeUsage)
 	flags.BoolVar(&options.FollowsLinks, "follow-links", false, followLinksUsage)
-	flags.IntVar(&options.Concurrency, "concurrency", 0, concurrencyUsage)
+	flags.IntVar(&options.Concurrency, "concurrency", 0, readConcurrencyUsage)
 	return command
 }
 

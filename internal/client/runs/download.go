@@ -33,9 +33,10 @@ type DownloadOptions struct {
 	Include []string
 	// ManifestVersionID, if set, selects a retained version of the manifest, such as that of a deleted run.
 	ManifestVersionID objectio.VersionID
-	// Concurrency and Progress are as in PublishOptions.
+	// Concurrency bounds the transfers in flight, each of one file or of up to 64 small ones. 0 selects the default.
 	Concurrency int
-	Progress    func(Progress)
+	// Progress is as in PublishOptions.
+	Progress func(Progress)
 }
 
 // Download fills directory with exactly the entries that PREFIX/manifest.json describes, or fails with an error that

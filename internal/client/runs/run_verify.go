@@ -20,7 +20,7 @@ type VerifyOptions struct {
 	Directory string
 	// IsQuick compares the stored checksums of the objects instead of reading them.
 	IsQuick bool
-	// Include is as in DownloadOptions, and the rest is as in PublishOptions. Globs apply to both sides.
+	// Include and Concurrency are as in DownloadOptions, the rest as in PublishOptions. Globs apply to both sides.
 	Include, Exclude []string
 	FollowsLinks     bool
 	Concurrency      int
