@@ -75,7 +75,8 @@ One or two runs each, on 25,600 files like `Chunks`.
 
 ## What failed
 
-- **Slow links.** At 60 KB/s, 16 reads of 1 MiB timed out, and so did a first window of 1,024 inline files. Joined reads now start small, in the window of packs, and the first lookup has 256 files.
+- **Slow links.** At 60 KB/s, 16 reads of 1 MiB timed out, and so did a first window of 1,024 inline files. Joined reads now share the window of packs, and the first lookup has 256 files.
+  With 1 MiB in flight the test still failed now and then, probably for its hedges. With a quarter of that, it passed 90 of 90 runs.
 - **The audit log** paused for 250 ms between its syncs, in which batched deletes can exceed its queue. An eighth of the queue now ends the pause. In the removal of a million files, each server then logged every delete.
 - **At most four concurrent creations of files** changed nothing on ext4 with a journal. Without one, and after many deletes, 67% of a download's CPU was in the kernel's `recently_deleted`.
 - **16 or 32 MiB in flight instead of 64** saved at most 0.3 s of CPU.

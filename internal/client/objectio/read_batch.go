@@ -20,6 +20,8 @@ const (
 	maxBatchReadObjects = 64
 	// maxGapBytes bounds the unselected bytes between two objects of a read. More would cost as much as a request.
 	maxGapBytes = 16 << 10
+	// hedgedReadFactor weighs a read in a PackWindow. On a slow link its hedges fetch the bytes of other fragments too.
+	hedgedReadFactor = 4
 )
 
 // BatchRead is a group of objects that one read fetches, or that are all inline.
@@ -103,7 +105,7 @@ func (c *Client) ReadBatch(
 	}
 	remaining := make([]PackEntry, len(read.Indexes))
 	for position, index := range read.Indexes {
-		remaining[position].Size = int(read.states[index].Info.Size)
+		remaining[position].Size = hedgedReadFactor * int(read.states[index].Info.Size)
 	}
 	for len(remaining) > 0 {
 		objectCount, weight, err := read.Window.acquireEntries(ctx, remaining)
