@@ -2,6 +2,7 @@ package segment
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -35,6 +36,9 @@ func (f pageCacheFile) WriteVectorAt(buffers [][]byte, offset int64) error {
 }
 
 func (f pageCacheFile) WriteUncachedAt(buffers [][]byte, offset int64) error {
+	if slices.ContainsFunc(buffers, func(buffer []byte) bool { return len(buffer)%pageSize != 0 }) {
+		return f.WriteVectorAt(buffers, offset)
+	}
 	f.fs.uncachedWriteCount.Add(1)
 	return f.DataFile.WriteVectorAt(buffers, offset)
 }
@@ -54,10 +58,14 @@ func TestOnlyQueuedLargeWritesBypassASlowPageCache(t *testing.T) {
 	for name, test := range map[string]struct {
 		copyTime      time.Duration
 		isConcurrent  bool
+		missingBytes  int
 		expectedCount int64
 	}{
 		// The first commit measures the copy, and the last has no backlog.
-		"slow copy":  {copyTime: 4 * syncTime, isConcurrent: true, expectedCount: fragmentCount - 2},
+		"slow copy": {copyTime: 4 * syncTime, isConcurrent: true, expectedCount: fragmentCount - 2},
+		"partial page": {
+			copyTime: 4 * syncTime, isConcurrent: true, missingBytes: 100, expectedCount: fragmentCount - 2,
+		},
 		"fast copy":  {copyTime: syncTime / 2, isConcurrent: true},
 		"no backlog": {copyTime: 4 * syncTime},
 	} {
@@ -66,7 +74,7 @@ func TestOnlyQueuedLargeWritesBypassASlowPageCache(t *testing.T) {
 				fileSystem := &pageCacheFS{FS: filesystem.NewMemory(), copyTime: test.copyTime, syncTime: syncTime}
 				store := openTestStore(t, fileSystem)
 				defer store.Close()
-				fragments := newFragments(fragmentCount, maxCommitBytes)
+				fragments := newFragments(fragmentCount, maxCommitBytes-test.missingBytes)
 				if test.isConcurrent {
 					require.NoError(t, errors.Join(writeAll(store, fragments...)...))
 				} else {

@@ -227,11 +227,7 @@ func (c *committer) layOutCommit() Position {
 				request.ID,
 				entry{location: next, seed: request.ChecksumSeed, table: slices.Clone(request.ChecksumTable)},
 			})
-			c.vector = append(c.vector, request.Data)
-			padding := request.getPaddedSize() - len(request.Data)
-			if padding > 0 {
-				c.vector = append(c.vector, zeroPage[:padding])
-			}
+			c.vector = request.appendPages(c.vector)
 			next.dataPage = next.getEndPage()
 		}
 		written := group{c.position.getPage(), c.records[firstRecord:], previousHeader}
@@ -241,6 +237,21 @@ func (c *committer) layOutCommit() Position {
 		page = next.dataPage
 	}
 	return newPosition(segmentID, page)
+}
+
+// appendPages appends the fragment with its padding. Direct I/O needs whole pages in each buffer, and an encrypted
+// fragment rarely has those, so the end of a large one is copied.
+func (r *writeRequest) appendPages(vector [][]byte) [][]byte {
+	tailBytes := len(r.Data) % pageSize
+	switch {
+	case tailBytes == 0:
+		return append(vector, r.Data)
+	case !r.isLarge():
+		return append(vector, r.Data, zeroPage[tailBytes:])
+	}
+	lastPage := make([]byte, pageSize)
+	copy(lastPage, r.Data[len(r.Data)-tailBytes:])
+	return append(vector, r.Data[:len(r.Data)-tailBytes], lastPage)
 }
 
 // prepareSegment checks that size bytes fit outside the reserve, and creates the segment if it is new.
