@@ -54,7 +54,9 @@ The cluster was on tmpfs, and the files on an ext4 image in memory, so no real d
 | `Large` | `verify` | 3.9; 3.6; 3.4 | 4.2; 4.4; 4.1 | 0.5; 1.1; 0.8 | 0.8; 1.5; 1.1 |
 | | `download` | 4.3; 4.6; 4.8 | 4.7; 4.8; 5.3 | 1.0; 1.3; 1.6 | 1.2; 1.7; 1.5 |
 
-`Tiles` and `Chunks` were measured before the fixes for slow links, below. Of 150 interleaved single gets, the median took 60 ms on v0.4.0 and 57 ms now. Of 25 interleaved removals of 32 files, it took 94 and 96 ms.
+`Tiles` and `Chunks` were measured before the fixes for slow links, below. Two later runs of `Tiles` had the same CPU times, and far less favourable wall times:
+`verify` took 0.9 and 1.0 s on v0.4.0, and 0.8 and 1.6 s now; `download` 2.6 and 2.9, and 1.5 and 2.1; `rm` 1.4 and 1.5, and 0.5 and 1.4.
+Of 150 interleaved single gets, the median took 60 ms on v0.4.0 and 57 ms now. Of 25 interleaved removals of 32 files, it took 94 and 96 ms.
 
 **`verify` misses its target of 2.5 times.** It is bound by its bytes now: the client decrypts each one twice, for TLS and for the span. Large files, which no batch touches, cost 15% more CPU than in v0.4.0.
 The next step would be to send ciphertext [outside TLS](object-format.md#encryption). The client also peaks at 440 MiB instead of 200.
