@@ -490,3 +490,8 @@ It found no reuse of a key and nonce, and no truncation or reordering that is po
 - A new cluster starts in layout 2, so it refuses the reads of the previous release's clients, against the rule in `protocol/revision.go`.
 - The HMAC's secret is on every node and is never rotated, so a retired machine keeps it.
 - D1 and the model know no claims. A publisher that repeats a run while its first claim is open may lose the delegation of the owner's own keys.
+
+### Review of the code
+
+Another model, which wrote none of it, read the encryption, the byte-range reads and every reply with a span. It found no reuse of a key and nonce, no key in a log, listing or provisional reply,
+and no unverified byte that reaches a caller. That rests on reading; it ran no v0.4.0 client. [Packs](packs.md#review) and [rewrites](pack-rewrite.md#review) have the rest of its review.

@@ -33,7 +33,8 @@ A recovery from an older copy can name a stripe that a lost rewrite has deleted,
 
 7. **Each rewritten fragment begins with a header** that describes its stripe. The search reads it from the unreferenced fragments that have the key hash of an unreadable pack.
    A stripe is deleted only after its successor is committed, and nothing is deleted from a recovery until its confirmation. So some stripe holds each span that no history has deleted.
-8. **Adoption is another rewrite,** whose source is the found stripe with the most live bytes. Its whole payload must match the header's SHA-256, because it may have failed step 5.
+8. **Adoption is another rewrite,** whose source is the found stripe with the most live bytes, among those that hold the [live bytes of the newest](bugs/adoption-prefers-omitted-history.md).
+   Its whole payload must match the header's SHA-256, because it may have failed step 5.
 9. **An adoption drops live offsets only if the pack's own stripe is lost:** more than m of its fragments are confirmed missing, or on lost disks. Such offsets are those of files
    whose deletes the recovery has lost. They stay live and unreadable until they are deleted again, as any such object does. While the disks are only silent, the search stays unfinished.
 10. **No client can store a header.** A storage server refuses a fragment that begins with one, unless it is a node's background write. A repair refuses to decode one from a stripe without a header.
@@ -102,3 +103,11 @@ Calculated for 4.5 billion stripes, 256 shards, 32 metadata servers and the defa
 | Compaction | At most one copy of a pack a day, besides the copies that free as many bytes as they write | A metadata server starts no rewrite while it has a repair to do |
 | A pass of re-coding | 17 million rows for each shard, and 0.1% of a core | The same |
 | The search | One block of each unreferenced fragment with the key hash of an unreadable pack, and a rewrite for each adopted pack | The stripe is decoded from k found fragments |
+
+## Review
+
+A model that wrote none of this code read the shard, the repair service and the storage steps against rules 1 to 10. It found no way to lose a span without a recovery, and two defects after one:
+[the choice among stripes of two histories](bugs/adoption-prefers-omitted-history.md), and [the counts of lost spans](bugs/lost-spans-count-as-healthy.md). Nobody has reviewed its fixes.
+
+It added `TestEachLocationSelectsTheBytesOfItsObject`, since the shard's model has neither offsets nor staged members. That test keeps the bytes of each stripe, under packs, run uploads, rewrites,
+repairs, undeletes, leases and duplicates. It passed 1,000 runs of about 70 steps, and fails if a location ignores the rewrite, or if a member is released twice or never.

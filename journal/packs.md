@@ -46,3 +46,11 @@ Whatever is unusual about a file, such as a taken key, a multipart copy, a tombs
 A run of n small files takes about max(256, n / 1,024) entries, and twice as many lookup requests, instead of n and n. An entry of 1,024 members occupies its shard's apply loop
 for some milliseconds, during which the other commits of that loop wait. A storage server that is down is replaced as for any stripe.
 If a metadata server is down, the packs of its shards wait for their elections while they hold a part of the client's window.
+
+## Review
+
+A model that wrote none of this code read the batched entries, their admission and the [batched lookups](batched-reads.md). It also read the uses of a version in garbage, retention, watches, cursors, the audit log
+and the mount. It found no defect.
+
+Replicas compare a checksum of their writes, so a rolling upgrade needs the same bytes in the same order. The shard's model generated 400 logs at revision 3 under v0.4.0, and 400 under this code.
+Each was then applied by the other. All 178,215 entries gave identical write batches and error codes. That was a single experiment, and is no part of CI.

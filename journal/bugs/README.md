@@ -209,13 +209,14 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 ## Recovery from a lost majority
 
 - [The map of a failed `recover` later replaced the live map](abandoned-recover-reverts-map.md)
-- [With one replica, a returning server's later commits were deleted](single-replica-commits-deleted.md)
 - [An aborted write appeared after a recovery](aborted-write-appears.md)
+- [An adoption preferred a stripe of an omitted history, and lost a live file](adoption-prefers-omitted-history.md)
 - [`status --wait` ignored a drain while a recovery was unconfirmed](check-ignores-drain-before-confirmation.md)
 - [A run of `recover` acted on an outdated survey](concurrent-recover-deletes-shards.md)
 - [Two runs of `recover` left the cluster down for good](concurrent-recover-splits-map.md)
 - [A drain finished before a recovery was confirmed](drain-finishes-before-confirmation.md)
 - [A failed `recover` with a fast clock destroyed the recovered cluster](failed-recover-with-fast-clock.md)
+- [`status` was healthy, and a recovery could be confirmed, while files were unreadable](lost-spans-count-as-healthy.md)
 - [`recover` forgot the unusable replicas of a server that stopped](recover-forgets-unusable-replicas.md)
 - [`recover` gave up a survivor that restarted, which then deleted its replicas](recover-gives-up-restarting-survivor.md)
 - [`recover` ignored the state of damaged, diverged and replaced stores](recover-ignores-damaged-replicas.md)
@@ -226,6 +227,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [An interrupted restore could not be continued](restore-waits-for-unenrolled-target.md)
 - [A server that had missed a restore deleted the last copy of later writes](returning-server-deletes-later-commits.md)
 - [A running metadata server deleted a shard's last copy](running-server-deletes-last-copy.md)
+- [With one replica, a returning server's later commits were deleted](single-replica-commits-deleted.md)
 - [A survivor waited for storage servers that had been drained](survivor-waits-for-drained-servers.md)
 - [An unreadable map was replaced by that of a cluster that had formed again](unreadable-map-adopts-other-genesis.md)
 

@@ -1,6 +1,7 @@
 package metadata_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,5 +94,63 @@ func TestRecoveryDropsNoFileWhileTheOldStripeMayReturn(t *testing.T) {
 		f.waitForFragmentCount(6)
 		f.contents[resurrectedKey] = resurrected
 		f.requireContents()
+	})
+}
+
+// A stripe of the history that the first recovery omitted has more live bytes than that of the later history.
+func TestAdoptionKeepsFileThatAnEarlierRecoveryRestored(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureOnePack(options)
+		options.StorageCount = 12
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.publishPack()
+		backup := f.copyMetadata()
+		restoredKey := formatPackedKey(packedFileCount - 1)
+		restored := f.contents[restoredKey]
+		firstNames := f.listStripeNodes(restoredKey)
+		f.deletePackedFiles(2, packedFileCount)
+		for slices.Equal(f.listStripeNodes(formatPackedKey(0)), firstNames) {
+			time.Sleep(100 * time.Millisecond)
+		}
+		// That stripe has one data fragment, so one server that misses the confirmation keeps all of it.
+		holder := f.GetNode(f.listStripeNodes(formatPackedKey(0))[0])
+		holder.PowerOff()
+		f.restoreMetadata(backup)
+		// If it also has a fragment of the first stripe, the confirmation waits for the repair.
+		f.WaitUntil(time.Hour, func() error {
+			time.Sleep(time.Minute)
+			return f.confirmRecovery(false)
+		})
+		f.contents[restoredKey] = restored
+		f.requireContents()
+
+		backup = f.copyMetadata()
+		f.deletePackedFiles(0, packedFileCount-1)
+		time.Sleep(2 * compactionTime)
+		f.requireContents()
+		powerOffNodes(f.listMetadataNodes())
+		f.startNodes(holder)
+		f.restoreMetadata(backup)
+		time.Sleep(time.Minute)
+		f.requireContents()
+	})
+}
+
+// Every stripe is readable after the adoption, but the files whose deletes were lost are not.
+func TestFilesThatAnAdoptionLostCountAsUnreadable(t *testing.T) {
+	runSimulation(t, configureOnePack, func(t *testing.T, f *fixture) {
+		f.publishPack()
+		backup := f.copyMetadata()
+		f.deletePackedFiles(0, 2)
+		time.Sleep(2 * compactionTime)
+		f.restoreMetadata(backup)
+		time.Sleep(2 * compactionTime)
+		f.requireContents()
+		require.ErrorContains(t, f.confirmRecovery(false), "1 unreadable stripes")
+
+		f.deleteResurrectedFiles(2)
+		f.waitForHealthyStatus()
+		require.NoError(t, f.confirmRecovery(false))
 	})
 }

@@ -70,6 +70,9 @@ func (l *leader) countStripes(ctx context.Context) (time.Duration, error) {
 	}
 	summary, err := l.summarizeStripes(ctx, topology)
 	if err == nil {
+		err = l.countLostSpans(summary)
+	}
+	if err == nil {
 		err = l.recordAudits(ctx, &protocol.RecordAudits{ClearedDiskIds: l.listClearedDisks()})
 	}
 	if err != nil {
@@ -169,6 +172,17 @@ func (l *leader) summarizeStripes(ctx context.Context, topology *topology) (*str
 	}
 	l.addSuspects(summary.suspectDisks)
 	return summary, err
+}
+
+// countLostSpans counts the stripe of a pack as unreadable while it lacks a live span. It follows the scan of the
+// stripes, because an adoption loses the span before the pack's unreadable stripe is deleted.
+func (l *leader) countLostSpans(summary *stripeSummary) error {
+	startTime := time.Now()
+	packCount, err := l.machine.CountPacksWithLostSpans(l.options.Host.DB())
+	summary.readTime += time.Since(startTime)
+	summary.degradedCount += packCount
+	summary.unreadableCount += packCount
+	return err
 }
 
 // raiseCounts reports the counts of a part of the shard as lower bounds. A degraded stripe ends a rebalance.

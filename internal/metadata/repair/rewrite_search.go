@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/curlew-genomics/cpstore/internal/base/rangeset"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -132,7 +133,7 @@ func (s *rewriteSearch) adoptStripes(ctx context.Context) (packCount int, err er
 	return packCount, err
 }
 
-// adoptBestStripe rewrites a pack that is still unreadable from the intact candidate with the most live bytes.
+// adoptBestStripe rewrites a pack that is still unreadable from the first intact one of sortCandidates.
 func (l *leader) adoptBestStripe(packID protocol.AttemptID, candidates []*foundStripe) error {
 	pack, err := l.machine.FindPack(l.options.Host.DB(), packID)
 	if pack == nil {
@@ -142,15 +143,10 @@ func (l *leader) adoptBestStripe(packID protocol.AttemptID, candidates []*foundS
 	if !isUnreadable(present) {
 		return nil
 	}
-	countLiveBytes := func(candidate *foundStripe) uint32 {
-		return pack.LiveRanges.Intersect(candidate.header.Ranges).CountBytes()
-	}
-	slices.SortFunc(candidates, func(a, b *foundStripe) int {
-		return cmp.Compare(countLiveBytes(b), countLiveBytes(a))
-	})
+	sortCandidates(candidates, pack.LiveRanges)
 	for _, candidate := range candidates {
 		source := candidate.assembleSource()
-		if (source == nil) || (countLiveBytes(candidate) == 0) {
+		if (source == nil) || (candidate.countBytes(pack.LiveRanges) == 0) {
 			continue
 		}
 		if dropsLiveRanges(pack, source.Ranges) && !l.topology.Load().isStripeLost(present) {
@@ -163,6 +159,26 @@ func (l *leader) adoptBestStripe(packID protocol.AttemptID, candidates []*foundS
 		}
 	}
 	return nil
+}
+
+// sortCandidates prefers the stripes with the live bytes of the newest one, and then those with the most live bytes.
+// A stripe of a history that an earlier recovery omitted may be larger, and lack a span that this recovery restored.
+func sortCandidates(candidates []*foundStripe, liveRanges rangeset.Set) {
+	newest := slices.MaxFunc(candidates, func(a, b *foundStripe) int {
+		return bytes.Compare(a.header.AttemptId, b.header.AttemptId)
+	})
+	newestRanges := liveRanges.Intersect(newest.header.Ranges)
+	slices.SortFunc(candidates, func(a, b *foundStripe) int {
+		return cmp.Or(
+			cmp.Compare(b.countBytes(newestRanges), a.countBytes(newestRanges)),
+			cmp.Compare(b.countBytes(liveRanges), a.countBytes(liveRanges)),
+		)
+	})
+}
+
+// countBytes returns how many offsets of ranges the stripe holds.
+func (f *foundStripe) countBytes(ranges rangeset.Set) uint32 {
+	return ranges.Intersect(f.header.Ranges).CountBytes()
 }
 
 // adoptStripe reports false if the payload differs from the header, because the stripe had failed its check.

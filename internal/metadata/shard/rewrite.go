@@ -110,6 +110,23 @@ func (s *Shard) FindPack(db *pebble.DB, packID protocol.AttemptID) (*PackRecord,
 	})
 }
 
+// CountPacksWithLostSpans counts the packs whose stripe lacks a live span. Only an adoption leaves one.
+func (s *Shard) CountPacksWithLostSpans(db *pebble.DB) (uint64, error) {
+	if s.GetStats().RecoveryUnixMs == 0 {
+		return 0, nil
+	}
+	return runSnapshotQuery(s, db, func(r *reader) (packCount uint64, _ error) {
+		for key, value := range r.scanPrefix(r.makeKey(tablePackUsages)) {
+			usage, location := &row.PackUsage{}, &row.PackLocation{}
+			isRewritten := r.decodeRow(key, value, usage) && r.getRow(r.makePackLocationKey(r.trimTable(key)), location)
+			if isRewritten && !rangeset.Set(location.StoredRanges).Contains(usage.LiveRanges) {
+				packCount++
+			}
+		}
+		return packCount, nil
+	})
+}
+
 // SparsePack is a pack whose stripe holds bytes of dead spans.
 type SparsePack struct {
 	ID                   protocol.AttemptID

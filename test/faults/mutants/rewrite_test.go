@@ -67,6 +67,15 @@ func TestEachRuleOfPackRewritesHasAFailingTest(t *testing.T) {
 			substitution{repairPath + "rewrite_search.go", "!l.topology.Load().isStripeLost(present)", "false"},
 			clusterTests, "TestRecoveryDropsNoFileWhileTheOldStripeMayReturn",
 		},
+		"adoption-keeps-spans-of-newest-stripe": {
+			substitution{repairPath + "rewrite_search.go", "liveRanges.Intersect(newest.header.Ranges)",
+				"liveRanges.Intersect(newest.header.Ranges[:0])"},
+			clusterTests, "TestAdoptionKeepsFileThatAnEarlierRecoveryRestored",
+		},
+		"count-includes-lost-spans": {
+			substitution{repairPath + "count.go", "err = l.countLostSpans(summary)", "_ = l.countLostSpans"},
+			clusterTests, "TestFilesThatAnAdoptionLostCountAsUnreadable",
+		},
 		"fsck-reports-lost-spans": {
 			substitution{repairPath + "fsck.go", "if object.HasLostSpan || ", "if "},
 			clusterTests, "TestRecoveryAdoptsRewrittenStripe",
