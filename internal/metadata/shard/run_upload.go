@@ -46,7 +46,8 @@ func validateRunUpload(command *protocol.Command) error {
 	}
 	for _, key := range keys {
 		if !strings.HasSuffix(name.GetPrefix(), "/") || !strings.HasPrefix(key, name.Prefix) {
-			return newInvalidError("run upload has prefix %.100q, expected one that ends with a slash and begins %.100q",
+			return newInvalidError(
+				"run upload has prefix %.100q, expected one that ends with a slash and begins %.100q",
 				name.GetPrefix(), key)
 		}
 	}
@@ -62,7 +63,8 @@ func validateCommitMembers(pack *protocol.CommitPack) error {
 	for _, member := range pack.Members {
 		hasContent := (pack.Stripe != nil) || (member.Span != nil) || (len(member.InlineData) > 0)
 		if hasContent || (member.Object.PartCount > 0) {
-			return newInvalidError("the commit of member %.100q has content or part_count, expected neither", member.Key)
+			return newInvalidError("the commit of member %.100q has content or part_count, expected neither",
+				member.Key)
 		}
 		if len(member.Parts) > 0 {
 			err := validateCommitParts(&protocol.Commit{Object: member.Object, Parts: member.Parts})
