@@ -13,6 +13,7 @@ All times below are from one shared 32-core VM with a load average of 30 to 140,
 2. **A run is whole.** Its entries come from one version of its manifest, and not from a listing. The node of its directory holds that version, and so do all nodes below it.
    So only one name changes at a commit or a removal. Where the mount point is inside a run, that is several names: the kernel may cache none of them,
    and they are resolved from one observation of the manifest. A prefix has one such request in flight, so observations never go back in time.
+   Such a mount shows only its [first run](bugs/mount-root-mixes-runs.md).
 3. **A run appears at once.** A name is reported absent only after requests that began during the call. Below a run, the kernel and a segment (below) may each be a little older.
 4. **A file has the listed content.** An open accepts a current or retained version only with the manifest's size and checksum. A multipart object has no such checksum. It is accepted
    if it is the immutable version that an immutable manifest lists, and otherwise only after a whole read.

@@ -144,6 +144,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A download failed under a umask that removes a permission of the owner](download-fails-with-restrictive-umask.md)
 - [A publisher could make world-writable files on the downloading machine](download-trusts-links-and-modes.md)
 - [A backup's own leftover files kept it from resuming](full-disk-blocks-resumption.md)
+- [A job in the mount of one run read files of two](mount-root-mixes-runs.md)
 - [--skip-existing omitted a run that was published after the command had started](skip-existing-omits-later-run.md)
 - [--skip-existing reported old runs after a restart](skip-existing-reports-old-runs.md)
 - [`verify --include` succeeded beside an unreadable directory](verify-include-skips-unreadable-directory.md)

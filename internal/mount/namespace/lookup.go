@@ -95,6 +95,9 @@ func (n *Namespace) loadLayers(directory Entry, minTime time.Time) ([]layer, err
 		}
 		layers[index] = t.getLayer(directory.ID.Path)
 	}
+	if directory.ID == n.root.ID {
+		return layers, n.rootRuns.checkLayers(layers)
+	}
 	return layers, nil
 }
 

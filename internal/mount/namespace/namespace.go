@@ -53,6 +53,7 @@ type Namespace struct {
 	// unshadowedKeys holds the plain objects that had no directory of the same name.
 	unshadowedKeys hintTable[bool]
 	manifestChecks manifestCheckTable
+	rootRuns       rootRunTable
 	trees          treeCache
 	finds          findCounters
 	walks          walkTable

@@ -213,6 +213,41 @@ func TestReplacedRunKeepsItsEntries(t *testing.T) {
 	})
 }
 
+func TestRootShowsNoReplacementOfItsRun(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		// This run encloses the other, and lists its directory.
+		f.publishRun("lab", contents{"notes": "1", "42/": ""})
+		for prefix, parentPath := range map[string]string{"lab/42": "data/", "lab/42/data": ""} {
+			f.mountPrefix(prefix)
+			f.requireTree(contents{})
+			f.publishRun("lab/42", contents{"data/first": "old", "data/second": "old"})
+			f.requireEntry(parentPath + "first")
+			f.removePrefix("lab/42")
+			f.publishRun("lab/42", contents{"data/first": "new", "data/second": "new"})
+			time.Sleep(MaxObservationAge)
+			_, err := f.resolvePath(parentPath + "second")
+			require.ErrorIs(t, err, ErrStale, prefix)
+			f.removePrefix("lab/42")
+			_, err = f.List(f.GetRoot())
+			require.ErrorIs(t, err, ErrStale, prefix)
+		}
+	})
+}
+
+func TestRootShowsItsRunAgainAfterAnUndelete(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		require.NoError(t, f.store.UpdateBucket(f.Context(), bucket, client.BucketUpdate{Retention: new(time.Hour)}))
+		run := contents{"file": "1"}
+		f.publishRun("42", run)
+		f.mountPrefix("42")
+		f.requireTree(run)
+		f.removePrefix("42")
+		_, err := f.store.UndeletePrefix(f.Context(), bucket, "42", client.UndeletePrefixOptions{})
+		require.NoError(t, err)
+		f.requireTree(run)
+	})
+}
+
 func TestFileWithOtherContentThanTheManifestFails(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		f.publishRun("42", contents{"single": "listed", "multipart": "listed", "restored": "listed"})

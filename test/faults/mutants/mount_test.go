@@ -15,6 +15,8 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 		"uncached-absence": makeRule(namespacePath+"/lookup.go",
 			"if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrStale) {", "if false {",
 			"TestRunAppearsAtItsCommitAndLeavesNoDirectory"),
+		"root-run": makeRule(namespacePath+"/lookup.go", "n.rootRuns.checkLayers(layers)", "nil",
+			"TestRootShowsNoReplacementOfItsRun"),
 		"version-in-id": makeRule(namespacePath+"/namespace.go", "Path: info.Key, Version: info.Version",
 			"Path: info.Key", "TestOpenFileKeepsItsVersion"),
 		"multipart-content": makeRule("internal/client/runs/run_open.go", "if isPublishedVersion || ",
