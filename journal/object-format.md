@@ -239,8 +239,8 @@ Both designs use the same packs and entries. They differ in which shard gets a f
 | `StagePack`, `DropMembers`, `CommitMembers` | [Invisible members](#publishing-while-the-instrument-writes) |
 
 An entry has at most 1,024 members and 1 MiB. The leader checks each key's shard and grant. The attempt has the key hash of the first member
-(`shard/validate.go`). Members share the entry's index as their version, which still grows for each key. A watch position, the change log and an audit record's `id` must
-therefore hold a key or an ordinal beside the index: a reply can end within an entry. One outcome row for the whole pack was rejected, since `resolve` of a member would report an abort.
+(`shard/validate.go`). Members share the entry's index as their version, which still grows for each key. An audit record's `id` therefore has the member's ordinal,
+and a watch's reply [ends only between entries](packs.md). One outcome row for the whole pack was rejected, since `resolve` of a member would report an abort.
 
 A batched lookup sends one request to each metadata server. The client sorts the spans by pack and offset, and joins neighbours into one read.
 
@@ -486,7 +486,6 @@ It found no reuse of a key and nonce, and no truncation or reordering that is po
 - GMAC is a part of the cost of TLS's cipher, so leaving TLS may gain too little. Measure it before building it.
 - The rewrite and its adoption have no model, and are the only steps that delete a live object's fragments by a byte count. Model them with two recoveries before step 5.
 - The search reads one block of each candidate fragment, and its cost after a restore during a re-coding is not calculated.
-- Step 1 lets a watch reply end within an entry, before any setting excludes old clients. Whether their cursors allow that is not checked.
 - A new cluster starts in layout 2, so it refuses the reads of the previous release's clients, against the rule in `protocol/revision.go`.
 - The HMAC's secret is on every node and is never rotated, so a retired machine keeps it.
 - D1 and the model know no claims. A publisher that repeats a run while its first claim is open may lose the delegation of the owner's own keys.
