@@ -46,7 +46,12 @@ var (
 	cacheMiB     = pflag.Uint64("cache-mib", 0, "cache_size of the metadata servers, in MiB; 0 selects the default")
 )
 
-func main() { runner.RunBenchmarks(runner.Benchmark{Name: "Metadata", F: benchmarkMetadata}) }
+func main() {
+	runner.RunBenchmarks(
+		runner.Benchmark{Name: "Metadata", F: benchmarkMetadata},
+		runner.Benchmark{Name: "LargeStore", F: benchmarkLargeStore},
+	)
+}
 
 type load struct {
 	cluster  *testcluster.Cluster
@@ -72,7 +77,6 @@ func (l *load) callShard(
 func (l *load) commitKey(ctx context.Context, index int) error {
 	key := formatKey(index)
 	writeID := protocol.NewUUIDv7(time.Now())
-	result := new(protocol.CommandResult)
 	commit := &protocol.Commit{
 		Write: &protocol.Write{Id: writeID[:]}, Object: &protocol.Object{Size: inlineBytes},
 		InlineData: make([]byte, inlineBytes),
@@ -80,6 +84,11 @@ func (l *load) commitKey(ctx context.Context, index int) error {
 	for offset := copy(commit.InlineData, key); offset < inlineBytes; offset++ {
 		commit.InlineData[offset] = byte(rand.Uint32())
 	}
+	return l.proposeCommit(ctx, index, key, commit)
+}
+
+func (l *load) proposeCommit(ctx context.Context, index int, key string, commit *protocol.Commit) error {
+	result := new(protocol.CommandResult)
 	command := &protocol.Command{BucketId: l.bucketID, Key: key, Operation: &protocol.Command_Commit{Commit: commit}}
 	err := l.callShard(ctx, index, key, func(shardID protocol.ShardID) rpc.Request {
 		return rpc.Request{
@@ -133,9 +142,9 @@ func runClosedLoop(
 	return float64(int(nextIndex.Load())-concurrency) / time.Since(startTime).Seconds(), err
 }
 
-// measureServerCPU returns the CPU time that the metadata servers have used.
-func (l *load) measureServerCPU(b *testing.B) (total time.Duration) {
-	for _, node := range l.cluster.ListNodes(config.RoleMetadata) {
+// measureServerCPU returns the CPU time that nodes have used.
+func (l *load) measureServerCPU(b *testing.B, nodes []*devcluster.Node) (total time.Duration) {
+	for _, node := range nodes {
 		process, err := procfs.NewProc(node.PID)
 		require.NoError(b, err)
 		stat, err := process.Stat()
@@ -172,11 +181,17 @@ func newZipfPicker() keyPicker {
 func (s stream) run(
 	pickKey keyPicker, operate func(ctx context.Context, index int) error,
 ) (perSecond float64, latencies []time.Duration, err error) {
+	startTime := time.Now()
+	return s.runWhile(func(int) bool { return time.Since(startTime) < *loadDuration }, pickKey, operate)
+}
+
+func (s stream) runWhile(
+	shouldContinue func(index int) bool, pickKey keyPicker, operate func(ctx context.Context, index int) error,
+) (perSecond float64, latencies []time.Duration, err error) {
 	const sampleInterval = 16
 	var mutex sync.Mutex
 	startTime := time.Now()
-	isBeforeDeadline := func(int) bool { return time.Since(startTime) < *loadDuration }
-	perSecond, err = runClosedLoop(s.concurrency, isBeforeDeadline, func(ctx context.Context, index int) error {
+	perSecond, err = runClosedLoop(s.concurrency, shouldContinue, func(ctx context.Context, index int) error {
 		sendTime := time.Now()
 		if s.perSecond > 0 {
 			sendTime = startTime.Add(time.Duration(float64(index) / s.perSecond * float64(time.Second)))
@@ -198,7 +213,8 @@ func (l *load) runTimedLoad(b *testing.B, pickKey keyPicker, commits, lookups st
 	var loops errgroup.Group
 	var commitRate, lookupRate float64
 	var commitLatencies, lookupLatencies []time.Duration
-	startCPU := l.measureServerCPU(b)
+	nodes := l.cluster.ListNodes(config.RoleMetadata)
+	startCPU := l.measureServerCPU(b, nodes)
 	loops.Go(func() (err error) {
 		commitRate, commitLatencies, err = commits.run(pickKey, l.commitKey)
 		return err
@@ -210,7 +226,7 @@ func (l *load) runTimedLoad(b *testing.B, pickKey keyPicker, commits, lookups st
 	require.NoError(b, loops.Wait())
 	b.ReportMetric(commitRate, "commits/s")
 	b.ReportMetric(lookupRate, "lookups/s")
-	b.ReportMetric((l.measureServerCPU(b)-startCPU).Seconds()/loadDuration.Seconds(), "server-cores")
+	b.ReportMetric((l.measureServerCPU(b, nodes)-startCPU).Seconds()/loadDuration.Seconds(), "server-cores")
 	reportLatencies(b, "commit-", commitLatencies)
 	reportLatencies(b, "lookup-", lookupLatencies)
 }
@@ -273,17 +289,32 @@ func (l *load) measureWakeUp(b *testing.B) {
 	reportLatencies(b, "", latencies)
 }
 
-// benchmarkMetadata loads the keys once, and runs the selected cases on them.
-func benchmarkMetadata(b *testing.B) {
-	selector, err := regexp.Compile(*casePattern)
+// caseSelector runs the cases that --cases selects.
+type caseSelector struct {
+	b          *testing.B
+	pattern    *regexp.Regexp
+	matchCount int
+}
+
+func newCaseSelector(b *testing.B) *caseSelector {
+	pattern, err := regexp.Compile(*casePattern)
 	require.NoError(b, err, "--cases")
-	caseCount := 0
-	runCase := func(name string, measure func(*testing.B)) {
-		if selector.MatchString(name) {
-			caseCount++
-			b.Run(name, measure)
-		}
+	return &caseSelector{b: b, pattern: pattern}
+}
+
+func (c *caseSelector) run(name string, measure func(*testing.B)) {
+	if c.pattern.MatchString(name) {
+		c.matchCount++
+		c.b.Run(name, measure)
 	}
+}
+
+func (c *caseSelector) requireMatch() {
+	require.Positive(c.b, c.matchCount, "number of cases that match --cases %q", *casePattern)
+}
+
+// startLoad starts a cluster with an empty bucket.
+func startLoad(b *testing.B) *load {
 	startTime := time.Now()
 	l := &load{cluster: testcluster.Start(b, func(options *devcluster.Options) {
 		options.GatewayCount = 0
@@ -308,6 +339,13 @@ func benchmarkMetadata(b *testing.B) {
 		l.routers = append(l.routers, router)
 		l.bucketID = view.BucketByName(bucketName).Id
 	}
+	return l
+}
+
+// benchmarkMetadata loads the keys once, and runs the selected cases on them.
+func benchmarkMetadata(b *testing.B) {
+	cases := newCaseSelector(b)
+	l := startLoad(b)
 	rate, err := runClosedLoop(4096, func(index int) bool {
 		return index < *keyCount
 	}, func(ctx context.Context, index int) error {
@@ -315,7 +353,7 @@ func benchmarkMetadata(b *testing.B) {
 	})
 	require.NoError(b, err)
 	fmt.Printf("loaded %d keys at %.0f commits/s\n", *keyCount, rate)
-	runCase("memory", func(b *testing.B) {
+	cases.run("memory", func(b *testing.B) {
 		for _, node := range l.cluster.ListNodes(config.RoleMetadata) {
 			b.ReportMetric(readPeakMemory(node.PID), node.Name+"-MiB")
 		}
@@ -326,17 +364,17 @@ func benchmarkMetadata(b *testing.B) {
 		name string
 		pick keyPicker
 	}{{"zipf", newZipfPicker()}, {"uniform", pickUniformKey}} {
-		runCase(keys.name+"-target", func(b *testing.B) {
+		cases.run(keys.name+"-target", func(b *testing.B) {
 			l.runTimedLoad(b, keys.pick, stream{4096, 80_000}, stream{4096, 300_000})
 		})
-		runCase(keys.name+"-mixed", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, saturating) })
-		runCase(keys.name+"-lookups", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{}, saturating) })
-		runCase(keys.name+"-commits", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, stream{}) })
+		cases.run(keys.name+"-mixed", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, saturating) })
+		cases.run(keys.name+"-lookups", func(b *testing.B) { l.runTimedLoad(b, keys.pick, stream{}, saturating) })
+		cases.run(keys.name+"-commits", func(b *testing.B) { l.runTimedLoad(b, keys.pick, saturating, stream{}) })
 	}
-	runCase("list", func(b *testing.B) { l.measureListing(b, "", 1) })
-	runCase("list-prefixes", func(b *testing.B) { l.measureListing(b, "/", filesPerRun) })
-	runCase("wake-up", l.measureWakeUp)
-	runCase("backup", l.measureBackup)
-	runCase("follower", l.measureFollower)
-	require.Positive(b, caseCount, "number of cases that match --cases %q", *casePattern)
+	cases.run("list", func(b *testing.B) { l.measureListing(b, "", 1) })
+	cases.run("list-prefixes", func(b *testing.B) { l.measureListing(b, "/", filesPerRun) })
+	cases.run("wake-up", l.measureWakeUp)
+	cases.run("backup", l.measureBackup)
+	cases.run("follower", l.measureFollower)
+	cases.requireMatch()
 }
