@@ -8,7 +8,6 @@ import (
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
@@ -20,8 +19,6 @@ import (
 var ErrCorrupt = raftlog.ErrCorrupt
 
 const (
-	// L0 is compacted at compactedSublevelCount sublevels. Each flush adds one, since it spans all groups.
-	compactedSublevelCount = 8
 	// A table is compacted early if tombstones fill this share of its blocks, as after a mass deletion. Queue rows put
 	// nearly every flushed table above Pebble's default of 0.1, which rewrote the base level after each flush.
 	maxTombstoneBlockRatio = 0.75
@@ -117,9 +114,6 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		CacheSize:                   sizes.BlockCacheBytes + 2*sizes.MemTableBytes,
 		MemTableSize:                uint64(sizes.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold:       2 * compactedSublevelCount,
-		L0StopWritesThreshold:       64,
-		LBaseMaxBytes:               32 * sizes.MemTableBytes,
 		MaxOpenFiles:                sizes.MaxOpenTableCount,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.NumCPU()/2, 1), 4) },
 		Logger:                      databaseLogger{h.options.Logger, guard},
@@ -140,19 +134,10 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 		options.CompactionConcurrencyRange = func() (int, int) { return 1, 1 }
 		options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	}
-	options.TargetFileSizes[0] = sizes.MemTableBytes / 4
 	options.Experimental.TombstoneDenseCompactionThreshold = maxTombstoneBlockRatio
 	// A flushable ingestion is durable only through the WAL.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	for level := range options.Levels {
-		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
-		options.Levels[level].IndexBlockSize = 64 << 10
-	}
-	// The upper levels hold few bytes and are rewritten often, so only the last is compressed.
-	compression := pebble.DBCompressionNone
-	lastLevel := len(options.Levels) - 1
-	compression.Levels[lastLevel] = pebble.DBCompressionFastest.Levels[lastLevel]
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	configureLevels(options, sizes.MemTableBytes)
 	options.EnsureDefaults()
 	return options
 }
