@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -186,8 +185,12 @@ func (s *incomingSnapshot) writeRows(decoder *codec.Decoder) (err error) {
 				)
 			}
 		}
-		err := errors.Join(s.collectTermStart(termStartPrefix, key, value), s.collectHistory(historyKey, key, value),
-			s.copyRow(installationKey, key, value))
+		if key[len(span.Start)-1] == keyTagStateMachine {
+			err = s.writeRow(key, value)
+		} else {
+			err = errors.Join(s.collectTermStart(termStartPrefix, key, value),
+				s.collectHistory(historyKey, key, value), s.copyRow(installationKey, key, value))
+		}
 		if err != nil {
 			return fmt.Errorf("write snapshot of group %d: %w", s.next.groupID, err)
 		}
@@ -229,9 +232,9 @@ func (s *incomingSnapshot) writeRow(key, value []byte) error {
 			return err
 		}
 		s.paths = append(s.paths, path)
-		// The tables are ingested into the last level, where no compaction would compress them.
+		// The tables are ingested into the last level.
 		writerOptions := h.databaseOptions.MakeWriterOptions(len(h.databaseOptions.Levels)-1, h.db.TableFormat())
-		s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
+		s.writer = sstable.NewWriter(newTableWritable(file), writerOptions)
 	}
 	err := s.writer.Set(key, value)
 	if err != nil || s.writer.Raw().EstimatedSize() < uint64(h.options.Sizes.MemTableBytes) {

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -126,26 +128,30 @@ func (h *Host) sendSnapshot(g *group, term, replicaID, transferID uint64, sentBy
 		return err
 	}
 	defer func() { err = errors.Join(err, iterator.Close()) }()
-	var chunk []byte
+	// One chunk is read while its predecessor is in flight. The receiver still gets them one at a time, in order.
+	var chunk, sentChunk []byte
+	var sender errgroup.Group
+	defer func() { err = cmp.Or(sender.Wait(), err) }()
+	nodeID := getNodeID(replicaID)
 	for sequence := uint64(0); iterator.Valid(); sequence++ {
+		chunk = codec.AppendUints(startBatch(chunk), uint64(g.GroupID), replicaID, transferID, sequence)
+		chunk, err = appendRows(chunk, iterator, snapshotChunkBytes)
+		err = cmp.Or(err, sender.Wait())
+		if err != nil {
+			return err
+		}
 		view := g.view.Load()
 		if (term != anyTerm) && (!view.isElected || (view.term != term)) {
 			return newNotLeaderError(g.GroupID, view.leaderID)
-		}
-		chunk = codec.AppendUints(startBatch(chunk), uint64(g.GroupID), replicaID, transferID, sequence)
-		chunk, err = appendRows(chunk, iterator, snapshotChunkBytes)
-		if err != nil {
-			return err
 		}
 		sentBytes.Add(int64(len(chunk)))
 		var flags byte
 		if !iterator.Valid() {
 			flags = flagLastChunk
 		}
-		err := h.sendChunk(getNodeID(replicaID), h.finishBatch(chunk, getNodeID(replicaID), kindSnapshotChunk, flags))
-		if err != nil {
-			return err
-		}
+		batch := h.finishBatch(chunk, nodeID, kindSnapshotChunk, flags)
+		sender.Go(func() error { return h.sendChunk(nodeID, batch) })
+		chunk, sentChunk = sentChunk, batch
 	}
 	return nil
 }
