@@ -34,7 +34,11 @@ const (
 	publishedFileCount = 20_000
 )
 
-var probeRate = pflag.Float64("probe-rate", 2000, "LargeStore: puts, and gets, a second while latencies are measured")
+var (
+	probeRate = pflag.Float64("probe-rate", 2000, "LargeStore: puts, and gets, a second while latencies are measured")
+	// Compactions that fall behind merge more flushes at once, so a saturated server writes less per put.
+	fillRate = pflag.Float64("fill-rate", 0, "LargeStore: puts a second while the keys are loaded; 0 saturates")
+)
 
 // largeStore commits stripes whose fragments do not exist, since only the metadata servers are measured.
 type largeStore struct {
@@ -95,7 +99,10 @@ func (s *largeStore) getKey(ctx context.Context, index int) error {
 }
 
 func (s *largeStore) putNewKeys(b *testing.B, count int) (perSecond float64) {
-	perSecond, err := runClosedLoop(2048, func(index int) bool { return index < count }, s.putNewKey)
+	isBelowCount := func(index int) bool { return index < count }
+	perSecond, _, err := stream{concurrency: 2048, perSecond: *fillRate}.runWhile(
+		isBelowCount, pickUniformKey, s.putNewKey,
+	)
 	require.NoError(b, err)
 	return perSecond
 }
@@ -107,7 +114,8 @@ func (s *largeStore) measureCost(b *testing.B, run func() (operationCount float6
 	after := s.measureUsage(b)
 	b.ReportMetric((after.cpuTime-before.cpuTime).Seconds()*1e6/divisor, "cpu-µs/op")
 	b.ReportMetric(float64(after.readBytes-before.readBytes)/divisor, "read-B/op")
-	b.ReportMetric(float64(after.writtenBytes-before.writtenBytes)/divisor, "written-B/op")
+	b.ReportMetric(float64(after.writtenBytes-before.writtenBytes)/divisor, "dirtied-B/op")
+	b.ReportMetric(float64(after.deviceBytes-before.deviceBytes)/divisor, "device-B/op")
 	b.ReportMetric(float64(after.tableBytes-before.tableBytes)/divisor, "table-B/op")
 }
 
@@ -171,7 +179,6 @@ func (s *largeStore) measureReplacement(b *testing.B) {
 		}, 10*time.Minute, 50*time.Millisecond)
 	}
 	waitUntilReplicated(false)
-	startCPU := s.measureServerCPU(b, nodes[:len(nodes)-1])
 	startTime := time.Now()
 	require.NoError(b, s.cluster.StartNode(node))
 	var isDone atomic.Bool
@@ -198,7 +205,6 @@ func (s *largeStore) measureReplacement(b *testing.B) {
 	b.ReportMetric(megabytes, "MB")
 	b.ReportMetric(seconds, "transfer-s")
 	b.ReportMetric(megabytes/seconds, "MB/s")
-	b.ReportMetric((s.measureServerCPU(b, nodes)-startCPU).Seconds()*1000/megabytes, "cpu-ms/MB")
 	reportLatencies(b, "put-", putLatencies)
 	reportLatencies(b, "get-", getLatencies)
 }

@@ -142,9 +142,9 @@ func runClosedLoop(
 	return float64(int(nextIndex.Load())-concurrency) / time.Since(startTime).Seconds(), err
 }
 
-// measureServerCPU returns the CPU time that nodes have used.
-func (l *load) measureServerCPU(b *testing.B, nodes []*devcluster.Node) (total time.Duration) {
-	for _, node := range nodes {
+// measureServerCPU returns the CPU time that the metadata servers have used.
+func (l *load) measureServerCPU(b *testing.B) (total time.Duration) {
+	for _, node := range l.cluster.ListNodes(config.RoleMetadata) {
 		process, err := procfs.NewProc(node.PID)
 		require.NoError(b, err)
 		stat, err := process.Stat()
@@ -213,8 +213,7 @@ func (l *load) runTimedLoad(b *testing.B, pickKey keyPicker, commits, lookups st
 	var loops errgroup.Group
 	var commitRate, lookupRate float64
 	var commitLatencies, lookupLatencies []time.Duration
-	nodes := l.cluster.ListNodes(config.RoleMetadata)
-	startCPU := l.measureServerCPU(b, nodes)
+	startCPU := l.measureServerCPU(b)
 	loops.Go(func() (err error) {
 		commitRate, commitLatencies, err = commits.run(pickKey, l.commitKey)
 		return err
@@ -226,7 +225,7 @@ func (l *load) runTimedLoad(b *testing.B, pickKey keyPicker, commits, lookups st
 	require.NoError(b, loops.Wait())
 	b.ReportMetric(commitRate, "commits/s")
 	b.ReportMetric(lookupRate, "lookups/s")
-	b.ReportMetric((l.measureServerCPU(b, nodes)-startCPU).Seconds()/loadDuration.Seconds(), "server-cores")
+	b.ReportMetric((l.measureServerCPU(b)-startCPU).Seconds()/loadDuration.Seconds(), "server-cores")
 	reportLatencies(b, "commit-", commitLatencies)
 	reportLatencies(b, "lookup-", lookupLatencies)
 }

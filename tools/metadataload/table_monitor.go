@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/prometheus/procfs/blockdevice"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -99,12 +100,14 @@ type usage struct {
 	// readBytes are read from the device. writtenBytes counts each folio of the page cache that becomes dirty.
 	readBytes, writtenBytes uint64
 	tableBytes              int64
+	// deviceBytes is what all processes have written to the device of the data, or 0 if it is no block device.
+	deviceBytes uint64
 }
 
 func (s *largeStore) measureUsage(b *testing.B) usage {
-	nodes := s.cluster.ListNodes(config.RoleMetadata)
-	total := usage{cpuTime: s.measureServerCPU(b, nodes), tableBytes: s.monitor.createdBytes.Load()}
-	for _, node := range nodes {
+	total := usage{cpuTime: s.measureServerCPU(b), tableBytes: s.monitor.createdBytes.Load()}
+	total.deviceBytes = readDeviceWrittenBytes(b, s.cluster.Directory)
+	for _, node := range s.cluster.ListNodes(config.RoleMetadata) {
 		process, err := procfs.NewProc(node.PID)
 		require.NoError(b, err)
 		counters, err := process.IO()
@@ -113,4 +116,20 @@ func (s *largeStore) measureUsage(b *testing.B) usage {
 		total.writtenBytes += counters.WriteBytes
 	}
 	return total
+}
+
+func readDeviceWrittenBytes(b *testing.B, path string) uint64 {
+	const sectorBytes = 512
+	var status unix.Stat_t
+	require.NoError(b, unix.Stat(path, &status))
+	fileSystem, err := blockdevice.NewDefaultFS()
+	require.NoError(b, err)
+	devices, err := fileSystem.ProcDiskstats()
+	require.NoError(b, err)
+	for _, device := range devices {
+		if unix.Mkdev(device.MajorNumber, device.MinorNumber) == status.Dev {
+			return device.WriteSectors * sectorBytes
+		}
+	}
+	return 0
 }
