@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"encoding/binary"
@@ -194,13 +195,23 @@ func (s *largeStore) measureReplacement(b *testing.B) {
 		_, getLatencies, err = probe.runWhile(isRunning, pickUniformKey, s.getKey)
 		return err
 	})
-	require.Eventually(b, func() bool { return len(listTables(node, "snapshots")) > 0 }, time.Minute, time.Millisecond)
-	b.ReportMetric(time.Since(startTime).Seconds(), "start-s")
-	startTime = time.Now()
+	// The rate excludes the start of the server and the promotion of its replicas, which do not depend on their size.
+	var firstTableTime, lastTableTime time.Time
+	probes.Go(func() error {
+		for ; !isDone.Load(); time.Sleep(10 * time.Millisecond) {
+			if len(listTables(node, "snapshots")) > 0 {
+				lastTableTime = time.Now()
+				firstTableTime = cmp.Or(firstTableTime, lastTableTime)
+			}
+		}
+		return nil
+	})
 	waitUntilReplicated(true)
-	seconds := time.Since(startTime).Seconds()
+	b.ReportMetric(time.Since(startTime).Seconds(), "total-s")
 	isDone.Store(true)
 	require.NoError(b, probes.Wait())
+	seconds := lastTableTime.Sub(firstTableTime).Seconds()
+	require.Positive(b, seconds, "duration of the transfer")
 	megabytes := float64(sumSizes(listTables(node, "state"))) / 1e6
 	b.ReportMetric(megabytes, "MB")
 	b.ReportMetric(seconds, "transfer-s")

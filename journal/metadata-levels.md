@@ -1,0 +1,98 @@
+# The levels of the metadata database, and snapshots
+
+## Problem
+
+Loading 100 million objects wrote 5,900 bytes per put and replica, to store 284. Replacing a server ran at 65 to 140 MB/s.
+No measurement had a database that was larger than memory.
+
+## Method
+
+Every size of the database is a multiple of its memtable, so a small `cache_size` gives the shape of a large store with few keys.
+`bin/metadataload LargeStore` uses that. No memory cgroup was available, so it evicts the tables from the page cache every 100 ms instead.
+The machine's 32 cores had a load of 20 to 90, so bytes are reliable, CPU times are rough, and latencies are mostly noise.
+
+To compare options, the batches of one server (24 shards, 1+2 stripes, 1,000 key prefixes) were recorded, and replayed into Pebble with a memtable
+of 512 KiB. That corresponds to 29 million objects on a server. The figures are for the second half, in one run each, and compactions always keep up.
+
+## Where the bytes went
+
+| Bytes per put | |
+|---|---|
+| rows, before compression: `v`; `a`; `o`; `b` | 250; 99; 74; 18 |
+| flushes | 440 |
+| L0 into the base level | **3,386** |
+| the base level into the last | 1,014 |
+| the log | its entry, and about one page for each sync |
+
+Each flush spans all groups, so each compaction of L0 rewrote the whole base level, which was seven times as large and not compressed.
+Compactions were not attributed to tables; they rewrite all rows of their range alike.
+
+**Two measurements mislead.** A saturated server lets L0 grow, and merges more at once: v0.4.0 wrote 2,396 bytes of tables per put
+when saturated, and 4,211 at 6,000 puts a second. And `write_bytes` in `/proc/PID/io` counts whole folios. A synced write of 3,000 bytes into a
+zero-filled segment counted as 230 to 265 KB, while a loop device received 7,090 bytes. Zero-filling in pages corrects the counter and saves
+no write, so it was not done.
+
+## Options
+
+Sizes are in memtables. Each row adds to the previous one.
+
+| Change | Table bytes per put | CPU of the replay, µs | Tables | Sorted runs that a read may visit |
+|---|---|---|---|---|
+| Before: base level of 32, 8 sublevels, only the last level compressed | 4,841 | 49 | 423 | 6.4 |
+| Base level of 6 | 3,423 | 35 | 285 | 6.6 |
+| All levels compressed | 2,800 | 41 | 248 | 6.6 |
+| Tables of 1/4 in the base level | 2,660 | 42 | 480 | 7.1 |
+| Also in the next level; multiplier 6; 12 sublevels | 2,110 | 37 | 864 | 9.1 |
+| 16 sublevels (kept) | 1,981 | 36 | 823 | 11.1 |
+| Before, at 96 million objects | 5,191 | 60 | 1,156 | 7.5 |
+| Kept, at 96 million | 2,344 | 54 | 2,136 | 12.1 |
+
+| Rejected | Result |
+|---|---|
+| Compression alone | 4,546 against 4,761: the base level holds more rows, and is rewritten as often |
+| Value separation from 48 bytes | 3,998 against 4,761. Values were still written six times, and a listing would read scattered blocks |
+| A table boundary at `a`, `o` and `v` of each group (`SpanPolicyFunc`) | 1,645, the best result, with five times the files. Small tables then move to the last level unmerged, and each flush syncs three files for each group |
+| A base level of 2; a multiplier of 3 or 4 | 2,410; 2,034 and 2,204, against 2,001 with 4 and 6. More levels cost what smaller steps save |
+| No multi-level compactions | 2,682 against 2,660 |
+| Shorter rows | Not built. About 200 of the 310 stored bytes are random: keys, IDs and checksums |
+
+## Reads
+
+Nothing collapsed without the page cache at the measured size. But a filter is read whole, and grows with its table. One read of a table with 100,000 rows
+loaded 174 KB of filter, index and data, and now loads under 16. By arithmetic, the filters of the second to last level of 1.8 TB would exceed the cache, so each put would load one.
+The last two levels therefore have no filter (`Get` never used that of the last), and index blocks have 4 KiB instead of 64.
+
+**The cost is CPU in reads that miss the row cache.** With a block cache of 4% of the data:
+
+| Replay, µs | Present key | Absent key |
+|---|---|---|
+| Before | 29 | 19 |
+| 12 sublevels, filters above the last level | 35 | 24 |
+| 16 sublevels | 36 | 26 |
+| No filter in the last two levels (kept; measured with index blocks of 16 KiB) | 41 | 30 |
+| Blocks of 16 KiB in the last level (rejected, although a snapshot took a quarter less CPU) | 48 | 29 |
+
+A put gains about as much in compactions as it loses in its read.
+
+## Snapshots
+
+A stream read a chunk, sent it, and waited for the receiver to write it. CPU time for 175 MB of tables, which are 252 MB of chunks:
+
+| | Sender | Receiver |
+|---|---|---|
+| Before | 0.88 s | 2.52 s |
+| Writes of 256 KiB instead of 4; rows of the state machine skip the checks for Raft's own keys | 0.82 s | 1.69 s |
+
+The sender now also reads the next chunk while one is in flight, so a stream takes the longer of the two times instead of their sum.
+The receiver starts writeback every MiB, so that a sync of its log does not wait behind a whole table. That was not measured by itself.
+
+Not built: sending table files, which avoids decoding but needs an atomic installation of overlapping levels; compressed chunks;
+and more streams, which would take the senders' processors from their clients.
+
+## Safety
+
+- No format changes. v0.4.0 reads every table that these options produce: compression, block sizes and filters are recorded in each table. So nothing depends on the revision.
+- The disk's reserve assumes that L0 and the base level have under 64 memtables. They had 8 + 32, and now have 16 + 6.
+- A stream still reads from one iterator, has one chunk in flight, and checks its leadership before it sends each chunk.
+  It returns only after the last reply, so Raft learns of a snapshot only once it is installed. Two buffers alternate, and none is reused after an error.
+- The receiver checks the order and range of every row, as before. The skipped checks match only keys with tag 0. Each table is synced before its ingestion.
