@@ -43,6 +43,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The metadata server's CPU](metadata-speed.md)
 - [Stalls and the tail of the metadata servers](metadata-stalls.md)
 - [Which mechanisms of the metadata servers pay](metadata-mechanisms.md)
+- [The levels of the metadata database, and snapshots](metadata-levels.md)
 - [Full metadata disks](metadata-space.md)
 - [Hot shards, and the confirmation's round trip](hot-lookups.md)
 - [Listings after a mass deletion](listing-tombstones.md)

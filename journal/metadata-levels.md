@@ -72,7 +72,9 @@ The last two levels therefore have no filter (`Get` never used that of the last)
 | No filter in the last two levels (kept; measured with index blocks of 16 KiB) | 41 | 30 |
 | Blocks of 16 KiB in the last level (rejected, although a snapshot took a quarter less CPU) | 48 | 29 |
 
-A put gains about as much in compactions as it loses in its read.
+A paced put gains about as much in compactions as it loses in its read: 193 µs of a server's CPU against 191 with v0.4.0.
+`peak` at 3,000 ops/s took 77 to 80 s of the metadata servers' CPU with the new levels, and 76 to 83 with the old ones, in three alternating runs of 40 s.
+Its put p99 was 6.5 to 15.6 ms against 5.9 to 6.6, under a varying load of other processes. Those runs are too short to fill L0.
 
 ## Snapshots
 
@@ -86,8 +88,11 @@ A stream read a chunk, sent it, and waited for the receiver to write it. CPU tim
 The sender now also reads the next chunk while one is in flight, so a stream takes the longer of the two times instead of their sum.
 The receiver starts writeback every MiB, so that a sync of its log does not wait behind a whole table. That was not measured by itself.
 
-Not built: sending table files, which avoids decoding but needs an atomic installation of overlapping levels; compressed chunks;
-and more streams, which would take the senders' processors from their clients.
+Not built: sending table files, which avoids decoding but needs an atomic installation of overlapping levels; and compressed chunks.
+
+Whole replacements of 800,000 objects ran at 314 and 331 MB/s, against 226 and 219 with v0.4.0, whose rows are a fifth smaller. The disk takes 2,100 MB/s.
+Eight streams for each sender instead of four gave 334 against 237, so they were dropped. These transfers last under a second. The likely reason for both results is
+that each group starts at its next heartbeat, within 500 ms; that was not verified, and a larger store was not measured.
 
 ## Safety
 
