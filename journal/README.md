@@ -92,6 +92,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Hedging reads and writes](hedging.md)
 - [Hot objects](hot-objects.md)
 - [Batches, and publishing small files in packs](packs.md)
+- [A run in one shard, against packs per shard](run-commit.md)
 - [Reading and removing a run in batches](batched-reads.md)
 - [Manifests of 10 million files](manifests.md)
 - [What success means for publish, download and get](runs-and-local-files.md)

@@ -2,7 +2,7 @@
 
 Spans, encryption, byte-range reads and `object_layout` are built as [Layout](#layout), [Encryption](#encryption) and [Upgrade](#upgrade) describe; [their record](#what-building-it-changed)
 has the measurements. [Packs](packs.md) and [rewrites](pack-rewrite.md) are built too, and their entries replace the design here where they differ. All payloads are still inside TLS.
-[Prefix delegation](#the-model) is only model-checked, and the costs at 1,000 servers are calculated. Paths are below `internal/`, and `shard/` is `metadata/shard/`.
+[Prefix delegation](#the-model) was model-checked, [measured and rejected](run-commit.md), and the costs at 1,000 servers are calculated. Paths are below `internal/`, and `shard/` is `metadata/shard/`.
 
 Three problems change the same rows, so they get one format.
 
@@ -347,6 +347,7 @@ An earlier draft added a fixed offset to the owner's log index in place of D4. T
 
 Delegation with `CommitPack` already gives packs in path order, full stripes and one entry for 1,024 files. `CommitRun` adds only atomicity and removal in one entry.
 So measure in that order. Keep delegation only if packs per shard, with batched lookups and byte-range reads, miss the targets on `Tiles` or `Chunks` and delegation meets them.
+[It did not](run-commit.md#verdict).
 
 ## Publishing while the instrument writes
 
