@@ -7,8 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -44,22 +42,6 @@ func Main(m *testing.M) int {
 		return 1
 	}
 	return m.Run()
-}
-
-// ReservePorts returns the first of 100 ports that no other test uses until t ends.
-// They are below Linux's ephemeral range; the reservation is a listener on the next port.
-func ReservePorts(t testing.TB) int {
-	const firstPort, blockSize, blockCount = 20_000, 101, 120
-	for _, blockIndex := range rand.Perm(blockCount) {
-		basePort := firstPort + blockIndex*blockSize
-		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", basePort+blockSize-1))
-		if err == nil {
-			t.Cleanup(func() { listener.Close() })
-			return basePort
-		}
-	}
-	require.FailNow(t, "no free block of ports")
-	return 0
 }
 
 // Cluster is a local cluster that stops when its test ends.
