@@ -1,6 +1,8 @@
 version: "2"
 
 run:
+  # The default lock is machine-wide, so a run in another checkout would fail this one.
+  allow-parallel-runners: true
   build-tags:
     - assertions
     - clients
