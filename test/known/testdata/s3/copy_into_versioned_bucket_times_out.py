@@ -10,7 +10,8 @@ READ_TIMEOUT_SECONDS = 15
 
 
 def run_scenario():
-    s3.start_default_cluster()
+    # With a sole voter, the lookup of the source would wait for the witnesses on the paused servers.
+    s3.start_default_cluster(replica_count=3)
     if not s3.IS_CONTROL:
         s3.enable_versioning()
     s3.put_content("source", b"A" * 8 * cluster.MIB)

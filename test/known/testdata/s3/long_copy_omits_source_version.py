@@ -10,7 +10,8 @@ import s3_support as s3
 
 
 def run_scenario():
-    s3.start_default_cluster()
+    # With a sole voter, the lookup of the source would wait for the witnesses on the paused servers.
+    s3.start_default_cluster(replica_count=3)
     s3.enable_versioning()
     s3.require_status(s3.send_request("PUT", bucket="mirror"), 200)
     source = s3.require_status(s3.send_request("PUT", "source", body=b"A" * 8 * cluster.MIB), 200)
