@@ -103,7 +103,7 @@ func TestAdoptionKeepsFileThatAnEarlierRecoveryRestored(t *testing.T) {
 		configureOnePack(options)
 		options.StorageCount = 12
 	}
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
 		f.publishPack()
 		backup := f.copyMetadata()
 		restoredKey := formatPackedKey(packedFileCount - 1)

@@ -27,7 +27,7 @@ func readInode(file *os.File, info fs.FileInfo) inodeState {
 	switch fileSystemType {
 	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
 		// A file system in memory has no writeback, so a store to a page that is mapped updates no timestamp. A mapping
-		// on overlayfs holds only the file of the upper layer, which a lease does not cover, and which may be in memory.
+		// on overlayfs holds only the upper layer's file, which a lease does not cover, and which may be in memory.
 		inode.hidesMappedWrites = true
 		inode.hasChangeTime = true
 	case unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC:
