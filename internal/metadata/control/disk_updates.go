@@ -12,6 +12,8 @@ import (
 const (
 	// maxPlannedDiskBytes keeps a plan within one log entry. The next plans change the remaining disks.
 	maxPlannedDiskBytes = 1 << 20
+	// maxSelectedDiskBytes bounds each further step of a plan that can change any number of disks.
+	maxSelectedDiskBytes = maxPlannedDiskBytes / 2
 	// maxSpaceUpdateCount bounds the disks whose space a plan updates without urgency.
 	maxSpaceUpdateCount = 512
 )
@@ -30,6 +32,17 @@ func (d *draft) updateDisksWithin(budgetBytes *int, update func(*protocol.Disk))
 		update(disk)
 		if wasUnchanged && !disk.EqualVT(base) {
 			*budgetBytes -= disk.SizeVT()
+		}
+	}
+}
+
+// updateSelectedDisks applies update to the first maxSelectedDiskBytes of selected disks. It must deselect them.
+func (d *draft) updateSelectedDisks(isSelected func(*protocol.Disk) bool, update func(*protocol.Disk)) {
+	budgetBytes := maxSelectedDiskBytes
+	for _, disk := range d.Disks {
+		if (budgetBytes > 0) && isSelected(disk) {
+			update(disk)
+			budgetBytes -= disk.SizeVT()
 		}
 	}
 }

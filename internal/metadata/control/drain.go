@@ -212,11 +212,11 @@ func (d *draft) finishDrains(reports map[protocol.ShardID]*protocol.GroupReport)
 	}
 	// A better copy, from which the recovery can be repeated, may reference fragments that these shards do not.
 	mayRecoverAgain := slices.ContainsFunc(d.Groups, (*protocol.Group).HasUnconfirmedRecovery)
-	for _, disk := range d.Disks {
-		isDrained := (disk.State == stateDraining) && (drainedShardCounts[disk.Id] == d.Settings.ShardCount)
-		if isDrained && !mayRecoverAgain {
-			disk.State = stateRemoved
-		}
+	isDrained := func(disk *protocol.Disk) bool {
+		return (disk.State == stateDraining) && (drainedShardCounts[disk.Id] == d.Settings.ShardCount)
+	}
+	if !mayRecoverAgain {
+		d.updateSelectedDisks(isDrained, func(disk *protocol.Disk) { disk.State = stateRemoved })
 	}
 	for _, node := range d.Nodes {
 		if node.State == stateDraining && !d.holdsData(node.Id) && !d.getWitnessGroup().HasMember(node.Id) {

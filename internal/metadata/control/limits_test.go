@@ -190,3 +190,56 @@ func TestDelayedMaintenanceRequestHasNoEffect(t *testing.T) {
 	require.Error(t, send(start))
 	require.False(t, f.Node(1).IsInMaintenance())
 }
+
+// A plan that exceeded a log entry would be refused each time, together with its changes of the nodes' liveness.
+func TestPlansThatChangeMostDisksOnceFitInLogEntries(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepareDisk func(*protocol.Disk)
+		isPending   func(*protocol.Disk) bool
+	}{
+		"finished drains": {
+			func(disk *protocol.Disk) { disk.State = stateDraining },
+			func(disk *protocol.Disk) bool { return disk.State == stateDraining },
+		},
+		"replaced disks": {
+			func(disk *protocol.Disk) { disk.State, disk.IsReplaced = stateLost, true },
+			func(disk *protocol.Disk) bool { return disk.State == stateLost },
+		},
+		"returned disks": {
+			func(disk *protocol.Disk) { disk.IsReturned = true },
+			(*protocol.Disk).GetIsReturned,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newMapFixture(t)
+			f.addFleet(stateActive)
+			observed := newObservation()
+			var diskIDs []protocol.DiskID
+			f.modify(func(d *draft) {
+				for _, disk := range d.Disks {
+					c.prepareDisk(disk)
+					diskIDs = append(diskIDs, disk.Id)
+					observed.diskOutages[disk.Id] = time.Hour
+				}
+			})
+			for planCount := 0; slices.ContainsFunc(f.Disks(), c.isPending); planCount++ {
+				require.Less(t, planCount, 20)
+				epoch := f.Epoch()
+				report := &protocol.RepairReport{
+					CountEpoch: epoch, DrainedDiskIds: diskIDs, OpenCountSum: f.SumDiskOpenCounts(),
+					UnreachableDisksHash: f.HashUnreachableDisks(),
+				}
+				observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{}
+				for shardID := range protocol.ShardID(f.Settings().ShardCount) {
+					observed.groupReports[shardID] = &protocol.GroupReport{Repair: report}
+				}
+				f.modify(func(d *draft) {
+					d.releaseReturnedDisks(observed, time.Minute)
+					d.finishDrains(observed.groupReports)
+					d.drainReplacedDisks(observed, time.Minute)
+				})
+				require.Less(t, f.Delta(epoch).SizeVT(), multiraft.MaxProposalBytes/2)
+			}
+		})
+	}
+}

@@ -19,11 +19,7 @@ func (d *draft) drainReplacedDisks(observed *observation, lostTimeout time.Durat
 	if !slices.ContainsFunc(d.Disks, isDue) || (d.findWorstStripeState(observed) != stripeComplete) {
 		return
 	}
-	for _, disk := range d.Disks {
-		if isDue(disk) {
-			d.setDrainState(disk, stateDraining)
-		}
-	}
+	d.updateSelectedDisks(isDue, func(disk *protocol.Disk) { d.setDrainState(disk, stateDraining) })
 }
 
 // releaseReturnedDisks resumes the reclamation on returned disks once no stripe can need their obsolete fragments.
@@ -44,9 +40,7 @@ func (d *draft) releaseReturnedDisks(observed *observation, lostTimeout time.Dur
 	if slices.ContainsFunc(d.Disks, mayBeNeeded) {
 		return
 	}
-	for _, disk := range d.Disks {
-		disk.IsReturned = false
-	}
+	d.updateSelectedDisks((*protocol.Disk).GetIsReturned, func(disk *protocol.Disk) { disk.IsReturned = false })
 }
 
 // stripeState is ordered by severity.
