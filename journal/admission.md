@@ -167,3 +167,5 @@ It now has 15 again, and counts only the lease polls apart. A trace showed the c
 | **The queue may grow for one more latency, 0.5 s at most** | 0 of 402 |
 
 Less traffic only made the failure rarer. The chosen rule detects an overload up to 0.7 s later while steps are slow. The model's overload tests pass with it; the overload benchmark was not repeated.
+
+**Review.** A model that had not written the code read the rule of one more latency, and found no defect.

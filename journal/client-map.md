@@ -50,3 +50,5 @@ Only the three requests with which a recovery installs a map may exceed 4 MiB.
 - A node saves the changes since its complete file, and rewrites that once those saves add up to its size. 100 single changes of 1,000 disks took about 3 complete writes instead of 100.
   If the changes are corrupt, both files are discarded, since the older map alone could lack a witness's seal.
 - Each process still copies one pointer per disk for a change of a disk, and a client then builds its pickers again. Other changes no longer cause that.
+
+**Review.** A model that had not written the code found no defect in the cache or the two files. But finished drains, replaced disks and returned disks were outside the plan's bound: 50,000 of them made an entry of over 6 MB, which would have stopped every plan. Each now has 512 KiB (`TestPlansThatChangeMostDisksOnceFitInLogEntries`). By reading, these remain unbounded: a maintenance that reactivates about 34,000 lost disks, a batch of drains of as many, and a plan that changes 4,096 nodes with labels of 1 KB each.

@@ -101,3 +101,5 @@ that each group starts at its next heartbeat, within 500 ms; that was not verifi
 - A stream still reads from one iterator, has one chunk in flight, and checks its leadership before it sends each chunk.
   It returns only after the last reply, so Raft learns of a snapshot only once it is installed. Two buffers alternate, and none is reused after an error.
 - The receiver checks the order and range of every row, as before. The skipped checks match only keys with tag 0. Each table is synced before its ingestion.
+
+**Review.** A model that had not written the code read the levels and the pipelined stream against these points, and found no defect.

@@ -41,3 +41,5 @@ Keys are hashed, so a cluster in use has no idle shard, and the target needs 256
 | Deletes and verdicts: a request per disk and metadata server | by count | with 36 metadata servers, 1,200 and 2,400 a second at each |
 | The control leader's plan, status and heartbeats | 36 ms a second; 84 at 48,000 disks (`BenchmarkIdleSecond`) | the same |
 | `status` | 210 bytes a disk | 5 MB |
+
+**Review.** A model that had not written the code read the background reads, the digests and the shorter report on the metadata servers' side, and found no defect.

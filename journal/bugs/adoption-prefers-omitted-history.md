@@ -16,3 +16,5 @@ The newest stripe belongs to the latest history, since an attempt's time is neve
 The union of several stripes needs no clock, but a rewrite with several sources.
 
 **Test.** `TestAdoptionKeepsFileThatAnEarlierRecoveryRestored`.
+
+**Review.** A model that had not written the code read the fix, and found no defect beyond these limits.

@@ -10,3 +10,5 @@ Found by a model that reviewed the code. After a restore, an adoption left 15 fi
 **Cost.** In a shard that has ever been recovered, each count reads table `D`, and `P` for each of its rows. That time counts toward the pause between two counts.
 
 **Test.** `TestFilesThatAnAdoptionLostCountAsUnreadable`.
+
+**Review.** A model that had not written the code read the fix, and found no defect.

@@ -18,3 +18,5 @@ server is unresponsive and another fragment is durable. That covers paused serve
 In a cluster of over 2,048 disks, the picker now takes the best of 256 draws.
 
 **Tests.** `TestHedgesLeaveAPausedRack`, `TestHedgesContinueWhileTheirServersAreUnresponsive`, `TestPickBesideAnExcludedRackVisitsFewDisks`.
+
+**Review.** A model that had not written the code read the fix, and found no defect: every pick still obeys the limits per machine and rack.

@@ -34,3 +34,5 @@ the member in both the save's quorum and the recovery's second read need not be 
 
 Three tests assumed that an election alone saves nothing. They keep their assertions and limits, and now arrange that state: by a shutdown
 that hands the shards over, by leaving out an election that the test did not need, and by restoring the files as an election under v0.3.0 would leave them.
+
+**Review.** A model that had not written the code found no wrong answer, and the three tests as strict as before (two have mutants, which still fail them). It found an outage: a full witness records counts but no term start, so after a failover reads now wait for space. `TestKnownIssueReadsFailAfterFailoverWhileWitnessesAreFull` shows it, and the get succeeds without the rule. Preallocating the file, like that of the counts, should end it.

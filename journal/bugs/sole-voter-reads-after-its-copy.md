@@ -23,3 +23,5 @@ intersects the fence's. So the request is refused, and the original stays unveri
   of a site some witness is always down, so each such recovery would need `--accept-unverified-writes`, which skips the check altogether.
 - *A hypervisor's pause during `recover`.* The rule above would cover it if it applied to every group. Each read of the cluster would then pass through the same eight storage servers:
   by calculation 64,000 requests a second on each, for 32 metadata servers with a round every 0.5 ms. Their slowest quorum would be in every get's latency.
+
+**Review.** A model that had not written the code read it against the safety argument, and found no defect.
