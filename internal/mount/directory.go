@@ -33,7 +33,7 @@ func (s *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.D
 	return s.readDirectory(in, func(name fuse.DirEntry, entry *namespace.Entry) bool {
 		entryOut := out.AddDirLookupEntry(name)
 		// The listing may be old. The kernel ignores a zero EntryOut, and looks the name up.
-		if (entryOut != nil) && (entry != nil) && entry.IsPermanent {
+		if (entryOut != nil) && (entry != nil) && (selectEntryTimeout(entry) == permanentTimeout) {
 			s.setEntry(entryOut, entry)
 		}
 		return entryOut != nil

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// permanentTimeout applies to what never changes: the attributes of a node, and the names within a run.
+	// permanentTimeout applies to what never changes: the attributes of a node, and the files within a run.
 	permanentTimeout = 24 * time.Hour
 	// preferredReadBytes is st_blksize, and the kernel's own read-ahead.
 	preferredReadBytes = 128 << 10
@@ -90,10 +90,11 @@ func (s *fileSystem) convertAttributes(entry *namespace.Entry) fuse.Attr {
 // selectEntryTimeout returns how long the kernel may resolve a name to entry without a lookup.
 func selectEntryTimeout(entry *namespace.Entry) time.Duration {
 	switch {
+	case entry.Mode.IsDir() && (entry.IsPermanent || !entry.IsInsideRun()):
+		// Even a permanent directory gets another node once a nested run at its prefix is replaced.
+		return namespace.MaxObservationAge
 	case entry.IsPermanent:
 		return permanentTimeout
-	case entry.Mode.IsDir() && !entry.IsInsideRun():
-		return namespace.MaxObservationAge
 	}
 	// An open gets the current version of a plain object. The entries of a run must all change at once.
 	return 0

@@ -28,6 +28,7 @@ func TestMount(t *testing.T) {
 	cluster := startCluster(t, nil)
 	tests := map[string]func(*fixture){
 		"entries":       testRunKeepsItsEntries,
+		"nested-run":    testJobStaysInItsNestedRun,
 		"versions":      testOpenFileKeepsItsVersion,
 		"shared-cache":  testJobsFetchAFileOnce,
 		"termination":   testTermination,
@@ -78,6 +79,45 @@ func testRunKeepsItsEntries(f *fixture) {
 		assert.NoDirExists(t, bucketMount.joinPath("lab"))
 		assert.NoDirExists(t, runMount.joinPath("many"))
 	})
+}
+
+func testJobStaysInItsNestedRun(f *fixture) {
+	publishFiles := func(prefix, content string, paths ...string) {
+		source := f.TempDir()
+		for _, path := range paths {
+			writeFile(f, filepath.Join(source, path), []byte(content))
+		}
+		require.NoError(f, os.Mkdir(filepath.Join(source, "Analysis"), 0o755))
+		f.publishRun(source, prefix)
+	}
+	publishFiles("42", "outer", "input")
+	publishFiles("42/Analysis", "old", "first", "second")
+	process := f.startMount("", f.TempDir())
+	// A listing can also give the kernel its entries.
+	_, err := os.ReadDir(process.joinPath("42"))
+	require.NoError(f, err)
+	path := process.joinPath("42/Analysis")
+	oldDirectory, err := os.OpenRoot(path)
+	require.NoError(f, err)
+	defer oldDirectory.Close()
+	content, err := oldDirectory.ReadFile("first")
+	require.NoError(f, err)
+	require.Equal(f, "old", string(content))
+
+	_, err = f.store.DeletePrefix(f.Context(), f.bucket, "42/Analysis", client.DeletePrefixOptions{})
+	require.NoError(f, err)
+	publishFiles("42/Analysis", "new", "first", "second")
+	// The open of a directory has no ESTALE after which the kernel would resolve its path again.
+	f.waitUntil(func(t *assert.CollectT) {
+		newDirectory, err := os.OpenRoot(path)
+		require.NoError(t, err)
+		defer newDirectory.Close()
+		content, err := newDirectory.ReadFile("first")
+		require.NoError(t, err)
+		require.Equal(t, "new", string(content))
+	})
+	_, err = oldDirectory.ReadFile("second")
+	require.ErrorIs(f, err, syscall.ESTALE)
 }
 
 func testOpenFileKeepsItsVersion(f *fixture) {

@@ -20,7 +20,10 @@ func (n *Namespace) List(directory Entry) ([]Entry, error) {
 	entries, err := n.listEntries(directory, time.Now())
 	if errors.Is(err, ErrStale) {
 		// A run was replaced between the lookup of its manifest and the read.
-		return n.listEntries(directory, time.Now())
+		entries, err = n.listEntries(directory, time.Now())
+	}
+	for index := 0; (err == nil) && (index < len(entries)); index++ {
+		err = n.assignView(directory, &entries[index])
 	}
 	return entries, err
 }

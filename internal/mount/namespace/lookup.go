@@ -12,6 +12,14 @@ import (
 // LookUp resolves a name in a directory, or fails with fs.ErrNotExist. The directory's own run has precedence,
 // then the other current runs from the outermost on, then a subdirectory, and then a plain object.
 func (n *Namespace) LookUp(parent Entry, name string) (Entry, error) {
+	entry, err := n.lookUpEntry(parent, name)
+	if err == nil {
+		err = n.assignView(parent, &entry)
+	}
+	return entry, err
+}
+
+func (n *Namespace) lookUpEntry(parent Entry, name string) (Entry, error) {
 	if parent.run != nil {
 		entry, isFound, err := n.lookUpOwnEntry(parent, name)
 		if err != nil {
@@ -95,10 +103,7 @@ func (n *Namespace) loadLayers(directory Entry, minTime time.Time) ([]layer, err
 		}
 		layers[index] = t.getLayer(directory.ID.Path)
 	}
-	if directory.ID == n.root.ID {
-		return layers, n.rootRuns.checkLayers(layers)
-	}
-	return layers, nil
+	return layers, n.views.pinLayers(directory, layers)
 }
 
 // getMinNestedLength returns a lower bound of the prefixes of the runs that are nested in that of directory.

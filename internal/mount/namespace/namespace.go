@@ -1,9 +1,10 @@
 // Package namespace presents the keys below a prefix as a read-only tree of directories, files and links.
-// It knows nothing about FUSE. journal/mount.md has the safety argument, which rests on three rules:
+// It knows nothing about FUSE. journal/mount.md has the safety argument, which rests on four rules:
 //
 //  1. An immutable object is visible only through a committed manifest. Publish writes only immutable objects.
 //  2. An Entry never changes. One of a run belongs to one version of its manifest, and so do its descendants.
 //  3. An ID has one content. Another version of a key or of a manifest has other IDs.
+//  4. A directory's Entry shows at most one run of each prefix, also through its descendants.
 package namespace
 
 import (
@@ -53,7 +54,7 @@ type Namespace struct {
 	// unshadowedKeys holds the plain objects that had no directory of the same name.
 	unshadowedKeys hintTable[bool]
 	manifestChecks manifestCheckTable
-	rootRuns       rootRunTable
+	views          viewTable
 	trees          treeCache
 	finds          findCounters
 	walks          walkTable
@@ -68,6 +69,8 @@ type ID struct {
 	Version uint64
 	// ManifestKey is empty outside of runs.
 	ManifestKey string
+	// ViewNumber is that of a directory's view.
+	ViewNumber uint64
 }
 
 // Entry is a directory, a file or a symbolic link.
@@ -77,9 +80,11 @@ type Entry struct {
 	Size       int64
 	ModifiedAt time.Time
 	LinkTarget string
-	// IsPermanent means that the name in its parent Entry will never resolve to another Entry.
+	// IsPermanent means that the name in its parent Entry will never resolve to another Entry, except in ViewNumber.
 	IsPermanent bool
 
+	// view is nil except for a directory.
+	view *view
 	// run is nil outside of runs.
 	run *runs.StoredRun
 	// fileIndex is the index of a run's file in its manifest.
@@ -109,7 +114,7 @@ func (e Entry) ComputeInodeNumber() uint64 {
 func (e Entry) BelongsToRun() bool { return e.run != nil }
 
 // IsInsideRun reports whether a manifest lists e.
-func (e Entry) IsInsideRun() bool { return (e.run != nil) && (e.ID != getRunID(e.run)) }
+func (e Entry) IsInsideRun() bool { return (e.run != nil) && (e.ID.Path != getRunPrefix(e.run)) }
 
 // New returns the tree of the keys below prefix, which need not exist yet. It fails if the client may not list them.
 // ctx must not have a deadline, and its end closes all files.
@@ -122,9 +127,10 @@ func New(ctx context.Context, objects *objectio.Client, bucket, prefix string) (
 	if err != nil {
 		return nil, err
 	}
+	root := Entry{ID: ID{Path: prefix}, Mode: defaultDirectoryMode, ModifiedAt: time.Now(), view: newView(nil, "", 0)}
 	return &Namespace{
 		ctx: admission.WithoutQueueBound(ctx), objects: objects, runs: runs.New(objects), logger: objects.GetLogger(),
-		bucket: bucket, root: Entry{ID: ID{Path: prefix}, Mode: defaultDirectoryMode, ModifiedAt: time.Now()},
+		bucket: bucket, root: root,
 	}, nil
 }
 

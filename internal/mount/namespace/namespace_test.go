@@ -82,8 +82,10 @@ func (f *fixture) removePrefix(prefix string) {
 	require.NoError(f, err)
 }
 
-func (f *fixture) resolvePath(path string) (entry Entry, err error) {
-	entry = f.GetRoot()
+func (f *fixture) resolvePath(path string) (Entry, error) { return f.resolveRelativePath(f.GetRoot(), path) }
+
+func (f *fixture) resolveRelativePath(directory Entry, path string) (entry Entry, err error) {
+	entry = directory
 	for name := range strings.SplitSeq(path, "/") {
 		entry, err = f.LookUp(entry, name)
 		if err != nil {
@@ -230,6 +232,40 @@ func TestRootShowsNoReplacementOfItsRun(t *testing.T) {
 			f.removePrefix("lab/42")
 			_, err = f.List(f.GetRoot())
 			require.ErrorIs(t, err, ErrStale, prefix)
+		}
+	})
+}
+
+func TestDirectoryShowsNoReplacementOfAnotherRun(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.publishRun("42", contents{"input": "1", "listed/shared/": ""})
+		for _, prefix := range []string{"42/listed", "plain"} {
+			// Each job reads one path of a run, and then all paths of its replacement.
+			paths := []string{"top", "shared/file", "own/file"}
+			for _, firstPath := range paths {
+				f.putObject(prefix+"/shared/notes", "", client.PutOptions{})
+				time.Sleep(maxSegmentAge)
+				directory := f.requireEntry(prefix)
+				f.publishRun(prefix, contents{"top": "old", "shared/file": "old", "own/file": "old"})
+				time.Sleep(maxSegmentAge)
+				_, err := f.resolveRelativePath(directory, firstPath)
+				require.NoError(t, err)
+				f.removePrefix(prefix)
+				f.publishRun(prefix, contents{"top": "new", "shared/file": "new", "own/file": "new"})
+				time.Sleep(maxSegmentAge)
+				for _, path := range paths {
+					content, err := f.readFile(f.requireEntry(prefix + "/" + path))
+					require.NoError(t, err)
+					require.Equal(t, "new", content)
+					_, err = f.resolveRelativePath(directory, path)
+					require.ErrorIs(t, err, ErrStale, "%s: %s after %s", prefix, path, firstPath)
+				}
+				_, err = f.List(directory)
+				require.ErrorIs(t, err, ErrStale)
+				require.NotEqual(t, directory.ID, f.requireEntry(prefix).ID)
+				f.readTree(f.GetRoot())
+				f.removePrefix(prefix)
+			}
 		}
 	})
 }
