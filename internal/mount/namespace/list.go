@@ -22,6 +22,9 @@ func (n *Namespace) List(directory Entry) ([]Entry, error) {
 		// A run was replaced between the lookup of its manifest and the read.
 		entries, err = n.listEntries(directory, time.Now())
 	}
+	if (err == nil) && slices.ContainsFunc(entries, func(entry Entry) bool { return !entry.IsPermanent }) {
+		err = n.pinOwnRun(directory)
+	}
 	for index := 0; (err == nil) && (index < len(entries)); index++ {
 		err = n.assignView(directory, &entries[index])
 	}

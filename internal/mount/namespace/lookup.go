@@ -13,6 +13,9 @@ import (
 // then the other current runs from the outermost on, then a subdirectory, and then a plain object.
 func (n *Namespace) LookUp(parent Entry, name string) (Entry, error) {
 	entry, err := n.lookUpEntry(parent, name)
+	if (err == nil) && !entry.IsPermanent {
+		err = n.pinOwnRun(parent)
+	}
 	if err == nil {
 		err = n.assignView(parent, &entry)
 	}

@@ -270,6 +270,29 @@ func TestDirectoryShowsNoReplacementOfAnotherRun(t *testing.T) {
 	})
 }
 
+func TestReplacedRunShowsNoLaterKeys(t *testing.T) {
+	runInCluster(t, func(f *fixture) {
+		f.publishRun("42", contents{"input": "old"})
+		f.putObject("42/logs/notes", "", client.PutOptions{})
+		oldRun := f.requireEntry("42")
+		oldLogs := f.requireEntry("42/logs")
+		f.removePrefix("42")
+		f.publishRun("42", contents{"input": "new", "logs/listed": "new"})
+		f.publishRun("42/qc", contents{"report": "new"})
+		f.putObject("42/logs/notes", "", client.PutOptions{})
+		time.Sleep(maxSegmentAge)
+		for _, path := range []string{"qc/report", "logs/listed"} {
+			_, err := f.resolveRelativePath(oldRun, path)
+			require.ErrorIs(t, err, ErrStale, path)
+			f.requireEntry("42/" + path)
+		}
+		_, err := f.List(oldRun)
+		require.ErrorIs(t, err, ErrStale)
+		_, err = f.LookUp(oldLogs, "listed")
+		require.ErrorIs(t, err, ErrStale)
+	})
+}
+
 func TestRootShowsItsRunAgainAfterAnUndelete(t *testing.T) {
 	runInCluster(t, func(f *fixture) {
 		require.NoError(t, f.store.UpdateBucket(f.Context(), bucket, client.BucketUpdate{Retention: new(time.Hour)}))

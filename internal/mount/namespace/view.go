@@ -10,7 +10,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
-// view implements rule 4 for the runs that a directory shows without belonging to them. A directory has the view of
+// view implements rule 4 for the names that a directory's own run does not list. A directory has the view of
 // its parent, until the run that this view has pinned at the directory's own prefix is no longer current.
 type view struct {
 	// parent, which is nil for the view of the root, holds the pins of the prefixes that are shorter than prefix.
@@ -42,6 +42,41 @@ func newView(parent *view, prefix string, number uint64) *view {
 	return &view{parent: parent, prefix: prefix, number: number, pins: map[string]*runPin{}}
 }
 
+// findOwner returns the view that holds the pin of prefix.
+func (v *view) findOwner(prefix string) *view {
+	for len(prefix) < len(v.prefix) {
+		v = v.parent
+	}
+	return v
+}
+
+// pinOwnRun must follow the lookup of an entry that the run of directory does not list. It fails with ErrStale
+// unless that run is still current, since the entry could otherwise belong to its replacement.
+func (n *Namespace) pinOwnRun(directory Entry) error {
+	if directory.run == nil {
+		return nil
+	}
+	prefix := getRunPrefix(directory.run)
+	current, err := n.findRun(prefix, time.Now())
+	if err != nil {
+		return err
+	}
+	pin := &runPin{checksum: directory.run.GetManifestInfo().Checksum}
+	if !pin.matchesRun(current) {
+		return ErrStale
+	}
+	n.views.mutex.Lock()
+	defer n.views.mutex.Unlock()
+	pins := directory.view.findOwner(prefix).pins
+	if pins[prefix] == nil {
+		pins[prefix] = pin
+	}
+	if !pins[prefix].matchesRun(current) {
+		return ErrStale
+	}
+	return nil
+}
+
 // pinLayers pins the other runs that list directory, and fails with ErrStale unless layers include every pinned one.
 func (t *viewTable) pinLayers(directory Entry, layers []layer) error {
 	t.mutex.Lock()
@@ -50,10 +85,7 @@ func (t *viewTable) pinLayers(directory Entry, layers []layer) error {
 		if len(prefix) < getMinNestedLength(directory) {
 			continue
 		}
-		owner := directory.view
-		for len(prefix) < len(owner.prefix) {
-			owner = owner.parent
-		}
+		owner := directory.view.findOwner(prefix)
 		index := slices.IndexFunc(layers, func(l layer) bool { return getRunPrefix(l.tree.run) == prefix })
 		pin := owner.pins[prefix]
 		switch {

@@ -17,6 +17,8 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 			"TestRunAppearsAtItsCommitAndLeavesNoDirectory"),
 		"pinned-run": makeRule(namespacePath+"/lookup.go", "n.views.pinLayers(directory, layers)", "nil",
 			"TestDirectoryShowsNoReplacementOfAnotherRun"),
+		"pinned-own-run": makeRule(namespacePath+"/lookup.go", "n.pinOwnRun(parent)", "nil",
+			"TestReplacedRunShowsNoLaterKeys"),
 		"version-in-id": makeRule(namespacePath+"/namespace.go", "Path: info.Key, Version: info.Version",
 			"Path: info.Key", "TestOpenFileKeepsItsVersion"),
 		"multipart-content": makeRule("internal/client/runs/run_open.go", "if isPublishedVersion || ",
