@@ -13,7 +13,7 @@ All times below are from one shared 32-core VM with a load average of 30 to 140,
 2. **A run is whole.** Its entries come from one version of its manifest, and not from a listing. The node of its directory holds that version, and so do all nodes below it.
    So only one name changes at a commit or a removal. Where the mount point is inside a run, that is several names: the kernel may cache none of them,
    and they are resolved from one observation of the manifest. A prefix has one such request in flight, so observations never go back in time.
-   Such a mount shows only its [first run](bugs/mount-root-mixes-runs.md).
+   Such a mount, like every directory's node, shows only the [first run](bugs/mount-root-mixes-runs.md) of each prefix.
 3. **A run appears at once.** A name is reported absent only after requests that began during the call. Below a run, the kernel and a segment (below) may each be a little older.
 4. **A file has the listed content.** An open accepts a current or retained version only with the manifest's size and checksum. A multipart object has no such checksum. It is accepted
    if it is the immutable version that an immutable manifest lists, and otherwise only after a whole read.
@@ -23,9 +23,9 @@ All times below are from one shared 32-core VM with a load average of 30 to 140,
 7. **The cache on disk cannot be wrong.** Each load checks an XXH3-128 of the bytes, seeded with the bucket, key, version, write ID, size, checksum and chunk index. So it needs no lock, sync or recovery.
    Only an authorized lookup yields those values, and only the file's owner can write or read it.
 
-`test/mount` checks 1, 2, 5 and 6 under kills, overwrites and removals. Rules 1, 3, 4, 5 and 7 have mutants.
+`test/mount` checks 1, 2, 5 and 6 under kills, overwrites and removals. Rules 1 to 5 and 7 have mutants.
 
-**At 1,000 servers with one down,** an idle mount sends only lease renewals for its open files. A job inside a run costs one lookup of the manifest every 0.1 s, one lookup for each open, and at most one listing,
+**At 1,000 servers with one down,** an idle mount sends only lease renewals for its open files. A job inside a run costs one lookup of the manifest every 0.1 s, one lookup for each open and each name outside the manifest, and at most one listing,
 of 32 requests, for each active segment every 0.2 s. A dead storage server costs a hedge, and a dead metadata server an election's wait.
 
 ## Decisions
