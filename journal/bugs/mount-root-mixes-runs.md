@@ -13,7 +13,7 @@ Following the replacement only for new processes: FUSE does not say whether a lo
 
 ## Other directories
 
-Four more cases gave the same mixture. The first three were shown with a real mount, and the last in a test.
+Four more cases gave the same mixture. The first three were shown with a real mount; the last follows from the code.
 
 - The job is in a nested run whose directory the enclosing run lists, such as its empty `Analysis`. That node belongs to the enclosing run.
 - The job is in a replaced run, and reads a nested run that was published below the replacement.

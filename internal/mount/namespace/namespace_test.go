@@ -82,7 +82,9 @@ func (f *fixture) removePrefix(prefix string) {
 	require.NoError(f, err)
 }
 
-func (f *fixture) resolvePath(path string) (Entry, error) { return f.resolveRelativePath(f.GetRoot(), path) }
+func (f *fixture) resolvePath(path string) (Entry, error) {
+	return f.resolveRelativePath(f.GetRoot(), path)
+}
 
 func (f *fixture) resolveRelativePath(directory Entry, path string) (entry Entry, err error) {
 	entry = directory
