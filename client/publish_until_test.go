@@ -346,3 +346,38 @@ func TestConcurrentPublishersShareARunUpload(t *testing.T) {
 		}
 	})
 }
+
+func TestPublishUntilFailsIfItsMarkerIsRemoved(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		writeAt(t, filepath.Join(directory, "reads"), 0, 100)
+		// Progress blocks the first pass, as a long upload does.
+		resumed := make(chan struct{})
+		options := client.PublishOptions{Progress: func(client.Progress) { <-resumed }}
+		p := f.startPublisher(f.store, bucket, directory, options)
+		time.Sleep(settleTime)
+		writeMarker(t, directory)
+		time.Sleep(settleTime)
+		err := os.Remove(filepath.Join(directory, instrument.MarkerName))
+		close(resumed)
+		require.NoError(t, err)
+		p.done.Wait()
+		require.ErrorIs(t, p.err, client.ErrFileChanged)
+		require.ErrorContains(t, p.err, "marker")
+		require.Zero(t, f.countKeys(bucket))
+	})
+}
+
+func TestPublishUntilFailsIfItsMarkerIsRemovedDuringTheLastPass(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		writeAt(t, filepath.Join(directory, "reads"), 0, 100)
+		writeMarker(t, directory)
+		removeMarker := func(client.Progress) { _ = os.Remove(filepath.Join(directory, instrument.MarkerName)) }
+		p := f.startPublisher(f.store, bucket, directory, client.PublishOptions{Progress: removeMarker})
+		p.done.Wait()
+		require.ErrorIs(t, p.err, client.ErrFileChanged)
+		require.ErrorContains(t, p.err, "marker")
+		require.Zero(t, f.countKeys(bucket))
+	})
+}

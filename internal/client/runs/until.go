@@ -37,10 +37,16 @@ const (
 var errNoChangeTime = errors.New("the file system has no reliable change time, so every file is read again after the " +
 	"marker; if no writer restores modification times, --trust-mtime (TrustsModificationTimes) avoids that")
 
+// errMarkerRemoved is final, because the directory may now hold the beginning of another run.
+var errMarkerRemoved = fmt.Errorf("%w: the marker was removed before the commit; "+
+	"publish the complete directory to the same prefix, which continues the upload", objectio.ErrFileChanged)
+
 // follower is the state of a Publish with PublishOptions.Until.
 type follower struct {
 	*publication
 	marker markerSearch
+	// hasSeenMarker is set once a try has found the marker.
+	hasSeenMarker bool
 	// storedPaths holds the paths whose keys existed at the start. They cannot be replaced, so they are not staged.
 	storedPaths map[string]bool
 	// nextWarningAt limits the calls of PublishOptions.OnWarning.
@@ -91,6 +97,9 @@ func (f *follower) parseArguments(directory string) (err error) {
 
 // isRetriedByFollower reports whether an outage, an expiry of staged data or a change of the directory explains err.
 func isRetriedByFollower(err error) bool {
+	if errors.Is(err, errMarkerRemoved) {
+		return false
+	}
 	runError, isRunError := errors.AsType[*RunError](err)
 	if isRunError {
 		return !slices.ContainsFunc(runError.Problems, isLastingProblem)
@@ -118,6 +127,10 @@ func (f *follower) reportWarning(err error) {
 // followAndPublish is one try. Each begins with what the earlier ones have staged.
 func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
 	hasMarker := f.marker.findMarker(ctx, "", true)
+	if f.hasSeenMarker && !hasMarker {
+		return RunInfo{}, f.explainMissingMarker(ctx)
+	}
+	f.hasSeenMarker = hasMarker
 	var err error
 	if !hasMarker {
 		err = f.checkPrefix(ctx)
@@ -131,6 +144,7 @@ func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
+	f.hasSeenMarker = true
 	if !f.options.TrustsModificationTimes {
 		f.stager.forgetEntries(func(state localfile.State) bool { return !state.HasChangeTime() })
 	}
@@ -143,12 +157,28 @@ func (f *follower) followAndPublish(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
+	// An upload may have lasted long after the marker. verifyDirectory confirms f.scan after this search.
+	if !f.marker.findMarker(ctx, "", true) {
+		return RunInfo{}, f.explainMissingMarker(ctx)
+	}
 	f.stager.setScan(f.scan)
 	err = f.validateScan()
 	if err != nil {
 		return RunInfo{}, err
 	}
 	return f.publishScan(ctx)
+}
+
+// explainMissingMarker returns errMarkerRemoved, or an error that is retried if the directory is unavailable.
+func (f *follower) explainMissingMarker(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return objectio.ConvertLocalError(ctx, ctx.Err())
+	}
+	_, err := os.ReadDir(f.marker.run.directory)
+	if err != nil {
+		return fmt.Errorf("%w: %w", objectio.ErrFileChanged, err)
+	}
+	return errMarkerRemoved
 }
 
 // openRunUpload sets f.stager, and finds the members of an earlier process.

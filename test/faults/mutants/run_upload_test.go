@@ -62,6 +62,10 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			substitution{stagedPath, "err := p.verifyDirectory(ctx)", "var err error"},
 			"./client", "TestPublishUntilOutlastsChangesAfterTheMarker",
 		},
+		"marker-in-final-scan": {
+			substitution{untilPath, `if !f.marker.findMarker(ctx, "", true) {`, "if false {"},
+			"./client", "TestPublishUntilFailsIfItsMarkerIsRemoved",
+		},
 		"staging-without-deletes": {
 			substitution{stagedPath, "(!mayDelete || p.isWriteOnce())", "mayDelete && false"},
 			"./client", "TestGrowingFileDoesNotBlockAPrefixWithoutDeletes",
