@@ -146,6 +146,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A backup's own leftover files kept it from resuming](full-disk-blocks-resumption.md)
 - [A job in the mount of one run read files of two](mount-root-mixes-runs.md)
 - [publish --until committed a directory without its marker](until-commits-without-marker.md)
+- [A repeated publish missed a write through a mapping](slow-writeback-hides-mapped-write.md)
 - [--skip-existing omitted a run that was published after the command had started](skip-existing-omits-later-run.md)
 - [--skip-existing reported old runs after a restart](skip-existing-reports-old-runs.md)
 - [`verify --include` succeeded beside an unreadable directory](verify-include-skips-unreadable-directory.md)

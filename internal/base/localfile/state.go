@@ -8,13 +8,8 @@ import (
 	"time"
 )
 
-const (
-	// clockTick exceeds the interval at which Linux and Windows advance the clock that stamps files.
-	clockTick = 20 * time.Millisecond
-	// maxWritebackDelay exceeds the time for which a mapped page stays dirty. Only a store to a clean page
-	// updates the file's timestamps.
-	maxWritebackDelay = time.Minute
-)
+// clockTick exceeds the interval at which Linux and Windows advance the clock that stamps files.
+const clockTick = 20 * time.Millisecond
 
 // State is an observation of the attributes of a regular file that a write changes. Equal states imply that the
 // file was not written between GetConclusiveTime of the earlier one and the later one, unless MayBeMapped is set.
@@ -69,7 +64,7 @@ func GetState(file *os.File, info fs.FileInfo) State {
 	}
 	hasWriter, isKnown := probeWriters(file)
 	age := now.Sub(state.getTimestamp())
-	state.MayBeMapped = hasWriter || (!isKnown && (age < maxWritebackDelay)) || inode.hidesMappedWrites
+	state.MayBeMapped = hasWriter || (!isKnown && (age < getMaxWritebackDelay())) || inode.hidesMappedWrites
 	state.isSettled = inode.stampsEveryWriter && !state.MayBeMapped && (age > state.getTimestampResolution()+clockTick)
 	return state
 }
