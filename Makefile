@@ -32,7 +32,7 @@ RACE_PACKAGES ?= ./...
 
 # -cpu 1 avoids a ThreadSanitizer abort inside testing/synctest (golang/go#78156).
 test-race:
-	scripts/run-sharded-tests.sh -tags assertions -race -short -cpu 1 -timeout 45m $(RACE_PACKAGES)
+	scripts/run-sharded-tests.sh -tags assertions -race -short -cpu 1 -timeout 75m $(RACE_PACKAGES)
 
 # Checks the Promela models of the protocols. Requires spin and gcc.
 test-model:

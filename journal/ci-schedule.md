@@ -40,3 +40,9 @@ On two cores the steps run one at a time, and the same processor time takes over
 
 Concurrent `go` commands each compile a package that is not cached yet, so the three shared variants are built first. The test clusters' binary now has `-trimpath`,
 which makes it the variant of the Linux archive and of the earlier releases' builds.
+
+## The race simulation after packs and rewrites
+
+With packed runs, `publish --until` and rewrites in its workload, the one simulation of `race-faults` still ran after 30 minutes on a shared machine. A profile without the race detector is flat,
+with 18% in Pebble's reads. The runner's timeout for a race test is now 75 minutes instead of 45, so that a slower machine does not fail it. The simulation's own limits, faults and seed are unchanged.
+Shorter seeds would not keep its longest faults, which outlast a read lease of 5 minutes.
