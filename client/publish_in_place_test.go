@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"bytes"
 	"crypto/md5"
 	"encoding/hex"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -125,9 +127,22 @@ func TestPublishInPlaceDetectsAChangeAfterTheRenewals(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		for prefix, change := range f.listPrefixChanges() {
 			f.uploadSmallRun(prefix)
-			// The renewals are sequential, and that of the smallest file is the last.
-			f.putData(prefix+"/last", nil)
-			publisher := f.newInterceptedClient(protocol.Method_PROPOSE, prefix+"/last", func() { change(prefix) })
+			var hasSentRenewal, hasStartedChange atomic.Bool
+			isChanged := make(chan struct{})
+			// The shards renew concurrently. Every request of the listing that follows them waits for the change.
+			publisher := f.newHookedClient(func(method protocol.Method, data []byte) {
+				if (method == protocol.Method_PROPOSE) && bytes.Contains(data, []byte(prefix+"/log")) {
+					hasSentRenewal.Store(true)
+				}
+				if !hasSentRenewal.Load() || !strings.HasPrefix(method.String(), "LIST") {
+					return
+				}
+				if !hasStartedChange.Swap(true) {
+					change(prefix)
+					close(isChanged)
+				}
+				<-isChanged
+			})
 			_, err := publisher.PublishInPlace(f.ctx, bucket, prefix, client.PublishInPlaceOptions{Concurrency: 1})
 			require.ErrorIs(t, err, client.ErrFileChanged, prefix)
 			f.requireAbsent(prefix + "/manifest.json")

@@ -26,6 +26,14 @@ func (f *fixture) newInterceptedClient(method protocol.Method, text string, inte
 			intercept()
 		}
 	}
+	f.t.Cleanup(func() {
+		assert.True(f.t, isIntercepted.Load(), "no request of %s contained %q", method, text)
+	})
+	return f.newHookedClient(beforeRequest)
+}
+
+// newHookedClient returns a client that calls beforeRequest before it sends each request.
+func (f *fixture) newHookedClient(beforeRequest func(protocol.Method, []byte)) *client.Client {
 	clientConfig := f.NewClientConfig("intercepted")
 	dial := clientConfig.Dial
 	clientConfig.Dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -34,10 +42,7 @@ func (f *fixture) newInterceptedClient(method protocol.Method, text string, inte
 	}
 	store, err := client.New(clientConfig)
 	require.NoError(f.t, err)
-	f.t.Cleanup(func() {
-		_ = store.Close()
-		assert.True(f.t, isIntercepted.Load(), "no request of %s contained %q", method, text)
-	})
+	f.t.Cleanup(func() { _ = store.Close() })
 	return store
 }
 
