@@ -43,6 +43,6 @@ which makes it the variant of the Linux archive and of the earlier releases' bui
 
 ## The race simulation after packs and rewrites
 
-With packed runs, `publish --until` and rewrites in its workload, the one simulation of `race-faults` still ran after 30 minutes on a shared machine. A profile without the race detector is flat,
+With packed runs, `publish --until` and rewrites in its workload, the one simulation of `race-faults` had reached only its last check, of empty disks, after 45 minutes on a shared machine. Without the race detector it passes in 94 s. A profile without the race detector is flat,
 with 18% in Pebble's reads. The runner's timeout for a race test is now 75 minutes instead of 45, so that a slower machine does not fail it. The simulation's own limits, faults and seed are unchanged.
 Shorter seeds would not keep its longest faults, which outlast a read lease of 5 minutes.
