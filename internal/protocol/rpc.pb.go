@@ -69,7 +69,8 @@ const (
 	Method_COPY_READ_SESSIONS  Method = 47
 	Method_FETCH_READ_SESSIONS Method = 230 // From v0.4.0.
 	Method_GET_REQUEST_RATE    Method = 48
-	Method_PROBE_SERVER        Method = 49 // From v0.5.0.
+	Method_PROBE_SERVER        Method = 49  // From v0.5.0.
+	Method_GET_TERM            Method = 185 // From v0.5.0. Returns ReplicaTerm.
 	// The leader of a shard or of the control group.
 	Method_READ_BACKUP_LOG      Method = 140
 	Method_READ_BACKUP_SNAPSHOT Method = 141
@@ -155,6 +156,7 @@ var (
 		230: "FETCH_READ_SESSIONS",
 		48:  "GET_REQUEST_RATE",
 		49:  "PROBE_SERVER",
+		185: "GET_TERM",
 		140: "READ_BACKUP_LOG",
 		141: "READ_BACKUP_SNAPSHOT",
 		142: "REPORT_BACKUP",
@@ -232,6 +234,7 @@ var (
 		"FETCH_READ_SESSIONS":   230,
 		"GET_REQUEST_RATE":      48,
 		"PROBE_SERVER":          49,
+		"GET_TERM":              185,
 		"READ_BACKUP_LOG":       140,
 		"READ_BACKUP_SNAPSHOT":  141,
 		"REPORT_BACKUP":         142,
@@ -428,6 +431,9 @@ type Error struct {
 	LeaderNodeId NodeID `protobuf:"varint,3,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// With a lookup's NOT_FOUND: as LookupResponse.route.
 	Route *LookupRoute `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`
+	// With a lookup's refusal: as in LookupResponse.
+	LeadershipClaim *LeadershipClaim `protobuf:"bytes,30,opt,name=leadership_claim,json=leadershipClaim,proto3" json:"leadership_claim,omitempty"`
+	SuggestsClaims  bool             `protobuf:"varint,31,opt,name=suggests_claims,json=suggestsClaims,proto3" json:"suggests_claims,omitempty"`
 	// With UNAVAILABLE: the cluster has not formed, and message says why.
 	IsClusterUnformed bool `protobuf:"varint,12,opt,name=is_cluster_unformed,json=isClusterUnformed,proto3" json:"is_cluster_unformed,omitempty"`
 	// With UNAVAILABLE: the client and the server belong to clusters that formed separately.
@@ -496,6 +502,20 @@ func (x *Error) GetRoute() *LookupRoute {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *Error) GetLeadershipClaim() *LeadershipClaim {
+	if x != nil {
+		return x.LeadershipClaim
+	}
+	return nil
+}
+
+func (x *Error) GetSuggestsClaims() bool {
+	if x != nil {
+		return x.SuggestsClaims
+	}
+	return false
 }
 
 func (x *Error) GetIsClusterUnformed() bool {
@@ -634,6 +654,199 @@ func (x *LookupRoute) GetNodeIds() []NodeID {
 	return nil
 }
 
+// LeadershipClaim marks the result of a lookup that the leader has not confirmed. The result is valid only if
+// required_count of the followers permit this leader, in replies to a GET_TERM that was sent after the lookup began.
+type LeadershipClaim struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Term         uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	LeaderNodeId NodeID                 `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	// The other voters, and their stores in the leader's cluster map.
+	FollowerReplicaIds []uint64 `protobuf:"fixed64,3,rep,packed,name=follower_replica_ids,json=followerReplicaIds,proto3" json:"follower_replica_ids,omitempty"`
+	FollowerStoreIds   []uint64 `protobuf:"fixed64,4,rep,packed,name=follower_store_ids,json=followerStoreIds,proto3" json:"follower_store_ids,omitempty"`
+	RequiredCount      uint32   `protobuf:"varint,5,opt,name=required_count,json=requiredCount,proto3" json:"required_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LeadershipClaim) Reset() {
+	*x = LeadershipClaim{}
+	mi := &file_rpc_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeadershipClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeadershipClaim) ProtoMessage() {}
+
+func (x *LeadershipClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeadershipClaim.ProtoReflect.Descriptor instead.
+func (*LeadershipClaim) Descriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeadershipClaim) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeadershipClaim) GetLeaderNodeId() NodeID {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
+func (x *LeadershipClaim) GetFollowerReplicaIds() []uint64 {
+	if x != nil {
+		return x.FollowerReplicaIds
+	}
+	return nil
+}
+
+func (x *LeadershipClaim) GetFollowerStoreIds() []uint64 {
+	if x != nil {
+		return x.FollowerStoreIds
+	}
+	return nil
+}
+
+func (x *LeadershipClaim) GetRequiredCount() uint32 {
+	if x != nil {
+		return x.RequiredCount
+	}
+	return 0
+}
+
+type GetTermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       ShardID                `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTermRequest) Reset() {
+	*x = GetTermRequest{}
+	mi := &file_rpc_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTermRequest) ProtoMessage() {}
+
+func (x *GetTermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTermRequest.ProtoReflect.Descriptor instead.
+func (*GetTermRequest) Descriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *GetTermRequest) GetShardId() ShardID {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+// ReplicaTerm describes a replica on a verified store.
+type ReplicaTerm struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"fixed64,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	StoreId   uint64                 `protobuf:"fixed64,2,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// 0 if the replica knows no leader of term.
+	LeaderNodeId  NodeID `protobuf:"varint,4,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaTerm) Reset() {
+	*x = ReplicaTerm{}
+	mi := &file_rpc_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaTerm) ProtoMessage() {}
+
+func (x *ReplicaTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaTerm.ProtoReflect.Descriptor instead.
+func (*ReplicaTerm) Descriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReplicaTerm) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ReplicaTerm) GetLeaderNodeId() NodeID {
+	if x != nil {
+		return x.LeaderNodeId
+	}
+	return 0
+}
+
 // Announcement is a hint that a metadata server sends to all its clients.
 type Announcement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -645,7 +858,7 @@ type Announcement struct {
 
 func (x *Announcement) Reset() {
 	*x = Announcement{}
-	mi := &file_rpc_proto_msgTypes[3]
+	mi := &file_rpc_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +870,7 @@ func (x *Announcement) String() string {
 func (*Announcement) ProtoMessage() {}
 
 func (x *Announcement) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[3]
+	mi := &file_rpc_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +883,7 @@ func (x *Announcement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Announcement.ProtoReflect.Descriptor instead.
 func (*Announcement) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{3}
+	return file_rpc_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Announcement) GetLedGroupIds() []GroupID {
@@ -688,7 +901,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_rpc_proto_msgTypes[4]
+	mi := &file_rpc_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +913,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[4]
+	mi := &file_rpc_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +926,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{4}
+	return file_rpc_proto_rawDescGZIP(), []int{7}
 }
 
 // Handshake is each of the messages that open a connection: see docs/formats/wire.md.
@@ -746,7 +959,7 @@ type Handshake struct {
 
 func (x *Handshake) Reset() {
 	*x = Handshake{}
-	mi := &file_rpc_proto_msgTypes[5]
+	mi := &file_rpc_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +971,7 @@ func (x *Handshake) String() string {
 func (*Handshake) ProtoMessage() {}
 
 func (x *Handshake) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[5]
+	mi := &file_rpc_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +984,7 @@ func (x *Handshake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
 func (*Handshake) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{5}
+	return file_rpc_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Handshake) GetClusterId() string {
@@ -878,7 +1091,7 @@ type Caller struct {
 
 func (x *Caller) Reset() {
 	*x = Caller{}
-	mi := &file_rpc_proto_msgTypes[6]
+	mi := &file_rpc_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1103,7 @@ func (x *Caller) String() string {
 func (*Caller) ProtoMessage() {}
 
 func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_rpc_proto_msgTypes[6]
+	mi := &file_rpc_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1116,7 @@ func (x *Caller) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Caller.ProtoReflect.Descriptor instead.
 func (*Caller) Descriptor() ([]byte, []int) {
-	return file_rpc_proto_rawDescGZIP(), []int{6}
+	return file_rpc_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Caller) GetKeyId() string {
@@ -924,12 +1137,14 @@ var File_rpc_proto protoreflect.FileDescriptor
 
 const file_rpc_proto_rawDesc = "" +
 	"\n" +
-	"\trpc.proto\x12\acpstore\"\xdd\x02\n" +
+	"\trpc.proto\x12\acpstore\"\xcb\x03\n" +
 	"\x05Error\x12!\n" +
 	"\x04code\x18\x01 \x01(\x0e2\r.cpstore.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eleader_node_id\x18\x03 \x01(\rR\fleaderNodeId\x12*\n" +
-	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12.\n" +
+	"\x05route\x18\b \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12C\n" +
+	"\x10leadership_claim\x18\x1e \x01(\v2\x18.cpstore.LeadershipClaimR\x0fleadershipClaim\x12'\n" +
+	"\x0fsuggests_claims\x18\x1f \x01(\bR\x0esuggestsClaims\x12.\n" +
 	"\x13is_cluster_unformed\x18\f \x01(\bR\x11isClusterUnformed\x12.\n" +
 	"\x13is_genesis_mismatch\x18\r \x01(\bR\x11isGenesisMismatch\x12;\n" +
 	"\rclock_reading\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\fclockReading\x12(\n" +
@@ -940,7 +1155,21 @@ const file_rpc_proto_rawDesc = "" +
 	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"N\n" +
 	"\vLookupRoute\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"2\n" +
+	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\"\xd2\x01\n" +
+	"\x0fLeadershipClaim\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12$\n" +
+	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x120\n" +
+	"\x14follower_replica_ids\x18\x03 \x03(\x06R\x12followerReplicaIds\x12,\n" +
+	"\x12follower_store_ids\x18\x04 \x03(\x06R\x10followerStoreIds\x12%\n" +
+	"\x0erequired_count\x18\x05 \x01(\rR\rrequiredCount\"+\n" +
+	"\x0eGetTermRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\"\x81\x01\n" +
+	"\vReplicaTerm\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x01 \x01(\x06R\treplicaId\x12\x19\n" +
+	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12$\n" +
+	"\x0eleader_node_id\x18\x04 \x01(\rR\fleaderNodeId\"2\n" +
 	"\fAnnouncement\x12\"\n" +
 	"\rled_group_ids\x18\x01 \x03(\rR\vledGroupIds\"\a\n" +
 	"\x05Empty\"\xca\x03\n" +
@@ -964,7 +1193,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\v_genesis_id\"9\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xc1\v\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress*\xd0\v\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -1008,7 +1237,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x12COPY_READ_SESSIONS\x10/\x12\x18\n" +
 	"\x13FETCH_READ_SESSIONS\x10\xe6\x01\x12\x14\n" +
 	"\x10GET_REQUEST_RATE\x100\x12\x10\n" +
-	"\fPROBE_SERVER\x101\x12\x14\n" +
+	"\fPROBE_SERVER\x101\x12\r\n" +
+	"\bGET_TERM\x10\xb9\x01\x12\x14\n" +
 	"\x0fREAD_BACKUP_LOG\x10\x8c\x01\x12\x19\n" +
 	"\x14READ_BACKUP_SNAPSHOT\x10\x8d\x01\x12\x12\n" +
 	"\rREPORT_BACKUP\x10\x8e\x01\x12\x0f\n" +
@@ -1091,29 +1321,33 @@ func file_rpc_proto_rawDescGZIP() []byte {
 }
 
 var file_rpc_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_rpc_proto_goTypes = []any{
-	(Method)(0),          // 0: cpstore.Method
-	(Code)(0),            // 1: cpstore.Code
-	(*Error)(nil),        // 2: cpstore.Error
-	(*ClockReading)(nil), // 3: cpstore.ClockReading
-	(*LookupRoute)(nil),  // 4: cpstore.LookupRoute
-	(*Announcement)(nil), // 5: cpstore.Announcement
-	(*Empty)(nil),        // 6: cpstore.Empty
-	(*Handshake)(nil),    // 7: cpstore.Handshake
-	(*Caller)(nil),       // 8: cpstore.Caller
+	(Method)(0),             // 0: cpstore.Method
+	(Code)(0),               // 1: cpstore.Code
+	(*Error)(nil),           // 2: cpstore.Error
+	(*ClockReading)(nil),    // 3: cpstore.ClockReading
+	(*LookupRoute)(nil),     // 4: cpstore.LookupRoute
+	(*LeadershipClaim)(nil), // 5: cpstore.LeadershipClaim
+	(*GetTermRequest)(nil),  // 6: cpstore.GetTermRequest
+	(*ReplicaTerm)(nil),     // 7: cpstore.ReplicaTerm
+	(*Announcement)(nil),    // 8: cpstore.Announcement
+	(*Empty)(nil),           // 9: cpstore.Empty
+	(*Handshake)(nil),       // 10: cpstore.Handshake
+	(*Caller)(nil),          // 11: cpstore.Caller
 }
 var file_rpc_proto_depIdxs = []int32{
 	1, // 0: cpstore.Error.code:type_name -> cpstore.Code
 	4, // 1: cpstore.Error.route:type_name -> cpstore.LookupRoute
-	3, // 2: cpstore.Error.clock_reading:type_name -> cpstore.ClockReading
-	2, // 3: cpstore.Handshake.error:type_name -> cpstore.Error
-	0, // 4: cpstore.Handshake.method:type_name -> cpstore.Method
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 2: cpstore.Error.leadership_claim:type_name -> cpstore.LeadershipClaim
+	3, // 3: cpstore.Error.clock_reading:type_name -> cpstore.ClockReading
+	2, // 4: cpstore.Handshake.error:type_name -> cpstore.Error
+	0, // 5: cpstore.Handshake.method:type_name -> cpstore.Method
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_rpc_proto_init() }
@@ -1121,14 +1355,14 @@ func file_rpc_proto_init() {
 	if File_rpc_proto != nil {
 		return
 	}
-	file_rpc_proto_msgTypes[5].OneofWrappers = []any{}
+	file_rpc_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_proto_rawDesc), len(file_rpc_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

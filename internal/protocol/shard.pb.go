@@ -2683,7 +2683,9 @@ type LookupRequest struct {
 	// Set by the renewal of a read lease. An absent version is then NOT_FOUND even in a sealed bucket.
 	IsRenewal bool `protobuf:"varint,290,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
 	// The client reads LookupResponse.spans. Otherwise it gets an error in place of a reply with that field.
-	AcceptsSpans  bool `protobuf:"varint,15,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
+	AcceptsSpans bool `protobuf:"varint,15,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
+	// The client asks followers for their terms, so the leader may answer at once, with a LeadershipClaim.
+	AcceptsClaim  bool `protobuf:"varint,30,opt,name=accepts_claim,json=acceptsClaim,proto3" json:"accepts_claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2830,6 +2832,13 @@ func (x *LookupRequest) GetAcceptsSpans() bool {
 	return false
 }
 
+func (x *LookupRequest) GetAcceptsClaim() bool {
+	if x != nil {
+		return x.AcceptsClaim
+	}
+	return false
+}
+
 // LookupResponse grants a read lease, counted from when the request was sent.
 // An absent key is a NOT_FOUND error.
 type LookupResponse struct {
@@ -2844,6 +2853,10 @@ type LookupResponse struct {
 	TagsRevision uint64  `protobuf:"varint,5,opt,name=tags_revision,json=tagsRevision,proto3" json:"tags_revision,omitempty"`
 	// Absent if later lookups of the shard should go to its leader.
 	Route *LookupRoute `protobuf:"bytes,6,opt,name=route,proto3" json:"route,omitempty"`
+	// If present, the client must confirm the reply. It needs LookupRequest.accepts_claim.
+	LeadershipClaim *LeadershipClaim `protobuf:"bytes,30,opt,name=leadership_claim,json=leadershipClaim,proto3" json:"leadership_claim,omitempty"`
+	// The leader's rounds are slow, so later lookups should set accepts_claim. It affects only performance.
+	SuggestsClaims bool `protobuf:"varint,31,opt,name=suggests_claims,json=suggestsClaims,proto3" json:"suggests_claims,omitempty"`
 	// The reader's session has another content, and keeps it until a lookup with opened_object.
 	NeedsReopen   bool `protobuf:"varint,210,opt,name=needs_reopen,json=needsReopen,proto3" json:"needs_reopen,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2927,6 +2940,20 @@ func (x *LookupResponse) GetRoute() *LookupRoute {
 		return x.Route
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetLeadershipClaim() *LeadershipClaim {
+	if x != nil {
+		return x.LeadershipClaim
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetSuggestsClaims() bool {
+	if x != nil {
+		return x.SuggestsClaims
+	}
+	return false
 }
 
 func (x *LookupResponse) GetNeedsReopen() bool {
@@ -3152,7 +3179,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xea\x04\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\x8f\x05\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3172,9 +3199,10 @@ const file_shard_proto_rawDesc = "" +
 	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstone\x12\x1e\n" +
 	"\n" +
 	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewal\x12#\n" +
-	"\raccepts_spans\x18\x0f \x01(\bR\facceptsSpansJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\raccepts_spans\x18\x0f \x01(\bR\facceptsSpans\x12#\n" +
+	"\raccepts_claim\x18\x1e \x01(\bR\facceptsClaimJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
-	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\xcb\x02\n" +
+	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\xb9\x03\n" +
 	"\x0eLookupResponse\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12*\n" +
@@ -3183,7 +3211,9 @@ const file_shard_proto_rawDesc = "" +
 	"inlineData\x12#\n" +
 	"\x05parts\x18\x04 \x03(\v2\r.cpstore.PartR\x05parts\x12#\n" +
 	"\rtags_revision\x18\x05 \x01(\x04R\ftagsRevision\x12*\n" +
-	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12\"\n" +
+	"\x05route\x18\x06 \x01(\v2\x14.cpstore.LookupRouteR\x05route\x12C\n" +
+	"\x10leadership_claim\x18\x1e \x01(\v2\x18.cpstore.LeadershipClaimR\x0fleadershipClaim\x12'\n" +
+	"\x0fsuggests_claims\x18\x1f \x01(\bR\x0esuggestsClaims\x12\"\n" +
 	"\fneeds_reopen\x18\xd2\x01 \x01(\bR\vneedsReopenB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
@@ -3262,6 +3292,7 @@ var file_shard_proto_goTypes = []any{
 	(*GuardedLookup)(nil),      // 59: cpstore.GuardedLookup
 	(*LocatedSpan)(nil),        // 60: cpstore.LocatedSpan
 	(*LookupRoute)(nil),        // 61: cpstore.LookupRoute
+	(*LeadershipClaim)(nil),    // 62: cpstore.LeadershipClaim
 }
 var file_shard_proto_depIdxs = []int32{
 	4,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -3334,11 +3365,12 @@ var file_shard_proto_depIdxs = []int32{
 	60, // 67: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
 	56, // 68: cpstore.LookupResponse.parts:type_name -> cpstore.Part
 	61, // 69: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	70, // [70:70] is the sub-list for method output_type
-	70, // [70:70] is the sub-list for method input_type
-	70, // [70:70] is the sub-list for extension type_name
-	70, // [70:70] is the sub-list for extension extendee
-	0,  // [0:70] is the sub-list for field type_name
+	62, // 70: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
+	71, // [71:71] is the sub-list for method output_type
+	71, // [71:71] is the sub-list for method input_type
+	71, // [71:71] is the sub-list for extension type_name
+	71, // [71:71] is the sub-list for extension extendee
+	0,  // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

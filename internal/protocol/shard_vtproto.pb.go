@@ -1065,6 +1065,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.DetectsTombstone = m.DetectsTombstone
 	r.IsRenewal = m.IsRenewal
 	r.AcceptsSpans = m.AcceptsSpans
+	r.AcceptsClaim = m.AcceptsClaim
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1084,6 +1085,8 @@ func (m *LookupResponse) CloneVT() *LookupResponse {
 	r.Object = m.Object.CloneVT()
 	r.TagsRevision = m.TagsRevision
 	r.Route = m.Route.CloneVT()
+	r.LeadershipClaim = m.LeadershipClaim.CloneVT()
+	r.SuggestsClaims = m.SuggestsClaims
 	r.NeedsReopen = m.NeedsReopen
 	if rhs := m.Stripes; rhs != nil {
 		tmpContainer := make([]*Stripe, len(rhs))
@@ -3000,6 +3003,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.VersionId != that.VersionId {
 		return false
 	}
+	if this.AcceptsClaim != that.AcceptsClaim {
+		return false
+	}
 	if this.DetectsTombstone != that.DetectsTombstone {
 		return false
 	}
@@ -3087,6 +3093,12 @@ func (this *LookupResponse) EqualVT(that *LookupResponse) bool {
 				return false
 			}
 		}
+	}
+	if !this.LeadershipClaim.EqualVT(that.LeadershipClaim) {
+		return false
+	}
+	if this.SuggestsClaims != that.SuggestsClaims {
+		return false
 	}
 	if this.NeedsReopen != that.NeedsReopen {
 		return false
@@ -5868,6 +5880,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.AcceptsClaim {
+		i--
+		if m.AcceptsClaim {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.VersionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersionId))
 		i--
@@ -6006,6 +6030,30 @@ func (m *LookupResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0xd
 		i--
 		dAtA[i] = 0x90
+	}
+	if m.SuggestsClaims {
+		i--
+		if m.SuggestsClaims {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.LeadershipClaim != nil {
+		size, err := m.LeadershipClaim.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
 	}
 	if len(m.Spans) > 0 {
 		for iNdEx := len(m.Spans) - 1; iNdEx >= 0; iNdEx-- {
@@ -7279,6 +7327,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 	if m.VersionId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.VersionId))
 	}
+	if m.AcceptsClaim {
+		n += 3
+	}
 	if m.DetectsTombstone {
 		n += 3
 	}
@@ -7330,6 +7381,13 @@ func (m *LookupResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LeadershipClaim != nil {
+		l = m.LeadershipClaim.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SuggestsClaims {
+		n += 3
 	}
 	if m.NeedsReopen {
 		n += 3
@@ -13930,6 +13988,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsClaim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsClaim = bool(v != 0)
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DetectsTombstone", wireType)
@@ -14268,6 +14346,62 @@ func (m *LookupResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeadershipClaim", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.LeadershipClaim == nil {
+				m.LeadershipClaim = &LeadershipClaim{}
+			}
+			if err := m.LeadershipClaim.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SuggestsClaims", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SuggestsClaims = bool(v != 0)
 		case 210:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field NeedsReopen", wireType)
