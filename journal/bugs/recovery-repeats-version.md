@@ -35,4 +35,15 @@ the member in both the save's quorum and the recovery's second read need not be 
 Three tests assumed that an election alone saves nothing. They keep their assertions and limits, and now arrange that state: by a shutdown
 that hands the shards over, by leaving out an election that the test did not need, and by restoring the files as an election under v0.3.0 would leave them.
 
-**Review.** A model that had not written the code found no wrong answer, and the three tests as strict as before (two have mutants, which still fail them). It found an outage: a full witness records counts but no term start, so after a failover reads now wait for space. `TestKnownIssueReadsFailAfterFailoverWhileWitnessesAreFull` shows it, and the get succeeds without the rule. Preallocating the file, like that of the counts, should end it.
+**Review.** A model that had not written the code found no wrong answer, and the three tests as strict as before (two have mutants, which still fail them). It found an outage: a full witness records counts but no term start, so after a failover reads now wait for space.
+
+**A full witness.** The file now alternates between two preallocated inodes (`ReplaceFileFromSpare`), and `TestReadsContinueAfterFailoverWhileWitnessesAreFull` covers it.
+
+| Option | Verdict |
+|---|---|
+| Two slots in one file, as for the counts | Damage to the later slot looks like a torn write, so the witness would lose a start and still report its set as complete. |
+| A ballast file that is deleted on ENOSPC | The program that filled the disk can take the freed space first. |
+| Overwrite a spare file, rename it, and keep the replaced inode as the next spare | Chosen. No block is freed or allocated, and the rename stays the commit point. |
+
+The inode that is overwritten is never the current file, also after a crash: it gets the spare's name only after the directory's sync that made its successor current,
+and a link that an interrupted call has left is removed, never reused. A save writes 80 KiB more than before, on eight servers whatever the cluster's size.

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
@@ -53,7 +54,7 @@ func decodeVersion1(data []byte) (fileContents, error) {
 // decodeFile returns statefile.ErrCorrupt for damage, and another error for a file of another version or cluster.
 func decodeFile(data []byte, clusterID string, message rpc.Message) error {
 	var contents fileContents
-	err := statefile.Decode(data, formatVersion, &contents)
+	err := statefile.Decode(bytes.TrimRight(data, " "), formatVersion, &contents)
 	if errors.Is(err, statefile.ErrCorrupt) {
 		contents, err = decodeVersion1(data)
 	}
@@ -97,10 +98,14 @@ func (a *Agent) loadFile(name string, message rpc.Message) (bool, error) {
 
 // saveFile replaces a file atomically and durably. Only its owner can read it, because the map holds secrets.
 func (a *Agent) saveFile(name string, message rpc.Message) error {
+	return a.saveFileWith(filesystem.ReplaceFile, name, message)
+}
+
+func (a *Agent) saveFileWith(replaceFile func(vfs.FS, string, []byte) error, name string, message rpc.Message) error {
 	data, err := encodeFile(a.options.ClusterID, message)
 	if err != nil {
 		return err
 	}
 	fileSystem := filesystem.PrivateFS{FS: a.options.FS}
-	return filesystem.ReplaceFile(fileSystem, fileSystem.PathJoin(a.options.Directory, name), data)
+	return replaceFile(fileSystem, fileSystem.PathJoin(a.options.Directory, name), data)
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -76,7 +77,8 @@ func (a *Agent) mergeTermStarts(
 		if saved.isDurable && !isChanged && (isComplete == saved.isComplete) {
 			return nil
 		}
-		err := a.saveFile(termStartsFileName, &protocol.TermStartFile{
+		// Reads wait for this save after a failover, so a full disk must not fail it.
+		err := a.saveFileWith(filesystem.ReplaceFileFromSpare, termStartsFileName, &protocol.TermStartFile{
 			GenesisId: genesisID, Shards: slices.Concat(merged.ListPages(0)...), IsComplete: isComplete,
 		})
 		if err == nil {

@@ -60,7 +60,12 @@ func (a *Agent) importRevision3TermStarts(saved *savedTermStarts) (*protocol.Ter
 // invalidateRevision3TermStarts follows the save of their import. It leaves an index of no genesis, so that both v0.4.0
 // and an import after the loss of the new file report the term starts as incomplete.
 func (a *Agent) invalidateRevision3TermStarts() error {
-	err := a.saveFile(termStartIndexFileName, new(protocol.TermStartIndex))
+	index := new(protocol.TermStartIndex)
+	isIntact, err := a.loadFile(termStartIndexFileName, index)
+	// An unnecessary save would fail on a full disk.
+	if (err != nil) || !isIntact || (index.SizeVT() > 0) {
+		err = a.saveFile(termStartIndexFileName, new(protocol.TermStartIndex))
+	}
 	if err != nil {
 		return err
 	}
