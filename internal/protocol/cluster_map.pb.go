@@ -448,14 +448,21 @@ type Settings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Fixed at cluster creation.
-	ShardCount          uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ShardCount         uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	ReadLeaseMs        uint64 `protobuf:"varint,6,opt,name=read_lease_ms,json=readLeaseMs,proto3" json:"read_lease_ms,omitempty"`
+	WriteIdRetentionMs uint64 `protobuf:"varint,7,opt,name=write_id_retention_ms,json=writeIdRetentionMs,proto3" json:"write_id_retention_ms,omitempty"`
+	// Changeable from Revision4. Existing groups and stripes follow in the background.
 	ReplicaCount        uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	DataFragmentCount   uint32 `protobuf:"varint,4,opt,name=data_fragment_count,json=dataFragmentCount,proto3" json:"data_fragment_count,omitempty"`
 	ParityFragmentCount uint32 `protobuf:"varint,5,opt,name=parity_fragment_count,json=parityFragmentCount,proto3" json:"parity_fragment_count,omitempty"`
-	ReadLeaseMs         uint64 `protobuf:"varint,6,opt,name=read_lease_ms,json=readLeaseMs,proto3" json:"read_lease_ms,omitempty"`
-	WriteIdRetentionMs  uint64 `protobuf:"varint,7,opt,name=write_id_retention_ms,json=writeIdRetentionMs,proto3" json:"write_id_retention_ms,omitempty"`
 	// 0 sets no limit.
 	MaxFragmentsPerRack uint32 `protobuf:"varint,8,opt,name=max_fragments_per_rack,json=maxFragmentsPerRack,proto3" json:"max_fragments_per_rack,omitempty"`
+	// The shards re-code each stripe to the cluster's coding, unless its bucket's policy is due.
+	RecodesAllBuckets bool `protobuf:"varint,710,opt,name=recodes_all_buckets,json=recodesAllBuckets,proto3" json:"recodes_all_buckets,omitempty"`
+	// Only the control group sets these two. stored_codings is unset until the coding changes or a group is recovered.
+	StoredCodings *StoredCodings `protobuf:"bytes,711,opt,name=stored_codings,json=storedCodings,proto3" json:"stored_codings,omitempty"`
+	// A group may still have the voters of an earlier replica_count.
+	IsChangingReplicaCount bool `protobuf:"varint,712,opt,name=is_changing_replica_count,json=isChangingReplicaCount,proto3" json:"is_changing_replica_count,omitempty"`
 	// Changeable.
 	StageTimeoutMs     uint64 `protobuf:"varint,9,opt,name=stage_timeout_ms,json=stageTimeoutMs,proto3" json:"stage_timeout_ms,omitempty"`
 	MultipartTimeoutMs uint64 `protobuf:"varint,10,opt,name=multipart_timeout_ms,json=multipartTimeoutMs,proto3" json:"multipart_timeout_ms,omitempty"`
@@ -522,6 +529,20 @@ func (x *Settings) GetShardCount() uint32 {
 	return 0
 }
 
+func (x *Settings) GetReadLeaseMs() uint64 {
+	if x != nil {
+		return x.ReadLeaseMs
+	}
+	return 0
+}
+
+func (x *Settings) GetWriteIdRetentionMs() uint64 {
+	if x != nil {
+		return x.WriteIdRetentionMs
+	}
+	return 0
+}
+
 func (x *Settings) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
@@ -543,25 +564,32 @@ func (x *Settings) GetParityFragmentCount() uint32 {
 	return 0
 }
 
-func (x *Settings) GetReadLeaseMs() uint64 {
-	if x != nil {
-		return x.ReadLeaseMs
-	}
-	return 0
-}
-
-func (x *Settings) GetWriteIdRetentionMs() uint64 {
-	if x != nil {
-		return x.WriteIdRetentionMs
-	}
-	return 0
-}
-
 func (x *Settings) GetMaxFragmentsPerRack() uint32 {
 	if x != nil {
 		return x.MaxFragmentsPerRack
 	}
 	return 0
+}
+
+func (x *Settings) GetRecodesAllBuckets() bool {
+	if x != nil {
+		return x.RecodesAllBuckets
+	}
+	return false
+}
+
+func (x *Settings) GetStoredCodings() *StoredCodings {
+	if x != nil {
+		return x.StoredCodings
+	}
+	return nil
+}
+
+func (x *Settings) GetIsChangingReplicaCount() bool {
+	if x != nil {
+		return x.IsChangingReplicaCount
+	}
+	return false
 }
 
 func (x *Settings) GetStageTimeoutMs() uint64 {
@@ -1192,8 +1220,11 @@ type WitnessGroup struct {
 	IsForming bool `protobuf:"varint,4,opt,name=is_forming,json=isForming,proto3" json:"is_forming,omitempty"`
 	// The members may lack term starts from before epoch. It is cleared once no replica can need those.
 	HasLostTermStarts bool `protobuf:"varint,5,opt,name=has_lost_term_starts,json=hasLostTermStarts,proto3" json:"has_lost_term_starts,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The m that determines the quorums of node_ids and of outgoing_node_ids. So only a joint group changes a quorum.
+	ParityCount         uint32 `protobuf:"varint,710,opt,name=parity_count,json=parityCount,proto3" json:"parity_count,omitempty"`
+	OutgoingParityCount uint32 `protobuf:"varint,711,opt,name=outgoing_parity_count,json=outgoingParityCount,proto3" json:"outgoing_parity_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *WitnessGroup) Reset() {
@@ -1259,6 +1290,20 @@ func (x *WitnessGroup) GetHasLostTermStarts() bool {
 		return x.HasLostTermStarts
 	}
 	return false
+}
+
+func (x *WitnessGroup) GetParityCount() uint32 {
+	if x != nil {
+		return x.ParityCount
+	}
+	return 0
+}
+
+func (x *WitnessGroup) GetOutgoingParityCount() uint32 {
+	if x != nil {
+		return x.OutgoingParityCount
+	}
+	return 0
 }
 
 // Recovery describes the latest time that a group was rebuilt from a copy, which may have lacked committed entries.
@@ -2493,7 +2538,7 @@ var File_cluster_map_proto protoreflect.FileDescriptor
 
 const file_cluster_map_proto_rawDesc = "" +
 	"\n" +
-	"\x11cluster_map.proto\x12\acpstore\x1a\frecode.proto\x1a\trpc.proto\x1a\x0fretention.proto\"\x95\x05\n" +
+	"\x11cluster_map.proto\x12\acpstore\x1a\fcoding.proto\x1a\frecode.proto\x1a\trpc.proto\x1a\x0fretention.proto\"\x95\x05\n" +
 	"\n" +
 	"ClusterMap\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1d\n" +
@@ -2522,17 +2567,20 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\tbucket_id\x18\x04 \x01(\rR\bbucketId\x12!\n" +
 	"\frequest_json\x18\x05 \x01(\fR\vrequestJson\x12\x1f\n" +
 	"\vbucket_name\x18\x06 \x01(\tR\n" +
-	"bucketName\"\x97\x06\n" +
+	"bucketName\"\xc4\a\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
-	"shardCount\x12#\n" +
+	"shardCount\x12\"\n" +
+	"\rread_lease_ms\x18\x06 \x01(\x04R\vreadLeaseMs\x121\n" +
+	"\x15write_id_retention_ms\x18\a \x01(\x04R\x12writeIdRetentionMs\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12.\n" +
 	"\x13data_fragment_count\x18\x04 \x01(\rR\x11dataFragmentCount\x122\n" +
-	"\x15parity_fragment_count\x18\x05 \x01(\rR\x13parityFragmentCount\x12\"\n" +
-	"\rread_lease_ms\x18\x06 \x01(\x04R\vreadLeaseMs\x121\n" +
-	"\x15write_id_retention_ms\x18\a \x01(\x04R\x12writeIdRetentionMs\x123\n" +
-	"\x16max_fragments_per_rack\x18\b \x01(\rR\x13maxFragmentsPerRack\x12(\n" +
+	"\x15parity_fragment_count\x18\x05 \x01(\rR\x13parityFragmentCount\x123\n" +
+	"\x16max_fragments_per_rack\x18\b \x01(\rR\x13maxFragmentsPerRack\x12/\n" +
+	"\x13recodes_all_buckets\x18\xc6\x05 \x01(\bR\x11recodesAllBuckets\x12>\n" +
+	"\x0estored_codings\x18\xc7\x05 \x01(\v2\x16.cpstore.StoredCodingsR\rstoredCodings\x12:\n" +
+	"\x19is_changing_replica_count\x18\xc8\x05 \x01(\bR\x16isChangingReplicaCount\x12(\n" +
 	"\x10stage_timeout_ms\x18\t \x01(\x04R\x0estageTimeoutMs\x120\n" +
 	"\x14multipart_timeout_ms\x18\n" +
 	" \x01(\x04R\x12multipartTimeoutMs\x12&\n" +
@@ -2610,14 +2658,16 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\brecovery\x18\x05 \x01(\v2\x11.cpstore.RecoveryR\brecovery\x12.\n" +
 	"\x13shard_request_rates\x18\n" +
 	" \x03(\rR\x11shardRequestRates\x12:\n" +
-	"\rwitness_group\x18( \x01(\v2\x15.cpstore.WitnessGroupR\fwitnessGroupJ\x04\b\v\x10\f\"\xbb\x01\n" +
+	"\rwitness_group\x18( \x01(\v2\x15.cpstore.WitnessGroupR\fwitnessGroupJ\x04\b\v\x10\f\"\x94\x02\n" +
 	"\fWitnessGroup\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\rR\anodeIds\x12*\n" +
 	"\x11outgoing_node_ids\x18\x03 \x03(\rR\x0foutgoingNodeIds\x12\x1d\n" +
 	"\n" +
 	"is_forming\x18\x04 \x01(\bR\tisForming\x12/\n" +
-	"\x14has_lost_term_starts\x18\x05 \x01(\bR\x11hasLostTermStarts\"\xbf\x03\n" +
+	"\x14has_lost_term_starts\x18\x05 \x01(\bR\x11hasLostTermStarts\x12\"\n" +
+	"\fparity_count\x18\xc6\x05 \x01(\rR\vparityCount\x123\n" +
+	"\x15outgoing_parity_count\x18\xc7\x05 \x01(\rR\x13outgoingParityCount\"\xbf\x03\n" +
 	"\bRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fis_confirmed\x18\x03 \x01(\bR\visConfirmed\x12\x1f\n" +
@@ -2785,8 +2835,9 @@ var file_cluster_map_proto_goTypes = []any{
 	(*MapForm)(nil),                // 23: cpstore.MapForm
 	(*GetMapRequest)(nil),          // 24: cpstore.GetMapRequest
 	(*Caller)(nil),                 // 25: cpstore.Caller
-	(*RetentionPolicy)(nil),        // 26: cpstore.RetentionPolicy
-	(*RecodePolicy)(nil),           // 27: cpstore.RecodePolicy
+	(*StoredCodings)(nil),          // 26: cpstore.StoredCodings
+	(*RetentionPolicy)(nil),        // 27: cpstore.RetentionPolicy
+	(*RecodePolicy)(nil),           // 28: cpstore.RecodePolicy
 }
 var file_cluster_map_proto_depIdxs = []int32{
 	5,  // 0: cpstore.ClusterMap.settings:type_name -> cpstore.Settings
@@ -2797,30 +2848,31 @@ var file_cluster_map_proto_depIdxs = []int32{
 	19, // 5: cpstore.ClusterMap.keys:type_name -> cpstore.AccessKey
 	4,  // 6: cpstore.ClusterMap.audited_changes:type_name -> cpstore.AuditedChange
 	25, // 7: cpstore.AuditedChange.caller:type_name -> cpstore.Caller
-	0,  // 8: cpstore.Node.role:type_name -> cpstore.Role
-	1,  // 9: cpstore.Node.state:type_name -> cpstore.State
-	1,  // 10: cpstore.Disk.state:type_name -> cpstore.State
-	2,  // 11: cpstore.Disk.class:type_name -> cpstore.DiskClass
-	12, // 12: cpstore.Group.replicas:type_name -> cpstore.Replica
-	10, // 13: cpstore.Group.recovery:type_name -> cpstore.Recovery
-	9,  // 14: cpstore.Group.witness_group:type_name -> cpstore.WitnessGroup
-	11, // 15: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
-	17, // 16: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
-	26, // 17: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
-	15, // 18: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
-	14, // 19: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
-	27, // 20: cpstore.Bucket.recode_policy:type_name -> cpstore.RecodePolicy
-	16, // 21: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
-	18, // 22: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
-	20, // 23: cpstore.AccessKey.grants:type_name -> cpstore.Grant
-	21, // 24: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
-	23, // 25: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
-	23, // 26: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	26, // 8: cpstore.Settings.stored_codings:type_name -> cpstore.StoredCodings
+	0,  // 9: cpstore.Node.role:type_name -> cpstore.Role
+	1,  // 10: cpstore.Node.state:type_name -> cpstore.State
+	1,  // 11: cpstore.Disk.state:type_name -> cpstore.State
+	2,  // 12: cpstore.Disk.class:type_name -> cpstore.DiskClass
+	12, // 13: cpstore.Group.replicas:type_name -> cpstore.Replica
+	10, // 14: cpstore.Group.recovery:type_name -> cpstore.Recovery
+	9,  // 15: cpstore.Group.witness_group:type_name -> cpstore.WitnessGroup
+	11, // 16: cpstore.Recovery.term_starts:type_name -> cpstore.TermStart
+	17, // 17: cpstore.Bucket.cors:type_name -> cpstore.CorsConfiguration
+	27, // 18: cpstore.Bucket.retention_policy:type_name -> cpstore.RetentionPolicy
+	15, // 19: cpstore.Bucket.lifecycle:type_name -> cpstore.LifecycleConfiguration
+	14, // 20: cpstore.Bucket.recent_changes:type_name -> cpstore.BucketChange
+	28, // 21: cpstore.Bucket.recode_policy:type_name -> cpstore.RecodePolicy
+	16, // 22: cpstore.LifecycleConfiguration.rules:type_name -> cpstore.LifecycleRule
+	18, // 23: cpstore.CorsConfiguration.rules:type_name -> cpstore.CorsRule
+	20, // 24: cpstore.AccessKey.grants:type_name -> cpstore.Grant
+	21, // 25: cpstore.Grant.prefix_grant:type_name -> cpstore.PrefixGrant
+	23, // 26: cpstore.WatchMapRequest.form:type_name -> cpstore.MapForm
+	23, // 27: cpstore.GetMapRequest.form:type_name -> cpstore.MapForm
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_cluster_map_proto_init() }
@@ -2828,6 +2880,7 @@ func file_cluster_map_proto_init() {
 	if File_cluster_map_proto != nil {
 		return
 	}
+	file_coding_proto_init()
 	file_recode_proto_init()
 	file_rpc_proto_init()
 	file_retention_proto_init()

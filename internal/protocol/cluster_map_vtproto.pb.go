@@ -129,12 +129,15 @@ func (m *Settings) CloneVT() *Settings {
 	r := new(Settings)
 	r.Epoch = m.Epoch
 	r.ShardCount = m.ShardCount
+	r.ReadLeaseMs = m.ReadLeaseMs
+	r.WriteIdRetentionMs = m.WriteIdRetentionMs
 	r.ReplicaCount = m.ReplicaCount
 	r.DataFragmentCount = m.DataFragmentCount
 	r.ParityFragmentCount = m.ParityFragmentCount
-	r.ReadLeaseMs = m.ReadLeaseMs
-	r.WriteIdRetentionMs = m.WriteIdRetentionMs
 	r.MaxFragmentsPerRack = m.MaxFragmentsPerRack
+	r.RecodesAllBuckets = m.RecodesAllBuckets
+	r.StoredCodings = m.StoredCodings.CloneVT()
+	r.IsChangingReplicaCount = m.IsChangingReplicaCount
 	r.StageTimeoutMs = m.StageTimeoutMs
 	r.MultipartTimeoutMs = m.MultipartTimeoutMs
 	r.RepairDelayMs = m.RepairDelayMs
@@ -272,6 +275,8 @@ func (m *WitnessGroup) CloneVT() *WitnessGroup {
 	r.Epoch = m.Epoch
 	r.IsForming = m.IsForming
 	r.HasLostTermStarts = m.HasLostTermStarts
+	r.ParityCount = m.ParityCount
+	r.OutgoingParityCount = m.OutgoingParityCount
 	if rhs := m.NodeIds; rhs != nil {
 		tmpContainer := make([]NodeID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -905,6 +910,15 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if this.IsRebalancingPaused != that.IsRebalancingPaused {
 		return false
 	}
+	if this.RecodesAllBuckets != that.RecodesAllBuckets {
+		return false
+	}
+	if !this.StoredCodings.EqualVT(that.StoredCodings) {
+		return false
+	}
+	if this.IsChangingReplicaCount != that.IsChangingReplicaCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1164,6 +1178,12 @@ func (this *WitnessGroup) EqualVT(that *WitnessGroup) bool {
 		return false
 	}
 	if this.HasLostTermStarts != that.HasLostTermStarts {
+		return false
+	}
+	if this.ParityCount != that.ParityCount {
+		return false
+	}
+	if this.OutgoingParityCount != that.OutgoingParityCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2034,6 +2054,42 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsChangingReplicaCount {
+		i--
+		if m.IsChangingReplicaCount {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.StoredCodings != nil {
+		size, err := m.StoredCodings.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xba
+	}
+	if m.RecodesAllBuckets {
+		i--
+		if m.RecodesAllBuckets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsRebalancingPaused {
 		i--
 		if m.IsRebalancingPaused {
@@ -2645,6 +2701,20 @@ func (m *WitnessGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutgoingParityCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutgoingParityCount))
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ParityCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ParityCount))
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.HasLostTermStarts {
 		i--
@@ -4014,6 +4084,16 @@ func (m *Settings) SizeVT() (n int) {
 	if m.IsRebalancingPaused {
 		n += 3
 	}
+	if m.RecodesAllBuckets {
+		n += 3
+	}
+	if m.StoredCodings != nil {
+		l = m.StoredCodings.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsChangingReplicaCount {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4243,6 +4323,12 @@ func (m *WitnessGroup) SizeVT() (n int) {
 	}
 	if m.HasLostTermStarts {
 		n += 2
+	}
+	if m.ParityCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ParityCount))
+	}
+	if m.OutgoingParityCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutgoingParityCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5761,6 +5847,82 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRebalancingPaused = bool(v != 0)
+		case 710:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecodesAllBuckets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RecodesAllBuckets = bool(v != 0)
+		case 711:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoredCodings", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.StoredCodings == nil {
+				m.StoredCodings = &StoredCodings{}
+			}
+			if err := m.StoredCodings.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 712:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsChangingReplicaCount", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsChangingReplicaCount = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7319,6 +7481,44 @@ func (m *WitnessGroup) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostTermStarts = bool(v != 0)
+		case 710:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ParityCount", wireType)
+			}
+			m.ParityCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ParityCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 711:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingParityCount", wireType)
+			}
+			m.OutgoingParityCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OutgoingParityCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

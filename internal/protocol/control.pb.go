@@ -1938,8 +1938,10 @@ func (x *ForgetMountRequest) GetMountPoint() string {
 // UpdateSettingsRequest replaces the settings; it fails if a fixed one differs,
 // or if settings.epoch is not that of the present settings.
 type UpdateSettingsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Settings      *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Settings *Settings              `protobuf:"bytes,1,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Skips the estimates of free space, and allows a replica_count of 1.
+	IsForced      bool `protobuf:"varint,710,opt,name=is_forced,json=isForced,proto3" json:"is_forced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1979,6 +1981,13 @@ func (x *UpdateSettingsRequest) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *UpdateSettingsRequest) GetIsForced() bool {
+	if x != nil {
+		return x.IsForced
+	}
+	return false
 }
 
 type ClusterStatus struct {
@@ -2959,9 +2968,10 @@ const file_control_proto_rawDesc = "" +
 	"\x12ForgetMountRequest\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12\x1f\n" +
 	"\vmount_point\x18\x02 \x01(\tR\n" +
-	"mountPoint\"F\n" +
+	"mountPoint\"d\n" +
 	"\x15UpdateSettingsRequest\x12-\n" +
-	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\"\xf8\x02\n" +
+	"\bsettings\x18\x01 \x01(\v2\x11.cpstore.SettingsR\bsettings\x12\x1c\n" +
+	"\tis_forced\x18\xc6\x05 \x01(\bR\bisForced\"\xf8\x02\n" +
 	"\rClusterStatus\x12%\n" +
 	"\x03map\x18\x01 \x01(\v2\x13.cpstore.ClusterMapR\x03map\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.cpstore.NodeStatusR\x05nodes\x12,\n" +

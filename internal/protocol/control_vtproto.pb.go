@@ -605,6 +605,7 @@ func (m *UpdateSettingsRequest) CloneVT() *UpdateSettingsRequest {
 	}
 	r := new(UpdateSettingsRequest)
 	r.Settings = m.Settings.CloneVT()
+	r.IsForced = m.IsForced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1720,6 +1721,9 @@ func (this *UpdateSettingsRequest) EqualVT(that *UpdateSettingsRequest) bool {
 		return false
 	}
 	if !this.Settings.EqualVT(that.Settings) {
+		return false
+	}
+	if this.IsForced != that.IsForced {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3897,6 +3901,18 @@ func (m *UpdateSettingsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsForced {
+		i--
+		if m.IsForced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Settings != nil {
 		size, err := m.Settings.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5297,6 +5313,9 @@ func (m *UpdateSettingsRequest) SizeVT() (n int) {
 	if m.Settings != nil {
 		l = m.Settings.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsForced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10130,6 +10149,26 @@ func (m *UpdateSettingsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 710:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

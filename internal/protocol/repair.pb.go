@@ -285,7 +285,9 @@ type RepairReport struct {
 	SuspectDiskIds []DiskID `protobuf:"varint,12,rep,packed,name=suspect_disk_ids,json=suspectDiskIds,proto3" json:"suspect_disk_ids,omitempty"`
 	// View.SumDiskOpenCounts of the map that suspect_disk_ids is based on. 0 from a server before revision 3, and from a
 	// leader that has not yet loaded the suspect disks, or has too many to list.
-	OpenCountSum  uint64 `protobuf:"varint,13,opt,name=open_count_sum,json=openCountSum,proto3" json:"open_count_sum,omitempty"`
+	OpenCountSum uint64 `protobuf:"varint,13,opt,name=open_count_sum,json=openCountSum,proto3" json:"open_count_sum,omitempty"`
+	// Set only while stripes may have an earlier coding, or a bucket is re-coded.
+	CodingCensus  *CodingCensus `protobuf:"bytes,710,opt,name=coding_census,json=codingCensus,proto3" json:"coding_census,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -411,11 +413,18 @@ func (x *RepairReport) GetOpenCountSum() uint64 {
 	return 0
 }
 
+func (x *RepairReport) GetCodingCensus() *CodingCensus {
+	if x != nil {
+		return x.CodingCensus
+	}
+	return nil
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
 	"\n" +
-	"\frepair.proto\x12\acpstore\"g\n" +
+	"\frepair.proto\x12\acpstore\x1a\fcoding.proto\"g\n" +
 	"\x11CheckShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
@@ -434,7 +443,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
-	"\x13retained_version_id\x18\x04 \x01(\x04R\x11retainedVersionId\"\xdc\x05\n" +
+	"\x13retained_version_id\x18\x04 \x01(\x04R\x11retainedVersionId\"\x99\x06\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -450,7 +459,8 @@ const file_repair_proto_rawDesc = "" +
 	"countEpoch\x12j\n" +
 	"\x19unmoved_counts_by_disk_id\x18\v \x03(\v20.cpstore.RepairReport.UnmovedCountsByDiskIdEntryR\x15unmovedCountsByDiskId\x12(\n" +
 	"\x10suspect_disk_ids\x18\f \x03(\rR\x0esuspectDiskIds\x12$\n" +
-	"\x0eopen_count_sum\x18\r \x01(\x04R\fopenCountSum\x1aH\n" +
+	"\x0eopen_count_sum\x18\r \x01(\x04R\fopenCountSum\x12;\n" +
+	"\rcoding_census\x18\xc6\x05 \x01(\v2\x15.cpstore.CodingCensusR\fcodingCensus\x1aH\n" +
 	"\x1aUnmovedCountsByDiskIdEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
@@ -474,15 +484,17 @@ var file_repair_proto_goTypes = []any{
 	(*UnreadableVersion)(nil),  // 2: cpstore.UnreadableVersion
 	(*RepairReport)(nil),       // 3: cpstore.RepairReport
 	nil,                        // 4: cpstore.RepairReport.UnmovedCountsByDiskIdEntry
+	(*CodingCensus)(nil),       // 5: cpstore.CodingCensus
 }
 var file_repair_proto_depIdxs = []int32{
 	2, // 0: cpstore.CheckShardResponse.unreadable_versions:type_name -> cpstore.UnreadableVersion
 	4, // 1: cpstore.RepairReport.unmoved_counts_by_disk_id:type_name -> cpstore.RepairReport.UnmovedCountsByDiskIdEntry
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 2: cpstore.RepairReport.coding_census:type_name -> cpstore.CodingCensus
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_repair_proto_init() }
@@ -490,6 +502,7 @@ func file_repair_proto_init() {
 	if File_repair_proto != nil {
 		return
 	}
+	file_coding_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

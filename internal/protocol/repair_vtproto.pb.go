@@ -116,6 +116,7 @@ func (m *RepairReport) CloneVT() *RepairReport {
 	r.PlacementEpoch = m.PlacementEpoch
 	r.CountEpoch = m.CountEpoch
 	r.OpenCountSum = m.OpenCountSum
+	r.CodingCensus = m.CodingCensus.CloneVT()
 	if rhs := m.DrainedDiskIds; rhs != nil {
 		tmpContainer := make([]DiskID, len(rhs))
 		copy(tmpContainer, rhs)
@@ -321,6 +322,9 @@ func (this *RepairReport) EqualVT(that *RepairReport) bool {
 		}
 	}
 	if this.OpenCountSum != that.OpenCountSum {
+		return false
+	}
+	if !this.CodingCensus.EqualVT(that.CodingCensus) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -566,6 +570,18 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CodingCensus != nil {
+		size, err := m.CodingCensus.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.OpenCountSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenCountSum))
@@ -828,6 +844,10 @@ func (m *RepairReport) SizeVT() (n int) {
 	}
 	if m.OpenCountSum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenCountSum))
+	}
+	if m.CodingCensus != nil {
+		l = m.CodingCensus.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1819,6 +1839,42 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 710:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CodingCensus", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CodingCensus == nil {
+				m.CodingCensus = &CodingCensus{}
+			}
+			if err := m.CodingCensus.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -91,13 +91,12 @@ func (v *View) ListWitnessSets() []WitnessSet {
 		}
 		return []WitnessSet{newRevision3Set(nodeIDs)}
 	}
-	parityCount := v.Settings().GetParityFragmentCount()
-	sets := []WitnessSet{NewWitnessSet(group.NodeIds, parityCount)}
+	sets := []WitnessSet{NewWitnessSet(group.NodeIds, group.ParityCount)}
 	switch {
 	case group.IsForming:
 		return append(sets, newRevision3Set(group.OutgoingNodeIds))
 	case group.IsJoint():
-		return append(sets, NewWitnessSet(group.OutgoingNodeIds, parityCount))
+		return append(sets, NewWitnessSet(group.OutgoingNodeIds, group.OutgoingParityCount))
 	}
 	return sets
 }

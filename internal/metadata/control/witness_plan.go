@@ -18,7 +18,7 @@ func (d *draft) getWitnessGroup() *protocol.WitnessGroup {
 	return d.findGroup(protocol.ControlGroupID).GetWitnessGroup()
 }
 
-// planWitnesses makes the group joint if other members would be better, and the transfer can succeed.
+// planWitnesses makes the group joint if other members would be better or m has changed, and the transfer can succeed.
 func (d *draft) planWitnesses(observed *observation) {
 	if d.Settings.Revision < protocol.Revision4 {
 		return
@@ -32,17 +32,24 @@ func (d *draft) planWitnesses(observed *observation) {
 		heartbeat := observed.nodes[nodeID].heartbeat
 		return (heartbeat.GetRevision() >= protocol.Revision4) && (heartbeat.WitnessFailure == "")
 	}
-	hasUsableMajority := func(nodeIDs []protocol.NodeID) bool {
-		set := clustermap.NewWitnessSet(nodeIDs, d.Settings.ParityFragmentCount)
+	hasUsableMajority := func(nodeIDs []protocol.NodeID, parityCount uint32) bool {
+		set := clustermap.NewWitnessSet(nodeIDs, parityCount)
 		return (len(nodeIDs) > 0) && set.IsQuorum(clustermap.MajorityQuorum, isUsable)
 	}
 	remainingIDs := d.omitAbandonedWitness(group, observed)
+	oldParityCount := getOldestParityCount(group)
+	mayAbandonMember := hasUsableMajority(remainingIDs, oldParityCount)
 	// The member may have the only record of a commit, which needs none once every replica has it.
-	abandonsMember := hasUsableMajority(remainingIDs) && d.areReplicasCaughtUp(observed, group.GetEpoch())
-	if (slices.Equal(nodeIDs, group.GetNodeIds()) && !abandonsMember) || !hasUsableMajority(nodeIDs) {
+	abandonsMember := mayAbandonMember && d.areReplicasCaughtUp(observed, group.GetEpoch())
+	parityCount := d.Settings.ParityFragmentCount
+	isUnchanged := slices.Equal(nodeIDs, group.GetNodeIds()) && (parityCount == group.GetParityCount())
+	if (isUnchanged && !abandonsMember) || !hasUsableMajority(nodeIDs, parityCount) {
 		return
 	}
-	next := &protocol.WitnessGroup{Epoch: d.Epoch, NodeIds: nodeIDs, HasLostTermStarts: group.GetHasLostTermStarts()}
+	next := &protocol.WitnessGroup{
+		Epoch: d.Epoch, NodeIds: nodeIDs, HasLostTermStarts: group.GetHasLostTermStarts(),
+		ParityCount: parityCount, OutgoingParityCount: oldParityCount,
+	}
 	switch {
 	case group == nil:
 		// A smaller group could lose its quorum for good while the first storage servers are being started.
@@ -57,16 +64,24 @@ func (d *draft) planWitnesses(observed *observation) {
 	case abandonsMember:
 		next.OutgoingNodeIds = remainingIDs
 		next.HasLostTermStarts = true
-	case group.IsJoint() && !hasUsableMajority(group.NodeIds):
+	case group.IsJoint() && !hasUsableMajority(group.NodeIds, group.ParityCount):
 		// Every operation of the joint group has reached the outgoing members, so the others can be exchanged.
 		next.OutgoingNodeIds = group.OutgoingNodeIds
 		next.IsForming = group.IsForming
-	case !group.IsJoint() && hasUsableMajority(group.NodeIds):
+	case !group.IsJoint() && hasUsableMajority(group.NodeIds, group.ParityCount):
 		next.OutgoingNodeIds = group.NodeIds
 	}
 	if next.IsJoint() {
 		d.findGroup(protocol.ControlGroupID).WitnessGroup = next
 	}
+}
+
+// getOldestParityCount returns the m of the outgoing members, or else of the members. group may be nil.
+func getOldestParityCount(group *protocol.WitnessGroup) uint32 {
+	if group.IsJoint() {
+		return group.OutgoingParityCount
+	}
+	return group.GetParityCount()
 }
 
 // omitAbandonedWitness returns the oldest set of group without one draining member that is down, if half of the set is
@@ -85,7 +100,7 @@ func (d *draft) omitAbandonedWitness(group *protocol.WitnessGroup, observed *obs
 		isSilent := !isUp(nodeID) && (observed.nodes[nodeID].silence >= minAbandonedSilence)
 		return isSilent && (getRecord(d.Nodes, nodeID).State == stateDraining)
 	})
-	set := clustermap.NewWitnessSet(nodeIDs, d.Settings.ParityFragmentCount)
+	set := clustermap.NewWitnessSet(nodeIDs, getOldestParityCount(group))
 	if (index < 0) || set.IsQuorum(clustermap.MajorityQuorum, isUp) || !set.IsQuorum(clustermap.BasicQuorum, isUp) {
 		return nil
 	}
@@ -242,6 +257,7 @@ func (d *draft) finishWitnessChange(transferredEpoch uint64, hasLostTermStarts b
 	if group.GetEpoch() == transferredEpoch {
 		d.findGroup(protocol.ControlGroupID).WitnessGroup = &protocol.WitnessGroup{
 			Epoch: d.Epoch, NodeIds: group.NodeIds, HasLostTermStarts: group.HasLostTermStarts || hasLostTermStarts,
+			ParityCount: group.ParityCount,
 		}
 	}
 }

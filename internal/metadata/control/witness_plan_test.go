@@ -115,7 +115,7 @@ func TestDrainedWitnessIsOmittedOnlyAfterEarlierReportsHaveExpired(t *testing.T)
 		const deadID, liveID = testStorageNodeID, testStorageNodeID + 1
 		d.Settings.Revision = protocol.LatestRevision
 		d.findGroup(protocol.ControlGroupID).WitnessGroup = &protocol.WitnessGroup{
-			Epoch: f.Epoch(), NodeIds: []protocol.NodeID{deadID, liveID},
+			Epoch: f.Epoch(), NodeIds: []protocol.NodeID{deadID, liveID}, ParityCount: d.Settings.ParityFragmentCount,
 		}
 		getRecord(d.Nodes, deadID).IsDown = true
 		getRecord(d.Nodes, deadID).State = stateDraining
