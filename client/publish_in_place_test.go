@@ -185,6 +185,7 @@ func TestPublishInPlaceListsTheKeysThatAreNoPaths(t *testing.T) {
 		files := f.uploadSmallRun("run")
 		invalidPaths := []string{
 			"bad/../up", "bad/.cpstore-download-1/x", "bad//empty", "bad/both", "bad/full/", "bad/nul\x00",
+			"bad/" + strings.Repeat("ü", 128),
 		}
 		for _, path := range append([]string{"bad/both/file"}, invalidPaths...) {
 			f.putData("run/"+path, []byte("content"))
@@ -198,8 +199,10 @@ func TestPublishInPlaceListsTheKeysThatAreNoPaths(t *testing.T) {
 		}
 		require.Equal(t, invalidPaths, problemPaths)
 
-		_, err = f.publishInPlace("run", "bad")
+		f.putData("run/lost+found/", nil)
+		run, err := f.publishInPlace("run", "bad")
 		require.NoError(t, err)
+		require.Equal(t, []client.ManifestDirectory{{Path: "lane"}}, run.Manifest.Directories)
 		f.requireDownload("run", files)
 		f.putData("run/bad/both", []byte("an excluded object stays mutable"))
 

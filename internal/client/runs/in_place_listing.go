@@ -13,6 +13,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
+// maxNameBytes is NAME_MAX of Linux file systems.
+const maxNameBytes = 255
+
 func newObjectChangedError(key, change string) error {
 	return fmt.Errorf("%w: %q was %s; publish again once the upload is complete", objectio.ErrFileChanged, key, change)
 }
@@ -85,7 +88,8 @@ func (p *inPlacePublication) isSelected(key string) bool {
 		}
 	}
 	isExcluded := !strings.HasSuffix(keyPath, "/") && p.exclude.matchesPath(getLocalPathOfKey(keyPath), false)
-	return !isExcluded && (keyPath != "") && (keyPath != ManifestName)
+	// As in a scan, the recovery directory belongs to the run only if it has entries.
+	return !isExcluded && !slices.Contains([]string{"", ManifestName, localfile.RecoveryDirectoryName + "/"}, keyPath)
 }
 
 // getLocalPathOfKey maps only the key of a run's own manifest.json, since every other key is a valid local path.
@@ -207,11 +211,14 @@ func (p *inPlacePublication) planManifest(ctx context.Context) (manifest Manifes
 }
 
 func validateObjectPath(localPath string, isDirectoryWithContent bool) error {
+	names := strings.Split(localPath, "/")
 	switch {
 	case isDirectoryWithContent:
 		return errors.New("its key ends with a slash, but it is not empty")
-	case slices.ContainsFunc(strings.Split(localPath, "/"), localfile.IsTemporaryName):
+	case slices.ContainsFunc(names, localfile.IsTemporaryName):
 		return errReservedPath
+	case slices.ContainsFunc(names, func(name string) bool { return len(name) > maxNameBytes }):
+		return fmt.Errorf("an element of its path exceeds the %d bytes of a file name", maxNameBytes)
 	}
 	return validateEntryPath(localPath, localPath)
 }
