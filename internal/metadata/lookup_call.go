@@ -33,6 +33,10 @@ type lookupCall struct {
 	// provisionalRead spans the reads and their later confirmation. It is used only if isProvisional.
 	provisionalRead shardRead
 	isProvisional   bool
+	// isOpenCandidate is the result of mayBeFirstOpen. Such a call takes the provisional order, also without that reply.
+	isOpenCandidate bool
+	// sendsProvisionalReply means that a client can use the time of the round.
+	sendsProvisionalReply bool
 }
 
 func (s *Server) newLookupCall(call *rpc.Call, state *shardState) *lookupCall {
@@ -85,9 +89,12 @@ func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsReques
 	return nil
 }
 
-// start selects the provisional order if a client can use the time of the round, and otherwise the confirmed one.
+// start selects the provisional order if a client or the range guard can use the time of the round, and otherwise the
+// confirmed one.
 func (c *lookupCall) start() {
-	if c.allowsProvisionalRead() {
+	c.isOpenCandidate = c.mayBeFirstOpen()
+	c.sendsProvisionalReply = c.isProvisionalReplyUseful()
+	if c.isOpenCandidate || (c.sendsProvisionalReply && c.allowsProvisionalRead()) {
 		c.provisionalRead = c.shard.beginRead()
 		c.isProvisional = c.server.host.AllowsProvisionalRead(c.shard.id)
 	}
@@ -98,18 +105,26 @@ func (c *lookupCall) start() {
 	c.confirmLeadership()
 }
 
-func (c *lookupCall) allowsProvisionalRead() bool {
+func (c *lookupCall) isProvisionalReplyUseful() bool {
 	isWorthwhile := c.server.host.HasSlowRounds() && !c.server.host.IsBusy()
-	isSelected := false
+	for index := range c.lookups {
+		request := c.lookups[index].request
+		if (request.AcceptsProvisional && isWorthwhile) || request.ForcesProvisional {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *lookupCall) allowsProvisionalRead() bool {
 	for index := range c.lookups {
 		request := c.lookups[index].request
 		// A read session that is reopened during the round would refuse to continue with the earlier row.
 		if request.WaitMs != 0 || rangeguard.MayContinue(request.Guard) {
 			return false
 		}
-		isSelected = isSelected || (request.AcceptsProvisional && isWorthwhile) || request.ForcesProvisional
 	}
-	return isSelected
+	return true
 }
 
 func (c *lookupCall) confirmLeadership() { c.server.host.ConfirmRowRead(c.shard.id, c.readRows) }
@@ -131,15 +146,40 @@ func (c *lookupCall) finishReads() {
 		c.checkSessions()
 		return
 	}
-	c.sendProvisionalStripes()
-	c.server.host.ConfirmRowRead(c.shard.id, c.finishProvisionalRead)
+	if c.isOpenCandidate {
+		isStarted := c.startFirstOpen()
+		if isStarted {
+			return
+		}
+	}
+	if !c.allowsProvisionalRead() {
+		// Only a candidate that is no first open gets here. It starts again in the confirmed order.
+		c.isProvisional = false
+		c.lookups[0].err = nil
+		c.confirmLeadership()
+		return
+	}
+	c.startProvisionalRound(c.finishProvisionalRead)
+}
+
+// startProvisionalRound follows the reads of the provisional order. done must call checkProvisionalRound.
+func (c *lookupCall) startProvisionalRound(done func(roundErr error)) {
+	if c.sendsProvisionalReply {
+		c.sendProvisionalStripes()
+	}
+	c.server.host.ConfirmRowRead(c.shard.id, done)
+}
+
+// checkProvisionalRound returns nil if the round has confirmed the rows. One in a later term says nothing about them.
+func (c *lookupCall) checkProvisionalRound(roundErr error) error {
+	if roundErr != nil {
+		return roundErr
+	}
+	return c.provisionalRead.checkResult(nil)
 }
 
 func (c *lookupCall) finishProvisionalRead(err error) {
-	if err == nil {
-		// A confirmation in a later term says nothing about the rows.
-		err = c.provisionalRead.checkResult(nil)
-	}
+	err = c.checkProvisionalRound(err)
 	if err != nil {
 		c.call.Fail(err)
 		return

@@ -112,12 +112,18 @@ func (g *Guard) isGuarded(bucketID protocol.BucketID) bool {
 	return !g.getView().Bucket(bucketID).GetIsRangeGuardDisabled()
 }
 
-// newSession returns a low-priority session that starts now.
-func (g *Guard) newSession(readerID uint64, bucketID protocol.BucketID, key string, object *protocol.Object) Session {
+// locateSession returns the ID of a reader's session of key, and the key's shard.
+func (g *Guard) locateSession(readerID uint64, bucketID protocol.BucketID, key string) (uint64, protocol.ShardID) {
 	shardID := protocol.ComputeShardID(bucketID, key, g.getView().Settings().ShardCount)
 	seed := readerID + uint64(bucketID) + uint64(g.getRecoveryUnixMs(shardID))
+	return xxh3.HashStringSeed(key, seed), shardID
+}
+
+// newSession returns a low-priority session that starts now.
+func (g *Guard) newSession(readerID uint64, bucketID protocol.BucketID, key string, object *protocol.Object) Session {
+	sessionID, shardID := g.locateSession(readerID, bucketID, key)
 	return Session{
-		ID:            xxh3.HashStringSeed(key, seed),
+		ID:            sessionID,
 		Version:       object.Version,
 		ContentHash:   xxh3.Hash(object.Checksum),
 		CRC64:         object.Crc64,

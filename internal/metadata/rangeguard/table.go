@@ -164,11 +164,7 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 	stored := set.findSession(session.ID, nowSeconds)
 	switch {
 	case stored == nil && rule.MayCreate:
-		slot := set.selectSlot(nowSeconds)
-		if slot.ExpirySeconds > nowSeconds {
-			set.evictionTime = time.Now()
-		}
-		*slot = session
+		set.addSession(session, nowSeconds)
 		return session, Changed
 	case stored == nil:
 		return Session{}, Unchanged
@@ -207,6 +203,19 @@ func (t *Table) Update(session Session, rule Rule) (Session, Result) {
 		return *stored, Reopened
 	}
 	return *stored, Changed
+}
+
+// Insert stores session, unless the table has one with its ID.
+func (t *Table) Insert(session Session) (isInserted bool) {
+	nowSeconds := t.GetSeconds()
+	set := &t.sets[session.ID%uint64(len(t.sets))]
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	if set.findSession(session.ID, nowSeconds) != nil {
+		return false
+	}
+	set.addSession(session, nowSeconds)
+	return true
 }
 
 // FindSession returns the unexpired session with the given ID, or the zero value.
@@ -298,6 +307,14 @@ func (s *sessionSet) findSession(id uint64, nowSeconds uint32) *Session {
 		}
 	}
 	return nil
+}
+
+func (s *sessionSet) addSession(session Session, nowSeconds uint32) {
+	slot := s.selectSlot(nowSeconds)
+	if slot.ExpirySeconds > nowSeconds {
+		s.evictionTime = time.Now()
+	}
+	*slot = session
 }
 
 // selectSlot returns a free slot, or the least recently used one of a priority. Sessions of either

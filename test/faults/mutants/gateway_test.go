@@ -58,3 +58,22 @@ func TestEachRuleOfLostSessionsHasAFailingTest(t *testing.T) {
 		},
 	})
 }
+
+func TestEachRuleOfFirstOpensHasAFailingTest(t *testing.T) {
+	const callFile = "internal/metadata/lookup_first_open.go"
+	requireFailingTests(t, map[string]testedRule{
+		"copy": {
+			substitution{guardDirectory + "first_open.go", "func(_ int64, err error) { done(err) })",
+				"func(int64, error) {}); done(nil)"},
+			gatewayPackage, "TestFirstOpenSurvivesCrashRightAfterReply",
+		},
+		"round": {
+			substitution{callFile, "err = o.call.checkProvisionalRound(err)", "err = nil"},
+			gatewayPackage, "TestDeposedLeaderAnswersNoFirstOpen",
+		},
+		"one-version": {
+			substitution{guardDirectory + "first_open.go", " || !hasHadOneVersion(l.Response.Object)", ""},
+			gatewayPackage, "TestOpenAfterLostSessionIsDeferredLikeReopen",
+		},
+	})
+}
