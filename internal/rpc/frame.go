@@ -31,6 +31,14 @@ const (
 	frameOverheadBytes = 768
 )
 
+// These flags, in the kind of a frame, are valid only on a connection with detached payloads.
+const (
+	// detachedFlag means that the payload is outside TLS, in segments: see payload_cipher.go.
+	detachedFlag = 0x4000
+	// ciphertextFlag means that the segments are not encrypted. In a request it also applies to the reply.
+	ciphertextFlag = 0x2000
+)
+
 // prefix is the fixed-size start of a frame.
 type prefix struct {
 	kind         frameKind
@@ -40,6 +48,9 @@ type prefix struct {
 	callID       uint64
 	// hasTiming is timingFlag. messageBytes then includes timingBytes.
 	hasTiming bool
+	// isDetached and isCiphertext are detachedFlag and ciphertextFlag. Only frame.detachPayload encodes them,
+	// since a frame may be queued before the handshake.
+	isDetached, isCiphertext bool
 }
 
 func (p *prefix) encode(encoded []byte) {
@@ -57,7 +68,9 @@ func (p *prefix) encode(encoded []byte) {
 func parsePrefix(encoded *[prefixBytes]byte) (prefix, error) {
 	kind := binary.BigEndian.Uint16(encoded[:])
 	p := prefix{
-		kind:         frameKind(kind &^ timingFlag),
+		kind:         frameKind(kind &^ (timingFlag | detachedFlag | ciphertextFlag)),
+		isDetached:   (kind & detachedFlag) != 0,
+		isCiphertext: (kind & ciphertextFlag) != 0,
 		hasTiming:    (kind & timingFlag) != 0,
 		method:       protocol.Method(binary.BigEndian.Uint16(encoded[2:])),
 		messageBytes: int(binary.BigEndian.Uint32(encoded[4:])),
@@ -116,6 +129,9 @@ type frame struct {
 	ownedPayload *buffer.Buffer
 	// file, if set, is a reply's payload. It follows pieces.
 	file *FileRange
+	// detachedBytes, at the end of pieces and file, remain to be written in segments.
+	detachedBytes int
+	isCiphertext  bool
 	// costBytes is the memory charged to the sender's queue.
 	costBytes int
 	isStarted bool
@@ -149,6 +165,7 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 	}
 	f.head = buffer.Get(headBytes)
 	p.encode(f.head.Bytes)
+	f.isCiphertext = p.isCiphertext
 	if protobufEnd > prefixBytes {
 		_, err := message.MarshalToSizedBufferVT(f.head.Bytes[prefixBytes:protobufEnd])
 		if err != nil {
@@ -201,14 +218,42 @@ func (f *frame) getRemainingBytes() int {
 	return byteCount
 }
 
+// detachPayload adapts a frame that has not been started to a connection with detached payloads.
+func (f *frame) detachPayload() {
+	if f.head == nil {
+		return
+	}
+	kind := binary.BigEndian.Uint16(f.head.Bytes)
+	payloadBytes := int(binary.BigEndian.Uint32(f.head.Bytes[8:]))
+	if (payloadBytes >= minDetachedBytes) || (f.file != nil) {
+		f.detachedBytes = payloadBytes
+		kind |= detachedFlag
+	}
+	if f.isCiphertext {
+		kind |= ciphertextFlag
+	}
+	binary.BigEndian.PutUint16(f.head.Bytes, kind)
+}
+
+// getAttachedBytes returns the number of remaining bytes that precede the detached payload, if there is one.
+func (f *frame) getAttachedBytes() int {
+	return f.getRemainingBytes() + f.getFileBytes() - f.detachedBytes
+}
+
+// copyPieces fills target from the start of pieces.
+func (f *frame) copyPieces(target []byte) {
+	for _, piece := range f.pieces {
+		target = target[copy(target, piece):]
+	}
+}
+
 // copyRemainder ends the frame's use of the caller's memory.
 func (f *frame) copyRemainder() {
 	remainder := buffer.Get(f.getRemainingBytes())
-	offset := 0
-	for _, piece := range f.pieces {
-		offset += copy(remainder.Bytes[offset:], piece)
-	}
+	f.copyPieces(remainder.Bytes)
+	detachedBytes := f.detachedBytes
 	f.release()
+	f.detachedBytes = detachedBytes
 	f.head = remainder
 	f.pieces = append(f.pieceStorage[:0], remainder.Bytes)
 }
@@ -223,5 +268,6 @@ func (f *frame) release() {
 	f.head = nil
 	f.ownedPayload = nil
 	f.pieces = nil
+	f.detachedBytes = 0
 	f.pieceStorage = [3][]byte{}
 }

@@ -13,12 +13,8 @@ const (
 	// A batch is one system call. Its size also bounds how long ioMutex is held.
 	maxBatchVectors     = 256
 	maxDirectBatchBytes = 1 << 20
-	maxStagedBatchBytes = 16 * recordBytes
 	// maxInlineBytes bounds the work that a caller or a read goroutine does in place of a flush goroutine.
 	maxInlineBytes = 256 << 10
-
-	recordBytes         = 16 << 10
-	recordOverheadBytes = 32
 )
 
 // flushMode says who writes a frame that finds the sender idle.
@@ -60,6 +56,8 @@ type sender struct {
 	socket *socket
 	// stream is the TLS connection, or socket.
 	stream io.Writer
+	// payloadCipher is nil unless the connection has detached payloads.
+	payloadCipher *payloadCipher
 	// unsent is the copy of a batch that the connection has not accepted yet.
 	unsent *buffer.Buffer
 }
@@ -67,8 +65,9 @@ type sender struct {
 func newSender(onError func(error)) *sender { return &sender{onError: onError, isFlushing: true} }
 
 // start ends the handshake and writes the frames queued so far.
-func (s *sender) start(socket *socket, stream io.Writer) {
+func (s *sender) start(socket *socket, stream io.Writer, cipher *payloadCipher) {
 	s.socket, s.stream, socket.isStaging = socket, stream, true
+	s.payloadCipher = cipher
 	s.flush(flushAsync)
 }
 
@@ -200,9 +199,13 @@ func (s *sender) writeBatch(mayBlock bool) error {
 	return nil
 }
 
-// visitBatchLocked calls visit for the next pieces, up to maxBytes, and returns their size. It requires ioMutex.
+// visitBatchLocked calls visit for the next pieces, up to maxBytes, and returns their size. It stops at a file or a
+// detached payload, and requires ioMutex.
 func (s *sender) visitBatchLocked(maxBytes int, visit func(piece []byte) (hasRoom bool)) (byteCount int) {
 	for f := s.active; f != nil; f = f.next {
+		if f.detachedBytes > 0 {
+			maxBytes = min(maxBytes, byteCount+f.getAttachedBytes())
+		}
 		for _, piece := range f.pieces {
 			piece = piece[:min(len(piece), maxBytes-byteCount)]
 			byteCount += len(piece)
@@ -218,12 +221,16 @@ func (s *sender) visitBatchLocked(maxBytes int, visit func(piece []byte) (hasRoo
 }
 
 func (s *sender) refillLocked() {
-	if s.active == nil {
-		s.mutex.Lock()
-		s.active = s.head
-		s.head = nil
-		s.tail = nil
-		s.mutex.Unlock()
+	if s.active != nil {
+		return
+	}
+	s.mutex.Lock()
+	s.active = s.head
+	s.head = nil
+	s.tail = nil
+	s.mutex.Unlock()
+	for f := s.active; (f != nil) && (s.payloadCipher != nil); f = f.next {
+		f.detachPayload()
 	}
 }
 
@@ -247,43 +254,6 @@ func (s *sender) writeDirect() (isBlocked bool, err error) {
 		s.advanceLocked(0)
 	}
 	return isBlocked || writeCount < byteCount, err
-}
-
-// stageBatch passes the next batch to stream in full-size TLS records.
-func (s *sender) stageBatch() (err error) {
-	s.ioMutex.Lock()
-	defer s.ioMutex.Unlock()
-	s.refillLocked()
-	byteCount := s.visitBatchLocked(maxStagedBatchBytes, func([]byte) bool { return true })
-	defer s.advanceLocked(byteCount)
-	if byteCount == 0 {
-		return nil
-	}
-	s.socket.reserveStaged(byteCount + (byteCount/recordBytes+1)*recordOverheadBytes)
-	scratch := buffer.Get(min(byteCount, recordBytes))
-	defer scratch.Release()
-	record := scratch.Bytes[:0]
-	s.visitBatchLocked(byteCount, func(piece []byte) bool {
-		for len(piece) > 0 && err == nil {
-			if len(record) == 0 && len(piece) >= recordBytes {
-				_, err = s.stream.Write(piece[:recordBytes])
-				piece = piece[recordBytes:]
-				continue
-			}
-			copyCount := min(len(piece), recordBytes-len(record))
-			record = append(record, piece[:copyCount]...)
-			piece = piece[copyCount:]
-			if len(record) == recordBytes {
-				_, err = s.stream.Write(record)
-				record = record[:0]
-			}
-		}
-		return err == nil
-	})
-	if len(record) > 0 && err == nil {
-		_, err = s.stream.Write(record)
-	}
-	return err
 }
 
 // advanceLocked consumes byteCount written bytes, and the dropped frames among them. It requires ioMutex.

@@ -111,12 +111,15 @@ func (c *serverConnection) runHandshake() error {
 	if c.tunnel.target != "" {
 		return err
 	}
-	c.reader = frameReader{stream: stream, onProgress: c.sendKeepAlive}
+	c.reader = frameReader{
+		stream: stream, socket: c.socket, payloadCipher: newPayloadCipher(stream, clientPayloadLabel),
+		onProgress: c.sendKeepAlive,
+	}
 	c.socket.beforeReceive = func() {
 		c.uncork()
 		c.renewDeadline()
 	}
-	c.sender.start(c.socket, stream)
+	c.sender.start(c.socket, stream, newPayloadCipher(stream, serverPayloadLabel))
 	return err
 }
 
@@ -274,6 +277,7 @@ func (c *serverConnection) beginRequest(p prefix) {
 	c.keepAliveTime = time.Time{}
 	c.arrival = arrival{isInProgress: true, prefix: p}
 	call := &Call{connection: c, id: p.callID, isOneWay: p.kind == kindOneWay, arrivalTime: time.Now()}
+	call.isCiphertext = p.isCiphertext
 	if !call.isOneWay {
 		call.deadline = decodeDeadline(p.callID, call.arrivalTime)
 		c.hasMadeCall.Store(true)

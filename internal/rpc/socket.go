@@ -181,6 +181,19 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
+// fillStaged appends byteCount staged bytes, which fill writes. It appends none if fill fails.
+func (s *socket) fillStaged(byteCount int, fill func(target []byte) error) error {
+	s.stagedMutex.Lock()
+	defer s.stagedMutex.Unlock()
+	s.reserveStagedLocked(byteCount)
+	offset := len(s.staged.Bytes)
+	err := fill(s.staged.Bytes[offset : offset+byteCount])
+	if err == nil {
+		s.staged.Bytes = s.staged.Bytes[:offset+byteCount]
+	}
+	return err
+}
+
 // reserveStaged makes room for byteCount more staged bytes.
 func (s *socket) reserveStaged(byteCount int) {
 	s.stagedMutex.Lock()

@@ -142,3 +142,22 @@ func (s *socket) sendFileNow(payload *FileRange) (err error) {
 	}
 	return err
 }
+
+// readNext fills target from the start of the range, and advances the range.
+func (r *FileRange) readNext(target []byte) error {
+	for len(target) > 0 {
+		readCount, err := unix.Pread(r.Descriptor, target, r.Offset)
+		switch {
+		case errors.Is(err, unix.EINTR):
+			continue
+		case err != nil:
+			return err
+		case readCount == 0:
+			return io.ErrUnexpectedEOF
+		}
+		target = target[readCount:]
+		r.Offset += int64(readCount)
+		r.Length -= int64(readCount)
+	}
+	return nil
+}

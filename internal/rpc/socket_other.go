@@ -20,3 +20,5 @@ func (*socket) addVector([]byte)              {}
 func (*socket) writeVectorsNow() (int, error) { return 0, errors.ErrUnsupported }
 func (*socket) waitUntilWritable() error      { return errors.ErrUnsupported }
 func (*socket) sendFileNow(*FileRange) error  { return errors.ErrUnsupported }
+
+func (*FileRange) readNext([]byte) error { return errors.ErrUnsupported }

@@ -14,7 +14,9 @@ const (
 	tlsHandshakeRecordType = 0x16
 	// shortHandshakeProtocol is the ALPN name of the handshake of two messages.
 	shortHandshakeProtocol = "cpstore-short-handshake"
-	ticketKeyLabel         = "cpstore session ticket key"
+	// detachedPayloadProtocol is shortHandshakeProtocol with detached payloads, from v0.5.0.
+	detachedPayloadProtocol = "cpstore-detached-payloads"
+	ticketKeyLabel          = "cpstore session ticket key"
 )
 
 // prepareTLS returns a copy of config, or nil, for TLS 1.3 with full-size records.
@@ -23,7 +25,7 @@ func prepareTLS(config *tls.Config) *tls.Config {
 		config = config.Clone()
 		config.MinVersion = tls.VersionTLS13
 		config.DynamicRecordSizingDisabled = true
-		config.NextProtos = []string{shortHandshakeProtocol}
+		config.NextProtos = []string{detachedPayloadProtocol, shortHandshakeProtocol}
 	}
 	return config
 }
@@ -106,7 +108,8 @@ func getTLSState(stream io.ReadWriter) tls.ConnectionState {
 
 // usesShortHandshake reports whether the channel binding replaces the server's nonce.
 func usesShortHandshake(stream io.ReadWriter) bool {
-	return getTLSState(stream).NegotiatedProtocol == shortHandshakeProtocol
+	name := getTLSState(stream).NegotiatedProtocol
+	return (name == shortHandshakeProtocol) || (name == detachedPayloadProtocol)
 }
 
 // startServerTLS returns the stream for the rest of the handshake, or for its refusal.
