@@ -586,8 +586,6 @@ type Condition = objectio.Condition
 //		SecretKey string `toml:"secret_key"`
 //		// CACertificate holds the cluster's CA certificates in PEM. Empty turns TLS off.
 //		CACertificate string `toml:"ca_certificate,multiline,omitempty"`
-//		// EncryptOnce sends and receives the ciphertext of objects with authentication but without a second encryption.
-//		EncryptOnce bool `toml:"encrypt_once,omitempty"`
 //
 //		// Timeout bounds each step of a call whose context has no deadline. Zero selects DefaultTimeout.
 //		Timeout time.Duration `toml:"-"`

@@ -3,7 +3,7 @@
 # elapsed, and the CPU time of the client and of all servers.
 #
 # Usage: bench-transfer-cpu.sh PARENT_DIR SOURCE_DIR
-# DEV_FLAGS replaces the flag --tls of `cpstore dev`. CLIENT_SETTING is added to the client's configuration.
+# DEV_FLAGS replaces the flag --tls of `cpstore dev`.
 set -euo pipefail
 
 cpstore=${CPSTORE:-bin/cpstore}
@@ -17,7 +17,6 @@ dev_pid=$!
 trap 'kill "$dev_pid"; wait; rm -rf "$directory"' EXIT
 read -r _ <"$directory/ready"
 export CPSTORE_CONFIG=$directory/client.toml
-sed -i "1s/^/${CLIENT_SETTING:-}\n/" "$CPSTORE_CONFIG"
 "$cpstore" bucket create runs >/dev/null
 
 count_server_ticks() {

@@ -28,8 +28,6 @@ type Client struct {
 	SecretKey         string   `toml:"secret_key"`
 	// CACertificate holds the cluster's CA certificates in PEM. Empty turns TLS off.
 	CACertificate string `toml:"ca_certificate,multiline,omitempty"`
-	// EncryptOnce sends and receives the ciphertext of objects with authentication but without a second encryption.
-	EncryptOnce bool `toml:"encrypt_once,omitempty"`
 
 	// Timeout bounds each step of a call whose context has no deadline. Zero selects the default.
 	Timeout time.Duration `toml:"-"`
@@ -103,7 +101,6 @@ func (c Client) NewRouter(logger *slog.Logger) (*routing.Router, error) {
 		MetadataAddresses: c.MetadataAddresses,
 		Credential:        rpc.Credential{KeyID: c.AccessKey, Secret: c.SecretKey},
 		TLS:               tlsConfig,
-		EncryptsOnce:      c.EncryptOnce,
 		Network:           network,
 		WallClock:         c.WallClock,
 		Logger:            logger,

@@ -113,10 +113,8 @@ type Call struct {
 	budget     *atomic.Int64
 	costBytes  int64
 	isOneWay   bool
-	// isCiphertext is the request's ciphertextFlag.
-	isCiphertext bool
-	isAnswered   atomic.Bool
-	reply        frame
+	isAnswered atomic.Bool
+	reply      frame
 	// arrivalTime is that of the request's prefix.
 	arrivalTime      time.Time
 	queueNanoseconds atomic.Int64
@@ -223,7 +221,7 @@ func (c *Call) answer(kind frameKind, message Message, payload *buffer.Buffer) {
 
 func (c *Call) encodeReply(kind frameKind, message Message, payload *buffer.Buffer) error {
 	c.reply.ownedPayload = payload
-	p := prefix{kind: kind, callID: c.id, hasTiming: c.connection.acceptsTiming, isCiphertext: c.isCiphertext}
+	p := prefix{kind: kind, callID: c.id, hasTiming: c.connection.acceptsTiming}
 	err := c.reply.encode(p, message, [][]byte{payload.GetBytes()}, false)
 	if err != nil {
 		return protocol.Errorf(protocol.Code_INTERNAL, "cannot send the reply: %v", err)

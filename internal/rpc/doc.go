@@ -7,7 +7,8 @@
 //	Pool > peer > clientConnection > Pending      outbound: per process, address, connection and call
 //	Server > serverConnection > Call              inbound
 //	sender, frameReader                           the frames of one connection, in each direction
-//	crypto/tls (optional) > socket                buffered reads and non-blocking writes
+//	crypto/tls and payloadCipher (optional)       records, and the segments of large payloads between them
+//	socket                                        buffered reads and non-blocking writes
 //
 // A peer has one regular connection and up to maxBulkConnections for large payloads, all dialed on first use.
 // Its address may name a tunnel through another server; see tunnel.go.

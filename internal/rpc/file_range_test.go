@@ -34,8 +34,10 @@ func (f *fixture) serveFile(t *testing.T, content []byte) (unreleased *sync.Wait
 	return unreleased
 }
 
-func TestFileRepliesInterleaveWithOthers(t *testing.T) {
-	f := startLoopback(t, false)
+func TestFileRepliesInterleaveWithOthers(t *testing.T) { runWithAndWithoutTLS(t, testFileReplies) }
+
+func testFileReplies(t *testing.T, isTLS bool) {
+	f := startLoopback(t, isTLS)
 	content := testutil.GenerateBytes(MaxPayloadBytes + 1)
 	unreleased := f.serveFile(t, content)
 	pool := f.newPool(t)
@@ -60,7 +62,11 @@ func TestFileRepliesInterleaveWithOthers(t *testing.T) {
 }
 
 func TestInvalidFileReplyFailsAndIsReleased(t *testing.T) {
-	f := startLoopback(t, false)
+	runWithAndWithoutTLS(t, testInvalidFileReply)
+}
+
+func testInvalidFileReply(t *testing.T, isTLS bool) {
+	f := startLoopback(t, isTLS)
 	unreleased := f.serveFile(t, make([]byte, 1000))
 	pool := f.newPool(t)
 	_, err := pool.Call(t.Context(), f.address, Request{
@@ -73,14 +79,22 @@ func TestInvalidFileReplyFailsAndIsReleased(t *testing.T) {
 	unreleased.Wait()
 }
 
-func TestOnlyPlainTCPCanSendFiles(t *testing.T) {
+func TestFilesRequirePlainTCPOrDetachedPayloads(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, isTLS bool) {
 		f := startLoopback(t, isTLS)
 		calls := f.holdCalls(methodCustom, AccessKey)
-		f.startCall(f.newPool(t), Request{Method: methodCustom})
-		call := <-calls
-		require.Equal(t, !isTLS, call.CanSendFile())
-		call.Reply(nil)
+		canSendFile := func(pool *Pool) bool {
+			f.startCall(pool, Request{Method: methodCustom})
+			call := <-calls
+			defer call.Reply(nil)
+			return call.CanSendFile()
+		}
+		require.True(t, canSendFile(f.newPool(t)))
+		if isTLS {
+			previousPool := f.newPool(t)
+			disableDetachedPayloads(previousPool.options.TLS)
+			require.False(t, canSendFile(previousPool))
+		}
 	})
 }
 

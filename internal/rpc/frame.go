@@ -31,13 +31,8 @@ const (
 	frameOverheadBytes = 768
 )
 
-// These flags, in the kind of a frame, are valid only on a connection with detached payloads.
-const (
-	// detachedFlag means that the payload is outside TLS, in segments: see payload_cipher.go.
-	detachedFlag = 0x4000
-	// ciphertextFlag means that the segments are not encrypted. In a request it also applies to the reply.
-	ciphertextFlag = 0x2000
-)
+// detachedFlag, in the kind of a frame, means that its payload is outside the TLS records: see payload_cipher.go.
+const detachedFlag = 0x4000
 
 // prefix is the fixed-size start of a frame.
 type prefix struct {
@@ -48,9 +43,8 @@ type prefix struct {
 	callID       uint64
 	// hasTiming is timingFlag. messageBytes then includes timingBytes.
 	hasTiming bool
-	// isDetached and isCiphertext are detachedFlag and ciphertextFlag. Only frame.detachPayload encodes them,
-	// since a frame may be queued before the handshake.
-	isDetached, isCiphertext bool
+	// isDetached is detachedFlag. Only frame.detachPayload encodes it, since a frame may precede the handshake.
+	isDetached bool
 }
 
 func (p *prefix) encode(encoded []byte) {
@@ -68,9 +62,8 @@ func (p *prefix) encode(encoded []byte) {
 func parsePrefix(encoded *[prefixBytes]byte) (prefix, error) {
 	kind := binary.BigEndian.Uint16(encoded[:])
 	p := prefix{
-		kind:         frameKind(kind &^ (timingFlag | detachedFlag | ciphertextFlag)),
+		kind:         frameKind(kind &^ (timingFlag | detachedFlag)),
 		isDetached:   (kind & detachedFlag) != 0,
-		isCiphertext: (kind & ciphertextFlag) != 0,
 		hasTiming:    (kind & timingFlag) != 0,
 		method:       protocol.Method(binary.BigEndian.Uint16(encoded[2:])),
 		messageBytes: int(binary.BigEndian.Uint32(encoded[4:])),
@@ -131,7 +124,6 @@ type frame struct {
 	file *FileRange
 	// detachedBytes, at the end of pieces and file, remain to be written in segments.
 	detachedBytes int
-	isCiphertext  bool
 	// costBytes is the memory charged to the sender's queue.
 	costBytes int
 	isStarted bool
@@ -165,7 +157,6 @@ func (f *frame) encode(p prefix, message Message, payload [][]byte, mustCopy boo
 	}
 	f.head = buffer.Get(headBytes)
 	p.encode(f.head.Bytes)
-	f.isCiphertext = p.isCiphertext
 	if protobufEnd > prefixBytes {
 		_, err := message.MarshalToSizedBufferVT(f.head.Bytes[prefixBytes:protobufEnd])
 		if err != nil {
@@ -223,16 +214,11 @@ func (f *frame) detachPayload() {
 	if f.head == nil {
 		return
 	}
-	kind := binary.BigEndian.Uint16(f.head.Bytes)
 	payloadBytes := int(binary.BigEndian.Uint32(f.head.Bytes[8:]))
 	if (payloadBytes >= minDetachedBytes) || (f.file != nil) {
 		f.detachedBytes = payloadBytes
-		kind |= detachedFlag
+		binary.BigEndian.PutUint16(f.head.Bytes, binary.BigEndian.Uint16(f.head.Bytes)|detachedFlag)
 	}
-	if f.isCiphertext {
-		kind |= ciphertextFlag
-	}
-	binary.BigEndian.PutUint16(f.head.Bytes, kind)
 }
 
 // getAttachedBytes returns the number of remaining bytes that precede the detached payload, if there is one.

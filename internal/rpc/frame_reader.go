@@ -40,9 +40,9 @@ func (r *frameReader) readPrefix() (prefix, error) {
 		return prefix{}, err
 	}
 	p, err := parsePrefix(&r.encodedPrefix)
-	if (err == nil) && (p.isDetached || p.isCiphertext) && (r.payloadCipher == nil) {
+	if (err == nil) && p.isDetached && (r.payloadCipher == nil) {
 		return p, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-			"frame has a flag for detached payloads, which the handshake has not selected")
+			"frame has a detached payload, which the handshake has not selected")
 	}
 	return p, err
 }
@@ -118,7 +118,7 @@ func (r *frameReader) readSegments(p prefix) error {
 		segment := target.buffer.Bytes[target.readCount : target.readCount+byteCount+segmentTagBytes]
 		err := r.readFully(r.socket, segment, &r.segmentReadCount)
 		if err == nil {
-			err = r.payloadCipher.openSegment(segment, p.isCiphertext)
+			err = r.payloadCipher.openSegment(segment)
 		}
 		if err != nil {
 			return err

@@ -93,34 +93,22 @@ func (c *payloadCipher) exportKey(keyIndex uint64) error {
 	return err
 }
 
-// sealSegment fills segment with the protected form of data, which is segmentTagBytes shorter. data is either the
-// start of segment or outside it. With isCiphertext, data is authenticated (GMAC) and not encrypted.
-func (c *payloadCipher) sealSegment(segment, data []byte, isCiphertext bool) error {
+// sealSegment fills segment with the ciphertext and the tag of data, which is the start of segment or outside it.
+func (c *payloadCipher) sealSegment(segment, data []byte) error {
 	err := c.beginSegment()
-	if err != nil {
-		return err
-	}
-	if isCiphertext {
-		copy(segment, data)
-		c.aead.Seal(segment[len(data):len(data)], c.nonce[:], nil, segment[:len(data)])
-	} else {
+	if err == nil {
 		c.aead.Seal(segment[:0], c.nonce[:], data, nil)
 	}
-	return nil
+	return err
 }
 
 // openSegment reverses sealSegment in place.
-func (c *payloadCipher) openSegment(segment []byte, isCiphertext bool) error {
+func (c *payloadCipher) openSegment(segment []byte) error {
 	err := c.beginSegment()
 	if err != nil {
 		return err
 	}
-	if isCiphertext {
-		tagOffset := len(segment) - segmentTagBytes
-		_, err = c.aead.Open(nil, c.nonce[:], segment[tagOffset:], segment[:tagOffset])
-	} else {
-		_, err = c.aead.Open(segment[:0], c.nonce[:], segment, nil)
-	}
+	_, err = c.aead.Open(segment[:0], c.nonce[:], segment, nil)
 	if err != nil {
 		return errSegmentTag
 	}

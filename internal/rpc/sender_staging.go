@@ -97,7 +97,7 @@ func (s *sender) stageSegmentLocked(f *frame, byteCount int) error {
 		default:
 			f.copyPieces(data)
 		}
-		return s.payloadCipher.sealSegment(segment, data, f.isCiphertext)
+		return s.payloadCipher.sealSegment(segment, data)
 	})
 	if err != nil {
 		return err

@@ -277,7 +277,6 @@ func (c *serverConnection) beginRequest(p prefix) {
 	c.keepAliveTime = time.Time{}
 	c.arrival = arrival{isInProgress: true, prefix: p}
 	call := &Call{connection: c, id: p.callID, isOneWay: p.kind == kindOneWay, arrivalTime: time.Now()}
-	call.isCiphertext = p.isCiphertext
 	if !call.isOneWay {
 		call.deadline = decodeDeadline(p.callID, call.arrivalTime)
 		c.hasMadeCall.Store(true)

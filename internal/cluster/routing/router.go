@@ -30,8 +30,6 @@ type Options struct {
 	Credential        rpc.Credential
 	// TLS is nil for plain TCP.
 	TLS *tls.Config
-	// EncryptsOnce is rpc.PoolOptions.EncryptsOnce.
-	EncryptsOnce bool
 	// Network defaults to rpc.TCP.
 	Network rpc.Network
 	// WallClock is the machine's clock. It defaults to time.Now.
@@ -99,7 +97,7 @@ func New(options Options) *Router {
 	}
 	r.pool = rpc.NewPool(rpc.PoolOptions{
 		ClusterID: options.ClusterID, Credential: options.Credential, TLS: options.TLS, Network: options.Network,
-		OnAnnouncement: r.handleAnnouncement, GetGenesisID: r.GetGenesisID, EncryptsOnce: options.EncryptsOnce,
+		OnAnnouncement: r.handleAnnouncement, GetGenesisID: r.GetGenesisID,
 	})
 	r.poolWithoutGenesis = r.pool.ForkWithoutGenesis()
 	r.ctx, r.cancel = context.WithCancel(context.Background())

@@ -31,8 +31,6 @@ type reading struct {
 	stripe   *protocol.Stripe
 	fragmentRange
 	isStreamed bool
-	// isCiphertext is rpc.Request.IsCiphertext.
-	isCiphertext bool
 	// isSpread lets the read use parity fragments and caches to spread load, although no server is failing.
 	isSpread bool
 	// isTiered means that the cluster has both flash and hard disks.
@@ -253,9 +251,8 @@ func (r *reading) startRead(chosen source) {
 			// Only rebuilds read without spreading.
 			IsBackground: !r.isSpread,
 		},
-		Response:     &read.response,
-		IsCiphertext: r.isCiphertext,
-		IsBulk:       r.requestBytes > bulkBytes,
+		Response: &read.response,
+		IsBulk:   r.requestBytes > bulkBytes,
 	})
 }
 

@@ -109,8 +109,6 @@ func (s *SpanRead) planExtents(ctx context.Context, allowsByteRanges bool) {
 		}
 		read := s.transfer.NewExtentRead(ctx, s.stripe, extent)
 		read.reading.isStreamed = isStreamed && allowsByteRanges
-		// One encrypted span implies that the whole stripe is ciphertext, except for a header, which holds IDs.
-		read.reading.isCiphertext = allowsByteRanges && (s.stripe.HeaderSize == 0)
 		s.extentReads = append(s.extentReads, read)
 		offset += extent.Length
 	}
