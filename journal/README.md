@@ -114,6 +114,7 @@ Start with [the commit protocol](commit-protocol.md).
 ## Transport, CPU and overload
 
 - [RPC transport and routing](rpc.md)
+- [Payloads outside the TLS records](detached-payloads.md)
 - [Reaching a leader through a replica](tunnels.md)
 - [A new client's first get](short-handshake.md)
 - [TCP settings](tcp-settings.md)

@@ -1,7 +1,7 @@
 # One format for small files, encryption and re-coding
 
 Spans, encryption, byte-range reads and `object_layout` are built as [Layout](#layout), [Encryption](#encryption) and [Upgrade](#upgrade) describe; [their record](#what-building-it-changed)
-has the measurements. [Packs](packs.md) and [rewrites](pack-rewrite.md) are built too, and their entries replace the design here where they differ. All payloads are still inside TLS.
+has the measurements. [Packs](packs.md) and [rewrites](pack-rewrite.md) are built too, and their entries replace the design here where they differ. [Payloads](detached-payloads.md) are still encrypted a second time on the network.
 [Prefix delegation](#the-model) was model-checked, [measured and rejected](run-commit.md), and the costs at 1,000 servers are calculated. Paths are below `internal/`, and `shard/` is `metadata/shard/`.
 
 Three problems change the same rows, so they get one format.
