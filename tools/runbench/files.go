@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 
 	"golang.org/x/sync/errgroup"
@@ -66,4 +67,15 @@ func verifyDirectory(directory string, expectedFiles []file) error {
 		}
 	}
 	return group.Wait()
+}
+
+// truncateFiles frees the space of the files below directory, and keeps their inodes. ext4 without a journal avoids
+// recently deleted inodes by a linear search, which would dominate the next download.
+func truncateFiles(directory string) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if (err != nil) || entry.IsDir() {
+			return err
+		}
+		return os.Truncate(path, 0)
+	})
 }

@@ -74,7 +74,7 @@ func measureRuns(t testing.TB, o options, s shape) []stepResult {
 	}
 	m.measureUpload("publish", publishCommands, slices.Concat(runs...))
 	m.measureStep("republish", commandConcurrency, publishCommands)
-	require.NoError(t, os.RemoveAll(sourceDirectory))
+	require.NoError(t, truncateFiles(sourceDirectory))
 	m.measureStep("verify", commandConcurrency, verifyCommands)
 	m.measureDownloads("download", runs, s.consumerCount)
 	m.measureDownloads("include", selectFiles(runs), s.consumerCount, "--include", s.includeGlob)
@@ -152,7 +152,7 @@ func (m *measurement) measureDownloads(name string, expectedFiles [][]file, cons
 		destination := filepath.Join(parent, fmt.Sprint(index))
 		require.NoError(m.t, verifyDirectory(destination, expectedFiles[index/consumerCount]))
 	}
-	require.NoError(m.t, os.RemoveAll(parent))
+	require.NoError(m.t, truncateFiles(parent))
 }
 
 // measureGets gets random files of the runs, one command after the other.
