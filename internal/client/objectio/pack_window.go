@@ -11,6 +11,10 @@ const (
 	minPackWindowBytes = 1 << 20
 	// memberWeightBytes stands for the part of a request that describes a member.
 	memberWeightBytes = 256
+	// A pack adds its weight to the limit once for each time that its duration fits into targetRoundDuration,
+	// at least once and at most maxPackWindowGrowth times. So a fast link reaches full packs in two rounds.
+	targetRoundDuration = maxPromptStripeDuration / 8
+	maxPackWindowGrowth = 8
 )
 
 // PackWindow bounds the bytes of the packs that one caller has in flight, and so their size. On a slow link, full
@@ -55,7 +59,7 @@ func (w *PackWindow) sendPlan(
 			results, err = send(ctx, pack)
 			pack.Release()
 		}
-		w.releaseWeight(weight, time.Since(startTime) < maxPromptStripeDuration)
+		w.releaseWeight(weight, time.Since(startTime))
 		if err == nil {
 			err = consume(plan.Entries, results)
 		}
@@ -101,15 +105,15 @@ func cutEntries(entries []PackEntry, maxWeight int) (entryCount, weight int) {
 	return entryCount, weight
 }
 
-func (w *PackWindow) releaseWeight(weight int, isPrompt bool) {
+func (w *PackWindow) releaseWeight(weight int, duration time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	switch {
-	case !isPrompt:
+	case duration >= maxPromptStripeDuration:
 		w.extraBytes -= min(weight, w.extraBytes)
 	case w.extraBytes < 4*w.inFlightBytes:
 		// Only a limit that is in use grows, so that it can shrink within a few rounds.
-		w.extraBytes += weight
+		w.extraBytes += weight * int(min(max(targetRoundDuration/max(duration, 1), 1), maxPackWindowGrowth))
 	}
 	w.inFlightBytes -= weight
 	if w.released != nil {

@@ -114,7 +114,7 @@ func (c *Client) ReadBatch(
 		}
 		part := BatchRead{Indexes: read.Indexes[:objectCount], states: read.states}
 		startTime := time.Now()
-		onFetched := func() { read.Window.releaseWeight(weight, time.Since(startTime) < maxPromptStripeDuration) }
+		onFetched := func() { read.Window.releaseWeight(weight, time.Since(startTime)) }
 		err = c.readObjects(ctx, part, onFetched, visit)
 		if err != nil {
 			return err
