@@ -18,12 +18,18 @@ const (
 func getChangeUnixNs(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
 
 func readInode(file *os.File, info fs.FileInfo) inodeState {
-	inode := inodeState{number: GetInodeNumber(info), changedUnixNs: getChangeUnixNs(info)}
 	var fileSystemType uint32
 	raw, err := file.SyscallConn()
 	if err == nil {
 		_ = raw.Control(func(descriptor uintptr) { fileSystemType = getFileSystemType(descriptor) })
 	}
+	inode := describeFileSystem(fileSystemType)
+	inode.number, inode.changedUnixNs = GetInodeNumber(info), getChangeUnixNs(info)
+	return inode
+}
+
+// describeFileSystem returns the attributes that all inodes of a file system share.
+func describeFileSystem(fileSystemType uint32) (inode inodeState) {
 	switch fileSystemType {
 	case unix.TMPFS_MAGIC, unix.RAMFS_MAGIC, unix.HUGETLBFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC:
 		// A file system in memory has no writeback, so a store to a page that is mapped updates no timestamp. A mapping

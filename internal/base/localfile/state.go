@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io/fs"
 	"os"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,8 @@ type State struct {
 	MayBeMapped bool
 	// isSettled is set if the file had no writer, and any later write gets a change time that a stat shows.
 	isSettled bool
+	// isOwned is set if the process may request a lease, and so has the rights of the file's owner.
+	isOwned bool
 	// These three are those of inodeState. A run has up to 10 million states, which this layout keeps at 64 bytes.
 	hasChangeTime bool
 	number        uint64
@@ -56,23 +59,34 @@ type inodeState struct {
 
 // GetState returns the state of file, whose Stat has just returned info.
 func GetState(file *os.File, info fs.FileInfo) State {
-	inode := readInode(file, info)
+	state := State{Size: info.Size(), Mode: info.Mode(), ModifiedAt: info.ModTime()}
+	return state.addInode(readInode(file, info), func() (bool, bool) { return probeWriters(file) })
+}
+
+// addInode completes a state that has only its size, mode and modification time. probe is probeWriters for its file.
+func (s State) addInode(inode inodeState, probe func() (hasWriter, isKnown bool)) State {
 	now := time.Now()
-	state := State{
-		Size: info.Size(), Mode: info.Mode(), ModifiedAt: info.ModTime(), observedOffset: now.Sub(clockOrigin),
-		hasChangeTime: inode.hasChangeTime, number: inode.number, changedUnixNs: inode.changedUnixNs,
-	}
-	hasWriter, isKnown := probeWriters(file)
-	age := now.Sub(state.getTimestamp())
-	state.MayBeMapped = hasWriter || (!isKnown && (age < getMaxWritebackDelay())) || inode.hidesMappedWrites
-	state.isSettled = inode.stampsEveryWriter && !state.MayBeMapped && (age > state.getTimestampResolution()+clockTick)
-	return state
+	s.observedOffset = now.Sub(clockOrigin)
+	s.hasChangeTime, s.number, s.changedUnixNs = inode.hasChangeTime, inode.number, inode.changedUnixNs
+	hasWriter, isKnown := probe()
+	age := now.Sub(s.getTimestamp())
+	s.MayBeMapped = hasWriter || (!isKnown && (age < getMaxWritebackDelay())) || inode.hidesMappedWrites
+	s.isSettled = inode.stampsEveryWriter && !s.MayBeMapped && (age > s.getTimestampResolution()+clockTick)
+	s.isOwned = isKnown
+	return s
 }
 
 // isConfirmedBy reports whether info alone shows that the file has not been written since s.
 func (s State) isConfirmedBy(info fs.FileInfo) bool {
-	return s.isSettled && (GetInodeNumber(info) == s.number) && (getChangeUnixNs(info) == s.changedUnixNs) &&
-		(info.Size() == s.Size) && info.ModTime().Equal(s.ModifiedAt)
+	return s.isConfirmedByState(State{
+		Size: info.Size(), ModifiedAt: info.ModTime(),
+		number: GetInodeNumber(info), changedUnixNs: getChangeUnixNs(info),
+	})
+}
+
+// isConfirmedByState uses only the attributes of current that a stat returns.
+func (s State) isConfirmedByState(current State) bool {
+	return s.isSettled && !current.IsChangedSince(s)
 }
 
 // GetNextState is GetState for a file that had the state s. It usually needs no system call.
@@ -83,13 +97,25 @@ func (s State) GetNextState(file *os.File, info fs.FileInfo) State {
 	return GetState(file, info)
 }
 
-// ReadNextState is ReadState for a path that had the state s, which may be zero. It usually needs only a stat.
-func (s State) ReadNextState(path string) (State, error) {
-	if s.isSettled {
+// StateReader reads the states of the files in one scan. The zero value is ready, and is safe for concurrent use.
+type StateReader struct {
+	// stampingDevice is 0, or the device number of a file system with inodeState.stampsEveryWriter.
+	stampingDevice atomic.Uint64
+	// hasOtherFileSystem is set once a file was found on a file system without that.
+	hasOtherFileSystem atomic.Bool
+}
+
+// ReadNextState is ReadState for a path that had the state earlier, which may be zero. It usually needs only a stat.
+func (r *StateReader) ReadNextState(path string, earlier State) (State, error) {
+	if earlier.isSettled {
 		info, err := os.Stat(path)
-		if (err == nil) && s.isConfirmedBy(info) {
-			return s, nil
+		if (err == nil) && earlier.isConfirmedBy(info) {
+			return earlier, nil
 		}
+	}
+	state, isRead := r.readLocalState(path)
+	if isRead {
+		return state, nil
 	}
 	return ReadState(path)
 }
@@ -143,8 +169,11 @@ func (s State) AppendFingerprint(encoded []byte) []byte {
 }
 
 // GetConclusiveTime returns the local time from which a write gets another timestamp than the observed one.
-// It does not compare the timestamp with the local clock, so a file server's clock may be skewed.
+// Unless s is settled, it does not compare the timestamp with the local clock, so a file server's clock may be skewed.
 func (s State) GetConclusiveTime() time.Time {
+	if s.isSettled {
+		return s.getObservationTime()
+	}
 	return s.getObservationTime().Add(s.getTimestampResolution() + clockTick)
 }
 

@@ -56,11 +56,16 @@ func TestSettledStateRevealsEveryLaterWrite(t *testing.T) {
 			if !state.isSettled {
 				t.Skip("the temporary directory is not on ext4, XFS or Btrfs")
 			}
-			next, err := state.ReadNextState(path)
+			var reader StateReader
+			next, err := reader.ReadNextState(path, state)
 			require.NoError(t, err)
 			require.Equal(t, state, next)
+			content := make([]byte, 1)
+			require.True(t, state.ReadIfUnwritten(path, content))
+			require.Equal(t, "a", string(content))
 			write(t, path, state)
-			next, err = state.ReadNextState(path)
+			require.False(t, state.ReadIfUnwritten(path, content))
+			next, err = reader.ReadNextState(path, state)
 			require.NoError(t, err)
 			require.True(t, next.IsChangedSince(state))
 		})
@@ -73,6 +78,22 @@ func TestMappedFileIsNotSettled(t *testing.T) {
 	state := readOldState(t, path)
 	require.True(t, state.MayBeMapped)
 	require.False(t, state.isSettled)
+	require.False(t, state.ReadIfUnwritten(path, make([]byte, 1)))
+}
+
+func TestStateReaderAgreesWithReadState(t *testing.T) {
+	plainPath, mappedPath, setUserIDPath := writeSource(t), writeSource(t), writeSource(t)
+	mapFile(t, mappedPath)[0]++
+	require.NoError(t, os.Chmod(setUserIDPath, os.ModeSetuid|0o700))
+	var reader StateReader
+	// The last two paths are no regular file, and on another file system.
+	for _, path := range []string{plainPath, mappedPath, setUserIDPath, t.TempDir(), "/proc/version"} {
+		expected := readOldState(t, path)
+		actual, err := reader.ReadNextState(path, State{})
+		require.NoError(t, err)
+		actual.observedOffset = expected.observedOffset
+		require.Equal(t, expected, actual, path)
+	}
 }
 
 // A store within the tick of the file's timestamp may leave that equal, and so may all later stores to its page.

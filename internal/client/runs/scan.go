@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
@@ -187,7 +188,14 @@ func (s *directoryScan) useFile(
 func (s *directoryScan) readFile(
 	ctx context.Context, entry *ManifestFile, digests objectio.DigestSelection, destination []byte,
 ) error {
-	return s.useFile(ctx, entry.GetLocalPath(), digests, func(source *objectio.FileSource) (err error) {
+	localPath := entry.GetLocalPath()
+	if (ctx.Err() == nil) && s.getState(localPath).ReadIfUnwritten(s.getFullPath(localPath), destination) {
+		digester := objectio.NewDigester(digests)
+		_, _ = digester.Write(destination) // It never fails.
+		entry.Checksum, entry.Digests = xxh3.Hash128(destination).Bytes(), digester.GetDigests()
+		return nil
+	}
+	return s.useFile(ctx, localPath, digests, func(source *objectio.FileSource) (err error) {
 		entry.Checksum, err = source.ReadWhole(ctx, destination)
 		entry.Digests = source.GetDigests()
 		return err

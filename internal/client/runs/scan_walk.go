@@ -27,7 +27,8 @@ const directoryPageSize = 1 << 13
 type directoryWalk struct {
 	localRun
 	// readers bounds the directories that are read concurrently.
-	readers errgroup.Group
+	readers     errgroup.Group
+	stateReader localfile.StateReader
 	// mutex guards the following fields during walkRun.
 	mutex sync.Mutex
 	// visitFile receives the local path of each file, in no particular order.
@@ -174,7 +175,7 @@ func (w *directoryWalk) addFile(localPath string) {
 
 // readState returns the zero State after it has added a problem. earlier may be zero. It is safe for concurrent use.
 func (w *directoryWalk) readState(earlier localfile.State, localPath string) localfile.State {
-	state, err := earlier.ReadNextState(w.getFullPath(localPath))
+	state, err := w.stateReader.ReadNextState(w.getFullPath(localPath), earlier)
 	w.addProblem(localPath, err)
 	return state
 }

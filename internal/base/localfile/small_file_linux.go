@@ -1,0 +1,76 @@
+package localfile
+
+import (
+	"io/fs"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// An os.File costs as much as the read of a small file, so these functions use a bare descriptor. They handle only
+// regular files on a file system with inodeState.stampsEveryWriter, and leave every error to the general path.
+
+// sourceFlags are those of OpenSource.
+const sourceFlags = unix.O_RDONLY | unix.O_NONBLOCK | unix.O_CLOEXEC
+
+// convertStatus returns the attributes of a State that a stat provides.
+func convertStatus(status *unix.Stat_t) State {
+	return State{
+		Size: status.Size, Mode: fs.FileMode(status.Mode).Perm(), ModifiedAt: time.Unix(status.Mtim.Unix()),
+		number: status.Ino, changedUnixNs: status.Ctim.Nano(),
+	}
+}
+
+// readLocalState is ReadState, if isRead.
+func (r *StateReader) readLocalState(path string) (_ State, isRead bool) {
+	if r.hasOtherFileSystem.Load() {
+		return State{}, false
+	}
+	descriptor, err := unix.Open(path, sourceFlags, 0)
+	if err != nil {
+		return State{}, false
+	}
+	defer unix.Close(descriptor)
+	var status unix.Stat_t
+	err = unix.Fstat(descriptor, &status)
+	if (err != nil) || (status.Mode&^uint32(fs.ModePerm) != unix.S_IFREG) {
+		return State{}, false
+	}
+	if status.Dev != r.stampingDevice.Load() {
+		if !describeFileSystem(getFileSystemType(uintptr(descriptor))).stampsEveryWriter {
+			r.hasOtherFileSystem.Store(true)
+			return State{}, false
+		}
+		r.stampingDevice.Store(status.Dev)
+	}
+	state := convertStatus(&status)
+	inode := inodeState{
+		number: state.number, changedUnixNs: state.changedUnixNs, hasChangeTime: true, stampsEveryWriter: true,
+	}
+	return state.addInode(inode, func() (bool, bool) { return probeReadLease(uintptr(descriptor)) }), true
+}
+
+// ReadIfUnwritten fills destination, which has the size of s, from the file at path. With isRead, that is the content
+// which the file had at s. Otherwise the content of destination is arbitrary, and nothing is known about the file.
+func (s State) ReadIfUnwritten(path string, destination []byte) (isRead bool) {
+	if !s.isSettled || (int64(len(destination)) != s.Size) {
+		return false
+	}
+	flags := sourceFlags
+	if s.isOwned {
+		// Under relatime, the first read of a new file would also journal its inode.
+		flags |= unix.O_NOATIME
+	}
+	descriptor, err := unix.Open(path, flags, 0)
+	if err != nil {
+		return false
+	}
+	defer unix.Close(descriptor)
+	readCount, err := unix.Pread(descriptor, destination, 0)
+	if (err != nil) || (readCount != len(destination)) {
+		return false
+	}
+	// A write sets the change time before it changes a byte, so a stat after the read reveals it.
+	var status unix.Stat_t
+	return (unix.Fstat(descriptor, &status) == nil) && s.isConfirmedByState(convertStatus(&status))
+}
