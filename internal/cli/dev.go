@@ -56,6 +56,7 @@ func (a *application) newDevCommand() *cobra.Command {
 	flags.IntVar(&options.StorageNodeCount, "storage-nodes", options.StorageNodeCount, "number of storage servers")
 	flags.IntVar(&options.MetadataNodeCount, "metadata-nodes", options.MetadataNodeCount, "number of metadata servers")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of S3 gateways")
+	flags.IntVar(&options.ZoneCount, "zones", options.ZoneCount, "number of zones that share the nodes; 0 for none")
 	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "first of 100 ports")
 	flags.BoolVar(&options.TLS, "tls", false, "use TLS, with the CA in DIR/"+inventory.CAFileName)
 	flags.Uint32Var(&options.Settings.ShardCount, "shards", options.Settings.ShardCount, "number of metadata shards")

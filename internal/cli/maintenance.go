@@ -17,7 +17,7 @@ func (a *application) newMaintenanceCommand() *cobra.Command {
 	var duration time.Duration
 	var isForced bool
 	start := &cobra.Command{
-		Use:   "start node|machine|rack NAME",
+		Use:   "start node|machine|rack|zone NAME",
 		Short: "Rebuild nothing for these servers, and pause rebalancing",
 		Args:  cobra.ExactArgs(2),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
@@ -31,7 +31,7 @@ func (a *application) newMaintenanceCommand() *cobra.Command {
 	start.Flags().BoolVar(&isForced, "force", false,
 		"start even if stopping the servers would lose a metadata majority or make objects unreadable")
 	end := &cobra.Command{
-		Use:   "end node|machine|rack NAME",
+		Use:   "end node|machine|rack|zone NAME",
 		Short: "End a maintenance",
 		Args:  cobra.ExactArgs(2),
 		RunE: a.runAdminRequest(func(ctx context.Context, router *routing.Router, arguments []string) error {
@@ -45,8 +45,8 @@ func (a *application) setMaintenance(
 	ctx context.Context, router *routing.Router, arguments []string, duration time.Duration, isForced bool,
 ) error {
 	selector := admin.NodeSelector{Kind: arguments[0], Label: arguments[1]}
-	if !slices.Contains([]string{"node", "machine", "rack"}, selector.Kind) {
-		return newUsageError("invalid argument %q, expected node, machine or rack", selector.Kind)
+	if !slices.Contains([]string{"node", "machine", "rack", "zone"}, selector.Kind) {
+		return newUsageError("invalid argument %q, expected node, machine, rack or zone", selector.Kind)
 	}
 	names, err := admin.SetMaintenance(ctx, router, selector, duration, isForced)
 	if err != nil {

@@ -18,9 +18,12 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cli/supervisor"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/config/inventory"
+	"github.com/curlew-genomics/cpstore/internal/metadata/control"
 	"github.com/curlew-genomics/cpstore/internal/node"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // newNodeCommands returns `node`, which runs any role, and one command for each role.
@@ -137,11 +140,12 @@ func (a *application) newInitCommand() *cobra.Command {
 			}
 			clusterID := deployment.Client.ClusterID
 			isTLS := deployment.Client.CACertificate != ""
+			survival := predictSurvival(nodes)
 			return a.printResult(map[string]any{
-				"cluster_id": clusterID, "node_count": len(deployment.Nodes), "tls": isTLS,
+				"cluster_id": clusterID, "node_count": len(deployment.Nodes), "tls": isTLS, "survival": survival,
 			},
-				"wrote %d node configurations of cluster %s to %s (tls=%t)", len(deployment.Nodes), clusterID,
-				arguments[1], isTLS)
+				"wrote %d node configurations of cluster %s to %s (tls=%t)\n%s", len(deployment.Nodes), clusterID,
+				arguments[1], isTLS, formatSurvival(survival))
 		},
 	}
 	command.Flags().StringVar(
@@ -149,6 +153,16 @@ func (a *application) newInitCommand() *cobra.Command {
 		"one `STEP` of replacing the CA and the node secret: add, then switch, then retire",
 	)
 	return command
+}
+
+// predictSurvival returns what the cluster of a valid inventory survives while it is healthy.
+func predictSurvival(nodes inventory.Inventory) admin.Survival {
+	nodesByRole := map[string][]*protocol.Node{}
+	for _, server := range nodes.Servers {
+		nodesByRole[server.Role] = append(nodesByRole[server.Role], server.ToProto())
+	}
+	genesis := control.NewGenesis(nodes.Settings.ToProto(), nodesByRole[config.RoleMetadata], new(protocol.AccessKey))
+	return admin.PredictSurvival(genesis, nodesByRole[config.RoleStorage])
 }
 
 func (a *application) newStartCommand() *cobra.Command {

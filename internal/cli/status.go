@@ -116,7 +116,7 @@ func formatStatus(status *admin.Status) string {
 			disks = append(disks, formatDisk(disk, node.IsDown))
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s%s\n", quoteText(node.Name), quoteText(node.Address),
-			quoteText(node.Rack), quoteText(node.Version), state, details, strings.Join(disks, ", "))
+			quoteText(node.FormatLocation()), quoteText(node.Version), state, details, strings.Join(disks, ", "))
 	}
 	table.Flush()
 	capacity := status.Capacity
@@ -165,6 +165,7 @@ func formatStatus(status *admin.Status) string {
 	if status.UncountedShardCount > 0 {
 		fmt.Fprintf(&text, "              %d shards are not yet counted\n", status.UncountedShardCount)
 	}
+	fmt.Fprintln(&text, formatSurvival(status.Survival))
 	notice := status.DescribeRecovery()
 	if notice != "" {
 		fmt.Fprintf(&text, "recovery:     %s\n", notice)
@@ -184,6 +185,10 @@ func formatStatus(status *admin.Status) string {
 	fmt.Fprintf(&text, ", %s being freed", humanize.IBytes(reclamation.UnreclaimedBytes))
 	writeRecommendedSysctls(&text, status.Nodes)
 	return text.String()
+}
+
+func formatSurvival(survival admin.Survival) string {
+	return "survives:     " + strings.Join(survival.ListLines(), "\n              ")
 }
 
 func writeOfflineReasons(text *strings.Builder, nodes []admin.NodeStatus) {

@@ -44,9 +44,10 @@ type Server struct {
 	ListenAddress string `toml:"listen_address,omitempty"`
 	// HTTPAddress serves metrics, health checks and the status page. Empty turns them off.
 	HTTPAddress string `toml:"http_address,omitempty"`
-	// Machine and Rack are failure domains. Machine defaults to Name, and Rack to Machine.
+	// Machine, Rack and Zone are failure domains. Machine defaults to Name, and Rack to Machine.
 	Machine       string `toml:"machine,omitempty"`
 	Rack          string `toml:"rack,omitempty"`
+	Zone          string `toml:"zone,omitempty"`
 	DataDirectory string `toml:"data_directory"`
 	// Disks holds one directory per disk of a storage server. It defaults to one inside DataDirectory.
 	Disks []string `toml:"disks,omitempty"`
@@ -161,6 +162,7 @@ func (s Server) ToProto() *protocol.Node {
 	machine := cmp.Or(s.Machine, s.Name)
 	return &protocol.Node{
 		Name: s.Name, Role: rolesByName[s.Role], Address: s.Address, Machine: machine, Rack: cmp.Or(s.Rack, machine),
+		Zone: s.Zone,
 	}
 }
 

@@ -475,6 +475,9 @@ type Settings struct {
 	RepairBytesPerSecond uint64 `protobuf:"varint,14,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
 	// Per disk.
 	ScrubBytesPerSecond uint64 `protobuf:"varint,15,opt,name=scrub_bytes_per_second,json=scrubBytesPerSecond,proto3" json:"scrub_bytes_per_second,omitempty"`
+	// The epoch since which the zone rule has been in force with the present labels, or 0; see docs/zones.md.
+	// Only the control group sets it, from Revision4.
+	ZoneEpoch uint64 `protobuf:"varint,700,opt,name=zone_epoch,json=zoneEpoch,proto3" json:"zone_epoch,omitempty"`
 	// The cluster's revision: see revision.go. Only the control group's planner raises it.
 	Revision uint32 `protobuf:"varint,16,opt,name=revision,proto3" json:"revision,omitempty"`
 	// No fragment or metadata replica moves merely for balance.
@@ -641,6 +644,13 @@ func (x *Settings) GetScrubBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *Settings) GetZoneEpoch() uint64 {
+	if x != nil {
+		return x.ZoneEpoch
+	}
+	return 0
+}
+
 func (x *Settings) GetRevision() uint32 {
 	if x != nil {
 		return x.Revision
@@ -673,7 +683,9 @@ type Node struct {
 	// Failure domains. No two fragments of a stripe share a machine.
 	Machine string `protobuf:"bytes,6,opt,name=machine,proto3" json:"machine,omitempty"`
 	Rack    string `protobuf:"bytes,7,opt,name=rack,proto3" json:"rack,omitempty"`
-	State   State  `protobuf:"varint,8,opt,name=state,proto3,enum=cpstore.State" json:"state,omitempty"`
+	// From Revision4. It may be empty.
+	Zone  string `protobuf:"bytes,700,opt,name=zone,proto3" json:"zone,omitempty"`
+	State State  `protobuf:"varint,8,opt,name=state,proto3,enum=cpstore.State" json:"state,omitempty"`
 	// Heartbeats have stopped. A hint for placement and routing, never evidence of loss.
 	IsDown bool `protobuf:"varint,9,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
 	// Metadata servers: random identity of the data directory's contents.
@@ -783,6 +795,13 @@ func (x *Node) GetMachine() string {
 func (x *Node) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *Node) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -2567,7 +2586,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\tbucket_id\x18\x04 \x01(\rR\bbucketId\x12!\n" +
 	"\frequest_json\x18\x05 \x01(\fR\vrequestJson\x12\x1f\n" +
 	"\vbucket_name\x18\x06 \x01(\tR\n" +
-	"bucketName\"\xc4\a\n" +
+	"bucketName\"\xe4\a\n" +
 	"\bSettings\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
@@ -2588,10 +2607,12 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x12inline_limit_bytes\x18\f \x01(\rR\x10inlineLimitBytes\x12,\n" +
 	"\x12min_fragment_bytes\x18\r \x01(\rR\x10minFragmentBytes\x125\n" +
 	"\x17repair_bytes_per_second\x18\x0e \x01(\x04R\x14repairBytesPerSecond\x123\n" +
-	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1a\n" +
+	"\x16scrub_bytes_per_second\x18\x0f \x01(\x04R\x13scrubBytesPerSecond\x12\x1e\n" +
+	"\n" +
+	"zone_epoch\x18\xbc\x05 \x01(\x04R\tzoneEpoch\x12\x1a\n" +
 	"\brevision\x18\x10 \x01(\rR\brevision\x122\n" +
 	"\x15is_rebalancing_paused\x18F \x01(\bR\x13isRebalancingPaused\x12#\n" +
-	"\robject_layout\x18\x11 \x01(\rR\fobjectLayout\"\xc3\x05\n" +
+	"\robject_layout\x18\x11 \x01(\rR\fobjectLayout\"\xd8\x05\n" +
 	"\x04Node\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2599,7 +2620,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x04role\x18\x04 \x01(\x0e2\r.cpstore.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12\x18\n" +
 	"\amachine\x18\x06 \x01(\tR\amachine\x12\x12\n" +
-	"\x04rack\x18\a \x01(\tR\x04rack\x12$\n" +
+	"\x04rack\x18\a \x01(\tR\x04rack\x12\x13\n" +
+	"\x04zone\x18\xbc\x05 \x01(\tR\x04zone\x12$\n" +
 	"\x05state\x18\b \x01(\x0e2\x0e.cpstore.StateR\x05state\x12\x17\n" +
 	"\ais_down\x18\t \x01(\bR\x06isDown\x12\x19\n" +
 	"\bstore_id\x18\n" +

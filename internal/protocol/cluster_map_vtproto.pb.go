@@ -145,6 +145,7 @@ func (m *Settings) CloneVT() *Settings {
 	r.MinFragmentBytes = m.MinFragmentBytes
 	r.RepairBytesPerSecond = m.RepairBytesPerSecond
 	r.ScrubBytesPerSecond = m.ScrubBytesPerSecond
+	r.ZoneEpoch = m.ZoneEpoch
 	r.Revision = m.Revision
 	r.IsRebalancingPaused = m.IsRebalancingPaused
 	r.ObjectLayout = m.ObjectLayout
@@ -171,6 +172,7 @@ func (m *Node) CloneVT() *Node {
 	r.Address = m.Address
 	r.Machine = m.Machine
 	r.Rack = m.Rack
+	r.Zone = m.Zone
 	r.State = m.State
 	r.IsDown = m.IsDown
 	r.StoreId = m.StoreId
@@ -910,6 +912,9 @@ func (this *Settings) EqualVT(that *Settings) bool {
 	if this.IsRebalancingPaused != that.IsRebalancingPaused {
 		return false
 	}
+	if this.ZoneEpoch != that.ZoneEpoch {
+		return false
+	}
 	if this.RecodesAllBuckets != that.RecodesAllBuckets {
 		return false
 	}
@@ -1002,6 +1007,9 @@ func (this *Node) EqualVT(that *Node) bool {
 		return false
 	}
 	if this.OutageMs != that.OutageMs {
+		return false
+	}
+	if this.Zone != that.Zone {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2090,6 +2098,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.ZoneEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZoneEpoch))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.IsRebalancingPaused {
 		i--
 		if m.IsRebalancingPaused {
@@ -2223,6 +2238,15 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Zone) > 0 {
+		i -= len(m.Zone)
+		copy(dAtA[i:], m.Zone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Zone)))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.OutageMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutageMs))
@@ -4084,6 +4108,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.IsRebalancingPaused {
 		n += 3
 	}
+	if m.ZoneEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZoneEpoch))
+	}
 	if m.RecodesAllBuckets {
 		n += 3
 	}
@@ -4178,6 +4205,10 @@ func (m *Node) SizeVT() (n int) {
 	}
 	if m.OutageMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OutageMs))
+	}
+	l = len(m.Zone)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5847,6 +5878,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRebalancingPaused = bool(v != 0)
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneEpoch", wireType)
+			}
+			m.ZoneEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZoneEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 710:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RecodesAllBuckets", wireType)
@@ -6476,6 +6526,38 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 700:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Zone = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -351,6 +351,8 @@ type HeartbeatRequest struct {
 	ReplicationDelayUs uint64 `protobuf:"varint,20,opt,name=replication_delay_us,json=replicationDelayUs,proto3" json:"replication_delay_us,omitempty"`
 	// Repeats Node.mount_point, for the same reason as revision.
 	MountPoint string `protobuf:"bytes,30,opt,name=mount_point,json=mountPoint,proto3" json:"mount_point,omitempty"`
+	// Repeats Node.zone, which the map omits before Revision4.
+	Zone string `protobuf:"bytes,700,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Of the node's binary.
 	Version       string         `protobuf:"bytes,70,opt,name=version,proto3" json:"version,omitempty"`
 	MetadataSpace *MetadataSpace `protobuf:"bytes,71,opt,name=metadata_space,json=metadataSpace,proto3" json:"metadata_space,omitempty"`
@@ -469,6 +471,13 @@ func (x *HeartbeatRequest) GetReplicationDelayUs() uint64 {
 func (x *HeartbeatRequest) GetMountPoint() string {
 	if x != nil {
 		return x.MountPoint
+	}
+	return ""
+}
+
+func (x *HeartbeatRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -2804,7 +2813,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xcb\x05\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe0\x05\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -2819,7 +2828,8 @@ const file_control_proto_rawDesc = "" +
 	"\vdivergences\x18\v \x03(\v2\x13.cpstore.DivergenceR\vdivergences\x120\n" +
 	"\x14replication_delay_us\x18\x14 \x01(\x04R\x12replicationDelayUs\x12\x1f\n" +
 	"\vmount_point\x18\x1e \x01(\tR\n" +
-	"mountPoint\x12\x18\n" +
+	"mountPoint\x12\x13\n" +
+	"\x04zone\x18\xbc\x05 \x01(\tR\x04zone\x12\x18\n" +
 	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
 	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
 	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12 \n" +

@@ -277,6 +277,9 @@ type RepairReport struct {
 	IsSearching bool `protobuf:"varint,8,opt,name=is_searching,json=isSearching,proto3" json:"is_searching,omitempty"`
 	// Every stripe obeys the placement rule under the labels of this map epoch. Set only while a node is relabeling.
 	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	// The marked stripes. They include all that are concentrated if scanned_zone_epoch equals Settings.zone_epoch.
+	ConcentratedStripeCount uint64 `protobuf:"varint,700,opt,name=concentrated_stripe_count,json=concentratedStripeCount,proto3" json:"concentrated_stripe_count,omitempty"`
+	ScannedZoneEpoch        uint64 `protobuf:"varint,701,opt,name=scanned_zone_epoch,json=scannedZoneEpoch,proto3" json:"scanned_zone_epoch,omitempty"`
 	// The epoch of the map that drained_disk_ids is based on.
 	CountEpoch uint64 `protobuf:"varint,10,opt,name=count_epoch,json=countEpoch,proto3" json:"count_epoch,omitempty"`
 	// The fragments that have yet to leave each draining disk, by disk ID.
@@ -385,6 +388,20 @@ func (x *RepairReport) GetPlacementEpoch() uint64 {
 	return 0
 }
 
+func (x *RepairReport) GetConcentratedStripeCount() uint64 {
+	if x != nil {
+		return x.ConcentratedStripeCount
+	}
+	return 0
+}
+
+func (x *RepairReport) GetScannedZoneEpoch() uint64 {
+	if x != nil {
+		return x.ScannedZoneEpoch
+	}
+	return 0
+}
+
 func (x *RepairReport) GetCountEpoch() uint64 {
 	if x != nil {
 		return x.CountEpoch
@@ -443,7 +460,7 @@ const file_repair_proto_rawDesc = "" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\x12.\n" +
-	"\x13retained_version_id\x18\x04 \x01(\x04R\x11retainedVersionId\"\x99\x06\n" +
+	"\x13retained_version_id\x18\x04 \x01(\x04R\x11retainedVersionId\"\x85\a\n" +
 	"\fRepairReport\x122\n" +
 	"\x15degraded_stripe_count\x18\x01 \x01(\x04R\x13degradedStripeCount\x126\n" +
 	"\x17unreadable_stripe_count\x18\x02 \x01(\x04R\x15unreadableStripeCount\x126\n" +
@@ -453,7 +470,9 @@ const file_repair_proto_rawDesc = "" +
 	"\x13is_count_incomplete\x18\x06 \x01(\bR\x11isCountIncomplete\x124\n" +
 	"\x16unreachable_disks_hash\x18\a \x01(\x06R\x14unreachableDisksHash\x12!\n" +
 	"\fis_searching\x18\b \x01(\bR\visSearching\x12'\n" +
-	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12\x1f\n" +
+	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12;\n" +
+	"\x19concentrated_stripe_count\x18\xbc\x05 \x01(\x04R\x17concentratedStripeCount\x12-\n" +
+	"\x12scanned_zone_epoch\x18\xbd\x05 \x01(\x04R\x10scannedZoneEpoch\x12\x1f\n" +
 	"\vcount_epoch\x18\n" +
 	" \x01(\x04R\n" +
 	"countEpoch\x12j\n" +

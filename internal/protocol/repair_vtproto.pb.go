@@ -114,6 +114,8 @@ func (m *RepairReport) CloneVT() *RepairReport {
 	r.UnreachableDisksHash = m.UnreachableDisksHash
 	r.IsSearching = m.IsSearching
 	r.PlacementEpoch = m.PlacementEpoch
+	r.ConcentratedStripeCount = m.ConcentratedStripeCount
+	r.ScannedZoneEpoch = m.ScannedZoneEpoch
 	r.CountEpoch = m.CountEpoch
 	r.OpenCountSum = m.OpenCountSum
 	r.CodingCensus = m.CodingCensus.CloneVT()
@@ -322,6 +324,12 @@ func (this *RepairReport) EqualVT(that *RepairReport) bool {
 		}
 	}
 	if this.OpenCountSum != that.OpenCountSum {
+		return false
+	}
+	if this.ConcentratedStripeCount != that.ConcentratedStripeCount {
+		return false
+	}
+	if this.ScannedZoneEpoch != that.ScannedZoneEpoch {
 		return false
 	}
 	if !this.CodingCensus.EqualVT(that.CodingCensus) {
@@ -582,6 +590,20 @@ func (m *RepairReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2c
 		i--
 		dAtA[i] = 0xb2
+	}
+	if m.ScannedZoneEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScannedZoneEpoch))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ConcentratedStripeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConcentratedStripeCount))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.OpenCountSum != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenCountSum))
@@ -844,6 +866,12 @@ func (m *RepairReport) SizeVT() (n int) {
 	}
 	if m.OpenCountSum != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenCountSum))
+	}
+	if m.ConcentratedStripeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConcentratedStripeCount))
+	}
+	if m.ScannedZoneEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScannedZoneEpoch))
 	}
 	if m.CodingCensus != nil {
 		l = m.CodingCensus.SizeVT()
@@ -1835,6 +1863,44 @@ func (m *RepairReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpenCountSum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcentratedStripeCount", wireType)
+			}
+			m.ConcentratedStripeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConcentratedStripeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedZoneEpoch", wireType)
+			}
+			m.ScannedZoneEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScannedZoneEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -38,6 +38,8 @@ type Command struct {
 	IsClockUnconfirmed bool `protobuf:"varint,7,opt,name=is_clock_unconfirmed,json=isClockUnconfirmed,proto3" json:"is_clock_unconfirmed,omitempty"`
 	// The epoch of the map against which the leader checked the disks of new fragments, or 0 if there are none.
 	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
+	// From Revision4: in that map, the loss of one zone makes the stripe with the new fragments unreadable.
+	IsConcentrated bool `protobuf:"varint,700,opt,name=is_concentrated,json=isConcentrated,proto3" json:"is_concentrated,omitempty"`
 	// Bucket.retention_policy in the leader's map.
 	RetentionPolicy *RetentionPolicy `protobuf:"bytes,60,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`
 	// For the audit log; it affects no result. Set for the operations that can replace or remove a version.
@@ -96,6 +98,7 @@ type Command struct {
 	//	*Command_RecordAudits
 	//	*Command_RecordBackup
 	//	*Command_ReplaceStripe
+	//	*Command_MarkStripes
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -185,6 +188,13 @@ func (x *Command) GetPlacementEpoch() uint64 {
 		return x.PlacementEpoch
 	}
 	return 0
+}
+
+func (x *Command) GetIsConcentrated() bool {
+	if x != nil {
+		return x.IsConcentrated
+	}
+	return false
 }
 
 func (x *Command) GetRetentionPolicy() *RetentionPolicy {
@@ -583,6 +593,15 @@ func (x *Command) GetReplaceStripe() *ReplaceStripe {
 	return nil
 }
 
+func (x *Command) GetMarkStripes() *MarkStripes {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_MarkStripes); ok {
+			return x.MarkStripes
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -741,6 +760,10 @@ type Command_ReplaceStripe struct {
 	ReplaceStripe *ReplaceStripe `protobuf:"bytes,500,opt,name=replace_stripe,json=replaceStripe,proto3,oneof"`
 }
 
+type Command_MarkStripes struct {
+	MarkStripes *MarkStripes `protobuf:"bytes,701,opt,name=mark_stripes,json=markStripes,proto3,oneof"`
+}
+
 func (*Command_Commit) isCommand_Operation() {}
 
 func (*Command_Delete) isCommand_Operation() {}
@@ -814,6 +837,8 @@ func (*Command_RecordAudits) isCommand_Operation() {}
 func (*Command_RecordBackup) isCommand_Operation() {}
 
 func (*Command_ReplaceStripe) isCommand_Operation() {}
+
+func (*Command_MarkStripes) isCommand_Operation() {}
 
 // OpenIntent announces a commit of the key, which is a run's manifest; see package runfence. It creates the key's
 // intent, or resets the idle timer of the existing one. Needs Revision3.
@@ -2968,7 +2993,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\"\xc9\x16\n" +
+	"span.proto\x1a\vzones.proto\"\xaf\x17\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -2977,7 +3002,8 @@ const file_shard_proto_rawDesc = "" +
 	"\brevision\x18\x05 \x01(\rR\brevision\x127\n" +
 	"\fbucket_stamp\x18\x06 \x01(\v2\x14.cpstore.BucketStampR\vbucketStamp\x120\n" +
 	"\x14is_clock_unconfirmed\x18\a \x01(\bR\x12isClockUnconfirmed\x12'\n" +
-	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12C\n" +
+	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12(\n" +
+	"\x0fis_concentrated\x18\xbc\x05 \x01(\bR\x0eisConcentrated\x12C\n" +
 	"\x10retention_policy\x18< \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12$\n" +
 	"\x0eis_create_only\x18Q \x01(\bR\fisCreateOnly\x12\"\n" +
@@ -3035,7 +3061,8 @@ const file_shard_proto_rawDesc = "" +
 	"\rcompact_index\x18/ \x01(\v2\x15.cpstore.CompactIndexH\x00R\fcompactIndex\x12<\n" +
 	"\rrecord_audits\x180 \x01(\v2\x15.cpstore.RecordAuditsH\x00R\frecordAudits\x12=\n" +
 	"\rrecord_backup\x18\x8c\x01 \x01(\v2\x15.cpstore.RecordBackupH\x00R\frecordBackup\x12@\n" +
-	"\x0ereplace_stripe\x18\xf4\x03 \x01(\v2\x16.cpstore.ReplaceStripeH\x00R\rreplaceStripeB\v\n" +
+	"\x0ereplace_stripe\x18\xf4\x03 \x01(\v2\x16.cpstore.ReplaceStripeH\x00R\rreplaceStripe\x12:\n" +
+	"\fmark_stripes\x18\xbd\x05 \x01(\v2\x14.cpstore.MarkStripesH\x00R\vmarkStripesB\v\n" +
 	"\toperation\"\xa9\x01\n" +
 	"\n" +
 	"OpenIntent\x127\n" +
@@ -3277,22 +3304,23 @@ var file_shard_proto_goTypes = []any{
 	(*RenewRunUpload)(nil),     // 44: cpstore.RenewRunUpload
 	(*AbortRunUpload)(nil),     // 45: cpstore.AbortRunUpload
 	(*ReplaceStripe)(nil),      // 46: cpstore.ReplaceStripe
-	(*DirectorySet)(nil),       // 47: cpstore.DirectorySet
-	(*Error)(nil),              // 48: cpstore.Error
-	(*Outcome)(nil),            // 49: cpstore.Outcome
-	(*FenceResult)(nil),        // 50: cpstore.FenceResult
-	(*MemberResult)(nil),       // 51: cpstore.MemberResult
-	(*Write)(nil),              // 52: cpstore.Write
-	(*Condition)(nil),          // 53: cpstore.Condition
-	(*Object)(nil),             // 54: cpstore.Object
-	(*Stripe)(nil),             // 55: cpstore.Stripe
-	(*Part)(nil),               // 56: cpstore.Part
-	(*Span)(nil),               // 57: cpstore.Span
-	(*Upload)(nil),             // 58: cpstore.Upload
-	(*GuardedLookup)(nil),      // 59: cpstore.GuardedLookup
-	(*LocatedSpan)(nil),        // 60: cpstore.LocatedSpan
-	(*LookupRoute)(nil),        // 61: cpstore.LookupRoute
-	(*LeadershipClaim)(nil),    // 62: cpstore.LeadershipClaim
+	(*MarkStripes)(nil),        // 47: cpstore.MarkStripes
+	(*DirectorySet)(nil),       // 48: cpstore.DirectorySet
+	(*Error)(nil),              // 49: cpstore.Error
+	(*Outcome)(nil),            // 50: cpstore.Outcome
+	(*FenceResult)(nil),        // 51: cpstore.FenceResult
+	(*MemberResult)(nil),       // 52: cpstore.MemberResult
+	(*Write)(nil),              // 53: cpstore.Write
+	(*Condition)(nil),          // 54: cpstore.Condition
+	(*Object)(nil),             // 55: cpstore.Object
+	(*Stripe)(nil),             // 56: cpstore.Stripe
+	(*Part)(nil),               // 57: cpstore.Part
+	(*Span)(nil),               // 58: cpstore.Span
+	(*Upload)(nil),             // 59: cpstore.Upload
+	(*GuardedLookup)(nil),      // 60: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 61: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 62: cpstore.LookupRoute
+	(*LeadershipClaim)(nil),    // 63: cpstore.LeadershipClaim
 }
 var file_shard_proto_depIdxs = []int32{
 	4,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -3336,41 +3364,42 @@ var file_shard_proto_depIdxs = []int32{
 	27, // 38: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
 	3,  // 39: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
 	46, // 40: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
-	47, // 41: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	48, // 42: cpstore.CommandResult.error:type_name -> cpstore.Error
-	49, // 43: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	30, // 44: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	50, // 45: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	51, // 46: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
-	52, // 47: cpstore.Commit.write:type_name -> cpstore.Write
-	53, // 48: cpstore.Commit.condition:type_name -> cpstore.Condition
-	54, // 49: cpstore.Commit.object:type_name -> cpstore.Object
-	55, // 50: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	56, // 51: cpstore.Commit.parts:type_name -> cpstore.Part
-	7,  // 52: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	57, // 53: cpstore.Commit.span:type_name -> cpstore.Span
-	52, // 54: cpstore.Delete.write:type_name -> cpstore.Write
-	53, // 55: cpstore.Delete.condition:type_name -> cpstore.Condition
-	52, // 56: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	58, // 57: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	55, // 58: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	57, // 59: cpstore.AttachAttempt.span:type_name -> cpstore.Span
-	56, // 60: cpstore.FinishPart.part:type_name -> cpstore.Part
-	52, // 61: cpstore.SetTags.write:type_name -> cpstore.Write
-	55, // 62: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	28, // 63: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	59, // 64: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	54, // 65: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	55, // 66: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	60, // 67: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	56, // 68: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	61, // 69: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	62, // 70: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
-	71, // [71:71] is the sub-list for method output_type
-	71, // [71:71] is the sub-list for method input_type
-	71, // [71:71] is the sub-list for extension type_name
-	71, // [71:71] is the sub-list for extension extendee
-	0,  // [0:71] is the sub-list for field type_name
+	47, // 41: cpstore.Command.mark_stripes:type_name -> cpstore.MarkStripes
+	48, // 42: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	49, // 43: cpstore.CommandResult.error:type_name -> cpstore.Error
+	50, // 44: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	30, // 45: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	51, // 46: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	52, // 47: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
+	53, // 48: cpstore.Commit.write:type_name -> cpstore.Write
+	54, // 49: cpstore.Commit.condition:type_name -> cpstore.Condition
+	55, // 50: cpstore.Commit.object:type_name -> cpstore.Object
+	56, // 51: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	57, // 52: cpstore.Commit.parts:type_name -> cpstore.Part
+	7,  // 53: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	58, // 54: cpstore.Commit.span:type_name -> cpstore.Span
+	53, // 55: cpstore.Delete.write:type_name -> cpstore.Write
+	54, // 56: cpstore.Delete.condition:type_name -> cpstore.Condition
+	53, // 57: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	59, // 58: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	56, // 59: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	58, // 60: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	57, // 61: cpstore.FinishPart.part:type_name -> cpstore.Part
+	53, // 62: cpstore.SetTags.write:type_name -> cpstore.Write
+	56, // 63: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	28, // 64: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	60, // 65: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	55, // 66: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	56, // 67: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	61, // 68: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	57, // 69: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	62, // 70: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	63, // 71: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
+	72, // [72:72] is the sub-list for method output_type
+	72, // [72:72] is the sub-list for method input_type
+	72, // [72:72] is the sub-list for extension type_name
+	72, // [72:72] is the sub-list for extension extendee
+	0,  // [0:72] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3387,6 +3416,7 @@ func file_shard_proto_init() {
 	file_run_fence_proto_init()
 	file_run_upload_proto_init()
 	file_span_proto_init()
+	file_zones_proto_init()
 	file_shard_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Commit)(nil),
 		(*Command_Delete)(nil),
@@ -3425,6 +3455,7 @@ func file_shard_proto_init() {
 		(*Command_RecordAudits)(nil),
 		(*Command_RecordBackup)(nil),
 		(*Command_ReplaceStripe)(nil),
+		(*Command_MarkStripes)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

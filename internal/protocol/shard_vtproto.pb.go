@@ -33,6 +33,7 @@ func (m *Command) CloneVT() *Command {
 	r.BucketStamp = m.BucketStamp.CloneVT()
 	r.IsClockUnconfirmed = m.IsClockUnconfirmed
 	r.PlacementEpoch = m.PlacementEpoch
+	r.IsConcentrated = m.IsConcentrated
 	r.RetentionPolicy = m.RetentionPolicy.CloneVT()
 	r.Caller = m.Caller.CloneVT()
 	r.IsCreateOnly = m.IsCreateOnly
@@ -385,6 +386,15 @@ func (m *Command_ReplaceStripe) CloneVT() isCommand_Operation {
 	}
 	r := new(Command_ReplaceStripe)
 	r.ReplaceStripe = m.ReplaceStripe.CloneVT()
+	return r
+}
+
+func (m *Command_MarkStripes) CloneVT() isCommand_Operation {
+	if m == nil {
+		return (*Command_MarkStripes)(nil)
+	}
+	r := new(Command_MarkStripes)
+	r.MarkStripes = m.MarkStripes.CloneVT()
 	return r
 }
 
@@ -1189,6 +1199,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if !this.RunUpload.EqualVT(that.RunUpload) {
+		return false
+	}
+	if this.IsConcentrated != that.IsConcentrated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2118,6 +2131,31 @@ func (this *Command_ReplaceStripe) EqualVT(thatIface isCommand_Operation) bool {
 		}
 		if q == nil {
 			q = &ReplaceStripe{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Command_MarkStripes) EqualVT(thatIface isCommand_Operation) bool {
+	that, ok := thatIface.(*Command_MarkStripes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.MarkStripes, that.MarkStripes; p != q {
+		if p == nil {
+			p = &MarkStripes{}
+		}
+		if q == nil {
+			q = &MarkStripes{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -3152,6 +3190,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.IsConcentrated {
+		i--
+		if m.IsConcentrated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.RunUpload != nil {
 		size, err := m.RunUpload.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4052,6 +4102,27 @@ func (m *Command_ReplaceStripe) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x1f
 		i--
 		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_MarkStripes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_MarkStripes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.MarkStripes != nil {
+		size, err := m.MarkStripes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xea
 	}
 	return len(dAtA) - i, nil
 }
@@ -6189,6 +6260,9 @@ func (m *Command) SizeVT() (n int) {
 		l = m.RunUpload.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsConcentrated {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6633,6 +6707,18 @@ func (m *Command_ReplaceStripe) SizeVT() (n int) {
 	_ = l
 	if m.ReplaceStripe != nil {
 		l = m.ReplaceStripe.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Command_MarkStripes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.MarkStripes != nil {
+		l = m.MarkStripes.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -9341,6 +9427,67 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Operation = &Command_ReplaceStripe{ReplaceStripe: v}
+			}
+			iNdEx = postIndex
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsConcentrated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsConcentrated = bool(v != 0)
+		case 701:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkStripes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Operation.(*Command_MarkStripes); ok {
+				if err := oneof.MarkStripes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &MarkStripes{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Operation = &Command_MarkStripes{MarkStripes: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -68,6 +69,9 @@ func prepareCluster(ctx context.Context, o *options) (c *cluster, err error) {
 	c.inventory.Settings = config.NewFleetSettings()
 	c.inventory.Settings.ShardCount = o.shardCount
 	c.inventory.Settings.MaxFragmentsPerRack = 3
+	if o.zoneCount > 0 {
+		c.inventory.Settings.DataFragments = 6
+	}
 	c.inventory.Settings.ReadLease.Duration = o.timers
 	c.inventory.Settings.StageTimeout.Duration = o.timers
 	c.addServers(config.RoleMetadata, o.metadataCount, 0)
@@ -108,6 +112,9 @@ func (c *cluster) addServers(role string, count, diskCount int) {
 			Address: fmt.Sprint(serverHost, ":", port), HTTPAddress: fmt.Sprint(serverHost, ":", port+1),
 			DataDirectory: filepath.Join(c.directory, name),
 		}
+		if c.zoneCount > 0 {
+			server.Zone = fmt.Sprint("zone-", index%c.rackCount%c.zoneCount)
+		}
 		for diskIndex := range diskCount {
 			server.Disks = append(server.Disks, filepath.Join(server.DataDirectory, strconv.Itoa(diskIndex)))
 		}
@@ -136,6 +143,10 @@ func (c *cluster) startServers(ctx context.Context, servers []config.Server) err
 		processors := map[string]string{config.RoleStorage: "GOMAXPROCS=1", config.RoleMetadata: "GOMAXPROCS=6"}
 		configPath := inventory.GetNodePath(c.directory, server.Name)
 		arguments := []string{"env", processors[server.Role], c.executable, "node", "--config", configPath}
+		if slices.Contains(c.phaseNames, partitionPhase) {
+			groupID := strconv.Itoa(c.getGroupID(server))
+			arguments = append([]string{"setpriv", "--regid", groupID, "--keep-groups", "--pdeathsig", "keep"}, arguments...)
+		}
 		process, err := supervisor.Start(server.Name, arguments, logDirectory)
 		if err != nil {
 			return err

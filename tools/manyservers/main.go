@@ -1,5 +1,5 @@
 // Command manyservers runs a large cluster as processes on one machine, and measures it under a verified load through
-// restarts and the loss of a rack. Its data is on a private tmpfs. See docs/scale.md.
+// restarts and the loss of a rack or a zone. Its data is on a private tmpfs. See docs/scale.md.
 package main
 
 import (
@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 type options struct {
 	executable, outputDirectory                       string
 	storageCount, diskCount, metadataCount, rackCount int
+	zoneCount                                         int
 	shardCount                                        uint32
 	rate, clientCount, keyCount, restartBatchSize     int
 	memoryLimitGiB                                    float64
@@ -49,6 +51,7 @@ func main() {
 	flags.IntVar(&o.diskCount, "disks", 24, "disks of each storage server")
 	flags.IntVar(&o.metadataCount, "metadata-servers", 6, "metadata servers")
 	flags.IntVar(&o.rackCount, "racks", 10, "racks, each with at most 3 fragments of a stripe")
+	flags.IntVar(&o.zoneCount, "zones", 0, "zones that share the racks, with 6+3 coding; 0 skips the zone phases")
 	flags.Uint32Var(&o.shardCount, "shards", 256, "shard_count")
 	flags.IntVar(&o.rate, "rate", 500, "operations per second, of which a fifth are puts of 64 KiB")
 	flags.IntVar(&o.clientCount, "clients", 8, "clients, each with a connection to every server")
@@ -72,6 +75,11 @@ func (o *options) validate() (err error) {
 		if !slices.Contains(listPhaseNames(), name) {
 			return fmt.Errorf("--phases has %q, expected some of %q", name, listPhaseNames())
 		}
+	}
+	if o.zoneCount <= 0 {
+		o.phaseNames = slices.DeleteFunc(o.phaseNames, func(name string) bool {
+			return strings.HasPrefix(name, zonePhasePrefix)
+		})
 	}
 	lowestCount := min(o.diskCount, o.rackCount, o.rate, o.clientCount, o.keyCount, o.restartBatchSize)
 	if lowestCount < 1 {

@@ -40,6 +40,9 @@ var phases = []phase{
 	{"after-cold-start", true, (*cluster).runSteadyPeriod},
 	{"rolling-restart", true, (*cluster).restartEachRack},
 	{"rack-loss", true, (*cluster).killRack},
+	{"zone-loss", true, (*cluster).killZone},
+	{"zone-pause", true, (*cluster).pauseZone},
+	{partitionPhase, true, (*cluster).cutOffZone},
 	{"later-commands", true, (*cluster).measureCommands},
 	{"aborted-space", false, (*cluster).measureAbortedSpace},
 }

@@ -12,12 +12,14 @@ const maxPortCount = 100
 
 // Options describes a local cluster.
 type Options struct {
-	StorageNodeCount  int             `toml:"storage_nodes"`
-	MetadataNodeCount int             `toml:"metadata_nodes"`
-	GatewayCount      int             `toml:"gateways"`
-	BasePort          int             `toml:"base_port"`
-	TLS               bool            `toml:"tls"`
-	Settings          config.Settings `toml:"settings"`
+	StorageNodeCount  int `toml:"storage_nodes"`
+	MetadataNodeCount int `toml:"metadata_nodes"`
+	GatewayCount      int `toml:"gateways"`
+	// ZoneCount, unless it is 0, deals the nodes of each role into that many zones.
+	ZoneCount int             `toml:"zones,omitempty"`
+	BasePort  int             `toml:"base_port"`
+	TLS       bool            `toml:"tls"`
+	Settings  config.Settings `toml:"settings"`
 	// ConfigureServer, if set, may change each server, for example its disks.
 	ConfigureServer func(*config.Server) `toml:"-"`
 }
@@ -69,6 +71,9 @@ func (o Options) buildInventory(directory string) (inventory.Inventory, error) {
 			"node, and at most %d nodes; the options have %d metadata, %d storage and %d gateways",
 			maxPortCount, o.MetadataNodeCount, o.StorageNodeCount, o.GatewayCount)
 	}
+	if o.ZoneCount < 0 {
+		return inventory.Inventory{}, fmt.Errorf("--zones is %d, expected at least 0", o.ZoneCount)
+	}
 	result := inventory.Inventory{TLS: &o.TLS, Settings: o.Settings}
 	if o.MetadataNodeCount < int(o.Settings.ReplicaCount) {
 		result.Settings.ReplicaCount = 1
@@ -80,6 +85,9 @@ func (o Options) buildInventory(directory string) (inventory.Inventory, error) {
 			server := config.Server{
 				Name: name, Role: role, Address: o.getAddress(index),
 				DataDirectory: filepath.Join(directory, "data", name),
+			}
+			if o.ZoneCount > 0 {
+				server.Zone = fmt.Sprintf("zone-%d", (number-1)%o.ZoneCount+1)
 			}
 			httpIndex := maxPortCount - 1 - index
 			if httpIndex >= nodeCount {

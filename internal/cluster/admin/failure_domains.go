@@ -7,7 +7,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// listPlacementProblems names the fragments and replicas that have yet to move to other machines or racks.
+// listPlacementProblems names the fragments and replicas that have yet to move to other failure domains.
 func (s *Status) listPlacementProblems() (problems []string) {
 	view := clustermap.New(s.Details.Map)
 	for _, node := range view.Nodes() {
@@ -17,35 +17,43 @@ func (s *Status) listPlacementProblems() (problems []string) {
 			)
 		}
 	}
+	unspread := s.Survival.describeUnspreadStripes()
+	if unspread != "" {
+		problems = append(problems, unspread)
+	}
 	groupCount := countConcentratedGroups(view)
 	if groupCount > 0 {
-		problems = append(problems, fmt.Sprintf("%d Raft groups have a majority on one machine or in one rack, "+
-			"although other metadata servers could take their replicas", groupCount))
+		problems = append(problems, fmt.Sprintf("%d Raft groups have a majority on one machine or in one rack "+
+			"or zone, although other metadata servers could take their replicas", groupCount))
 	}
 	return problems
 }
 
-// countConcentratedGroups counts the groups that the loss of one machine or rack would leave without a majority,
+// countConcentratedGroups counts the groups that the loss of one machine, rack or zone would leave without a majority,
 // if the active metadata servers allow a placement that survives it. A leaving replica counts until it has left.
 func countConcentratedGroups(view *clustermap.View) (groupCount int) {
 	nodeCountsByMachine := map[string]uint32{}
 	machineCountsByRack := map[string]uint32{}
+	machineCountsByZone := map[string]uint32{}
 	for _, node := range view.Nodes() {
 		if (node.Role != protocol.Role_ROLE_METADATA) || (node.State != protocol.State_STATE_ACTIVE) {
 			continue
 		}
 		if nodeCountsByMachine[node.Machine] == 0 {
 			machineCountsByRack[node.Rack]++
+			machineCountsByZone[node.GetZoneOrRack()]++
 		}
 		nodeCountsByMachine[node.Machine]++
 	}
 	replicaCount := view.Settings().GetReplicaCount()
 	canSeparateMachines := canAvoidMajority(nodeCountsByMachine, replicaCount)
 	canSeparateRacks := canAvoidMajority(machineCountsByRack, replicaCount)
+	canSeparateZones := canAvoidMajority(machineCountsByZone, replicaCount)
 	for _, group := range view.Groups() {
 		isOnOneMachine := canSeparateMachines && hasMajorityInDomain(view, group, (*protocol.Node).GetMachine)
 		isInOneRack := canSeparateRacks && hasMajorityInDomain(view, group, (*protocol.Node).GetRack)
-		if isOnOneMachine || isInOneRack {
+		isInOneZone := canSeparateZones && hasMajorityInDomain(view, group, (*protocol.Node).GetZoneOrRack)
+		if isOnOneMachine || isInOneRack || isInOneZone {
 			groupCount++
 		}
 	}

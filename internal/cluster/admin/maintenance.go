@@ -8,15 +8,15 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// NodeSelector selects the nodes that have a name, a machine or a rack.
+// NodeSelector selects the nodes that have a name, a machine, a rack or a zone.
 type NodeSelector struct {
-	// Kind is "node", "machine" or "rack".
+	// Kind is "node", "machine", "rack" or "zone".
 	Kind  string
 	Label string
 }
 
 func (s NodeSelector) matchesNode(node *protocol.Node) bool {
-	labels := map[string]string{"node": node.Name, "machine": node.Machine, "rack": node.Rack}
+	labels := map[string]string{"node": node.Name, "machine": node.Machine, "rack": node.Rack, "zone": node.Zone}
 	return (s.Label != "") && (labels[s.Kind] == s.Label) && (node.State != protocol.State_STATE_REMOVED)
 }
 

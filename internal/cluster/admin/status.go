@@ -64,6 +64,7 @@ type Status struct {
 	Reclamation Reclamation `json:"reclamation"`
 	Backup      Backup      `json:"backup"`
 	Witnesses   Witnesses   `json:"witnesses"`
+	Survival    Survival    `json:"survival"`
 	// Clients is nil if no client has reported recently.
 	Clients *ClientActivity `json:"clients,omitempty"`
 	Drains  []DrainProgress `json:"drains,omitempty"`
@@ -126,6 +127,7 @@ type NodeStatus struct {
 	Address        string          `json:"address"`
 	Machine        string          `json:"machine"`
 	Rack           string          `json:"rack"`
+	Zone           string          `json:"zone,omitempty"`
 	State          string          `json:"state"`
 	IsDown         bool            `json:"is_down"`
 	IsSlow         bool            `json:"is_slow,omitempty"`
@@ -143,6 +145,14 @@ type NodeStatus struct {
 	MetadataDisk *MetadataDisk `json:"metadata_disk,omitempty"`
 	// RecommendedSysctls has NAME=VALUE for each kernel setting that should change on the machine.
 	RecommendedSysctls []string `json:"recommended_sysctls,omitempty"`
+}
+
+// FormatLocation returns the rack, after the zone and a slash if the node has one.
+func (n NodeStatus) FormatLocation() string {
+	if n.Zone == "" {
+		return n.Rack
+	}
+	return n.Zone + "/" + n.Rack
 }
 
 // MaxNormalClockSkew is the skew above which a node's clock is reported as wrong. deploy/alerts.yml repeats it.
@@ -248,7 +258,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		status.MaxClockSkewMs = max(status.MaxClockSkewMs, reported.ClockSkewMs, -reported.ClockSkewMs)
 		status.Nodes = append(status.Nodes, NodeStatus{
 			ID: node.Id, Name: node.Name, Role: formatEnum(node.Role.String()), Address: node.Address,
-			Machine: node.Machine, Rack: node.Rack,
+			Machine: node.Machine, Rack: node.Rack, Zone: node.Zone,
 			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
 			ClockSkewMs: reported.ClockSkewMs, RecommendedSysctls: reported.RecommendedSysctls,
 			IsSlow: node.IsSlow, Version: reported.Version, MaintenanceEnd: maintenanceEnd,
@@ -268,6 +278,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 	status.Clients = summarizeClients(details.History)
 	status.Witnesses = summarizeWitnesses(view, details)
 	status.Drains = status.listDrains(view)
+	status.Survival = status.summarizeSurvival(view)
 	status.Verdict = status.computeVerdict()
 	return status
 }

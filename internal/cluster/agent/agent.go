@@ -85,6 +85,8 @@ type Agent struct {
 	loggedSysctls sync.Map
 	// registeredAddress is nil until Register has succeeded.
 	registeredAddress atomic.Pointer[string]
+	// registeredZone is nil until then too.
+	registeredZone atomic.Pointer[string]
 
 	// ballotMutex serializes the changes of ballotState, which is nil until the first ballot.
 	ballotMutex sync.Mutex

@@ -65,6 +65,7 @@ func (a *Agent) Register(
 		if err != nil {
 			return nil, fmt.Errorf("register node %q: %w", node.Name, err)
 		}
+		a.registeredZone.Store(new(node.Zone))
 		a.registeredAddress.Store(new(node.Address))
 		isNewStorageServer := (node.Role == protocol.Role_ROLE_STORAGE) && (request.PreviousStartId == 0)
 		a.saveWithTimeout(func() error {
@@ -162,6 +163,10 @@ func (a *Agent) buildHeartbeat() *protocol.HeartbeatRequest {
 	request.MapEpoch = a.options.Router.View().Epoch()
 	if source.fill != nil {
 		source.fill(request)
+	}
+	zone := a.registeredZone.Load()
+	if zone != nil {
+		request.Zone = *zone
 	}
 	request.ClockUnixMs = a.options.Clock.readMachineClock().UnixMilli()
 	request.EnforcedEpoch = a.getEnforcedEpoch()

@@ -106,6 +106,7 @@ func (p *Picker) newClassPicker(class protocol.DiskClass) *Picker {
 	preferredShare := min(maxWeight*float64(len(preferredNodeIDs))/float64(len(nodeIDs)), 1)
 	picker := newEmptyPicker(p.view)
 	picker.spillPicker = p
+	picker.zoneCapacities = p.zoneCapacities
 	picker.addCandidates(preferred, preferredShare)
 	if preferredShare < 1 {
 		picker.addCandidates(others, 1-preferredShare)

@@ -17,10 +17,12 @@ const (
 	minWeight, maxWeight = 1.0 / 64, 2.0
 	// The random draws for one fragment precede a scan of all disks. They number an eighth of the disks, within these
 	// bounds. The racks below their share have at least 1/(k+m) of the weight, so maxDrawCount draws miss them only if
-	// they are excluded. The scan then runs only if no draw has found a valid disk with space.
+	// they are excluded. The scan then runs only if no draw has found a valid disk with space within the
+	// zone limit.
 	minDrawCount, maxDrawCount = 24, 256
-	// fullDiskPenalty exceeds the penalty of every disk with space.
-	fullDiskPenalty = protocol.MaxStripeFragments + 1
+	// Each of these exceeds the sum of the lower penalties.
+	fullZonePenalty = protocol.MaxStripeFragments + 1
+	fullDiskPenalty = 2 * fullZonePenalty
 )
 
 // Picker chooses disks at random, in proportion to their free space. It is
@@ -35,6 +37,9 @@ type Picker struct {
 	spillPicker  *Picker
 	// getCandidatesByNode builds its index at the first call.
 	getCandidatesByNode func() map[protocol.NodeID][]candidate
+	// zoneCapacities covers all classes, without avoidedZones. It is empty unless every candidate has a zone.
+	zoneCapacities Capacities
+	avoidedZones   []string
 }
 
 type candidate struct {
@@ -87,6 +92,7 @@ func newPicker(view *clustermap.View, includeDown bool) *Picker {
 	for index, candidate := range picker.candidates {
 		picker.candidates[index].rackShare = rackShares[candidate.node.Rack]
 	}
+	picker.zoneCapacities = picker.countZoneCapacities()
 	picker.addClassPickers()
 	return picker
 }
@@ -123,12 +129,12 @@ func (p *Picker) addCandidates(candidates []candidate, totalWeight float64) {
 }
 
 // Pick returns count disks that obey the placement rule together with
-// keptDiskIDs, or UNAVAILABLE. isExcluded may be nil. Where possible a rack
+// keptDiskIDs, or UNAVAILABLE. isExcluded may be nil. Where possible a zone stays within GetZoneLimit, a rack
 // receives no more than its share of the fragments, rounded up, and the stripe passes CheckReturned.
 func (p *Picker) Pick(
 	count int, keptDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool,
 ) ([]protocol.DiskID, error) {
-	limit := p.view.Settings().ParityFragmentCount
+	limit := p.view.Settings().GetMinStoredParityCount()
 	diskIDs, err := p.pickDisks(count, keptDiskIDs, isExcluded, limit)
 	if (err == nil) && (countHideableDisks(p.view, keptDiskIDs)+countHideableDisks(p.view, diskIDs) > limit) {
 		// The first hideable disks may be on servers that have other disks too.
@@ -165,16 +171,19 @@ func (p *Picker) pickDisks(
 	return diskIDs, nil
 }
 
-// PickSubstitute returns a disk that can replace diskID in a stripe with otherDiskIDs, in a rack that holds no more
-// of those than the rack of diskID. It returns diskID, which must be in the map, if there is none.
+// PickSubstitute returns a disk that can replace diskID in a stripe with otherDiskIDs, in a rack and a zone that hold
+// no more of those than the ones of diskID. It returns diskID, which must be in the map, if there is none.
 func (p *Picker) PickSubstitute(
 	diskID protocol.DiskID, otherDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool,
 ) protocol.DiskID {
 	otherNodes := p.appendNodes(nil, otherDiskIDs)
 	maxRackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(diskID))
+	maxZoneCount := countZoneNeighbors(otherNodes, p.view.NodeByDisk(diskID))
 	chosen := p.pickCandidate(otherNodes, len(otherDiskIDs)+1, func(candidateID protocol.DiskID) bool {
-		rackCount, _ := countNeighbors(otherNodes, p.view.NodeByDisk(candidateID))
-		return rackCount > maxRackCount || isExcluded(candidateID)
+		node := p.view.NodeByDisk(candidateID)
+		rackCount, _ := countNeighbors(otherNodes, node)
+		return (rackCount > maxRackCount) || (countZoneNeighbors(otherNodes, node) > maxZoneCount) ||
+			isExcluded(candidateID)
 	})
 	if chosen == nil {
 		return diskID
@@ -182,8 +191,8 @@ func (p *Picker) PickSubstitute(
 	return chosen.diskID
 }
 
-// KeepsSpread reports whether one fragment of a stripe on diskIDs can move to targetID without sharing its machine
-// or its rack with more fragments than now. Both of its disks must be in the map.
+// KeepsSpread reports whether one fragment of a stripe on diskIDs can move to targetID without sharing its machine,
+// rack or zone with more fragments than now. Both of its disks must be in the map.
 func (p *Picker) KeepsSpread(diskIDs []protocol.DiskID, fragmentIndex int, targetID protocol.DiskID) bool {
 	source := p.view.NodeByDisk(diskIDs[fragmentIndex])
 	target := p.view.NodeByDisk(targetID)
@@ -193,7 +202,7 @@ func (p *Picker) KeepsSpread(diskIDs []protocol.DiskID, fragmentIndex int, targe
 	otherNodes := p.appendNodes(nil, slices.Concat(diskIDs[:fragmentIndex], diskIDs[fragmentIndex+1:]))
 	sourceRackCount, _ := countNeighbors(otherNodes, source)
 	targetRackCount, isMachineUsed := countNeighbors(otherNodes, target)
-	return !isMachineUsed && targetRackCount <= sourceRackCount
+	return !isMachineUsed && (targetRackCount <= sourceRackCount) && p.KeepsZoneSpread(diskIDs, fragmentIndex, targetID)
 }
 
 // appendNodes appends the server of each disk that is in the map.
@@ -207,7 +216,7 @@ func (p *Picker) appendNodes(nodes []*protocol.Node, diskIDs []protocol.DiskID) 
 	return nodes
 }
 
-// pickCandidate spills over to another class if that alone is valid, or spreads the stripe better over the racks.
+// pickCandidate spills over to another class if that alone is valid, or spreads the stripe better.
 func (p *Picker) pickCandidate(
 	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID protocol.DiskID) bool,
 ) *candidate {
@@ -223,8 +232,8 @@ func (p *Picker) pickCandidate(
 }
 
 // drawCandidate returns a valid candidate, or nil with the highest penalty. The penalty is 0 if its rack is below
-// its share of the fragments, and otherwise the number of fragments that the rack has. A full disk has
-// fullDiskPenalty in addition, since the spread over racks is only a preference.
+// its share of the fragments, and otherwise the number of fragments that the rack has. A zone at its limit adds
+// fullZonePenalty, and a full disk fullDiskPenalty, since the spread is only a preference.
 func (p *Picker) drawCandidate(
 	usedNodes []*protocol.Node, fragmentCount int, isExcluded func(diskID protocol.DiskID) bool,
 ) (chosen *candidate, penalty int) {
@@ -233,12 +242,13 @@ func (p *Picker) drawCandidate(
 	}
 	totalWeight := p.cumulativeWeights[len(p.candidates)-1]
 	rackLimit := int(p.view.Settings().MaxFragmentsPerRack)
+	zoneLimit := p.GetZoneLimit(fragmentCount)
 	var fallback *candidate
 	index := 0
 	fallbackPenalty := math.MaxInt
 	drawCount := min(max(len(p.candidates)/8, minDrawCount), maxDrawCount)
 	for tryIndex := range drawCount + len(p.candidates) {
-		if (tryIndex == maxDrawCount) && (drawCount == maxDrawCount) && (fallbackPenalty < fullDiskPenalty) {
+		if (tryIndex == maxDrawCount) && (drawCount == maxDrawCount) && (fallbackPenalty < fullZonePenalty) {
 			break
 		}
 		if tryIndex < drawCount {
@@ -249,22 +259,29 @@ func (p *Picker) drawCandidate(
 		candidate := &p.candidates[index]
 		rackCount, isMachineUsed := countNeighbors(usedNodes, candidate.node)
 		if isMachineUsed || (rackLimit > 0 && rackCount >= rackLimit) ||
-			(isExcluded != nil && isExcluded(candidate.diskID)) {
+			slices.Contains(p.avoidedZones, candidate.node.Zone) {
 			continue
 		}
+		penalty = rackCount
 		// The tolerance keeps a rounding error from raising an integral share.
 		isBelowShare := float64(rackCount) < candidate.rackShare*float64(fragmentCount)-1e-9
 		if isBelowShare && !candidate.isFull {
-			return candidate, 0
+			penalty = 0
 		}
-		penalty = rackCount
+		if p.HasZones() && (countZoneNeighbors(usedNodes, candidate.node) >= zoneLimit) {
+			penalty += fullZonePenalty
+		}
 		if candidate.isFull {
 			penalty += fullDiskPenalty
 		}
-		if penalty < fallbackPenalty {
-			fallback = candidate
-			fallbackPenalty = penalty
+		if (penalty >= fallbackPenalty) || ((isExcluded != nil) && isExcluded(candidate.diskID)) {
+			continue
 		}
+		if penalty == 0 {
+			return candidate, 0
+		}
+		fallback = candidate
+		fallbackPenalty = penalty
 	}
 	return fallback, fallbackPenalty
 }

@@ -73,7 +73,7 @@ func countHideableDisks(view *clustermap.View, diskIDs []protocol.DiskID) (count
 
 // CountExcessHideableDisks returns by how many disks a stripe exceeds the limit of CheckReturned.
 func CountExcessHideableDisks(view *clustermap.View, diskIDs []protocol.DiskID) int {
-	return max(int(countHideableDisks(view, diskIDs))-int(view.Settings().ParityFragmentCount), 0)
+	return max(int(countHideableDisks(view, diskIDs))-int(view.Settings().GetMinStoredParityCount()), 0)
 }
 
 // HideableDiskAdvice tells an operator how to lift the limit of CheckReturned.
@@ -84,7 +84,7 @@ const HideableDiskAdvice = "mount the replaced disks that 'cpstore status' lists
 // An operator who mounts the disks that they displaced would make that stripe unreadable.
 func CheckReturned(view *clustermap.View, diskIDs []protocol.DiskID) error {
 	hideableCount := countHideableDisks(view, diskIDs)
-	limit := view.Settings().ParityFragmentCount
+	limit := view.Settings().GetMinStoredParityCount()
 	if hideableCount > limit {
 		return protocol.Errorf(protocol.Code_ATTEMPT_EXPIRED,
 			"stripe has %d fragments on disks that have displaced newer ones or older ones, the limit is %d; %s",

@@ -19,7 +19,7 @@ import (
 // checkConflicts finds the mistakes that would make servers share a resource, or hide that they fail together.
 // Each server must be valid by itself.
 func (i Inventory) checkConflicts() error {
-	return errors.Join(i.checkLabels(), i.checkRacks(), i.checkNamesAndAddresses(), i.checkDirectories())
+	return errors.Join(i.checkLabels(), i.checkRacks(), i.checkZones(), i.checkNamesAndAddresses(), i.checkDirectories())
 }
 
 func (i Inventory) checkLabels() error {
@@ -27,7 +27,9 @@ func (i Inventory) checkLabels() error {
 	spellings := map[[2]string]spelling{}
 	for _, server := range i.Servers {
 		node := server.ToProto()
-		for _, field := range [][2]string{{"name", node.Name}, {"machine", node.Machine}, {"rack", node.Rack}} {
+		for _, field := range [][2]string{
+			{"name", node.Name}, {"machine", node.Machine}, {"rack", node.Rack}, {"zone", node.Zone},
+		} {
 			kind := field[0]
 			label := field[1]
 			key := [2]string{kind, removeSeparators(protocol.FoldLabel(label))}
@@ -77,6 +79,34 @@ func (i Inventory) checkRacks() error {
 	if i.Settings.MaxFragmentsPerRack > 0 && withRack != "" && withoutRack != "" {
 		return fmt.Errorf("storage server %q has a rack but %q has none, so it would count as a rack of its own",
 			withRack, withoutRack)
+	}
+	return nil
+}
+
+// checkZones requires a zone for all storage and metadata servers or for none, and one zone for each rack.
+func (i Inventory) checkZones() error {
+	nodesByRack := map[string]*protocol.Node{}
+	var withZone, withoutZone string
+	for _, server := range i.Servers {
+		if (server.Role == config.RoleGateway) && (server.Zone == "") {
+			continue
+		}
+		if server.Zone == "" {
+			withoutZone = server.Name
+		} else {
+			withZone = server.Name
+		}
+		if (withZone != "") && (withoutZone != "") {
+			return fmt.Errorf("node %q has a zone but %q has none; give every storage and metadata server one",
+				withZone, withoutZone)
+		}
+		node := server.ToProto()
+		other, isKnown := nodesByRack[node.Rack]
+		if isKnown && (other.Zone != node.Zone) {
+			return fmt.Errorf("nodes %q and %q are both in rack %q, but in zones %q and %q; "+
+				"racks in different zones need different names", other.Name, node.Name, node.Rack, other.Zone, node.Zone)
+		}
+		nodesByRack[node.Rack] = node
 	}
 	return nil
 }

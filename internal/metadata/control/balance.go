@@ -217,11 +217,15 @@ func (b *balancer) startMove(group *protocol.Group, isPaused bool) bool {
 	return true
 }
 
-// scoreConflicts measures the failure domains that node shares with replicas. A machine outweighs any number of racks.
+// scoreConflicts measures the failure domains that node shares with replicas. A machine outweighs any number of zones,
+// and a zone any number of racks.
 func (b *balancer) scoreConflicts(node *protocol.Node, replicas []*protocol.Replica) (score int) {
 	for _, replica := range replicas {
 		other := b.getNode(replica)
 		if other.Machine == node.Machine {
+			score += 10_000
+		}
+		if other.GetZoneOrRack() == node.GetZoneOrRack() {
 			score += 100
 		}
 		if other.Rack == node.Rack {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -24,6 +25,9 @@ func (d *draft) drainNode(request *protocol.DrainNodeRequest, observed *observat
 		err = d.drainDisks(d.listDisks(node.Id), observed, request.IsForced)
 	case protocol.Role_ROLE_METADATA:
 		err = d.checkReplicaCapacity(node)
+		if (err == nil) && !request.IsForced {
+			err = d.checkReplicaZonesAfterDrain(node)
+		}
 	}
 	if err != nil {
 		return err
@@ -63,7 +67,7 @@ func (d *draft) drainDisks(disks []*protocol.Disk, observed *observation, isForc
 	// The fragments of a lost disk need new locations whether or not it is drained.
 	hasActiveDisk := slices.ContainsFunc(disks, func(disk *protocol.Disk) bool { return disk.State == stateActive })
 	if (err == nil) && hasActiveDisk && !isForced {
-		err = d.checkFreeSpace(remaining, observed)
+		err = cmp.Or(d.checkZonesAfterDrain(remaining), d.checkFreeSpace(remaining, observed))
 	}
 	if err != nil {
 		return err

@@ -6,17 +6,18 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// checkLabels refuses a new spelling of another node's name, machine or rack, unless the node shares that label
+// checkLabels refuses a new spelling of another node's name, machine, rack or zone, unless the node shares that label
 // and renames it. registered is nil for a new node.
 func (d *draft) checkLabels(registered, listed *protocol.Node) error {
 	getters := map[string]func(*protocol.Node) string{
 		"name":    (*protocol.Node).GetName,
 		"machine": (*protocol.Node).GetMachineOrName,
 		"rack":    (*protocol.Node).GetRack,
+		"zone":    (*protocol.Node).GetZone,
 	}
 	for kind, getLabel := range getters {
 		label := getLabel(listed)
-		if d.isLabelInUse(getLabel, label) || d.isNewSpelling(getLabel, registered, listed) {
+		if (label == "") || d.isLabelInUse(getLabel, label) || d.isNewSpelling(getLabel, registered, listed) {
 			continue
 		}
 		similar := d.findLiveNode(func(other *protocol.Node) bool {
@@ -42,10 +43,12 @@ func (d *draft) isNewSpelling(getLabel func(*protocol.Node) string, registered, 
 	return isSimilar && !d.isLabelInUse(getLabel, getLabel(listed))
 }
 
-// renameFailureDomains gives a new spelling to every node of the machine or rack, which thus stays one failure domain.
+// renameFailureDomains gives a new spelling to every node of the machine, rack or zone, which thus stays one domain.
 func (d *draft) renameFailureDomains(node, listed *protocol.Node) {
 	oldMachine := node.Machine
 	oldRack := node.Rack
+	oldZone := node.Zone
+	renamesZone := d.isNewSpelling((*protocol.Node).GetZone, node, listed)
 	renamesMachine := (oldMachine != "") && d.isNewSpelling((*protocol.Node).GetMachineOrName, node, listed)
 	renamesRack := d.isNewSpelling((*protocol.Node).GetRack, node, listed)
 	for _, other := range d.Nodes {
@@ -54,6 +57,9 @@ func (d *draft) renameFailureDomains(node, listed *protocol.Node) {
 		}
 		if renamesRack && (other.Rack == oldRack) {
 			other.Rack = listed.Rack
+		}
+		if renamesZone && (other.Zone == oldZone) {
+			other.Zone = listed.Zone
 		}
 	}
 }
@@ -91,6 +97,7 @@ func (d *draft) setLabels(node, listed *protocol.Node) {
 	}
 	node.Machine = listed.GetMachineOrName()
 	node.Rack = listed.Rack
+	d.setZone(node, listed.Zone)
 }
 
 func (d *draft) finishRelabeling(reports map[protocol.ShardID]*protocol.GroupReport) {

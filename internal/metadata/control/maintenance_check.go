@@ -76,6 +76,9 @@ func (d *draft) checkStripesDuring(isStopping, isRemaining map[protocol.NodeID]b
 		isAvailable := isServing && !report.IsUnaudited
 		return !isSuspect[disk.Id] && (isAvailable || !slices.Contains(disks, disk))
 	})
+	if d.survivesLossOf(unavailableDisks, observed) {
+		return nil
+	}
 	fragmentCount := d.countStoredFragments(unavailableDisks)
 	if fragmentCount > d.Settings.ParityFragmentCount {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,

@@ -65,6 +65,18 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 		{"uncounted_shards", "Shards whose degraded stripes are not yet counted.", float64(status.UncountedShardCount)},
 		{"missing_failure_domains", "Machines or racks with free space that must be added before a put can succeed.",
 			float64(status.Capacity.MissingFailureDomainCount)},
+		{"concentrated_stripes", "Stripes that have yet to be spread over the zones.",
+			float64(status.Survival.ConcentratedStripeCount)},
+		{"zone_rule_in_force", "1 if the zones and the coding let every stripe survive the loss of a zone.",
+			convertFlag(status.Survival.IsZoneRuleInForce)},
+		{"survives_zone_loss", "1 if every object stays readable without any one zone; NaN without zones.",
+			convertSurvival(status.Survival.Zone)},
+		{"survives_rack_loss", "1 if every object stays readable without any one rack; NaN without racks.",
+			convertSurvival(status.Survival.Rack)},
+		{"survivable_storage_machines", "Further storage machines without which every object stays readable.",
+			float64(status.Survival.StorageMachineCount)},
+		{"survivable_metadata_machines", "Further metadata machines without which every group keeps its majority.",
+			float64(status.Survival.MetadataMachineCount)},
 		{"read_only_shards", "Shards whose ID horizon is in the future.", float64(status.ReadOnlyShardCount)},
 		{"unconfirmed_recovery_shards", "Recovered shards that delete no fragment until an operator confirms.",
 			float64(status.UnconfirmedRecoveryShardCount)},
@@ -121,4 +133,19 @@ func convertStripeCount(status *admin.Status, stripeCount uint64) float64 {
 		return math.NaN()
 	}
 	return float64(stripeCount)
+}
+
+// convertSurvival returns NaN if survival is nil.
+func convertSurvival(survival *admin.DomainSurvival) float64 {
+	if survival == nil {
+		return math.NaN()
+	}
+	return convertFlag(survival.KeepsReads)
+}
+
+func convertFlag(isSet bool) float64 {
+	if isSet {
+		return 1
+	}
+	return 0
 }

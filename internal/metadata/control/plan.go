@@ -99,6 +99,8 @@ func (d *draft) plan(observed *observation) {
 	d.finishDrains(observed.groupReports)
 	d.finishRelabeling(observed.groupReports)
 	d.raiseRevision()
+	d.adoptZones(observed)
+	d.updateZoneEpoch()
 	d.planWitnesses(observed)
 }
 

@@ -67,5 +67,5 @@ func (d *draft) checkCoding(dataCount, parityCount uint32) error {
 			"the coding %d+%d needs %d storage machines with free space that obey the placement rule: %v",
 			dataCount, parityCount, fragmentCount, err)
 	}
-	return nil
+	return d.checkRecodingZones(dataCount, parityCount)
 }

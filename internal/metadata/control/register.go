@@ -16,10 +16,11 @@ func validateRegistration(request *protocol.RegisterNodeRequest) error {
 	switch {
 	case node.GetName() == "" || node.Address == "" || request.StartId == 0:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "a registration requires name, address and start_id")
-	case max(len(node.Name), len(node.Address), len(node.Machine), len(node.Rack)) > maxLabelBytes:
+	case max(len(node.Name), len(node.Address), len(node.Machine), len(node.Rack), len(node.Zone)) > maxLabelBytes:
 		return protocol.Errorf(
 			protocol.Code_INVALID_ARGUMENT,
-			"name, address, machine and rack of node %.80q are limited to %d bytes each", node.Name, maxLabelBytes,
+			"name, address, machine, rack and zone of node %.80q are limited to %d bytes each",
+			node.Name, maxLabelBytes,
 		)
 	case len(node.PublicUrl) > maxPathBytes:
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
@@ -95,6 +96,7 @@ func (d *draft) registerNode(request *protocol.RegisterNodeRequest) (*protocol.R
 		node = d.updateNode(node, request)
 		d.updateDisks(node, request.Disks)
 		d.recordMountPoints(node, request)
+		d.updateZoneEpoch()
 	}
 	response := &protocol.RegisterNodeResponse{NodeId: node.Id, StartId: node.StartId}
 	disks := d.listDisks(node.Id)
@@ -125,7 +127,8 @@ func (d *draft) listStores(listedDisks []*protocol.Disk) (disks []*protocol.Disk
 // checkRegistration compares a request with the map. node is nil for a new name.
 func (d *draft) checkRegistration(node *protocol.Node, request *protocol.RegisterNodeRequest) error {
 	listed := request.Node
-	err := cmp.Or(d.checkRevision(listed), d.checkLabels(node, listed), d.checkStorageAddress(node, listed))
+	err := cmp.Or(d.checkRevision(listed), d.checkLabels(node, listed), d.checkStorageAddress(node, listed),
+		d.checkNewNodeZone(node, listed))
 	if err != nil {
 		return err
 	}

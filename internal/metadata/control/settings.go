@@ -21,6 +21,7 @@ func (d *draft) updateSettings(settings *protocol.Settings) error {
 	}
 	updated.Epoch = current.Epoch
 	updated.Revision = current.Revision
+	updated.ZoneEpoch = current.ZoneEpoch
 	if updated.EqualVT(current) && (settings.Epoch != current.Epoch) {
 		return nil
 	}

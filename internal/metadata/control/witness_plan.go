@@ -3,10 +3,10 @@ package control
 // This file chooses the members of the witness group. See docs/witnesses.md.
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -54,7 +54,7 @@ func (d *draft) planWitnesses(observed *observation) {
 	case group == nil:
 		// A smaller group could lose its quorum for good while the first storage servers are being started.
 		stripeWidth := int(d.Settings.DataFragmentCount + d.Settings.ParityFragmentCount)
-		if len(nodeIDs) < min(d.getMinWitnessCount(), stripeWidth) {
+		if len(nodeIDs) < min(placement.GetMinWitnessCount(parityCount), stripeWidth) {
 			return
 		}
 		next.OutgoingNodeIds = d.listUpgradedStorageServers(isUsable)
@@ -136,75 +136,14 @@ func (d *draft) listUpgradedStorageServers(isUsable func(protocol.NodeID) bool) 
 	return all.NodeIDs
 }
 
-// witnessCandidate is a storage server, with its disadvantages in the order of their weight.
-type witnessCandidate struct {
-	node *protocol.Node
-	// isUnusable marks a member that stays only if the group would otherwise be below getMinWitnessCount. Beyond that
-	// size, it would raise the quorum above what survives m further failures.
-	isUnusable bool
-	// The number of chosen members in the rack ranks here.
-	lacksFlash, sharesMetadataMachine, isNew bool
-}
-
-// getMinWitnessCount returns the size below which two quorums that tolerate m failures share only one member.
-func (d *draft) getMinWitnessCount() int { return 2*int(d.Settings.ParityFragmentCount) + 2 }
-
-// chooseWitnesses returns the sorted IDs of up to 2m+4 storage servers on distinct machines. With that many, two
-// quorums share two members, and the loss of m+1 servers costs only the stripes that they share.
+// chooseWitnesses returns the sorted IDs of the members that group should have. group may be nil.
 func (d *draft) chooseWitnesses(group *protocol.WitnessGroup, observed *observation) []protocol.NodeID {
-	candidates := d.listWitnessCandidates(group, observed)
-	rackCounts := map[string]int{}
-	compare := func(a, b witnessCandidate) int {
-		return cmp.Or(
-			compareFlags(a.isUnusable, b.isUnusable), cmp.Compare(rackCounts[a.node.Rack], rackCounts[b.node.Rack]),
-			compareFlags(a.lacksFlash, b.lacksFlash), compareFlags(a.sharesMetadataMachine, b.sharesMetadataMachine),
-			compareFlags(a.isNew, b.isNew),
-		)
-	}
-	var nodeIDs []protocol.NodeID
-	for (len(candidates) > 0) && (len(nodeIDs) < d.getMinWitnessCount()+2) {
-		best := slices.MinFunc(candidates, compare)
-		if best.isUnusable && (len(nodeIDs) >= d.getMinWitnessCount()) {
-			break
-		}
-		node := best.node
-		nodeIDs = append(nodeIDs, node.Id)
-		rackCounts[node.Rack]++
-		candidates = slices.DeleteFunc(candidates, func(other witnessCandidate) bool {
-			return other.node.GetMachineOrName() == node.GetMachineOrName()
-		})
-	}
-	nodeIDs = d.trimForRackLoss(nodeIDs)
-	slices.Sort(nodeIDs)
-	return nodeIDs
-}
-
-// trimForRackLoss returns the longest prefix of nodeIDs that keeps a quorum without any one rack or any m members.
-// It returns nodeIDs if there is none of at least getMinWitnessCount, or if the stripes do not survive that either.
-func (d *draft) trimForRackLoss(nodeIDs []protocol.NodeID) []protocol.NodeID {
-	parityCount := d.Settings.ParityFragmentCount
-	if (d.Settings.MaxFragmentsPerRack == 0) || (d.Settings.MaxFragmentsPerRack > parityCount) {
-		return nodeIDs
-	}
-	longest := nodeIDs
-	rackCounts := map[string]int{}
-	maxFailureCount := int(parityCount)
-	for index, nodeID := range nodeIDs {
-		rack := getRecord(d.Nodes, nodeID).Rack
-		rackCounts[rack]++
-		maxFailureCount = max(maxFailureCount, rackCounts[rack])
-		prefix := nodeIDs[:index+1]
-		quorumSize := clustermap.NewWitnessSet(prefix, parityCount).GetQuorumSize(clustermap.BasicQuorum)
-		if (len(prefix) >= d.getMinWitnessCount()) && (len(prefix)-maxFailureCount >= quorumSize) {
-			longest = prefix
-		}
-	}
-	return longest
+	return placement.ChooseWitnesses(d.listWitnessCandidates(group, observed), d.Settings.ParityFragmentCount)
 }
 
 func (d *draft) listWitnessCandidates(
 	group *protocol.WitnessGroup, observed *observation,
-) (candidates []witnessCandidate) {
+) (candidates []placement.WitnessCandidate) {
 	hasFlash := map[protocol.NodeID]bool{}
 	for _, disk := range d.Disks {
 		if (disk.State == stateActive) && (disk.Class == protocol.DiskClass_DISK_CLASS_FLASH) {
@@ -223,31 +162,20 @@ func (d *draft) listWitnessCandidates(
 			continue
 		}
 		heartbeat := observed.nodes[node.Id].heartbeat
-		candidate := witnessCandidate{
-			node: node, lacksFlash: !hasFlash[node.Id], isNew: !slices.Contains(group.GetNodeIds(), node.Id),
-			sharesMetadataMachine: hasMetadataServer[node.GetMachineOrName()],
-			isUnusable: isLost || node.IsDown || node.IsInMaintenance() || (node.Revision < protocol.Revision4) ||
+		candidate := placement.WitnessCandidate{
+			Node: node, LacksFlash: !hasFlash[node.Id], IsNew: !slices.Contains(group.GetNodeIds(), node.Id),
+			SharesMetadataMachine: hasMetadataServer[node.GetMachineOrName()],
+			IsUnusable: isLost || node.IsDown || node.IsInMaintenance() || (node.Revision < protocol.Revision4) ||
 				(heartbeat.GetWitnessFailure() != ""),
 		}
 		// A new leader lacks heartbeats, which is no reason to replace a member.
 		// A heartbeat does not show that the server accepts connections, and a working group would come to need that.
 		mayJoin := (heartbeat != nil) && ((group == nil) || observed.nodes[node.Id].isReachable)
-		if !candidate.isNew || (!candidate.isUnusable && mayJoin) {
+		if !candidate.IsNew || (!candidate.IsUnusable && mayJoin) {
 			candidates = append(candidates, candidate)
 		}
 	}
 	return candidates
-}
-
-// compareFlags orders false before true.
-func compareFlags(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
-	}
-	return -1
 }
 
 // finishWitnessChange drops the outgoing members and records a loss, unless the group has changed since the transfer

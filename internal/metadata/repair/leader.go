@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -27,6 +28,8 @@ type leader struct {
 	// was based on, is below diskChangeEpoch, at which a disk last failed, returned or was added.
 	searchedEpoch, diskChangeEpoch atomic.Uint64
 	rebalanceBackoff               rebalanceBackoff
+	// nextSpreadTime delays the pass after one that moved nothing. Only runSpreader uses it.
+	nextSpreadTime time.Time
 	// deadBytes is the sum over the sparse packs at their latest scan.
 	deadBytes atomic.Uint64
 	// oversizedPackCount counts the packs that the latest pass could not re-code.

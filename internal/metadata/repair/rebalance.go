@@ -305,6 +305,7 @@ func (p *rebalancePass) planMove(
 	targetID, isFound := p.pickTarget(stripe.DiskIds, sourceIndex, func(diskID protocol.DiskID) bool {
 		isUseful := (p.unbalancedDisks[sourceID] || p.unbalancedDisks[diskID]) && (-excessBytes[diskID] > size/2)
 		return !isUseful || p.refusals.hasRefused(diskID) ||
+			!topology.picker.KeepsZoneSpread(stripe.DiskIds, sourceIndex, diskID) ||
 			topology.exceedsProvisionalLimit(stripe.DiskIds, sourceIndex, diskID)
 	})
 	if !isFound {

@@ -301,5 +301,8 @@ func (l *leader) commitPlan(plan *protocol.ReplaceFragments) error {
 		return err
 	}
 	operation := &protocol.Command_ReplaceFragments{ReplaceFragments: plan}
-	return l.proposeCommand(l.ctx, &protocol.Command{Operation: operation, PlacementEpoch: topology.view.Epoch()})
+	return l.proposeCommand(l.ctx, &protocol.Command{
+		Operation: operation, PlacementEpoch: topology.view.Epoch(),
+		IsConcentrated: placement.IsConcentrated(topology.view, shard.RelocateFragments(plan.Expected, plan)),
+	})
 }

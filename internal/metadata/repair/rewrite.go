@@ -158,6 +158,7 @@ func (r *rewrite) commitStripe(stripe *protocol.Stripe) error {
 	return r.proposeCommand(r.ctx, &protocol.Command{
 		Operation:      &protocol.Command_ReplaceStripe{ReplaceStripe: replace},
 		PlacementEpoch: view.Epoch(), ObjectLayout: view.Settings().GetEffectiveObjectLayout(),
+		IsConcentrated: placement.IsConcentrated(view, stripe),
 	})
 }
 

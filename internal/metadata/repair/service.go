@@ -93,7 +93,7 @@ func Start(options Options) *Service {
 	rpc.Handle(options.Server, protocol.Method_COMPARE_DIGESTS, rpc.AccessNode, s.handleCompareDigests)
 	loops := []func(){
 		s.runSupervisor, s.runReports, s.runIndexCompactor,
-		s.runRebalancer, s.runDemoter,
+		s.runRebalancer, s.runDemoter, s.runZoneScans, s.runSpreader,
 	}
 	for _, run := range loops {
 		s.workers.Go(run)
@@ -192,6 +192,9 @@ func (s *Service) GetReport(shardID protocol.ShardID) *protocol.RepairReport {
 	l.report.IsSearching = l.isSearchDue(l.report.DegradedStripeCount, l.report.UnreadableStripeCount)
 	report := l.report.CloneVT()
 	l.reportSuspectsLocked(report)
+	stats := l.machine.GetStats()
+	report.ConcentratedStripeCount = stats.ConcentratedStripeCount
+	report.ScannedZoneEpoch = stats.ScannedZoneEpoch
 	return report
 }
 

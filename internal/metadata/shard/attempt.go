@@ -43,6 +43,9 @@ func (t *transaction) saveAttempt(attempt *row.Attempt) { t.replaceAttempt(nil, 
 func (t *transaction) replaceAttempt(previous, attempt *row.Attempt) {
 	t.updateIndex(previous, attempt)
 	attemptID := attempt.Stripe.AttemptId
+	if !slices.Equal(previous.GetStripe().GetDiskIds(), attempt.Stripe.DiskIds) {
+		t.setConcentrated(attemptID, t.command.IsConcentrated)
+	}
 	attempt.Stripe.AttemptId = nil
 	t.setAttemptRow(attemptID, attempt)
 	attempt.Stripe.AttemptId = attemptID
@@ -135,6 +138,7 @@ func (t *transaction) queueAttemptDeletion(attempt *row.Attempt) (indexCost int)
 	for _, repairAttemptID := range listRepairAttempts(attempt) {
 		t.dropAttempt(repairAttemptID[:])
 	}
+	t.setConcentrated(attempt.Stripe.AttemptId, false)
 	t.dropAttempt(attempt.Stripe.AttemptId)
 	return int(t.indexRowCount-previousRowCount) / 2
 }

@@ -18,6 +18,7 @@ const (
 	tablePackLocations   table = 'P'
 	tableRemovals        table = 'R'
 	tableRunUploads      table = 'U'
+	tableConcentrated    table = 'Z'
 	tableAttempts        table = 'a'
 	tableBuckets         table = 'b'
 	tableContents        table = 'c'

@@ -66,6 +66,8 @@ type Stats struct {
 	BackupUnixMs int64
 	// IsFollowedByBackup reports that a following backup lags by less than MaxBackupLagMs.
 	IsFollowedByBackup bool
+	// ConcentratedStripeCount counts the marked stripes. They include all that are concentrated under ScannedZoneEpoch.
+	ConcentratedStripeCount, ScannedZoneEpoch uint64
 	// HasMoreWork reports that the last tick reached its work limit, so the next one should not wait.
 	HasMoreWork bool
 	// DeleteQueues has an entry for each disk with unacknowledged deletes.
@@ -174,6 +176,8 @@ func (s *Shard) Publish() {
 	stats.LastTickIndex = s.state.TickIndex
 	stats.ShardTimeMs = s.state.ShardTimeMs
 	stats.HorizonUnixMs = s.state.HorizonUnixMs
+	stats.ConcentratedStripeCount = s.state.ConcentratedStripeCount
+	stats.ScannedZoneEpoch = s.state.ScannedZoneEpoch
 	stats.HasMoreWork = s.state.HasMoreWork
 	s.published.Store(&stats)
 	s.rows.Load().publishedIndex.Store(s.appliedIndex)
@@ -328,6 +332,8 @@ func (t *transaction) dispatchCommand() *protocol.Error {
 		return t.applyReplaceFragments(operation.ReplaceFragments)
 	case *protocol.Command_ReplaceStripe:
 		return t.applyReplaceStripe(operation.ReplaceStripe)
+	case *protocol.Command_MarkStripes:
+		return t.applyMarkStripes(operation.MarkStripes)
 	case *protocol.Command_SealBucket:
 		return t.applySealBucket(operation.SealBucket)
 	case *protocol.Command_UnsealBucket:

@@ -37,6 +37,8 @@ func ValidateCommand(command *protocol.Command) error {
 		return nil
 	case *protocol.Command_IndexAttempts, *protocol.Command_CompactIndex, *protocol.Command_RecordAudits:
 		return validateIndexCommand(command)
+	case *protocol.Command_MarkStripes:
+		return validateMarkStripes(command)
 	case *protocol.Command_Tick:
 		return validateTick(operation.Tick)
 	case *protocol.Command_RecordBackup:

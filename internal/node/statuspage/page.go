@@ -133,10 +133,10 @@ func buildPage(status *admin.Status, keys []*protocol.AccessKey) *page {
 			p.Servers = append(p.Servers, *entry)
 			continue
 		}
-		// A node without a rack label has its machine as its rack. Such nodes share one card.
-		rackName := node.Rack
-		if rackName == node.Machine {
-			rackName = ""
+		// A node without a rack label has its machine as its rack. Such nodes share one card in each zone.
+		rackName := node.FormatLocation()
+		if node.Rack == node.Machine {
+			rackName = node.Zone
 		}
 		racks[rackName] = cmp.Or(racks[rackName], &rack{Name: rackName})
 		for _, disk := range node.Disks {

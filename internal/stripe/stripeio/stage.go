@@ -10,7 +10,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
-	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
@@ -25,8 +24,6 @@ const (
 	maxRetryDuration = 10 * time.Second
 	// minRetryCount retries are made even if the first failure came after maxRetryDuration.
 	minRetryCount = 8
-	// minSilentServerCount exceeds 1, so that one slow server does not narrow a stripe's spread over racks.
-	minSilentServerCount = 2
 )
 
 // staging is the state of one Stage call.
@@ -252,22 +249,23 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 			keptDiskIDs = append(keptDiskIDs, call.diskID)
 		}
 	}
-	silentRacks := s.listSilentRacks(pickers.view)
+	avoidances := s.listAvoidances(pickers, fragmentIndex)
 	for allowedHealth := slow; ; {
 		picker := pickers.primary
 		if allowedHealth == down {
 			picker = pickers.getFallback()
 		}
-		diskIDs, err := picker.PreferClass(s.class).Pick(1, keptDiskIDs, func(diskID protocol.DiskID) bool {
-			isInSilentRack := slices.Contains(silentRacks, pickers.view.NodeByDisk(diskID).Rack)
+		picker = picker.PreferClass(s.class).AvoidZones(avoidances[0].zones)
+		diskIDs, err := picker.Pick(1, keptDiskIDs, func(diskID protocol.DiskID) bool {
+			isInSilentRack := slices.Contains(avoidances[0].racks, pickers.view.NodeByDisk(diskID).Rack)
 			return isInSilentRack || !s.isUsable(pickers, diskID, allowedHealth)
 		})
 		switch {
 		case err == nil:
 			s.replaceSlowDisks(pickers, diskIDs, keptDiskIDs)
 			return diskIDs[0], nil
-		case len(silentRacks) > 0:
-			silentRacks = nil
+		case len(avoidances) > 1:
+			avoidances = avoidances[1:]
 		case allowedHealth == worstHealth:
 			return 0, protocol.Errorf(
 				protocol.Code_UNAVAILABLE, "too few storage servers are usable in distinct failure domains",
@@ -276,27 +274,6 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 			allowedHealth++
 		}
 	}
-}
-
-// listSilentRacks returns the racks in which no server has answered for this stripe, and several are past the hedge
-// delay. The picker would prefer them, since they hold no fragment, and a client cannot know all their servers' health.
-func (s *staging) listSilentRacks(view *clustermap.View) (racks []string) {
-	lateCounts := map[string]int{}
-	hasAnswered := map[string]bool{}
-	for _, write := range s.calls {
-		rack := view.Node(write.nodeID).GetRack()
-		if write.isSuccessful() {
-			hasAnswered[rack] = true
-		} else if write.isInFlight && (write.isHedged() || (time.Since(write.startedAt) >= s.hedgeDelay)) {
-			lateCounts[rack]++
-		}
-	}
-	for rack, lateCount := range lateCounts {
-		if (lateCount >= minSilentServerCount) && !hasAnswered[rack] {
-			racks = append(racks, rack)
-		}
-	}
-	return racks
 }
 
 // isUsable excludes the disks that have failed this stripe, and the servers that have yet to answer for it.
@@ -309,7 +286,7 @@ func (s *staging) isUsable(pickers *pickers, diskID protocol.DiskID, worstHealth
 	return s.transfer.getHealth(pickers.view, s.tracker, diskID) <= worstHealth
 }
 
-// replaceSlowDisks replaces each of diskIDs that is on a slow server, unless that narrows the spread over racks.
+// replaceSlowDisks replaces each of diskIDs that is on a slow server, unless that narrows the stripe's spread.
 func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []protocol.DiskID) {
 	isExcluded := func(diskID protocol.DiskID) bool { return !s.isUsable(pickers, diskID, healthy) }
 	for index, diskID := range diskIDs {

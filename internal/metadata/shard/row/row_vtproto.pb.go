@@ -49,6 +49,8 @@ func (m *State) CloneVT() *State {
 	r.LastCommitMs = m.LastCommitMs
 	r.CommitMarginMs = m.CommitMarginMs
 	r.RemovalEndPeriod = m.RemovalEndPeriod
+	r.ConcentratedStripeCount = m.ConcentratedStripeCount
+	r.ScannedZoneEpoch = m.ScannedZoneEpoch
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -787,6 +789,12 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.RemovalEndPeriod != that.RemovalEndPeriod {
+		return false
+	}
+	if this.ConcentratedStripeCount != that.ConcentratedStripeCount {
+		return false
+	}
+	if this.ScannedZoneEpoch != that.ScannedZoneEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1536,6 +1544,20 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScannedZoneEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScannedZoneEpoch))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.ConcentratedStripeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConcentratedStripeCount))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.RemovalEndPeriod != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalEndPeriod))
@@ -3334,6 +3356,12 @@ func (m *State) SizeVT() (n int) {
 	if m.RemovalEndPeriod != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalEndPeriod))
 	}
+	if m.ConcentratedStripeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConcentratedStripeCount))
+	}
+	if m.ScannedZoneEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScannedZoneEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4604,6 +4632,44 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemovalEndPeriod |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConcentratedStripeCount", wireType)
+			}
+			m.ConcentratedStripeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConcentratedStripeCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScannedZoneEpoch", wireType)
+			}
+			m.ScannedZoneEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScannedZoneEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

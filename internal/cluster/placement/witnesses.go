@@ -1,0 +1,161 @@
+package placement
+
+// This file chooses the members of the witness group. docs/witnesses.md states the rule.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+// WitnessCandidate is a storage server that is a witness, or may become one.
+type WitnessCandidate struct {
+	Node *protocol.Node
+	// IsUnusable marks a member that is down, in maintenance or unable to save.
+	IsUnusable bool
+	// These disadvantages, in the order of their weight, only decide between servers of equally used domains.
+	LacksFlash, SharesMetadataMachine, IsNew bool
+}
+
+// The levels of failure domains, from the widest. Each domain lies within one of the level before it.
+const (
+	zoneLevel = iota
+	rackLevel
+	machineLevel
+	levelCount
+)
+
+// GetMinWitnessCount returns the size below which two quorums that tolerate m failures share only one member.
+func GetMinWitnessCount(parityCount uint32) int { return 2*int(parityCount) + 2 }
+
+// witnessGroup is a possible result of ChooseWitnesses.
+type witnessGroup struct {
+	nodeIDs       []protocol.NodeID
+	unusableCount int
+	// survivedLevel is the widest level of which the group keeps its quorum without any one domain.
+	survivedLevel int
+}
+
+// ChooseWitnesses returns the sorted IDs of the best group of 2m+2 to 2m+6 candidates on distinct machines, or of one
+// for each machine if there are fewer. computeCost defines the best.
+func ChooseWitnesses(candidates []WitnessCandidate, parityCount uint32) []protocol.NodeID {
+	selector := newWitnessSelector(candidates)
+	minSize := min(GetMinWitnessCount(parityCount), selector.domainCounts[machineLevel])
+	var best witnessGroup
+	for size := minSize; size <= GetMinWitnessCount(parityCount)+4; size++ {
+		for level := range levelCount {
+			group := selector.selectGroup(size, level, countToleratedWitnesses(size, parityCount))
+			if (len(group.nodeIDs) == size) &&
+				((best.nodeIDs == nil) || (slices.Compare(group.computeCost(parityCount), best.computeCost(parityCount)) < 0)) {
+				best = group
+			}
+		}
+	}
+	slices.Sort(best.nodeIDs)
+	return best.nodeIDs
+}
+
+// countToleratedWitnesses returns how many members of a group of size may be down.
+func countToleratedWitnesses(size int, parityCount uint32) int {
+	return size - clustermap.NewWitnessSet(make([]protocol.NodeID, size), parityCount).GetQuorumSize(clustermap.BasicQuorum)
+}
+
+// computeCost ranks groups. The first element that differs decides, and the lower one is better.
+func (g witnessGroup) computeCost(parityCount uint32) []int {
+	size := len(g.nodeIDs)
+	spareCount := countToleratedWitnesses(size, parityCount) - g.unusableCount
+	standardSize := GetMinWitnessCount(parityCount) + 2
+	return []int{
+		// A stripe that is written now survives m further failures, so the group must too.
+		-min(spareCount, int(parityCount)),
+		// This depends on the labels alone, so it still holds when a domain returns and another one fails.
+		g.survivedLevel,
+		// The loss of m+1 servers then costs only the stripes that they share.
+		-min(spareCount, int(parityCount)+1),
+		g.unusableCount,
+		max(size-standardSize, standardSize-size),
+	}
+}
+
+// witnessSelector numbers the domains of each level, so that a selection among thousands of servers hashes no labels.
+type witnessSelector struct {
+	candidates []WitnessCandidate
+	// domainIndexes[i] holds the domains of candidates[i].
+	domainIndexes [][levelCount]int
+	domainCounts  [levelCount]int
+}
+
+func newWitnessSelector(candidates []WitnessCandidate) *witnessSelector {
+	s := &witnessSelector{candidates: candidates, domainIndexes: make([][levelCount]int, len(candidates))}
+	for level, getDomain := range [levelCount]func(*protocol.Node) string{
+		(*protocol.Node).GetZoneOrRack, (*protocol.Node).GetRack, (*protocol.Node).GetMachineOrName,
+	} {
+		indexesByDomain := map[string]int{}
+		for index, candidate := range candidates {
+			domain := getDomain(candidate.Node)
+			_, isKnown := indexesByDomain[domain]
+			if !isKnown {
+				indexesByDomain[domain] = len(indexesByDomain)
+			}
+			s.domainIndexes[index][level] = indexesByDomain[domain]
+		}
+		s.domainCounts[level] = len(indexesByDomain)
+	}
+	return s
+}
+
+// selectGroup returns up to size members, one per machine and at most toleratedCount per domain of survivedLevel.
+// The limits are nested, so the greedy choice finds the most members, and among them the fewest unusable ones.
+func (s *witnessSelector) selectGroup(size, survivedLevel, toleratedCount int) witnessGroup {
+	var memberCounts [levelCount][]int
+	for level := range levelCount {
+		memberCounts[level] = make([]int, s.domainCounts[level])
+	}
+	countMembers := func(index, level int) int { return memberCounts[level][s.domainIndexes[index][level]] }
+	isBetter := func(index, otherIndex int) bool {
+		a := &s.candidates[index]
+		b := &s.candidates[otherIndex]
+		return cmp.Or(
+			compareFlags(a.IsUnusable, b.IsUnusable),
+			countMembers(index, zoneLevel)-countMembers(otherIndex, zoneLevel),
+			countMembers(index, rackLevel)-countMembers(otherIndex, rackLevel),
+			compareFlags(a.LacksFlash, b.LacksFlash),
+			compareFlags(a.SharesMetadataMachine, b.SharesMetadataMachine),
+			compareFlags(a.IsNew, b.IsNew),
+		) < 0
+	}
+	group := witnessGroup{survivedLevel: survivedLevel}
+	for range size {
+		bestIndex := -1
+		for index := range s.candidates {
+			hasRoom := (survivedLevel == machineLevel) || (countMembers(index, survivedLevel) < toleratedCount)
+			if hasRoom && (countMembers(index, machineLevel) == 0) && ((bestIndex < 0) || isBetter(index, bestIndex)) {
+				bestIndex = index
+			}
+		}
+		if bestIndex < 0 {
+			break
+		}
+		group.nodeIDs = append(group.nodeIDs, s.candidates[bestIndex].Node.Id)
+		if s.candidates[bestIndex].IsUnusable {
+			group.unusableCount++
+		}
+		for level, domainIndex := range s.domainIndexes[bestIndex] {
+			memberCounts[level][domainIndex]++
+		}
+	}
+	return group
+}
+
+// compareFlags orders false before true.
+func compareFlags(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	}
+	return -1
+}

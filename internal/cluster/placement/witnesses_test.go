@@ -1,0 +1,149 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func drawWitnessCandidates(t *rapid.T) (candidates []WitnessCandidate) {
+	zoneCount := rapid.IntRange(0, 4).Draw(t, "zoneCount")
+	rackCount := rapid.IntRange(1, 7).Draw(t, "rackCount")
+	for index := range rapid.IntRange(1, 13).Draw(t, "candidateCount") {
+		rackIndex := rapid.IntRange(0, rackCount-1).Draw(t, "rack")
+		node := &protocol.Node{
+			Id: protocol.NodeID(index + 1), Rack: fmt.Sprint("rack-", rackIndex),
+			Machine: fmt.Sprint("machine-", rackIndex, "-", rapid.IntRange(0, 20).Draw(t, "machine")),
+		}
+		if zoneCount > 0 {
+			node.Zone = fmt.Sprint("zone-", rackIndex%zoneCount)
+		}
+		candidates = append(candidates, WitnessCandidate{
+			Node: node, IsUnusable: rapid.IntRange(0, 4).Draw(t, "state") == 4,
+			LacksFlash: rapid.Bool().Draw(t, "lacksFlash"),
+		})
+	}
+	return candidates
+}
+
+// measureTolerance returns the further failures that members tolerate, up to m, and the number of levels of which they
+// tolerate the loss of any domain. It returns nil if two of them share a machine.
+func measureTolerance(members []WitnessCandidate, parityCount uint32) []int {
+	toleratedCount := countToleratedWitnesses(len(members), parityCount)
+	spareCount := toleratedCount
+	zoneCounts, rackCounts, machineCounts := map[string]int{}, map[string]int{}, map[string]int{}
+	for _, member := range members {
+		zoneCounts[member.Node.GetZoneOrRack()]++
+		rackCounts[member.Node.Rack]++
+		machineCounts[member.Node.GetMachineOrName()]++
+		if member.IsUnusable {
+			spareCount--
+		}
+	}
+	if len(machineCounts) < len(members) {
+		return nil
+	}
+	survivedLevelCount := 0
+	for _, counts := range []map[string]int{zoneCounts, rackCounts} {
+		if slices.Max(slices.Collect(maps.Values(counts))) <= toleratedCount {
+			survivedLevelCount++
+		}
+	}
+	return []int{min(spareCount, int(parityCount)), survivedLevelCount}
+}
+
+func filterMembers(candidates []WitnessCandidate, nodeIDs []protocol.NodeID) []WitnessCandidate {
+	return slices.DeleteFunc(slices.Clone(candidates), func(candidate WitnessCandidate) bool {
+		return !slices.Contains(nodeIDs, candidate.Node.Id)
+	})
+}
+
+func TestNoGroupToleratesMoreThanTheChosenWitnesses(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		candidates := drawWitnessCandidates(t)
+		parityCount := rapid.Uint32Range(1, 3).Draw(t, "parityCount")
+		machines := map[string]bool{}
+		for _, candidate := range candidates {
+			machines[candidate.Node.Machine] = true
+		}
+		minSize := min(2*int(parityCount)+2, len(machines))
+		chosen := filterMembers(candidates, ChooseWitnesses(candidates, parityCount))
+		require.GreaterOrEqual(t, len(chosen), minSize)
+		tolerance := measureTolerance(chosen, parityCount)
+		require.NotNil(t, tolerance, "two members share a machine")
+		for subset := range uint(1) << len(candidates) {
+			if (bits.OnesCount(subset) < minSize) || (bits.OnesCount(subset) > 2*int(parityCount)+6) {
+				continue
+			}
+			var members []WitnessCandidate
+			for index, candidate := range candidates {
+				if subset&(1<<index) != 0 {
+					members = append(members, candidate)
+				}
+			}
+			other := measureTolerance(members, parityCount)
+			if slices.Compare(other, tolerance) > 0 {
+				t.Fatalf("subset %b tolerates %v, and the chosen group %v", subset, other, tolerance)
+			}
+		}
+	})
+}
+
+// adoptWitnesses returns the candidates of the next choice, once nodeIDs are the members.
+func adoptWitnesses(candidates []WitnessCandidate, nodeIDs []protocol.NodeID) (next []WitnessCandidate) {
+	for _, candidate := range candidates {
+		candidate.IsNew = !slices.Contains(nodeIDs, candidate.Node.Id)
+		if !candidate.IsNew || !candidate.IsUnusable {
+			next = append(next, candidate)
+		}
+	}
+	return next
+}
+
+func TestChoiceOfWitnessesSettles(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		candidates := drawWitnessCandidates(t)
+		parityCount := rapid.Uint32Range(1, 3).Draw(t, "parityCount")
+		var nodeIDs []protocol.NodeID
+		for range 3 {
+			nodeIDs = ChooseWitnesses(candidates, parityCount)
+			candidates = adoptWitnesses(candidates, nodeIDs)
+		}
+		require.Equal(t, nodeIDs, ChooseWitnesses(candidates, parityCount))
+	})
+}
+
+func newZonedCandidates(candidateCount, zoneCount int) (candidates []WitnessCandidate) {
+	for _, node := range newZonedMap(candidateCount, zoneCount).Nodes {
+		candidates = append(candidates, WitnessCandidate{Node: node, IsNew: true})
+	}
+	return candidates
+}
+
+func TestWitnessesKeepMembersInAZoneThatIsDown(t *testing.T) {
+	for parityCount := uint32(1); parityCount <= 4; parityCount++ {
+		candidates := newZonedCandidates(30, 3)
+		nodeIDs := ChooseWitnesses(candidates, parityCount)
+		require.Len(t, nodeIDs, 2*int(parityCount)+4)
+		for index := range candidates {
+			candidates[index].IsUnusable = candidates[index].Node.Zone == "zone0"
+		}
+		candidates = adoptWitnesses(candidates, nodeIDs)
+		members := filterMembers(candidates, ChooseWitnesses(candidates, parityCount))
+		require.Equal(t, []int{int(parityCount), 2}, measureTolerance(members, parityCount))
+	}
+}
+
+func BenchmarkChooseWitnesses(b *testing.B) {
+	candidates := newZonedCandidates(1000, 3)
+	for b.Loop() {
+		ChooseWitnesses(candidates, 3)
+	}
+}

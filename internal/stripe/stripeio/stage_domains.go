@@ -1,0 +1,96 @@
+package stripeio
+
+// This file finds the failure domains that a replacement or a hedge of a fragment write must avoid.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+const (
+	// minSilentServerCount exceeds 1, so that one slow server does not narrow a stripe's spread.
+	minSilentServerCount = 2
+	// concentrationDelay is how long a hedge waits, beyond the hedge delay, for a disk within the zone limit.
+	// A concentrated stripe does not survive the loss of a zone, so a short stall must not cause one.
+	concentrationDelay = 300 * time.Millisecond
+)
+
+// listSilentDomains returns the domains in which no server has answered for this stripe, and several are past the hedge
+// delay or unreachable. The picker would prefer them, since they hold no fragment, and a client cannot know all their
+// servers' health.
+func (s *staging) listSilentDomains(view *clustermap.View, getDomain func(*protocol.Node) string) (domains []string) {
+	silentCounts := map[string]int{}
+	hasAnswered := map[string]bool{}
+	for _, write := range s.calls {
+		domain := getDomain(view.Node(write.nodeID))
+		isLate := write.isInFlight && (write.isHedged() || (time.Since(write.startedAt) >= s.hedgeDelay))
+		if write.isSuccessful() {
+			hasAnswered[domain] = true
+		} else if isLate || write.isUnreachable() {
+			silentCounts[domain]++
+		}
+	}
+	for domain, silentCount := range silentCounts {
+		if (silentCount >= minSilentServerCount) && !hasAnswered[domain] {
+			domains = append(domains, domain)
+		}
+	}
+	return domains
+}
+
+// isUnreachable reports whether the call has failed without an answer about its disk.
+func (c *call) isUnreachable() bool {
+	code := protocol.GetCode(c.err)
+	return c.hasServerFailed() && ((code == protocol.Code_UNAVAILABLE) || (code == protocol.Code_OUTCOME_UNKNOWN))
+}
+
+// listFullZones returns the zones in which the other fragments, durable or in flight, reach the limit of picker.
+func (s *staging) listFullZones(
+	view *clustermap.View, picker *placement.Picker, fragmentIndex int,
+) (zones []string) {
+	fragmentsByZone := map[string]protocol.FragmentSet{}
+	for _, write := range s.calls {
+		durableDiskID := s.stripe.DiskIds[write.fragmentIndex]
+		mayHoldFragment := (write.diskID == durableDiskID) || (write.isInFlight && (durableDiskID == 0))
+		if mayHoldFragment && (write.fragmentIndex != fragmentIndex) {
+			fragmentsByZone[view.Node(write.nodeID).GetZone()] |= 1 << write.fragmentIndex
+		}
+	}
+	zoneLimit := picker.GetZoneLimit(len(s.fragments))
+	for zone, fragments := range fragmentsByZone {
+		if fragments.CountFragments() >= zoneLimit {
+			zones = append(zones, zone)
+		}
+	}
+	return zones
+}
+
+// avoidance is a set of failure domains that one try of pickDisk excludes.
+type avoidance struct{ zones, racks []string }
+
+// listAvoidances returns the tries for one fragment, from the strictest. The last one avoids nothing, unless the
+// fragment is in flight and it is too early to concentrate the stripe.
+func (s *staging) listAvoidances(pickers *pickers, fragmentIndex int) (avoidances []avoidance) {
+	silentRacks := s.listSilentDomains(pickers.view, (*protocol.Node).GetRack)
+	var silentZones []string
+	if pickers.primary.HasZones() {
+		silentZones = s.listSilentDomains(pickers.view, (*protocol.Node).GetZone)
+		fullZones := s.listFullZones(pickers.view, pickers.primary, fragmentIndex)
+		avoidances = append(avoidances, avoidance{zones: slices.Concat(silentZones, fullZones), racks: silentRacks})
+		isHedge := slices.ContainsFunc(s.calls, func(c *call) bool {
+			return c.isInFlight && (c.fragmentIndex == fragmentIndex)
+		})
+		isSpread := pickers.primary.GetZoneLimit(len(s.fragments)) <= s.parityCount
+		if isHedge && isSpread && (time.Since(s.startedAt) < s.hedgeDelay+concentrationDelay) {
+			return avoidances
+		}
+	}
+	if len(silentZones)+len(silentRacks) > 0 {
+		avoidances = append(avoidances, avoidance{zones: silentZones, racks: silentRacks})
+	}
+	return append(avoidances, avoidance{})
+}

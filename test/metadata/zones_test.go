@@ -1,0 +1,165 @@
+package metadata_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
+)
+
+// getZone deals the servers of each role into zone-1, zone-2 and zone-0.
+func getZone(name string) string {
+	_, suffix, _ := strings.Cut(name, "-")
+	number, _ := strconv.Atoi(suffix)
+	return fmt.Sprint("zone-", number%3)
+}
+
+// useFifteenServers gives 4+2 stripes and three replicas many ways to be concentrated in one of three zones.
+func useFifteenServers(options *simcluster.Options) {
+	options.StorageCount = 15
+	options.MetadataCount = 6
+	options.Settings.ShardCount = 4
+}
+
+func useThreeZones(options *simcluster.Options) {
+	useFifteenServers(options)
+	options.ConfigureServer = func(server *config.Server) { server.Zone = getZone(server.Name) }
+}
+
+func (f *fixture) listZoneServers(zone string) []*simcluster.Node {
+	servers := slices.Concat(f.listMetadataNodes(), f.ListNodes(config.RoleStorage))
+	return slices.DeleteFunc(servers, func(node *simcluster.Node) bool { return getZone(node.Config.Name) != zone })
+}
+
+// requireEachZoneLossIsSurvived compares the status with what happens.
+func (f *fixture) requireEachZoneLossIsSurvived() {
+	for _, zone := range []string{"zone-0", "zone-1", "zone-2"} {
+		require.Equal(f.t, "yes", f.waitForHealthyStatus().Survival.Zone.String())
+		powerOffNodes(f.listZoneServers(zone))
+		f.requireContents()
+		f.startNodes(f.listZoneServers(zone)...)
+	}
+}
+
+func (f *fixture) startZoneMaintenance(zone string) error {
+	selector := admin.NodeSelector{Kind: "zone", Label: zone}
+	_, err := admin.SetMaintenance(f.t.Context(), f.router, selector, time.Hour, false)
+	return err
+}
+
+func TestStripesOfAZoneOutageAreSpreadAfterIt(t *testing.T) {
+	for name, outage := range map[string]time.Duration{"short": time.Minute, "beyond repair_delay": 12 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, useThreeZones, func(t *testing.T, f *fixture) {
+				f.putFullStripes("before-", 20)
+				require.Equal(t, "yes", f.waitForHealthyStatus().Survival.Zone.String())
+				powerOffNodes(f.listZoneServers("zone-1"))
+				f.putFullStripes("during-", 20)
+				f.requireContents()
+				time.Sleep(outage)
+				survival := f.readStatus().Survival
+				require.False(t, survival.Zone.KeepsReads)
+				require.GreaterOrEqual(t, survival.ConcentratedStripeCount, uint64(20))
+
+				f.startNodes(f.listZoneServers("zone-1")...)
+				f.requireEachZoneLossIsSurvived()
+			})
+		})
+	}
+}
+
+// The client alone cannot reach zone-1, and the other servers cannot write to it, so only the marks show the risk.
+func TestConcentratedStripesAreReportedAndRefuseZoneMaintenance(t *testing.T) {
+	runSimulation(t, useThreeZones, func(t *testing.T, f *fixture) {
+		f.waitForHealthyStatus()
+		isolated := listHostNames(f.listZoneServers("zone-1")[2:]...)
+		f.separateHosts(append(listHostNames(f.listZoneServers("zone-0")[2:]...), "client"), isolated)
+		f.separateHosts(listHostNames(f.listZoneServers("zone-2")[2:]...), isolated)
+		f.putFullStripes("key-", 10)
+		status := f.readStatus()
+		require.Equal(t, "no, since 10 stripes are not yet spread over the zones", status.Survival.Zone.String())
+		require.Equal(t, admin.LevelDegraded, status.Verdict.Level)
+		require.ErrorContains(t, f.startZoneMaintenance("zone-0"), "objects could become unreadable")
+
+		f.Network.Heal()
+		f.waitForHealthyStatus()
+		require.NoError(t, f.startZoneMaintenance("zone-0"))
+		powerOffNodes(f.listZoneServers("zone-0"))
+		f.requireContents()
+		require.Error(t, f.startZoneMaintenance("zone-1"))
+	})
+}
+
+func TestAddedZonesSpreadExistingData(t *testing.T) {
+	runSimulation(t, useFifteenServers, func(t *testing.T, f *fixture) {
+		f.putFullStripes("key-", 40)
+		require.Nil(t, f.waitForHealthyStatus().Survival.Zone)
+		for _, node := range slices.Concat(f.listMetadataNodes(), f.ListNodes(config.RoleStorage)) {
+			survival := f.waitForHealthyStatus().Survival
+			require.True(t, (survival.Zone == nil) || strings.Contains(survival.Zone.Obstacle, "have no zone"))
+			require.NoError(t, node.Shutdown())
+			node.Config.Zone = getZone(node.Config.Name)
+			f.startNodes(node)
+		}
+		f.requireEachZoneLossIsSurvived()
+	})
+}
+
+func TestCorrectedZoneSurvivesItsLoss(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		useFifteenServers(options)
+		options.ConfigureServer = func(server *config.Server) {
+			server.Zone = getZone(strings.Replace(server.Name, "storage-15", "storage-1", 1))
+		}
+	}
+	runSimulation(t, configure, func(_ *testing.T, f *fixture) {
+		f.putFullStripes("key-", 40)
+		f.waitForHealthyStatus()
+		mislabeled := f.GetNode("storage-15")
+		mislabeled.Kill()
+		mislabeled.Config.Zone = "zone-0"
+		f.startNodes(mislabeled)
+		f.requireEachZoneLossIsSurvived()
+	})
+}
+
+// The witnesses used to leave a domain that was down, so that the two others were then each indispensable.
+func TestZoneMayFailJustAsAnotherReturns(t *testing.T) {
+	runSimulation(t, useThreeZones, func(_ *testing.T, f *fixture) {
+		f.putFullStripes("key-", 5)
+		f.waitForHealthyStatus()
+		returning := f.listZoneServers("zone-1")[2:]
+		powerOffNodes(returning)
+		time.Sleep(time.Minute)
+		powerOffNodes(f.listZoneServers("zone-2")[2:])
+		f.startNodes(returning...)
+		time.Sleep(time.Minute)
+		f.requireContents()
+	})
+}
+
+func TestChangesThatEndTheZoneRuleAreRefused(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		useThreeZones(options)
+		options.StorageCount = 8
+		options.MetadataCount = 4
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		require.Equal(t, "reads only, since the other zones could take 5 of a stripe's 6 fragments",
+			f.waitForHealthyStatus().Survival.Zone.String())
+		require.ErrorContains(t, admin.DrainNode(t.Context(), f.router, "storage-3"), "would not survive")
+		require.ErrorContains(t, admin.DrainNode(t.Context(), f.router, "metadata-2"), "their majority")
+		require.NoError(t, errors.Join(
+			admin.DrainNode(t.Context(), f.router, "storage-1"), admin.DrainNode(t.Context(), f.router, "metadata-1"),
+		))
+	})
+}
