@@ -5,7 +5,8 @@ import "strings"
 const (
 	// MaxLookupBatchKeys bounds the keys of a LookupBatchRequest, and MaxBatchBytes their total size.
 	MaxLookupBatchKeys = 4096
-	// MaxLookupBatchContentBytes bounds the inline data and the stripes of a LookupBatchResponse, but for one object's.
+	// MaxLookupBatchContentBytes bounds the inline data, stripes and metadata of a LookupBatchResponse, but for one
+	// object's.
 	MaxLookupBatchContentBytes = 8 << 20
 )
 
@@ -46,6 +47,16 @@ type LookupBatchEncoder struct {
 	// stripeIndexes is keyed by attempt ID.
 	stripeIndexes map[string]uint32
 	contentBytes  int
+}
+
+// AddObject gives result an object, which it takes over. It removes the metadata unless that is requested and fits.
+func (e *LookupBatchEncoder) AddObject(result *LookupBatchResult, object *Object, includesMetadata bool) {
+	result.Object = object
+	result.HasMetadata = includesMetadata && (e.contentBytes < MaxLookupBatchContentBytes)
+	if !result.HasMetadata {
+		object.Attributes, object.Tags = nil, nil
+	}
+	e.contentBytes += len(object.Attributes) + len(object.Tags)
 }
 
 // AddContent gives result an object's inline data, or its only span, which may be nil and which it takes over.

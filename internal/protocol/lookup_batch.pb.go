@@ -34,8 +34,10 @@ type LookupBatchRequest struct {
 	IsRunCheck        bool `protobuf:"varint,5,opt,name=is_run_check,json=isRunCheck,proto3" json:"is_run_check,omitempty"`
 	// Asks for the content of each inline object, and for the location of each object that has one span.
 	LocatesContent bool `protobuf:"varint,6,opt,name=locates_content,json=locatesContent,proto3" json:"locates_content,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Asks for the attributes and the tags of each object.
+	IncludesMetadata bool `protobuf:"varint,7,opt,name=includes_metadata,json=includesMetadata,proto3" json:"includes_metadata,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LookupBatchRequest) Reset() {
@@ -110,6 +112,13 @@ func (x *LookupBatchRequest) GetLocatesContent() bool {
 	return false
 }
 
+func (x *LookupBatchRequest) GetIncludesMetadata() bool {
+	if x != nil {
+		return x.IncludesMetadata
+	}
+	return false
+}
+
 // LookupBatchResponse grants a read lease on each location, counted from when the request was sent.
 type LookupBatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -174,7 +183,7 @@ func (x *LookupBatchResponse) GetRedirects() []*Redirect {
 
 type LookupBatchResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset for an absent key. It lacks attributes and tags.
+	// Unset for an absent key. It lacks attributes and tags, unless has_metadata is set.
 	Object       *Object `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	HasTombstone bool    `protobuf:"varint,2,opt,name=has_tombstone,json=hasTombstone,proto3" json:"has_tombstone,omitempty"`
 	// The following fields are unset once the reply has MaxLookupBatchContentBytes of them.
@@ -182,6 +191,7 @@ type LookupBatchResult struct {
 	// Its stripe is LookupBatchResponse.stripes[stripe_index].
 	Span          *LocatedSpan `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	StripeIndex   uint32       `protobuf:"varint,5,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
+	HasMetadata   bool         `protobuf:"varint,6,opt,name=has_metadata,json=hasMetadata,proto3" json:"has_metadata,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,12 +261,19 @@ func (x *LookupBatchResult) GetStripeIndex() uint32 {
 	return 0
 }
 
+func (x *LookupBatchResult) GetHasMetadata() bool {
+	if x != nil {
+		return x.HasMetadata
+	}
+	return false
+}
+
 var File_lookup_batch_proto protoreflect.FileDescriptor
 
 const file_lookup_batch_proto_rawDesc = "" +
 	"\n" +
 	"\x12lookup_batch.proto\x12\acpstore\x1a\x0emetadata.proto\x1a\fobject.proto\x1a\n" +
-	"span.proto\"\xe9\x01\n" +
+	"span.proto\"\x96\x02\n" +
 	"\x12LookupBatchRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vjoined_keys\x18\x02 \x01(\tR\n" +
@@ -265,18 +282,20 @@ const file_lookup_batch_proto_rawDesc = "" +
 	"\x12detects_tombstones\x18\x04 \x01(\bR\x11detectsTombstones\x12 \n" +
 	"\fis_run_check\x18\x05 \x01(\bR\n" +
 	"isRunCheck\x12'\n" +
-	"\x0flocates_content\x18\x06 \x01(\bR\x0elocatesContent\"\xa7\x01\n" +
+	"\x0flocates_content\x18\x06 \x01(\bR\x0elocatesContent\x12+\n" +
+	"\x11includes_metadata\x18\a \x01(\bR\x10includesMetadata\"\xa7\x01\n" +
 	"\x13LookupBatchResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cpstore.LookupBatchResultR\aresults\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xcf\x01\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xf2\x01\n" +
 	"\x11LookupBatchResult\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12#\n" +
 	"\rhas_tombstone\x18\x02 \x01(\bR\fhasTombstone\x12\x1f\n" +
 	"\vinline_data\x18\x03 \x01(\fR\n" +
 	"inlineData\x12(\n" +
 	"\x04span\x18\x04 \x01(\v2\x14.cpstore.LocatedSpanR\x04span\x12!\n" +
-	"\fstripe_index\x18\x05 \x01(\rR\vstripeIndexB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fstripe_index\x18\x05 \x01(\rR\vstripeIndex\x12!\n" +
+	"\fhas_metadata\x18\x06 \x01(\bR\vhasMetadataB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_lookup_batch_proto_rawDescOnce sync.Once

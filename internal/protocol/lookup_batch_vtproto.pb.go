@@ -29,6 +29,7 @@ func (m *LookupBatchRequest) CloneVT() *LookupBatchRequest {
 	r.DetectsTombstones = m.DetectsTombstones
 	r.IsRunCheck = m.IsRunCheck
 	r.LocatesContent = m.LocatesContent
+	r.IncludesMetadata = m.IncludesMetadata
 	if rhs := m.KeySizes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -91,6 +92,7 @@ func (m *LookupBatchResult) CloneVT() *LookupBatchResult {
 	r.HasTombstone = m.HasTombstone
 	r.Span = m.Span.CloneVT()
 	r.StripeIndex = m.StripeIndex
+	r.HasMetadata = m.HasMetadata
 	if rhs := m.InlineData; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -135,6 +137,9 @@ func (this *LookupBatchRequest) EqualVT(that *LookupBatchRequest) bool {
 		return false
 	}
 	if this.LocatesContent != that.LocatesContent {
+		return false
+	}
+	if this.IncludesMetadata != that.IncludesMetadata {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -235,6 +240,9 @@ func (this *LookupBatchResult) EqualVT(that *LookupBatchResult) bool {
 	if this.StripeIndex != that.StripeIndex {
 		return false
 	}
+	if this.HasMetadata != that.HasMetadata {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -274,6 +282,16 @@ func (m *LookupBatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesMetadata {
+		i--
+		if m.IncludesMetadata {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.LocatesContent {
 		i--
@@ -439,6 +457,16 @@ func (m *LookupBatchResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasMetadata {
+		i--
+		if m.HasMetadata {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.StripeIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StripeIndex))
 		i--
@@ -513,6 +541,9 @@ func (m *LookupBatchRequest) SizeVT() (n int) {
 	if m.LocatesContent {
 		n += 2
 	}
+	if m.IncludesMetadata {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -568,6 +599,9 @@ func (m *LookupBatchResult) SizeVT() (n int) {
 	}
 	if m.StripeIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StripeIndex))
+	}
+	if m.HasMetadata {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -789,6 +823,26 @@ func (m *LookupBatchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LocatesContent = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesMetadata", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesMetadata = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1138,6 +1192,26 @@ func (m *LookupBatchResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasMetadata", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasMetadata = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,8 +19,10 @@ const maxConcurrentLookupBatches = 8
 
 // KeyState is the result of LookUpBatch for one key.
 type KeyState struct {
-	// Info has Version 0 for an absent key. As in a listing, its maps are nil.
+	// Info has Version 0 for an absent key. Without IncludesMetadata, its maps are nil.
 	Info ObjectInfo
+	// RenewalIndex is that of runfence.Object.
+	RenewalIndex uint64
 	// HasTombstone is set for a deleted key of a write-once bucket, if the call detects those.
 	HasTombstone bool
 
@@ -34,6 +37,8 @@ type LookupBatchOptions struct {
 	DetectsTombstones bool
 	// LocatesContent prepares the results for PlanBatchReads.
 	LocatesContent bool
+	// IncludesMetadata fills the maps of KeyState.Info.
+	IncludesMetadata bool
 }
 
 // batchLookup is the state of one LookUpBatch in one incarnation of its bucket.
@@ -44,6 +49,10 @@ type batchLookup struct {
 	keys    []string
 	options LookupBatchOptions
 	visit   func(index int, state KeyState)
+
+	mutex sync.Mutex
+	// omittedIndexes holds the keys whose metadata did not fit into their reply.
+	omittedIndexes []int
 }
 
 // StatBatch is LookUpBatch without contents.
@@ -66,7 +75,11 @@ func (c *Client) LookUpBatch(
 		}
 		target := Target{bucket: bucket, Incarnation: current}
 		lookup := &batchLookup{client: c, target: target, keys: keys, options: options, visit: visit}
-		return lookup.lookUpAll(ctx)
+		err := lookup.lookUpAll(ctx)
+		if err != nil {
+			return err
+		}
+		return lookup.lookUpOmitted(ctx)
 	})
 	return WrapError("look up", bucket, "", err)
 }
@@ -101,6 +114,16 @@ func (l *batchLookup) lookUpAll(ctx context.Context) error {
 	return group.Wait()
 }
 
+// lookUpOmitted follows lookUpAll.
+func (l *batchLookup) lookUpOmitted(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentSingles)
+	for _, index := range l.omittedIndexes {
+		group.Go(func() error { return l.lookUpSingle(ctx, index) })
+	}
+	return group.Wait()
+}
+
 // lookUpSingle sends a lookup, which every revision has.
 func (l *batchLookup) lookUpSingle(ctx context.Context, index int) error {
 	t := l.target
@@ -120,9 +143,12 @@ func (l *batchLookup) lookUpSingle(ctx context.Context, index int) error {
 	}
 	state := KeyState{inlineData: response.InlineData, requestedAt: response.requestedAt}
 	state.located = window{spans: protocol.DecodeLocations(response)}.findSpan(0)
+	state.RenewalIndex = response.Object.GetRenewalIndex()
 	state.Info, err = NewObjectInfo(t.bucket, t.Key, response.Object)
-	if err == nil {
+	if !l.options.IncludesMetadata {
 		state.Info.UserMetadata, state.Info.SystemMetadata, state.Info.Tags = nil, nil, nil
+	}
+	if err == nil {
 		l.visit(index, state)
 	}
 	return err
@@ -160,6 +186,7 @@ func (l *batchLookup) askServer(
 	request := &protocol.LookupBatchRequest{
 		BucketId: l.target.bucketID, DetectsTombstones: l.options.DetectsTombstones,
 		LocatesContent: l.options.LocatesContent, IsRunCheck: protocol.IsRunCheck(ctx),
+		IncludesMetadata: l.options.IncludesMetadata,
 	}
 	request.EncodeKeys(keys)
 	response := &protocol.LookupBatchResponse{}
@@ -195,7 +222,13 @@ func (l *batchLookup) visitResult(
 ) (err error) {
 	state := KeyState{
 		HasTombstone: result.HasTombstone, inlineData: result.InlineData, located: response.DecodeSpan(result),
-		requestedAt: requestedAt,
+		requestedAt: requestedAt, RenewalIndex: result.Object.GetRenewalIndex(),
+	}
+	if (result.Object != nil) && l.options.IncludesMetadata && !result.HasMetadata {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.omittedIndexes = append(l.omittedIndexes, index)
+		return nil
 	}
 	if result.Object != nil {
 		state.Info, err = NewObjectInfo(l.target.bucket, l.keys[index], result.Object)

@@ -37,9 +37,7 @@ func (s *Shard) LookupBatch(
 					r.getRow(r.makeTombstoneKey(request.BucketId, keys[index]), nil)
 				continue
 			}
-			result.Object = version.Object
-			result.Object.Attributes = nil
-			result.Object.Tags = nil
+			encoder.AddObject(result, version.Object, request.IncludesMetadata)
 			if request.LocatesContent {
 				encoder.AddContent(result, version.InlineData, r.locateOnlySpan(version, packs))
 			}
