@@ -160,6 +160,18 @@ linters:
             - github.com/curlew-genomics/cpstore/internal/mount
           deny:
             - pkg: github.com/curlew-genomics/cpstore/
+        mirror:
+          list-mode: lax
+          files: ["!$test", "**/internal/mirror/*.go"]
+          allow:
+            - github.com/curlew-genomics/cpstore/internal/base
+            - github.com/curlew-genomics/cpstore/internal/protocol
+            - github.com/curlew-genomics/cpstore/internal/admission
+            - github.com/curlew-genomics/cpstore/internal/cluster
+            - github.com/curlew-genomics/cpstore/internal/config
+            - github.com/curlew-genomics/cpstore/internal/client
+          deny:
+            - pkg: github.com/curlew-genomics/cpstore/
         node:
           list-mode: lax
           files: ["!$test", "**/internal/node/**"]

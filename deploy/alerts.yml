@@ -205,3 +205,24 @@ groups:
         annotations:
           summary: "{{ $labels.disk }} of {{ $labels.instance }} takes {{ $value | humanizeDuration }} per sync."
           description: "Check the device and what else uses it, or drain the disk."
+      - alert: CpstoreMirrorLagging
+        expr: cpstore_mirror_lag_seconds > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror of {{ $labels.bucket }} is {{ $value | humanizeDuration }} behind."
+          description: "Its log names an outage or the keys that fail. Otherwise raise --bandwidth, or add processes with --share."
+      - alert: CpstoreMirrorConflicts
+        expr: cpstore_mirror_conflicts > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} keys of {{ $labels.bucket }} have other content at the mirror's target."
+          description: "Its log names them. Follow 'Conflicts' in docs/mirror.md."
+      - alert: CpstoreMirrorDown
+        expr: last_over_time(cpstore_mirror_lag_seconds[7d]) unless cpstore_mirror_lag_seconds
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The mirror of {{ $labels.bucket }} on {{ $labels.instance }} is no longer scraped."
+          description: "Start it again. If it was retired, silence this alert for a week."

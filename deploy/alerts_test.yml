@@ -252,3 +252,19 @@ tests:
         eval_time: 29m
         exp_samples:
           - {labels: '{alertname="CpstoreAuditLogDroppingRecords", stream="deletes"}', value: 1}
+  - name: a mirror that is behind, has conflicts or has ended raises an alert
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x30}
+      - {series: 'cpstore_mirror_lag_seconds{bucket="current"}', values: 600x30}
+      - {series: 'cpstore_mirror_lag_seconds{bucket="behind"}', values: 3000+60x30}
+      - {series: 'cpstore_mirror_lag_seconds{bucket="ended"}', values: 0x5}
+      - {series: 'cpstore_mirror_conflicts{bucket="current"}', values: 1x30}
+      - {series: 'cpstore_mirror_conflicts{bucket="behind"}', values: 0x30}
+    promql_expr_test:
+      - expr: count by (alertname, bucket) (ALERTS{alertstate="firing"})
+        eval_time: 29m
+        exp_samples:
+          - {labels: '{alertname="CpstoreMirrorLagging", bucket="behind"}', value: 1}
+          - {labels: '{alertname="CpstoreMirrorConflicts", bucket="current"}', value: 1}
+          - {labels: '{alertname="CpstoreMirrorDown", bucket="ended"}', value: 1}

@@ -2,9 +2,9 @@ package cli
 
 import "github.com/spf13/cobra"
 
-// addLinuxCommands adds the mount, the servers, the backup and the benchmark, which build only for Linux.
+// addLinuxCommands adds the mount, the mirror, the servers, the backup and the benchmark, which only Linux has.
 func (a *application) addLinuxCommands(addGroup func(title string, commands ...*cobra.Command)) {
-	addGroup("Runs", a.newMountCommand())
+	addGroup("Runs", a.newMountCommand(), a.newMirrorCommand())
 	addGroup("Administration", a.newBackupCommand(), a.newBenchCommand())
 	addGroup("Servers", a.newNodeCommands()...)
 	addGroup("Servers", a.newDevCommand(), a.newInitCommand(), a.newStartCommand(),

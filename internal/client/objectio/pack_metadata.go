@@ -1,0 +1,7 @@
+package objectio
+
+// FitsInPack reports whether a member of a pack may have the metadata, the tags and the ETag of options.
+func FitsInPack(options PutOptions) bool {
+	attributes, tags, err := encodeMetadata(options.UserMetadata, options.SystemMetadata, options.Tags)
+	return (err == nil) && (len(attributes)+len(tags)+len(options.ETag) <= maxMemberMetadataBytes)
+}

@@ -1,0 +1,291 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+)
+
+const (
+	// batchBudgetBytes bounds the batches in progress: their small objects, and keyWeightBytes for each key.
+	batchBudgetBytes = 384 << 20
+	keyWeightBytes   = 3 << 10
+	// An object that is copied alone weighs its size, within these bounds. maxStreamCount large ones fit the budget.
+	minStreamWeightBytes = 1 << 20
+	maxStreamWeightBytes = 16 << 20
+	maxStreamCount       = 12
+	// maxRequestCount bounds the reads or the puts that one batch has in flight.
+	maxRequestCount = 256
+)
+
+// copyObjects is the processor of keys that are no manifests.
+func (m *Mirror) copyObjects(ctx context.Context, items []*item) error {
+	return m.locks.runLocked(ctx, items, func(items []*item) error {
+		var oldestTime time.Time
+		singles, err := m.copyBatch(ctx, items)
+		if err != nil {
+			return err
+		}
+		for _, it := range singles {
+			oldestTime = selectEarlier(oldestTime, it.committedAt)
+		}
+		defer m.status.trackWork(oldestTime)()
+		return m.copySingles(ctx, singles)
+	})
+}
+
+// lookupError is a failure that the other keys of a batch would meet too.
+type lookupError struct{ error }
+
+func (e lookupError) Unwrap() error { return e.error }
+
+// selectLookupError returns nil for an error that concerns one key.
+func selectLookupError(err error) error {
+	_, isLookupError := errors.AsType[lookupError](err)
+	if !isLookupError {
+		return nil
+	}
+	return err
+}
+
+// lookUpBothSites reads the target first; see decideAction.
+func (m *Mirror) lookUpBothSites(ctx context.Context, keys []string) ([]objectio.KeyState, []targetObject, error) {
+	objects, err := m.target.lookUpObjects(ctx, keys)
+	if err != nil {
+		return nil, nil, lookupError{wrapSiteError("target", err)}
+	}
+	// A comparison of keys that are all mirrored needs no inline data.
+	options := objectio.LookupBatchOptions{
+		IncludesMetadata: true, LocatesContent: slices.ContainsFunc(objects, targetObject.isAbsent),
+	}
+	states, err := m.lookUpSource(ctx, keys, options)
+	return states, objects, err
+}
+
+func (m *Mirror) lookUpSource(
+	ctx context.Context, keys []string, options objectio.LookupBatchOptions,
+) ([]objectio.KeyState, error) {
+	states := make([]objectio.KeyState, len(keys))
+	saveState := func(index int, state objectio.KeyState) { states[index] = state }
+	err := m.source.LookUpBatch(ctx, m.options.Bucket, keys, options, saveState)
+	if err != nil {
+		return nil, lookupError{wrapSiteError("source", err)}
+	}
+	return states, nil
+}
+
+func (m *Mirror) newWrite(it *item, source objectio.ObjectInfo, previous targetObject) *write {
+	s := stamp{origin: m.origin, version: source.Version, isImmutable: source.IsImmutable}
+	if !m.isTargetCluster() && hasContentChecksum(source) {
+		s.checksum = source.Checksum
+	}
+	return &write{item: it, source: source, previous: previous, stamp: s}
+}
+
+// copyBatch compares items, and copies the small objects that need no more than that. It returns the undecided items.
+func (m *Mirror) copyBatch(ctx context.Context, items []*item) (singles []*item, _ error) {
+	var weight int64
+	for _, it := range items {
+		weight += keyWeightBytes + it.getSmallBytes()
+	}
+	err := m.batchBudget.Acquire(ctx, weight)
+	if err != nil {
+		return nil, err
+	}
+	defer m.batchBudget.Release(weight)
+	states, objects, err := m.lookUpBothSites(ctx, listKeys(items))
+	if err != nil {
+		return nil, err
+	}
+	writes := make([]*write, len(items))
+	var readIndexes []int
+	var oldestTime time.Time
+	for index, it := range items {
+		source := states[index].Info
+		if m.needsRead(source, objects[index]) {
+			singles = append(singles, it)
+			continue
+		}
+		var required action
+		required, it.err = m.decideAction(ctx, source, objects[index])
+		// The weight does not cover an object that has grown.
+		isReadable := states[index].IsReadableInBatch() && (source.Size <= it.size)
+		switch {
+		case (required == writeObject) && isReadable:
+			writes[index] = m.newWrite(it, source, objects[index])
+			readIndexes = append(readIndexes, index)
+			oldestTime = selectEarlier(oldestTime, it.committedAt)
+		case (required != keepObject) || it.replacesLeftover():
+			singles = append(singles, it)
+		}
+	}
+	defer m.status.trackWork(oldestTime)()
+	err = m.readSmallObjects(ctx, states, readIndexes, writes)
+	if err != nil {
+		return nil, err
+	}
+	writes = slices.DeleteFunc(writes, func(w *write) bool {
+		if (w != nil) && (w.content == nil) {
+			singles = append(singles, w.item)
+		}
+		return (w == nil) || (w.content == nil)
+	})
+	m.target.putSmallObjects(ctx, writes)
+	for _, w := range writes {
+		w.err = m.finishWrite(w, w.err)
+	}
+	return singles, nil
+}
+
+// replacesLeftover reports whether a run needs the key of an immutable copy, as after an interrupted publish.
+func (it *item) replacesLeftover() bool { return it.isRunFile && errors.Is(it.err, errImmutableCopy) }
+
+// readSmallObjects sets the content of each selected write, unless its read fails.
+func (m *Mirror) readSmallObjects(
+	ctx context.Context, states []objectio.KeyState, selectedIndexes []int, writes []*write,
+) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxRequestCount)
+	for _, read := range objectio.PlanBatchReads(states, selectedIndexes) {
+		read.Window = &m.readWindow
+		group.Go(func() error {
+			err := m.waitForBandwidth(ctx, read.ByteCount)
+			if err != nil {
+				return err
+			}
+			contents := make([]byte, 0, read.ByteCount)
+			return m.source.ReadBatch(ctx, read, func(index int, content []byte, isRead bool) error {
+				if isRead {
+					contents = append(contents, content...)
+					writes[index].content = contents[len(contents)-len(content):]
+				}
+				return nil
+			})
+		})
+	}
+	return group.Wait()
+}
+
+// finishWrite counts a write, and returns the error of its item.
+func (m *Mirror) finishWrite(w *write, err error) error {
+	if err == nil {
+		m.status.updateCounters(func(s *Status) {
+			s.CopiedObjectCount++
+			s.CopiedBytes += w.source.Size
+		})
+	}
+	if errors.Is(err, objectio.ErrPermissionDenied) && !w.previous.isAbsent() {
+		return fmt.Errorf("%w: the access key may not replace the target's object: %w", errConflict, err)
+	}
+	return err
+}
+
+// copySingles sets the error of each item. After a lookupError it starts no copy, but finishes those in progress.
+func (m *Mirror) copySingles(ctx context.Context, items []*item) error {
+	group, startContext := errgroup.WithContext(ctx)
+	for _, it := range items {
+		weight := min(max(it.size, minStreamWeightBytes), maxStreamWeightBytes)
+		if m.streamBudget.Acquire(startContext, weight) != nil {
+			break
+		}
+		group.Go(func() error {
+			defer m.streamBudget.Release(weight)
+			it.err = m.copySingle(ctx, it, func(w *write) error { return m.streamObject(ctx, w) })
+			return selectLookupError(it.err)
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// copySingle compares one key, and calls transfer if it must be written.
+func (m *Mirror) copySingle(ctx context.Context, it *item, transfer func(*write) error) error {
+	states, objects, err := m.lookUpBothSites(ctx, []string{it.key})
+	if err != nil {
+		return err
+	}
+	source, object := states[0].Info, objects[0]
+	var required action
+	required, it.err = m.decideAction(ctx, source, object)
+	switch {
+	case it.replacesLeftover() && (object.stamp.origin == m.origin):
+		return m.deleteLeftover(ctx, object, func() error { return m.copySingle(ctx, it, transfer) })
+	case required == keepObject:
+		return it.err
+	case required == updateAttributes:
+		err = m.target.updateAttributes(ctx, object, source)
+	default:
+		w := m.newWrite(it, source, object)
+		err = m.finishWrite(w, transfer(w))
+	}
+	// With a create grant, the target keeps the metadata and the tags of its first copy.
+	if (required != writeObject) && errors.Is(err, objectio.ErrPermissionDenied) {
+		return nil
+	}
+	return err
+}
+
+// deleteLeftover deletes an earlier copy of a run's file, unless a run at the target lists it, and then calls proceed.
+func (m *Mirror) deleteLeftover(ctx context.Context, object targetObject, proceed func() error) error {
+	isAtRisk, err := m.newRecoveryCheck(ctx)
+	if err != nil {
+		return err
+	}
+	if isAtRisk(object) {
+		return errSourceIsOlder
+	}
+	if m.targetBucket.isWriteOnce {
+		return errImmutableCopy
+	}
+	errorsByKey, err := m.target.deleteObjects(ctx, []targetObject{object})
+	if err == nil {
+		err = errorsByKey[object.Key]
+	}
+	if errors.Is(err, runs.ErrFileIsListed) || errors.Is(err, objectio.ErrPermissionDenied) {
+		return fmt.Errorf("%w: %w", errImmutableCopy, err)
+	}
+	if err != nil {
+		return err
+	}
+	m.options.Logger.Info("replacing a file of a publish that never completed", "key", object.Key)
+	return proceed()
+}
+
+func (m *Mirror) streamObject(ctx context.Context, w *write) error {
+	return m.putContent(ctx, w, func() (io.ReadCloser, error) { return m.openLimitedObject(ctx, w.source) })
+}
+
+func (m *Mirror) openLimitedObject(ctx context.Context, source objectio.ObjectInfo) (io.ReadCloser, error) {
+	reader, err := m.openSourceObject(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{m.limitReader(ctx, reader), reader}, nil
+}
+
+// putContent completes the stamp of w, and writes what open returns.
+func (m *Mirror) putContent(ctx context.Context, w *write, open func() (io.ReadCloser, error)) (err error) {
+	if !m.isTargetCluster() {
+		w.stamp.checksum, err = m.computeSourceChecksum(ctx, w.source)
+		if err != nil {
+			return err
+		}
+	}
+	content, err := open()
+	if err != nil {
+		return err
+	}
+	defer content.Close()
+	return m.target.putObject(ctx, w, content)
+}

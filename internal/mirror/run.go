@@ -1,0 +1,310 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+)
+
+const (
+	// runBudgetBytes bounds the manifests in progress. Each weighs its size, within these bounds.
+	// A larger one is not kept in memory, but read again for each pass.
+	runBudgetBytes         = 256 << 20
+	minManifestWeightBytes = 2 << 20
+	maxCachedManifestBytes = 32 << 20
+	// runWindowCount bounds the files of a run that are in memory.
+	runWindowCount = 64 * 1024
+	// A manifest without any of its files may be the first object of a copy, for loneManifestDelay.
+	loneManifestDelay = time.Minute
+	// A run waits for the files of other shares until none has arrived for takeoverDelay,
+	// and for as long as the largest needs at takeoverBytesPerSecond.
+	takeoverDelay          = time.Minute
+	takeoverBytesPerSecond = 10 << 20
+	sharePollInterval      = 500 * time.Millisecond
+)
+
+var errRunIncomplete = errors.New("the run is incomplete at the source")
+
+// runCopy is the state of one try to copy a key that is named like a manifest.
+type runCopy struct {
+	*Mirror
+	manifest *write
+	// directory is the prefix of the files' keys.
+	directory string
+	// content is the manifest, unless it exceeds maxCachedManifestBytes.
+	content []byte
+	// directoryFiles holds a file of each directory.
+	directoryFiles []runs.ManifestFile
+	fileCount      int
+	// lackingCount counts the files that neither site has. lackingPath is the first of them.
+	lackingCount int
+	lackingPath  string
+}
+
+// copyManifest is the processor of one key that is named like a manifest.
+func (m *Mirror) copyManifest(ctx context.Context, items []*item) error {
+	it := items[0]
+	// An enclosing run holds a part of the budget while it waits for this one.
+	if !it.isRunFile {
+		weight := min(max(it.size, minManifestWeightBytes), maxCachedManifestBytes)
+		err := m.runBudget.Acquire(ctx, weight)
+		if err != nil {
+			return err
+		}
+		defer m.runBudget.Release(weight)
+	}
+	return m.locks.runLocked(ctx, items, func([]*item) error {
+		it.err = m.copySingle(ctx, it, func(w *write) error {
+			defer m.status.trackWork(it.committedAt)()
+			r := &runCopy{Mirror: m, manifest: w, directory: strings.TrimSuffix(it.key, runs.ManifestName)}
+			return r.copyRun(ctx)
+		})
+		return selectLookupError(it.err)
+	})
+}
+
+// copyRun stores the files, and then the manifest. It copies any other object of that name by itself.
+func (r *runCopy) copyRun(ctx context.Context) error {
+	if r.manifest.source.Size <= maxCachedManifestBytes {
+		reader, err := r.openLimitedObject(ctx, r.manifest.source)
+		if err != nil {
+			return err
+		}
+		r.content, err = io.ReadAll(reader)
+		_ = reader.Close()
+		if err != nil {
+			return err
+		}
+	}
+	isManifest, err := r.forEachWindow(ctx, r.storeFiles)
+	if err != nil {
+		return err
+	}
+	if !isManifest || (r.fileCount == 0) || ((r.lackingCount > 0) && r.isSavedManifest()) {
+		return r.putManifest(ctx)
+	}
+	if r.lackingCount > 0 {
+		return fmt.Errorf("%w: %d of its %d files are absent or differ, such as %q",
+			errRunIncomplete, r.lackingCount, r.fileCount, r.lackingPath)
+	}
+	err = r.target.runWithIntent(ctx, r.manifest.key, r.directoryFiles,
+		func(condition objectio.Condition, renew renewer) error { return r.commitRun(ctx, condition, renew) })
+	if err == nil {
+		r.status.updateCounters(func(s *Status) { s.CopiedRunCount++ })
+		r.options.Logger.Info("copied a run", "key", r.manifest.key, "file_count", r.fileCount)
+	}
+	return err
+}
+
+// isSavedManifest reports whether a manifest that lacks files describes a run at another prefix.
+func (r *runCopy) isSavedManifest() bool {
+	source := r.manifest.source
+	isPublished := source.IsImmutable && runs.MayBeRunManifest(source)
+	mayPrecedeFiles := r.isFollowing && (r.status.readTime().Sub(source.ModifiedAt) < loneManifestDelay)
+	return r.manifest.isRunFile || ((r.lackingCount == r.fileCount) && !isPublished && !mayPrecedeFiles)
+}
+
+func (r *runCopy) openManifest(ctx context.Context) (io.ReadCloser, error) {
+	if r.content != nil {
+		return io.NopCloser(bytes.NewReader(r.content)), nil
+	}
+	return r.openLimitedObject(ctx, r.manifest.source)
+}
+
+func (r *runCopy) putManifest(ctx context.Context) error {
+	return r.putContent(ctx, r.manifest, func() (io.ReadCloser, error) { return r.openManifest(ctx) })
+}
+
+// forEachWindow passes consecutive parts of the manifest's files to process, which may modify them.
+func (r *runCopy) forEachWindow(
+	ctx context.Context, process func(context.Context, []runs.ManifestFile) error,
+) (isManifest bool, _ error) {
+	reader, err := r.openManifest(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer reader.Close()
+	var window []runs.ManifestFile
+	isManifest, err = runs.VisitManifestFiles(reader, r.manifest.source.Size, func(file runs.ManifestFile) (err error) {
+		window = append(window, file)
+		if len(window) == runWindowCount {
+			err = process(ctx, window)
+			window = window[:0]
+		}
+		return err
+	})
+	if isManifest && (err == nil) && (len(window) > 0) {
+		err = process(ctx, window)
+	}
+	return isManifest, err
+}
+
+func (r *runCopy) listKeys(files []runs.ManifestFile) []string {
+	keys := make([]string, len(files))
+	for index, file := range files {
+		keys[index] = r.directory + file.Path
+	}
+	return keys
+}
+
+// findMissingFiles returns the files whose content the target lacks, and the objects of all files.
+func (r *runCopy) findMissingFiles(
+	ctx context.Context, files []runs.ManifestFile,
+) (missing []runs.ManifestFile, _ []targetObject, _ error) {
+	objects, err := r.target.lookUpObjects(ctx, r.listKeys(files))
+	if err != nil {
+		return nil, nil, lookupError{wrapSiteError("target", err)}
+	}
+	for index, file := range files {
+		isStored, err := r.hasContent(ctx, objects[index], file.Size, file.Checksum)
+		if err != nil {
+			return nil, nil, err
+		}
+		if !isStored {
+			missing = append(missing, file)
+		}
+	}
+	return missing, objects, nil
+}
+
+// storeFiles succeeds once the target has each of files, or after it has counted one that the source lacks.
+func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) error {
+	r.fileCount += len(files)
+	files = slices.DeleteFunc(files, func(file runs.ManifestFile) bool {
+		isTooLong := len(r.directory)+len(file.Path) > objectio.MaxKeyBytes
+		if isTooLong {
+			r.recordLacking(file)
+		}
+		return isTooLong
+	})
+	for index, file := range files {
+		if (index == 0) || (path.Dir(file.Path) != path.Dir(files[index-1].Path)) {
+			r.directoryFiles = append(r.directoryFiles, runs.ManifestFile{Path: strings.Clone(file.Path)})
+		}
+		r.locks.waitForKey(ctx, r.directory+file.Path)
+	}
+	missing, _, err := r.findMissingFiles(ctx, files)
+	if err == nil {
+		err = r.countLackingFiles(ctx, missing)
+	}
+	if (err != nil) || (r.lackingCount > 0) {
+		return err
+	}
+	if r.options.ShareCount > 1 {
+		missing, err = r.copyOwnShare(ctx, missing)
+	}
+	if err == nil {
+		missing, err = r.copyFiles(ctx, missing)
+	}
+	// The source's object is in parts, or has been replaced meanwhile.
+	for _, file := range missing {
+		r.recordLacking(file)
+	}
+	return err
+}
+
+func (r *runCopy) recordLacking(file runs.ManifestFile) {
+	if r.lackingCount == 0 {
+		r.lackingPath = file.Path
+	}
+	r.lackingCount++
+}
+
+func (r *runCopy) countLackingFiles(ctx context.Context, files []runs.ManifestFile) error {
+	states, err := r.lookUpSource(ctx, r.listKeys(files), objectio.LookupBatchOptions{})
+	for index := 0; (err == nil) && (index < len(files)); index++ {
+		info, file := states[index].Info, files[index]
+		hasOtherChecksum := hasContentChecksum(info) && (info.Checksum != file.Checksum)
+		if (info.Version == 0) || (info.Size != file.Size) || hasOtherChecksum {
+			r.recordLacking(file)
+		}
+	}
+	return err
+}
+
+// copyFiles fails if a copy does. It returns the files whose copies have other content.
+func (r *runCopy) copyFiles(ctx context.Context, files []runs.ManifestFile) (missing []runs.ManifestFile, _ error) {
+	d := r.newDispatcher(ctx, false)
+	d.isNested = true
+	items := make([]*item, len(files))
+	for index, file := range files {
+		items[index] = &item{key: r.directory + file.Path, size: file.Size, isRunFile: true}
+		d.addItem(items[index])
+	}
+	err := d.finishItems(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, it := range items {
+		if it.err != nil {
+			return nil, fmt.Errorf("its file %q: %w", it.key, it.err)
+		}
+	}
+	missing, _, err = r.findMissingFiles(ctx, files)
+	return missing, err
+}
+
+// copyOwnShare copies the files of this share, and waits for the others. It returns those that it must take over.
+func (r *runCopy) copyOwnShare(ctx context.Context, files []runs.ManifestFile) ([]runs.ManifestFile, error) {
+	isOwnFile := func(file runs.ManifestFile) bool { return r.isOwnKey(r.directory + file.Path) }
+	isOtherFile := func(file runs.ManifestFile) bool { return !isOwnFile(file) }
+	_, err := r.copyFiles(ctx, slices.DeleteFunc(slices.Clone(files), isOtherFile))
+	var deadline time.Time
+	for previousCount := len(files) + 1; err == nil; previousCount = len(files) {
+		files, _, err = r.findMissingFiles(ctx, files)
+		if len(files) < previousCount {
+			var maxBytes int64
+			for _, file := range files {
+				maxBytes = max(maxBytes, file.Size)
+			}
+			deadline = time.Now().Add(takeoverDelay + time.Duration(maxBytes/takeoverBytesPerSecond)*time.Second)
+		}
+		if (err != nil) || !slices.ContainsFunc(files, isOtherFile) || time.Now().After(deadline) {
+			break
+		}
+		err = async.Sleep(ctx, sharePollInterval)
+	}
+	return files, err
+}
+
+// commitRun renews each file, if the target has intents, and then writes the manifest.
+func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, renew renewer) error {
+	renewFiles := func(ctx context.Context, files []runs.ManifestFile) error {
+		missing, objects, err := r.findMissingFiles(ctx, files)
+		if len(missing) > 0 {
+			return fmt.Errorf("%w: its file %q was replaced or deleted at the target",
+				objectio.ErrPreconditionFailed, missing[0].Path)
+		}
+		if err != nil {
+			return err
+		}
+		return renew(ctx, objects)
+	}
+	if renew != nil {
+		_, err := r.forEachWindow(ctx, renewFiles)
+		if err != nil {
+			return err
+		}
+	}
+	// Hours may have passed, and a run that the source has removed would block its successor.
+	current, err := r.source.Stat(ctx, r.options.Bucket, r.manifest.key)
+	if err != nil {
+		return wrapSiteError("source", err)
+	}
+	if current.Version != r.manifest.source.Version {
+		return fmt.Errorf("%w: the manifest was replaced at the source", objectio.ErrPreconditionFailed)
+	}
+	r.manifest.condition = condition
+	r.manifest.stamp.isImmutable = true
+	return r.putManifest(ctx)
+}

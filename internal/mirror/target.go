@@ -1,0 +1,93 @@
+package mirror
+
+import (
+	"context"
+	"io"
+	"iter"
+	"maps"
+	"strings"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+)
+
+// Target is a store that receives a bucket. Its errors hold the sentinels of package objectio.
+type Target interface {
+	io.Closer
+	// openBucket precedes the other calls. It creates a bucket like source, if there is none of that name.
+	openBucket(ctx context.Context, source objectio.BucketInfo, prefix string) (targetBucket, error)
+	listKeys(ctx context.Context, prefix string) iter.Seq2[string, error]
+	// lookUpObjects returns the linearizable state of each of some distinct keys.
+	lookUpObjects(ctx context.Context, keys []string) ([]targetObject, error)
+	// openObject fails with ErrPreconditionFailed if object has been replaced.
+	openObject(ctx context.Context, object targetObject) (io.ReadCloser, error)
+	// putObject commits only after source has returned io.EOF.
+	// It fails with ErrPreconditionFailed unless the key still has the state w.previous.
+	putObject(ctx context.Context, w *write, source io.Reader) error
+	// putSmallObjects is putObject for writes that have their content. It sets the error of each item.
+	putSmallObjects(ctx context.Context, writes []*write)
+	// updateAttributes gives object the tags and the immutability of source.
+	updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error
+	// runWithIntent is runs.Client.RunWithIntent. If the store has no intents, commit gets a nil renewer.
+	runWithIntent(
+		ctx context.Context, key string, files []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
+	) error
+	// deleteObjects is runs.Client.DeleteUnlisted.
+	deleteObjects(ctx context.Context, objects []targetObject) (errorsByKey map[string]error, _ error)
+}
+
+// renewer makes objects immutable, and fails the deletes that are in transit.
+type renewer func(ctx context.Context, objects []targetObject) error
+
+// targetBucket describes the result of Target.openBucket.
+type targetBucket struct {
+	// location distinguishes the bucket from those of other stores.
+	location string
+	// origin is 0 unless the store is a cluster, which also stores the checksum of each content.
+	origin      uint64
+	isWriteOnce bool
+}
+
+// targetObject is the state of a key at the target. Version is 0 for an absent key. An S3 store has no versions and no
+// checksums, so there Version and PartCount are 1, and ETag identifies the object.
+type targetObject struct {
+	objectio.ObjectInfo
+	renewalIndex uint64
+	stamp        stamp
+	// err is set if the store refuses this key alone.
+	err error
+}
+
+func (o targetObject) isAbsent() bool { return o.Version == 0 }
+
+// getRecordedChecksum returns the checksum of the content, if that needs no read.
+func (o targetObject) getRecordedChecksum() (_ objectio.Checksum, isKnown bool) {
+	if hasContentChecksum(o.ObjectInfo) {
+		return o.Checksum, true
+	}
+	return o.stamp.checksum, o.stamp.checksum != objectio.Checksum{}
+}
+
+// write is a decision to copy one version.
+type write struct {
+	*item
+	source   objectio.ObjectInfo
+	previous targetObject
+	stamp    stamp
+	// condition is that of an intent, if any.
+	condition objectio.Condition
+	// content is set for putSmallObjects.
+	content []byte
+}
+
+// copyMetadata returns the metadata of the source, without its own stamp and the checksums of its parts.
+func (w *write) copyMetadata() (userMetadata, systemMetadata map[string]string) {
+	userMetadata = maps.Collect(maps.All(w.source.UserMetadata))
+	systemMetadata = maps.Collect(maps.All(w.source.SystemMetadata))
+	delete(userMetadata, stampName)
+	delete(systemMetadata, stampName)
+	if (w.source.PartCount > 0) && (systemMetadata["x-amz-checksum-type"] != "FULL_OBJECT") {
+		maps.DeleteFunc(systemMetadata, func(name, _ string) bool { return strings.HasPrefix(name, "x-amz-checksum-") })
+	}
+	return userMetadata, systemMetadata
+}

@@ -1,0 +1,252 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"maps"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+)
+
+// s3Target is any S3 store with conditional writes.
+type s3Target struct {
+	client         *s3.Client
+	transport      *http.Transport
+	config         S3Config
+	bucket, prefix string
+	// requestSlots bounds the small requests in flight, and partBudget the bytes of the parts in memory.
+	requestSlots, partBudget *semaphore.Weighted
+	// isProbed is set by the first put that checkConditions follows.
+	isProbed atomic.Bool
+}
+
+func (t *s3Target) Close() error {
+	t.transport.CloseIdleConnections()
+	return nil
+}
+
+// forEachRequest calls send for the indexes below count concurrently, until it fails.
+func (t *s3Target) forEachRequest(parent context.Context, count int, send func(context.Context, int) error) error {
+	group, ctx := errgroup.WithContext(parent)
+	for index := 0; (index < count) && (t.requestSlots.Acquire(ctx, 1) == nil); index++ {
+		group.Go(func() error {
+			defer t.requestSlots.Release(1)
+			return send(ctx, index)
+		})
+	}
+	err := group.Wait()
+	if err != nil {
+		return err
+	}
+	return parent.Err()
+}
+
+func (t *s3Target) openBucket(ctx context.Context, source objectio.BucketInfo, prefix string) (targetBucket, error) {
+	t.bucket, t.prefix = source.Name, prefix
+	// Unlike HeadBucket, a listing works with a grant on the prefix, and its error has a code.
+	listing := &s3.ListObjectsV2Input{Bucket: &t.bucket, Prefix: &prefix, MaxKeys: new(int32(1))}
+	_, err := t.client.ListObjectsV2(ctx, listing)
+	if errors.Is(convertS3Error(err), objectio.ErrBucketNotFound) {
+		input := &s3.CreateBucketInput{Bucket: &t.bucket}
+		if t.config.Region != awssign.DefaultRegion {
+			location := types.BucketLocationConstraint(t.config.Region)
+			input.CreateBucketConfiguration = &types.CreateBucketConfiguration{LocationConstraint: location}
+		}
+		_, err = t.client.CreateBucket(ctx, input)
+		if getS3ErrorCode(err) == "BucketAlreadyOwnedByYou" {
+			err = nil
+		}
+	}
+	return targetBucket{location: t.config.Endpoint}, convertS3Error(err)
+}
+
+func (t *s3Target) listKeys(ctx context.Context, prefix string) iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		input := &s3.ListObjectsV2Input{Bucket: &t.bucket, Prefix: &prefix, EncodingType: types.EncodingTypeUrl}
+		for pages := s3.NewListObjectsV2Paginator(t.client, input); pages.HasMorePages(); {
+			page, err := pages.NextPage(ctx)
+			if err != nil {
+				yield("", convertS3Error(err))
+				return
+			}
+			for _, object := range page.Contents {
+				if !yield(url.QueryUnescape(aws.ToString(object.Key))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (t *s3Target) lookUpObjects(ctx context.Context, keys []string) ([]targetObject, error) {
+	objects := make([]targetObject, len(keys))
+	return objects, t.forEachRequest(ctx, len(keys), func(ctx context.Context, index int) (err error) {
+		objects[index], err = t.lookUpObject(ctx, keys[index])
+		if errors.Is(err, objectio.ErrInvalidArgument) {
+			objects[index].err = err
+			return nil
+		}
+		return err
+	})
+}
+
+func (t *s3Target) lookUpObject(ctx context.Context, key string) (targetObject, error) {
+	head, err := t.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &t.bucket, Key: &key})
+	var tagging *s3.GetObjectTaggingOutput
+	if (err == nil) && (aws.ToInt32(head.TagCount) > 0) {
+		tagging, err = t.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &t.bucket, Key: &key})
+	}
+	err = convertS3Error(err)
+	if errors.Is(err, objectio.ErrNotFound) {
+		return targetObject{}, nil
+	}
+	if err != nil {
+		return targetObject{}, objectio.WrapError("look up", t.bucket, key, err)
+	}
+	object := targetObject{ObjectInfo: objectio.ObjectInfo{
+		Bucket: t.bucket, Key: key, Version: 1, PartCount: 1, Size: aws.ToInt64(head.ContentLength),
+		ETag: aws.ToString(head.ETag), UserMetadata: head.Metadata,
+	}}
+	if tagging != nil {
+		object.Tags = map[string]string{}
+		for _, tag := range tagging.TagSet {
+			object.Tags[aws.ToString(tag.Key)] = aws.ToString(tag.Value)
+		}
+	}
+	object.stamp = decodeStamp(object.ObjectInfo)
+	object.IsImmutable = object.stamp.isImmutable
+	return object, nil
+}
+
+func (t *s3Target) openObject(ctx context.Context, object targetObject) (io.ReadCloser, error) {
+	input := &s3.GetObjectInput{Bucket: &t.bucket, Key: &object.Key, IfMatch: &object.ETag}
+	output, err := t.client.GetObject(ctx, input)
+	if err != nil {
+		return nil, objectio.WrapError("get", t.bucket, object.Key, convertS3Error(err))
+	}
+	return output.Body, nil
+}
+
+func (t *s3Target) putSmallObjects(ctx context.Context, writes []*write) {
+	isSent := make([]bool, len(writes))
+	err := t.forEachRequest(ctx, len(writes), func(ctx context.Context, index int) error {
+		w := writes[index]
+		isSent[index] = true
+		if w.previous.isAbsent() {
+			w.err = t.createObject(ctx, w, w.content)
+		} else {
+			w.err = t.putObject(ctx, w, bytes.NewReader(w.content))
+		}
+		if errors.Is(w.err, objectio.ErrUnavailable) {
+			return w.err
+		}
+		return nil
+	})
+	for index, w := range writes {
+		if !isSent[index] || errors.Is(w.err, context.Canceled) {
+			w.err = err
+		}
+	}
+}
+
+// updateAttributes ignores the immutability, which only a put can record.
+func (t *s3Target) updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error {
+	if maps.Equal(object.Tags, source.Tags) {
+		return nil
+	}
+	tagging := &types.Tagging{TagSet: []types.Tag{}}
+	for name, value := range source.Tags {
+		tagging.TagSet = append(tagging.TagSet, types.Tag{Key: &name, Value: &value})
+	}
+	input := &s3.PutObjectTaggingInput{Bucket: &t.bucket, Key: &object.Key, Tagging: tagging}
+	_, err := t.client.PutObjectTagging(ctx, input)
+	return convertS3Error(err)
+}
+
+func (t *s3Target) runWithIntent(
+	_ context.Context, _ string, _ []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
+) error {
+	return commit(objectio.Condition{}, nil)
+}
+
+// findListedKeys returns the set of those keys that a current manifest lists.
+func (t *s3Target) findListedKeys(ctx context.Context, keys []string) (isListed map[string]bool, _ error) {
+	isListed = make(map[string]bool, len(keys))
+	directories := map[string]bool{}
+	for _, key := range keys {
+		isListed[key] = false
+		for directory := range runfence.ListDirectories(key) {
+			directories[directory] = true
+		}
+	}
+	for directory := range directories {
+		input := &s3.GetObjectInput{Bucket: &t.bucket, Key: new(directory + runs.ManifestName)}
+		output, err := t.client.GetObject(ctx, input)
+		err = convertS3Error(err)
+		isOutsideGrant := errors.Is(err, objectio.ErrPermissionDenied) && !strings.HasPrefix(directory, t.prefix)
+		if isOutsideGrant || errors.Is(err, objectio.ErrNotFound) {
+			continue
+		}
+		if err == nil {
+			_, err = runs.VisitManifestFiles(output.Body, aws.ToInt64(output.ContentLength),
+				func(file runs.ManifestFile) error {
+					_, isSelected := isListed[directory+file.Path]
+					if isSelected {
+						isListed[directory+file.Path] = true
+					}
+					return nil
+				})
+			_ = output.Body.Close()
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read %q at the target: %w", *input.Key, err)
+		}
+	}
+	return isListed, nil
+}
+
+func (t *s3Target) deleteObjects(ctx context.Context, objects []targetObject) (map[string]error, error) {
+	keys := make([]string, len(objects))
+	for index, object := range objects {
+		keys[index] = object.Key
+	}
+	isListed, err := t.findListedKeys(ctx, keys)
+	if err != nil {
+		return nil, err
+	}
+	results := make([]error, len(objects))
+	err = t.forEachRequest(ctx, len(objects), func(ctx context.Context, index int) error {
+		results[index] = runs.ErrFileIsListed
+		if !isListed[keys[index]] {
+			input := &s3.DeleteObjectInput{Bucket: &t.bucket, Key: &keys[index], IfMatch: &objects[index].ETag}
+			_, err := t.client.DeleteObject(ctx, input)
+			results[index] = convertS3Error(err)
+		}
+		if errors.Is(results[index], objectio.ErrUnavailable) {
+			return results[index]
+		}
+		return nil
+	})
+	errorsByKey := make(map[string]error, len(objects))
+	for index, key := range keys {
+		errorsByKey[key] = results[index]
+	}
+	return errorsByKey, err
+}

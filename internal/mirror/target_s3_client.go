@@ -1,0 +1,150 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/smithy-go"
+	"github.com/aws/smithy-go/middleware"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/curlew-genomics/cpstore/internal/base/awssign"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+const (
+	// maxS3RequestCount bounds the requests without a part that are in flight. Each needs a connection.
+	maxS3RequestCount = 512
+	abortTimeout      = 2 * time.Second
+	// responseTimeoutFactor multiplies Timeout, since a store may take minutes to complete a large upload.
+	responseTimeoutFactor = 4
+)
+
+// S3Config says how to reach an S3 store.
+type S3Config struct {
+	// Endpoint is the URL of the store, without a bucket.
+	Endpoint  string `toml:"endpoint"`
+	Region    string `toml:"region"`
+	AccessKey string `toml:"access_key"`
+	SecretKey string `toml:"secret_key"`
+	// CACertificate, in PEM, replaces the system's trust store.
+	CACertificate string `toml:"ca_certificate"`
+	// UsesVirtualHosts puts the bucket into the host name instead of the path.
+	UsesVirtualHosts bool `toml:"virtual_hosts"`
+
+	// Timeout and Dial are as in objectio.Config.
+	Timeout time.Duration                                               `toml:"-"`
+	Dial    func(ctx context.Context, address string) (net.Conn, error) `toml:"-"`
+}
+
+// NewS3Target returns a Target that uses only the credential and the endpoint of config.
+func NewS3Target(config S3Config) (Target, error) {
+	config.Region = cmp.Or(config.Region, awssign.DefaultRegion)
+	transport, err := config.newTransport()
+	if err != nil {
+		return nil, err
+	}
+	credentials := aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey}
+	client := s3.New(s3.Options{
+		Region: config.Region, BaseEndpoint: &config.Endpoint, UsePathStyle: !config.UsesVirtualHosts,
+		Credentials: aws.CredentialsProviderFunc(func(context.Context) (aws.Credentials, error) {
+			return credentials, nil
+		}),
+		HTTPClient: smithyhttp.ClientDoFunc(transport.RoundTrip),
+		Retryer:    retry.NewStandard(func(options *retry.StandardOptions) { options.RateLimiter = ratelimit.None }),
+		// Every store checks Content-MD5, which the signature covers. Further hashes would only cost time.
+		RequestChecksumCalculation: aws.RequestChecksumCalculationWhenRequired,
+		ResponseChecksumValidation: aws.ResponseChecksumValidationWhenRequired,
+		APIOptions: []func(*middleware.Stack) error{
+			v4.SwapComputePayloadSHA256ForUnsignedPayloadMiddleware,
+		},
+		// A part does not wait a round trip for "100 Continue".
+		ContinueHeaderThresholdBytes: -1,
+	})
+	return &s3Target{
+		client: client, transport: transport, config: config,
+		requestSlots: semaphore.NewWeighted(maxS3RequestCount), partBudget: semaphore.NewWeighted(partBudgetBytes),
+	}, nil
+}
+
+func (c S3Config) newTransport() (*http.Transport, error) {
+	endpoint, err := url.Parse(c.Endpoint)
+	if (err != nil) || (endpoint.Host == "") || ((endpoint.Scheme != "https") && (endpoint.Scheme != "http")) {
+		return nil, fmt.Errorf("s3.endpoint is %q, expected a URL such as \"https://s3.example.org\"", c.Endpoint)
+	}
+	if (c.AccessKey == "") || (c.SecretKey == "") {
+		return nil, errors.New("s3.access_key or s3.secret_key is missing")
+	}
+	timeout := cmp.Or(c.Timeout, objectio.DefaultTimeout)
+	transport := &http.Transport{
+		DialContext: (&net.Dialer{Timeout: timeout}).DialContext, TLSClientConfig: &tls.Config{},
+		TLSHandshakeTimeout: timeout, ResponseHeaderTimeout: responseTimeoutFactor * timeout,
+		IdleConnTimeout: timeout, MaxIdleConnsPerHost: 2 * maxS3RequestCount, DisableCompression: true,
+	}
+	if c.Dial != nil {
+		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+			return c.Dial(ctx, address)
+		}
+	}
+	if c.CACertificate != "" {
+		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM([]byte(c.CACertificate)) {
+			return nil, errors.New("s3.ca_certificate holds no valid PEM certificate")
+		}
+	}
+	return transport, nil
+}
+
+func getS3ErrorCode(err error) string {
+	failure, isAPIError := errors.AsType[smithy.APIError](err)
+	if !isAPIError {
+		return ""
+	}
+	return failure.ErrorCode()
+}
+
+// convertS3Error adds the sentinel of package objectio. Unlike there, ErrUnavailable does not exclude a commit.
+func convertS3Error(err error) error {
+	if (err == nil) || errors.Is(err, context.Canceled) {
+		return err
+	}
+	statusCode := 0
+	response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	if hasResponse {
+		statusCode = response.HTTPStatusCode()
+	}
+	sentinel := objectio.ErrUnavailable
+	switch code := getS3ErrorCode(err); {
+	case code == "NoSuchBucket":
+		sentinel = objectio.ErrBucketNotFound
+	case code == "NoSuchUpload":
+		sentinel = objectio.ErrUploadNotFound
+	case (code == "InvalidAccessKeyId") || (code == "SignatureDoesNotMatch"):
+		sentinel = objectio.ErrUnauthenticated
+	case (code == "RequestTimeout") || (statusCode == http.StatusTooManyRequests):
+	case statusCode == http.StatusNotFound:
+		sentinel = objectio.ErrNotFound
+	case statusCode == http.StatusForbidden:
+		sentinel = objectio.ErrPermissionDenied
+	case (statusCode == http.StatusPreconditionFailed) || (statusCode == http.StatusConflict):
+		sentinel = objectio.ErrPreconditionFailed
+	case (statusCode == http.StatusNotImplemented) ||
+		((statusCode >= http.StatusMultipleChoices) && (statusCode < http.StatusInternalServerError)):
+		sentinel = objectio.ErrInvalidArgument
+	}
+	return fmt.Errorf("%w: %w", sentinel, err)
+}

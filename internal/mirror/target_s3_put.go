@@ -1,0 +1,228 @@
+package mirror
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+)
+
+const (
+	minPartBytes    = 8 << 20
+	partBudgetBytes = 384 << 20
+)
+
+var errConditionsIgnored = errors.New("the S3 store ignores If-None-Match, so a mirror could overwrite newer objects")
+
+func computeContentMD5(content []byte) *string {
+	sum := md5.Sum(content)
+	return new(base64.StdEncoding.EncodeToString(sum[:]))
+}
+
+// buildPutInput returns the attributes of a write, without content and condition.
+func (t *s3Target) buildPutInput(w *write) *s3.PutObjectInput {
+	userMetadata, systemMetadata := w.copyMetadata()
+	for name, value := range userMetadata {
+		userMetadata[name] = mime.BEncoding.Encode("UTF-8", value)
+	}
+	userMetadata[stampName] = w.stamp.encode(w.source)
+	getHeader := func(name string) *string {
+		if systemMetadata[name] == "" {
+			return nil
+		}
+		return new(systemMetadata[name])
+	}
+	input := &s3.PutObjectInput{
+		Bucket: &t.bucket, Key: &w.key, Metadata: userMetadata, ContentType: getHeader("Content-Type"),
+		ContentEncoding: getHeader("Content-Encoding"), ContentLanguage: getHeader("Content-Language"),
+		ContentDisposition: getHeader("Content-Disposition"), CacheControl: getHeader("Cache-Control"),
+	}
+	expires, err := http.ParseTime(systemMetadata["Expires"])
+	if err == nil {
+		input.Expires = &expires
+	}
+	tags := url.Values{}
+	for name, value := range w.source.Tags {
+		tags.Set(name, value)
+	}
+	if len(tags) > 0 {
+		input.Tagging = new(strings.ReplaceAll(tags.Encode(), "+", "%20"))
+	}
+	return input
+}
+
+// createObject writes an absent key with one request. The first time, it checks that a repetition is refused.
+func (t *s3Target) createObject(ctx context.Context, w *write, content []byte) error {
+	put := func() error {
+		input := t.buildPutInput(w)
+		input.Body, input.ContentMD5, input.IfNoneMatch = bytes.NewReader(content), computeContentMD5(content), new("*")
+		_, err := t.client.PutObject(ctx, input)
+		return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
+	}
+	err := put()
+	if (err == nil) && !t.isProbed.Swap(true) && (put() == nil) {
+		return errConditionsIgnored
+	}
+	return err
+}
+
+// readPart reads the next sizeBytes of source. The caller must call release, also after an error.
+func (t *s3Target) readPart(
+	ctx context.Context, source io.Reader, sizeBytes int64, isLast bool,
+) (content []byte, release func(), _ error) {
+	weight := min(sizeBytes, partBudgetBytes)
+	err := t.partBudget.Acquire(ctx, weight)
+	if err != nil {
+		return nil, func() {}, err
+	}
+	part := buffer.Get(int(sizeBytes))
+	_, err = io.ReadFull(source, part.Bytes)
+	if (err == nil) && isLast {
+		// The source verifies the checksum of the whole object before it returns io.EOF.
+		_, err = io.Copy(io.Discard, source)
+	}
+	return part.Bytes, func() {
+		part.Release()
+		t.partBudget.Release(weight)
+	}, err
+}
+
+func (t *s3Target) putObject(ctx context.Context, w *write, source io.Reader) error {
+	if w.previous.isAbsent() && (w.source.Size <= minPartBytes) {
+		content, release, err := t.readPart(ctx, source, w.source.Size, true)
+		defer release()
+		if err != nil {
+			return err
+		}
+		return t.createObject(ctx, w, content)
+	}
+	if !w.previous.isAbsent() && (w.previous.stamp.checksum != w.stamp.checksum) {
+		isListed, err := t.findListedKeys(ctx, []string{w.key})
+		if err != nil {
+			return err
+		}
+		if isListed[w.key] {
+			return fmt.Errorf("%w, and %w", errImmutableCopy, runs.ErrFileIsListed)
+		}
+	}
+	input := t.buildPutInput(w)
+	upload, err := t.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: input.Bucket, Key: input.Key, Metadata: input.Metadata, ContentType: input.ContentType,
+		ContentEncoding: input.ContentEncoding, ContentLanguage: input.ContentLanguage, Expires: input.Expires,
+		ContentDisposition: input.ContentDisposition, CacheControl: input.CacheControl, Tagging: input.Tagging,
+	})
+	if err != nil {
+		return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
+	}
+	err = t.completeUpload(ctx, w, upload.UploadId, source)
+	if err != nil {
+		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
+		defer cancel()
+		_ = t.abortUpload(abortContext, w.key, upload.UploadId) // Otherwise it is left to the store's lifecycle rules.
+	}
+	return objectio.WrapError("put", t.bucket, w.key, err)
+}
+
+// completeUpload sends the content and commits it.
+//
+// An ETag returns with its content, so If-Match alone would let a paused writer replace a later version. Every
+// replacement is therefore an upload, which exists before the writer confirms the stamp, and which each later
+// replacement aborts before its own commit.
+func (t *s3Target) completeUpload(ctx context.Context, w *write, uploadID *string, source io.Reader) error {
+	parts, err := t.uploadParts(ctx, w, uploadID, source)
+	if err != nil {
+		return err
+	}
+	input := &s3.CompleteMultipartUploadInput{
+		Bucket: &t.bucket, Key: &w.key, UploadId: uploadID, IfNoneMatch: new("*"),
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	}
+	if !w.previous.isAbsent() {
+		input.IfNoneMatch, input.IfMatch = nil, &w.previous.ETag
+		err = t.fenceReplacements(ctx, w, uploadID)
+		if err != nil {
+			return err
+		}
+	}
+	_, err = t.client.CompleteMultipartUpload(ctx, input)
+	return convertS3Error(err)
+}
+
+// fenceReplacements confirms that the key has the state w.previous, and aborts its other uploads.
+func (t *s3Target) fenceReplacements(ctx context.Context, w *write, ownUploadID *string) error {
+	current, err := t.lookUpObject(ctx, w.key)
+	if err != nil {
+		return err
+	}
+	if (current.ETag != w.previous.ETag) || (current.stamp != w.previous.stamp) {
+		return fmt.Errorf("%w: the object was replaced during the upload", objectio.ErrPreconditionFailed)
+	}
+	// The uploads of the key precede those of all longer keys.
+	input := &s3.ListMultipartUploadsInput{Bucket: &t.bucket, Prefix: &w.key}
+	listing, err := t.client.ListMultipartUploads(ctx, input)
+	if err != nil {
+		return convertS3Error(err)
+	}
+	for _, upload := range listing.Uploads {
+		if (aws.ToString(upload.Key) == w.key) && (aws.ToString(upload.UploadId) != *ownUploadID) {
+			err := t.abortUpload(ctx, w.key, upload.UploadId)
+			if (err != nil) && !errors.Is(err, objectio.ErrUploadNotFound) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *s3Target) abortUpload(ctx context.Context, key string, uploadID *string) error {
+	input := &s3.AbortMultipartUploadInput{Bucket: &t.bucket, Key: &key, UploadId: uploadID}
+	_, err := t.client.AbortMultipartUpload(ctx, input)
+	return convertS3Error(err)
+}
+
+func (t *s3Target) uploadParts(
+	parent context.Context, w *write, uploadID *string, source io.Reader,
+) ([]types.CompletedPart, error) {
+	partBytes := max(minPartBytes, 1+w.source.Size/objectio.MaxPartCount)
+	parts := make([]types.CompletedPart, max(1, (w.source.Size+partBytes-1)/partBytes))
+	group, ctx := errgroup.WithContext(parent)
+	for index := range parts {
+		sizeBytes := min(partBytes, w.source.Size-int64(index)*partBytes)
+		content, release, readErr := t.readPart(ctx, source, sizeBytes, index == len(parts)-1)
+		group.Go(func() error {
+			defer release()
+			if readErr != nil {
+				return readErr
+			}
+			number := new(int32(index + 1))
+			output, err := t.client.UploadPart(ctx, &s3.UploadPartInput{
+				Bucket: &t.bucket, Key: &w.key, UploadId: uploadID, PartNumber: number,
+				Body: bytes.NewReader(content), ContentMD5: computeContentMD5(content),
+			})
+			if err == nil {
+				parts[index] = types.CompletedPart{ETag: output.ETag, PartNumber: number}
+			}
+			return convertS3Error(err)
+		})
+		if readErr != nil {
+			break
+		}
+	}
+	return parts, group.Wait()
+}

@@ -1,0 +1,49 @@
+# Mirroring to a second site
+
+## Problem
+
+One fire loses a site's data. With `rclone sync`, a run's manifest arrived before its files in 3 of 3 tries. A mirror must keep runs whole, never move a key back,
+and never destroy content silently, while its processes crash, pause and overlap. [The manual](../docs/mirror.md) describes the result.
+
+## Options
+
+These were compared on paper, not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where it runs | A client program | Log shipping between servers needs a new protocol, ties the two clusters' shards together, and cannot serve an S3 store. |
+| What orders two writers | A conditional write at the target | A lease depends on clocks, and does not stop a paused holder. |
+| How a copy is told from other content | A stamp in the object's own metadata, which commits with it | A record for each key doubles the objects and cannot commit with them. Tags are the user's, and their change has no condition. |
+| Progress | None: a watch from now on, and then a comparison of all keys | A saved cursor makes a restart cheap, but hides a target that was emptied or recovered, and one large file in transit holds it back. |
+| A run | Files as they commit, and then the manifest | `publish` from a remote source needs the whole manifest in memory, and starts only after the last file. |
+| The delay of a delete | The time at which a sweep first found the copy obsolete, in a local file whose loss is safe | Delete markers exist only with a retention, and no watch reports a delete. |
+| S3 client | The AWS SDK, without its configuration loader, so it reads no environment and no instance metadata | It adds 8.6 MB to a binary of 59 MB, and 0.4 ms to its start. |
+
+The only change of the protocol is `LookupBatchRequest.includes_metadata`. It reads the same snapshot, and counts toward the reply's limit for content.
+The client looks up singly each key whose metadata did not fit.
+
+## Why it is safe
+
+**No key goes back.** A write reads the target (T), then the source (S), and commits on the condition that the target still has T's state. If T is a copy, its writer read
+the source before T was read, and so before S. The source is linearizable, so S is at least as new. A recovery breaks that, so the stamp's version is compared too.
+
+**S3 has only ETags,** which return with their content. After A, B, A at the target, a paused writer of B would pass `If-Match`. So each replacement is a multipart upload:
+its writer creates it, confirms the stamp, aborts the key's other uploads, and completes it. Suppose that P has confirmed A, and B and A are committed before P completes.
+The writer of the second A has read B, so it lists the uploads after B's commit, which followed P's confirmation, which followed the creation of P's upload. So it aborts that upload.
+
+**An absent key has no version,** so `if_absent` cannot tell "never written" from "deleted". Only the delay of the deletes bounds that race. The manual states this boundary.
+
+**Runs.** At a cluster, the mirror is a committer and a deleter of [the run protocol](../docs/formats/manifest.md#commit-and-removal): it opens the intent, looks up and renews each file,
+and commits on that intent. It deletes through `runfence.Deleter`, and ignores a manifest only after it has removed that manifest's files from the set.
+The manifest's bytes are kept, with the source's version numbers. A reader trusts those only for multipart objects, and the mirror writes none at a cluster.
+
+**Deletes.** A sweep observes the target, then finds the key absent at the source, and then refreshes the source's map. So it sees each recovery that preceded its lookup,
+and keeps each copy whose version precedes that recovery.
+
+**Failback.** An object whose stamp names the target's bucket is a copy of one of the target's own versions. It replaces only a lower version, which a recovery has restored.
+Without that rule, `--overwrite` would have replaced the writes that were not yet mirrored at the failure by their own predecessors.
+
+## Cost at 1,000 servers
+
+A follower is one watcher, and lists one key every 10 s, which is one request to each metadata server. A comparison lists the prefix, and looks each key up in batches at both sites.
+A server that is down costs what it costs any client. While a shard of either site has no leader, each batch with one of its keys waits, so the mirror stops and its lag grows.
