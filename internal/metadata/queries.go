@@ -132,7 +132,9 @@ func (s *Server) handleGetVerdicts(
 		indexesByShard[shardID] = append(indexesByShard[shardID], index)
 	}
 	shardIDs := slices.Collect(maps.Keys(indexesByShard))
-	reads, redirects, err := s.confirmShardsWith(ctx, shardIDs, s.host.ConfirmBackgroundReads)
+	queueCtx, cancel := call.LimitToDeadline(ctx)
+	defer cancel()
+	reads, redirects, err := s.confirmShardsWith(queueCtx, shardIDs, s.host.ConfirmBackgroundReads)
 	if err != nil {
 		return nil, err
 	}

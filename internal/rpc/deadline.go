@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"math"
 	"time"
 
@@ -35,6 +36,14 @@ func decodeDeadline(callID uint64, arrivalTime time.Time) time.Time {
 
 // GetDeadline returns the time at which the caller stops waiting, or the zero time.
 func (c *Call) GetDeadline() time.Time { return c.deadline }
+
+// LimitToDeadline returns a context that also ends when the caller stops waiting. Context outlives that.
+func (c *Call) LimitToDeadline(ctx context.Context) (context.Context, context.CancelFunc) {
+	if c.deadline.IsZero() {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, c.deadline)
+}
 
 // CheckDeadline returns an error that implies no effect if the caller no longer waits for the answer, because its
 // timeout has passed or its connection has closed. A handler calls it when the request leaves a queue,

@@ -23,7 +23,7 @@ const (
 )
 
 func (s *Service) handleCompareDigests(
-	ctx context.Context, _ *rpc.Call, request *protocol.CompareDigestsRequest,
+	ctx context.Context, call *rpc.Call, request *protocol.CompareDigestsRequest,
 ) (rpc.Message, error) {
 	err := s.validateComparison(request)
 	if err != nil {
@@ -46,7 +46,7 @@ func (s *Service) handleCompareDigests(
 			comparisons = append(comparisons, c)
 		}
 		// The result of a failed comparison stays DEFERRED.
-		err := s.runComparisons(ctx, comparisons)
+		err := s.runComparisons(ctx, call, comparisons)
 		if err != nil {
 			s.options.Logger.Debug("cannot compare a digest", "disk", request.DiskId, "error", err)
 		}
@@ -55,9 +55,12 @@ func (s *Service) handleCompareDigests(
 }
 
 // runComparisons confirms all leaderships in one round, and fills the replies.
-func (s *Service) runComparisons(ctx context.Context, comparisons []*comparison) error {
-	confirmed := s.confirmLeaderships(ctx, comparisons)
-	err := s.digestSlots.Acquire(ctx, 1)
+// A request leaves the queues at its caller's deadline, since the caller then sends the next one.
+func (s *Service) runComparisons(ctx context.Context, call *rpc.Call, comparisons []*comparison) error {
+	queueCtx, cancel := call.LimitToDeadline(ctx)
+	defer cancel()
+	confirmed := s.confirmLeaderships(queueCtx, comparisons)
+	err := s.digestSlots.Acquire(queueCtx, 1)
 	if err != nil {
 		return err
 	}
