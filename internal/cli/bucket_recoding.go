@@ -19,6 +19,24 @@ const (
 	defaultCodingName = "default"
 )
 
+// codingValue is a pflag.Value of the form K+M.
+type codingValue struct{ dataCount, parityCount *uint32 }
+
+func (v codingValue) Type() string   { return "K+M" }
+func (v codingValue) String() string { return fmt.Sprintf("%d+%d", *v.dataCount, *v.parityCount) }
+
+func (v codingValue) Set(text string) error {
+	dataText, parityText, _ := strings.Cut(text, "+")
+	dataCount, dataErr := strconv.ParseUint(dataText, 10, 32)
+	parityCount, parityErr := strconv.ParseUint(parityText, 10, 32)
+	if (dataErr != nil) || (parityErr != nil) || (dataCount == 0) {
+		return errors.New("expected data and parity fragments such as 20+4")
+	}
+	*v.dataCount = uint32(dataCount)
+	*v.parityCount = uint32(parityCount)
+	return nil
+}
+
 func addRecodingFlags(command *cobra.Command, update *client.BucketUpdate) {
 	usage := "re-code the objects in the background to `K+M`, such as 20+4; default selects the cluster's coding"
 	command.Flags().Func(codingFlag, usage, func(text string) error {
@@ -26,13 +44,10 @@ func addRecodingFlags(command *cobra.Command, update *client.BucketUpdate) {
 		if text == defaultCodingName {
 			return nil
 		}
-		dataText, parityText, _ := strings.Cut(text, "+")
-		dataCount, dataErr := strconv.ParseUint(dataText, 10, 32)
-		parityCount, parityErr := strconv.ParseUint(parityText, 10, 32)
-		if (dataErr != nil) || (parityErr != nil) || (dataCount == 0) {
-			return errors.New("expected data and parity fragments such as 20+4, or default")
+		err := codingValue{&update.Coding.DataFragments, &update.Coding.ParityFragments}.Set(text)
+		if err != nil {
+			return fmt.Errorf("%w, or default", err)
 		}
-		update.Coding = &client.Coding{DataFragments: uint32(dataCount), ParityFragments: uint32(parityCount)}
 		return nil
 	})
 	usage = "re-code only objects that are `DURATION` old, such as 90d; never ends the re-coding"

@@ -15,10 +15,18 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// clusterSettings adds the settings that no inventory has.
+type clusterSettings struct {
+	config.Settings
+	RecodesAllBuckets bool `toml:"recode,omitempty" json:"recode,omitempty"`
+}
+
 func (a *application) newSettingsCommand() *cobra.Command {
-	settings := config.NewFleetSettings()
+	settings := clusterSettings{Settings: config.NewFleetSettings()}
+	var isForced bool
 	flags := pflag.NewFlagSet("settings", pflag.ContinueOnError)
-	addSettingsFlags(flags, &settings)
+	addSettingsFlags(flags, &settings.Settings)
+	addRedundancyFlags(flags, &settings)
 	command := &cobra.Command{
 		Use:   "settings",
 		Short: "Show the cluster's settings, or change those given as flags",
@@ -27,15 +35,17 @@ func (a *application) newSettingsCommand() *cobra.Command {
 			var flagErr error
 			applyFlags := func(current *protocol.Settings) {
 				flagErr = loadUnderFlags(flags, func() error {
-					settings = config.NewSettingsFromProto(current)
+					settings.Settings = config.NewSettingsFromProto(current)
+					settings.RecodesAllBuckets = current.RecodesAllBuckets
 					settings.ObjectLayout = current.GetEffectiveObjectLayout()
 					return nil
 				})
 				if flagErr == nil {
 					settings.CopyTo(current)
+					current.RecodesAllBuckets = settings.RecodesAllBuckets
 				}
 			}
-			err := readOrUpdateSettings(ctx, router, flags, applyFlags)
+			err := readOrUpdateSettings(ctx, router, flags, isForced, applyFlags)
 			if err != nil || flagErr != nil {
 				return errors.Join(err, flagErr)
 			}
@@ -47,17 +57,31 @@ func (a *application) newSettingsCommand() *cobra.Command {
 		}),
 	}
 	command.Flags().AddFlagSet(flags)
+	command.Flags().BoolVar(&isForced, "force", false,
+		"skip the checks of free space, zones and maintenance, and allow --replica-count 1")
 	return command
+}
+
+func addRedundancyFlags(flags *pflag.FlagSet, settings *clusterSettings) {
+	flags.Var(codingValue{&settings.DataFragments, &settings.ParityFragments}, codingFlag,
+		"data and parity fragments of new stripes; existing ones follow with --recode")
+	flags.BoolVar(&settings.RecodesAllBuckets, "recode", false,
+		"re-code all buckets to the cluster's coding in the background; --recode=false stops that")
+	flags.Uint32Var(&settings.ReplicaCount, "replica-count", settings.ReplicaCount,
+		"replicas of each metadata shard: 1, 3 or 5")
+	flags.Uint32Var(&settings.MaxFragmentsPerRack, "max-fragments-per-rack", settings.MaxFragmentsPerRack,
+		"fragments of a stripe that one rack may hold, or 0 for any number; existing stripes move in the background")
 }
 
 // readOrUpdateSettings passes a copy of the settings to applyFlags, and stores the result if any of flags is given.
 func readOrUpdateSettings(
-	ctx context.Context, router *routing.Router, flags *pflag.FlagSet, applyFlags func(*protocol.Settings),
+	ctx context.Context, router *routing.Router, flags *pflag.FlagSet, isForced bool,
+	applyFlags func(*protocol.Settings),
 ) error {
 	isUpdate := false
 	flags.VisitAll(func(flag *pflag.Flag) { isUpdate = isUpdate || flag.Changed })
 	if isUpdate {
-		_, err := admin.UpdateSettings(ctx, router, applyFlags)
+		_, err := admin.UpdateSettingsWithForce(ctx, router, isForced, applyFlags)
 		return err
 	}
 	view, err := router.Refresh(ctx)
@@ -68,7 +92,7 @@ func readOrUpdateSettings(
 	return nil
 }
 
-// addSettingsFlags adds a flag for each setting that can change on a running cluster.
+// addSettingsFlags adds a flag for each setting that both settings and dev can change.
 func addSettingsFlags(flags *pflag.FlagSet, settings *config.Settings) {
 	flags.DurationVar(
 		&settings.StageTimeout.Duration, "stage-timeout", settings.StageTimeout.Duration,

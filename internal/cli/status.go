@@ -159,6 +159,8 @@ func formatStatus(status *admin.Status) string {
 	for _, divergence := range status.Divergences {
 		fmt.Fprintf(&text, "              %s\n", divergence)
 	}
+	fmt.Fprintf(&text, "replicas:     %d of each group\n", status.Redundancy.ReplicaCount)
+	fmt.Fprintf(&text, "coding:       %s\n", strings.Join(status.Redundancy.DescribeCoding(), "\n              "))
 	fmt.Fprintf(&text, "witnesses:    %s\n", quoteText(status.Witnesses.String()))
 	fmt.Fprintf(&text, "stripes:      %s degraded, %s unreadable\n",
 		status.FormatStripeCount(status.DegradedStripeCount), status.FormatStripeCount(status.UnreadableStripeCount))

@@ -2,6 +2,9 @@ package protocol
 
 import "cmp"
 
+// MaxRequiredDataCount is the k that the largest stripe needs, whatever coding it was written under.
+const MaxRequiredDataCount = maxStripeBytes / MaxFragmentBytes
+
 // NewCodingBounds returns the bounds of one coding.
 func NewCodingBounds(dataCount, parityCount uint32) *CodingBounds {
 	return &CodingBounds{MinParityCount: parityCount, MaxDataCount: dataCount, MaxFragmentCount: dataCount + parityCount}
@@ -44,4 +47,24 @@ func (s *Settings) MayHaveEarlierCodings() bool {
 		return false
 	}
 	return !stored.IsCounted || !stored.Bounds.EqualVT(NewCodingBounds(s.DataFragmentCount, s.ParityFragmentCount))
+}
+
+// HasReplicaCount reports whether a group has replica_count caught-up voters and no other replica. report may be nil.
+func (s *Settings) HasReplicaCount(group *Group, report *GroupReport) bool {
+	count := int(s.ReplicaCount)
+	return (len(group.Replicas) == count) && (len(report.GetReplicaIds()) == count) &&
+		(len(report.GetHealthyVoterIds()) == count)
+}
+
+// CheckParityCount refuses a new stripe with too few parity fragments. Its writer can stage it again with a later map.
+func (s *Settings) CheckParityCount(stripe *Stripe) error {
+	parityCount := len(stripe.DiskIds) - int(stripe.DataFragmentCount)
+	if parityCount >= int(s.GetMinAcceptedParityCount()) {
+		return nil
+	}
+	code := Code_ATTEMPT_EXPIRED
+	if s.StoredCodings == nil {
+		code = Code_INVALID_ARGUMENT
+	}
+	return Errorf(code, "stripe has %d parity fragments, expected %d", parityCount, s.ParityFragmentCount)
 }

@@ -86,8 +86,10 @@ type ProposeRequest struct {
 	// An earlier try of this request may have taken effect, so only the log can give its outcome.
 	FollowsUnansweredTry bool `protobuf:"varint,191,opt,name=follows_unanswered_try,json=followsUnansweredTry,proto3" json:"follows_unanswered_try,omitempty"`
 	// The access key on whose behalf a gateway sends the request. It selects a queue, and grants nothing.
-	ClientKeyId   string  `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
-	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	ClientKeyId string  `protobuf:"bytes,70,opt,name=client_key_id,json=clientKeyId,proto3" json:"client_key_id,omitempty"`
+	Caller      *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The Settings.epoch of the sender's map. A receiver with an earlier one refuses no stripe for good.
+	SettingsEpoch uint64 `protobuf:"varint,710,opt,name=settings_epoch,json=settingsEpoch,proto3" json:"settings_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *ProposeRequest) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *ProposeRequest) GetSettingsEpoch() uint64 {
+	if x != nil {
+		return x.SettingsEpoch
+	}
+	return 0
 }
 
 // Redirect names a requested shard that the server did not answer for.
@@ -1714,7 +1723,7 @@ var File_metadata_proto protoreflect.FileDescriptor
 const file_metadata_proto_rawDesc = "" +
 	"\n" +
 	"\x0emetadata.proto\x12\acpstore\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\trpc.proto\x1a\vshard.proto\x1a\n" +
-	"span.proto\"\xac\x02\n" +
+	"span.proto\"\xd4\x02\n" +
 	"\x0eProposeRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12*\n" +
 	"\acommand\x18\x02 \x01(\v2\x10.cpstore.CommandR\acommand\x12\x1b\n" +
@@ -1722,7 +1731,8 @@ const file_metadata_proto_rawDesc = "" +
 	"\bdeadline\x18\xbe\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\x125\n" +
 	"\x16follows_unanswered_try\x18\xbf\x01 \x01(\bR\x14followsUnansweredTry\x12\"\n" +
 	"\rclient_key_id\x18F \x01(\tR\vclientKeyId\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\"K\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12&\n" +
+	"\x0esettings_epoch\x18\xc6\x05 \x01(\x04R\rsettingsEpoch\"K\n" +
 	"\bRedirect\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\"\xb7\x03\n" +

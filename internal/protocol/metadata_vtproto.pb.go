@@ -32,6 +32,7 @@ func (m *ProposeRequest) CloneVT() *ProposeRequest {
 	r.FollowsUnansweredTry = m.FollowsUnansweredTry
 	r.ClientKeyId = m.ClientKeyId
 	r.Caller = m.Caller.CloneVT()
+	r.SettingsEpoch = m.SettingsEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -647,6 +648,9 @@ func (this *ProposeRequest) EqualVT(that *ProposeRequest) bool {
 		return false
 	}
 	if this.FollowsUnansweredTry != that.FollowsUnansweredTry {
+		return false
+	}
+	if this.SettingsEpoch != that.SettingsEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1525,6 +1529,13 @@ func (m *ProposeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SettingsEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SettingsEpoch))
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.FollowsUnansweredTry {
 		i--
@@ -3110,6 +3121,9 @@ func (m *ProposeRequest) SizeVT() (n int) {
 	if m.FollowsUnansweredTry {
 		n += 3
 	}
+	if m.SettingsEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SettingsEpoch))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3893,6 +3907,25 @@ func (m *ProposeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FollowsUnansweredTry = bool(v != 0)
+		case 710:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingsEpoch", wireType)
+			}
+			m.SettingsEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SettingsEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

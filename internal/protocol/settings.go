@@ -81,12 +81,8 @@ func (s *Settings) CheckFixedFields(updated *Settings) error {
 		current, updated uint64
 	}{
 		{"shard_count", uint64(s.ShardCount), uint64(updated.ShardCount)},
-		{"replica_count", uint64(s.ReplicaCount), uint64(updated.ReplicaCount)},
-		{"data_fragments", uint64(s.DataFragmentCount), uint64(updated.DataFragmentCount)},
-		{"parity_fragments", uint64(s.ParityFragmentCount), uint64(updated.ParityFragmentCount)},
 		{"read_lease_ms", s.ReadLeaseMs, updated.ReadLeaseMs},
 		{"write_id_retention_ms", s.WriteIdRetentionMs, updated.WriteIdRetentionMs},
-		{"max_fragments_per_rack", uint64(s.MaxFragmentsPerRack), uint64(updated.MaxFragmentsPerRack)},
 	} {
 		if fixed.current != fixed.updated {
 			errs = append(errs, Errorf(Code_INVALID_ARGUMENT,

@@ -52,6 +52,7 @@ var plansByKind = map[string]func(*fault){
 	"bad-sectors":         (*fault).planBadSectors,
 	"contention":          (*fault).planContention,
 	"recode":              (*fault).planRecoding,
+	"settings":            (*fault).planSettingsChange,
 	"hot-key":             (*fault).planHotKey,
 	"overload":            (*fault).planOverload,
 	"clock":               (*fault).planClockJump,
@@ -266,7 +267,7 @@ func (f *fault) planSwapDuringFailover(isRollback bool) {
 
 // planDrain is an operator's action. The disk is replaced once the cluster has removed it.
 func (f *fault) planDrain() {
-	settings := f.cluster.settings
+	settings := f.settings
 	if len(f.listHosts(config.RoleStorage))-int(settings.ParityFragments) <
 		int(settings.DataFragments+settings.ParityFragments) {
 		return

@@ -113,7 +113,11 @@ func (f *fault) planReplicaMoves(losesServer bool) {
 	if losesServer {
 		lost = f.pickDamageTarget(config.RoleMetadata, false)
 	}
-	changeServers, err := f.planServerChange(config.RoleMetadata, int(f.settings.ReplicaCount))
+	minCount := f.settings.ReplicaCount
+	if f.cluster.shape.grown != nil {
+		minCount = f.cluster.shape.grown.replicaCount
+	}
+	changeServers, err := f.planServerChange(config.RoleMetadata, int(minCount))
 	if err != nil {
 		f.reportFaultError(f, err)
 		return

@@ -24,6 +24,8 @@ type Options struct {
 	Duration time.Duration
 	// ShardCount, if positive, replaces that of the topology.
 	ShardCount uint32
+	// Grows selects a topology that changes from 4+2 and three replicas to 8+3 and five, and back.
+	Grows bool
 	// FaultKinds defaults to all. Repeating a kind raises its probability.
 	FaultKinds  []string
 	WorkerCount int

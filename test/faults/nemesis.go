@@ -51,6 +51,8 @@ type nemesis struct {
 	roundFaultCount    int
 	roundDamageTargets []*host
 	roundHasMoves      bool
+	// hasChangedSettings means that the cluster's settings may differ from settings.
+	hasChangedSettings bool
 }
 
 func (n *nemesis) listHosts(role string) []*host {
@@ -67,8 +69,10 @@ func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 	const minRoundCount = 10
 	deadline := time.Now().Add(duration)
 	var lastingClock lastingClockFault
-	for roundCount := 0; (time.Now().Before(deadline) || roundCount < minRoundCount) && ctx.Err() == nil &&
-		!n.workload.HasViolation(); roundCount++ {
+	growing := &growth{startTime: time.Now()}
+	for roundCount := 0; (time.Now().Before(deadline) || roundCount < minRoundCount || n.isGrowthUnfinished(growing)) &&
+		ctx.Err() == nil && !n.workload.HasViolation(); roundCount++ {
+		n.advanceGrowth(growing, duration)
 		n.advanceLastingClockFault(&lastingClock, duration)
 		// One round in eight outlasts the read lease and the stage timeout, and half of those the repair delay.
 		n.runRound(n.random.IntN(8) == 0 && time.Now().Before(deadline))
@@ -151,11 +155,15 @@ func (n *nemesis) recoverCluster() {
 	start := time.Now()
 	n.waitUntil(history.Progress, recoveryTimeout, func(ctx context.Context) error {
 		n.superviseServers()
+		err := n.restoreSettings(ctx)
+		if err != nil {
+			return fmt.Errorf("restore the settings: %w", err)
+		}
 		if n.workload.GetLastCommitTime().Before(start) {
 			n.workload.StartBurst(burstCallCount / 4)
 			return errors.New("no write has committed since the faults ended")
 		}
-		err := n.probeWrites(ctx)
+		err = n.probeWrites(ctx)
 		if err != nil {
 			return err
 		}

@@ -30,6 +30,13 @@ type topology struct {
 	// hasFlash makes the first mounted disk flash that is always due for demotion, and the others hard disks.
 	hasFlash bool
 	isTLS    bool
+	// grown, if set, is the redundancy to which the cluster changes under the faults, and from which it returns.
+	grown *redundancy
+}
+
+var growingTopology = topology{
+	metadataCount: 5, storageCount: 14, shardCount: 6, replicaCount: 3, dataFragments: 4, parityFragments: 2,
+	grown: &redundancy{dataFragments: 8, parityFragments: 3, replicaCount: 5, recodesAllBuckets: true},
 }
 
 var topologies = []topology{
@@ -59,6 +66,9 @@ var topologies = []topology{
 // getTopology gives consecutive seeds different shapes.
 func (o Options) getTopology() topology {
 	shape := topologies[o.Seed%uint64(len(topologies))]
+	if o.Grows {
+		shape = growingTopology
+	}
 	shape.shardCount = cmp.Or(o.ShardCount, shape.shardCount)
 	isOddRepetition := (o.Seed/uint64(len(topologies)))%2 == 1
 	shape.hasFlash = isOddRepetition && shape.mountedDiskCount > 1

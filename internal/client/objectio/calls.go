@@ -236,6 +236,7 @@ func (c *Client) proposeToShard(
 	request := &protocol.ProposeRequest{ShardId: shardID, Command: command}
 	result := &protocol.CommandResult{}
 	request.ReaderId = t.readerID
+	request.SettingsEpoch = c.GetSettings().GetEpoch()
 	request.Caller = protocol.GetCaller(ctx)
 	request.ClientKeyId = admission.GetKeyID(ctx)
 	call := rpc.Request{Method: protocol.Method_PROPOSE, Message: request, Response: result}

@@ -48,9 +48,11 @@ type interruptibleSource interface {
 
 // sourceReader cuts a source into stripes and checks its length.
 type sourceReader struct {
-	source   io.Reader
-	memory   *memoryBudget
-	settings *protocol.Settings
+	source io.Reader
+	memory *memoryBudget
+	// settings are those of the latest stripe. getSettings returns the present ones.
+	settings    *protocol.Settings
+	getSettings func() *protocol.Settings
 	// interruptible is the original source, or nil if that cannot be interrupted.
 	interruptible interruptibleSource
 	// expectedSize may be unknownSize.
@@ -77,6 +79,7 @@ func (c *Client) newSourceReader(source io.Reader, size int64) (*sourceReader, e
 		size = unknownSize
 	}
 	reader := &sourceReader{source: source, memory: &c.memory, settings: c.GetSettings(), expectedSize: size}
+	reader.getSettings = c.GetSettings
 	reader.interruptible, _ = source.(interruptibleSource)
 	return reader, nil
 }
@@ -84,6 +87,7 @@ func (c *Client) newSourceReader(source io.Reader, size int64) (*sourceReader, e
 // allocateStripe returns a buffer for the next stripe, if the budget allows it. With
 // isOnlyStripe, for a transfer that holds no other stripe, it shrinks the buffer and always succeeds.
 func (r *sourceReader) allocateStripe(isOnlyStripe bool) (stripeData, bool) {
+	r.settings = r.getSettings()
 	size := r.getFullStripeBytes()
 	if r.expectedSize != unknownSize {
 		size = int(min(int64(size), r.expectedSize-r.offset))

@@ -128,6 +128,13 @@ func RevokeKey(ctx context.Context, router *routing.Router, id string) error {
 func UpdateSettings(
 	ctx context.Context, router *routing.Router, modify func(*protocol.Settings),
 ) (*protocol.Settings, error) {
+	return UpdateSettingsWithForce(ctx, router, false, modify)
+}
+
+// UpdateSettingsWithForce is UpdateSettings with UpdateSettingsRequest.is_forced.
+func UpdateSettingsWithForce(
+	ctx context.Context, router *routing.Router, isForced bool, modify func(*protocol.Settings),
+) (*protocol.Settings, error) {
 	var refusedEpoch uint64
 	var refusal error
 	for {
@@ -148,7 +155,7 @@ func UpdateSettings(
 			return nil, err
 		}
 		settings.Epoch = current.Epoch
-		request := &protocol.UpdateSettingsRequest{Settings: settings}
+		request := &protocol.UpdateSettingsRequest{Settings: settings, IsForced: isForced}
 		_, err = changeMap(ctx, router, protocol.Method_UPDATE_SETTINGS, request)
 		if err == nil {
 			return settings, nil

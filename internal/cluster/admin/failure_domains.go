@@ -10,12 +10,9 @@ import (
 // listPlacementProblems names the fragments and replicas that have yet to move to other failure domains.
 func (s *Status) listPlacementProblems() (problems []string) {
 	view := clustermap.New(s.Details.Map)
-	for _, node := range view.Nodes() {
-		if node.IsRelabeling {
-			problems = append(
-				problems, fmt.Sprintf("stripes do not yet obey the new machine or rack of node %q", node.Name),
-			)
-		}
+	problems = describeRelabeling(view)
+	if s.Redundancy.IsChangingReplicaCount {
+		problems = append(problems, s.Redundancy.describeReplicaChange())
 	}
 	unspread := s.Survival.describeUnspreadStripes()
 	if unspread != "" {

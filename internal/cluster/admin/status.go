@@ -59,6 +59,7 @@ type Status struct {
 	// MissingMounts has an element for each file system without which a node was started.
 	MissingMounts []clustermap.MissingMount `json:"missing_mounts,omitempty"`
 
+	Redundancy  Redundancy  `json:"redundancy"`
 	Capacity    Capacity    `json:"capacity"`
 	Repair      Repair      `json:"repair"`
 	Reclamation Reclamation `json:"reclamation"`
@@ -275,6 +276,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 		status.Repair.BytesPerSecond = latest.RepairedBytesPerSecond
 		status.Reclamation.BytesPerSecond = latest.ReclaimedBytesPerSecond
 	}
+	status.Redundancy = summarizeRedundancy(view, details.Groups)
 	status.Clients = summarizeClients(details.History)
 	status.Witnesses = summarizeWitnesses(view, details)
 	status.Drains = status.listDrains(view)

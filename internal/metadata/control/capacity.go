@@ -47,24 +47,40 @@ func (d *draft) checkFailureDomains(remaining []*protocol.Disk) error {
 			"(max_fragments_per_rack is %d), but %d+%d coding requires %d; add a storage server first",
 			machineCount, d.Settings.MaxFragmentsPerRack, dataCount, parityCount, dataCount+parityCount)
 	}
+	storedCount := d.Settings.ComputeStoredBounds().MaxFragmentCount
+	if machineCount < storedCount {
+		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the drain would leave %d usable storage machines "+
+			"(max_fragments_per_rack is %d), but stripes of an earlier coding may have %d fragments; "+
+			"add a storage server, or re-code them first", machineCount, d.Settings.MaxFragmentsPerRack, storedCount)
+	}
 	return nil
 }
 
-// checkFreeSpace checks that all stored fragments fit on the remaining disks. It assumes full stripes, of which
-// a machine holds at most 1/(k+m), so the free space of a few large machines does not make up for the others.
-func (d *draft) checkFreeSpace(remaining []*protocol.Disk, observed *observation) error {
-	var requiredBytes uint64
+// sumStoredBytes includes the headroom.
+func (d *draft) sumStoredBytes(observed *observation) (totalBytes uint64) {
 	for _, disk := range d.listReferencedDisks(observed) {
 		storedBytes, _ := observed.getDiskSpace(disk)
-		requiredBytes += storedBytes + storedBytes/100*drainHeadroomPercent
+		totalBytes += storedBytes + storedBytes/100*drainHeadroomPercent
 	}
+	return totalBytes
+}
+
+// computeUsableBytes returns how many of requiredBytes of fragments fit on disks. It assumes full stripes, of which
+// a machine holds at most 1/(k+m), so the free space of a few large machines does not make up for the others.
+func (d *draft) computeUsableBytes(disks []*protocol.Disk, requiredBytes uint64, observed *observation) uint64 {
 	stripeWidth := uint64(d.Settings.DataFragmentCount + d.Settings.ParityFragmentCount)
 	machineLimitBytes := (requiredBytes + stripeWidth - 1) / stripeWidth
-	usableBytes := d.sumWithinFailureDomains(remaining, machineLimitBytes, func(disk *protocol.Disk) uint64 {
+	return d.sumWithinFailureDomains(disks, machineLimitBytes, func(disk *protocol.Disk) uint64 {
 		storedBytes, freeBytes := observed.getDiskSpace(disk)
 		// A disk is full once the largest fragment does not fit.
 		return storedBytes + freeBytes - min(freeBytes, protocol.MaxFragmentBytes)
 	})
+}
+
+// checkFreeSpace checks that all stored fragments fit on the remaining disks.
+func (d *draft) checkFreeSpace(remaining []*protocol.Disk, observed *observation) error {
+	requiredBytes := d.sumStoredBytes(observed)
+	usableBytes := d.computeUsableBytes(remaining, requiredBytes, observed)
 	if usableBytes < requiredBytes {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED, "the drain would leave space for %s of fragments "+
 			"on distinct machines and racks, but they need %s with %d%% of headroom; "+

@@ -57,7 +57,7 @@ func (s *Service) registerHandlers() {
 	handleChange(s, protocol.Method_FORGET_MOUNT, rpc.AccessAdmin, (*draft).forgetMount)
 	handleChange(s, protocol.Method_UPDATE_SETTINGS, rpc.AccessAdmin,
 		func(d *draft, request *protocol.UpdateSettingsRequest) error {
-			return d.updateSettings(request.Settings)
+			return d.changeSettings(request, collectReports(d), s.options.WallClock())
 		})
 }
 

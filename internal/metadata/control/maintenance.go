@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -12,7 +13,7 @@ const MaxMaintenanceDuration = 7 * 24 * time.Hour
 // setMaintenance starts, extends or ends the maintenance of the request's nodes. A lost node becomes active again,
 // which stops its repair. A disk that had failed while its node was up stays lost.
 func (d *draft) setMaintenance(request *protocol.SetMaintenanceRequest, now time.Time) error {
-	err := d.checkMaintenance(request)
+	err := cmp.Or(d.checkMaintenance(request), d.checkMaintenanceDuringChange(request))
 	if err != nil {
 		return err
 	}
@@ -30,13 +31,17 @@ func (d *draft) setMaintenance(request *protocol.SetMaintenanceRequest, now time
 		if node.State == stateLost {
 			node.State = stateActive
 		}
-		for _, disk := range d.listDisks(nodeID) {
-			if (disk.State == stateLost) && !disk.IsOffline {
-				disk.State = stateActive
-			}
-		}
 	}
+	d.reactivateMaintainedDisks()
 	return nil
+}
+
+// reactivateMaintainedDisks changes a bounded number of disks. The next plans change the others.
+func (d *draft) reactivateMaintainedDisks() {
+	isDue := func(disk *protocol.Disk) bool {
+		return (disk.State == stateLost) && !disk.IsOffline && getRecord(d.Nodes, disk.NodeId).IsInMaintenance()
+	}
+	d.updateSelectedDisks(isDue, func(disk *protocol.Disk) { disk.State = stateActive })
 }
 
 func (d *draft) checkMaintenance(request *protocol.SetMaintenanceRequest) error {

@@ -80,10 +80,10 @@ func (d *draft) checkStripesDuring(isStopping, isRemaining map[protocol.NodeID]b
 		return nil
 	}
 	fragmentCount := d.countStoredFragments(unavailableDisks)
-	if fragmentCount > d.Settings.ParityFragmentCount {
+	if fragmentCount > d.Settings.GetMinStoredParityCount() {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"objects could become unreadable: a stripe tolerates %d unavailable machines and could have %d, %s",
-			d.Settings.ParityFragmentCount, fragmentCount, maintenanceAdvice)
+			d.Settings.GetMinStoredParityCount(), fragmentCount, maintenanceAdvice)
 	}
 	return nil
 }

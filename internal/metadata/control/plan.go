@@ -62,6 +62,7 @@ func (d *draft) plan(observed *observation) {
 		lostTimeout = math.MaxInt64
 	}
 	d.expireMaintenance(observed.clusterTime)
+	d.reactivateMaintainedDisks()
 	getLostTimeout := func(nodeID protocol.NodeID, inheritedOutage time.Duration) time.Duration {
 		if getRecord(d.Nodes, nodeID).IsInMaintenance() {
 			return math.MaxInt64
@@ -98,6 +99,7 @@ func (d *draft) plan(observed *observation) {
 	d.drainReplacedDisks(observed, lostTimeout)
 	d.finishDrains(observed.groupReports)
 	d.finishRelabeling(observed.groupReports)
+	d.advanceRedundancyChange(observed)
 	d.raiseRevision()
 	d.adoptZones(observed)
 	d.updateZoneEpoch()

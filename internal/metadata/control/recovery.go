@@ -113,6 +113,7 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 	}
 	group.Replicas = []*protocol.Replica{{Id: protocol.NewReplicaID(node.Id, replicaSequence), StoreId: node.StoreId}}
 	group.PreferredLeaderNodeId = node.Id
+	d.recountCodings(group.Id)
 }
 
 // hasGroupChangedAfter reports whether a survey that began at epoch may be outdated for the group: it has been

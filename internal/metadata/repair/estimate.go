@@ -59,7 +59,7 @@ func (t *topology) estimateHealth(references []shard.DiskReference, suspectDisks
 		estimate.needsInspection = estimate.needsInspection || isSuspect || isRelabeled
 	}
 	if mayNeedRebuild && (estimate.unavailableCount > 0) {
-		estimate.priority = int(t.view.Settings().ParityFragmentCount) - estimate.unavailableCount
+		estimate.priority = int(t.view.Settings().GetMinStoredParityCount()) - estimate.unavailableCount
 	}
 	return estimate
 }

@@ -74,6 +74,7 @@ func startLeader(r replica) *leader {
 	r.workers.Go(l.runRounds)
 	r.workers.Go(l.runPromptAudits)
 	r.workers.Go(l.runIndexer)
+	r.workers.Go(l.runCensuses)
 	r.workers.Go(func() { l.runRewrites(purposeCompaction, (*topology).getRewriteInterval, l.compactPacks) })
 	r.workers.Go(func() { l.runRewrites(purposeRecoding, (*topology).getRetryInterval, l.recodePacks) })
 	return l

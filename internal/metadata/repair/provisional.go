@@ -17,7 +17,7 @@ func (t *topology) exceedsProvisionalLimit(
 			otherCount++
 		}
 	}
-	return otherCount >= t.view.Settings().ParityFragmentCount
+	return otherCount >= t.view.Settings().GetMinStoredParityCount()
 }
 
 // pickRepairTarget returns a disk that has not refused a fragment. It exceeds the limit on provisional disks only if

@@ -45,10 +45,14 @@ type stripeHealth struct {
 	unavailable, misplaced protocol.FragmentSet
 	// excess fragments are misplaced because their machine or rack holds too many.
 	excess protocol.FragmentSet
+	// maxRebuildPriority is the priority that estimateHealth gives a stripe with one unavailable fragment. A round may
+	// scan for no later one, so it also applies to a stripe with more parity than others.
+	maxRebuildPriority int
 }
 
 func (t *topology) evaluateStripe(inspected inspection) stripeHealth {
 	health := stripeHealth{inspection: inspected, unavailable: inspected.damaged, misplaced: inspected.damaged}
+	health.maxRebuildPriority = int(t.view.Settings().GetMinStoredParityCount()) - 1
 	for fragmentIndex, diskID := range inspected.stripe.DiskIds {
 		disk := t.health[diskID]
 		if disk.isUnreachable {
@@ -85,7 +89,7 @@ func (h stripeHealth) computePriority() int {
 	if h.misplaced&h.unavailable == 0 {
 		return priorityMove
 	}
-	return max(h.countSpareFragments(h.unavailable), 0)
+	return max(min(h.countSpareFragments(h.unavailable), h.maxRebuildPriority), 0)
 }
 
 // pickTarget is pickTargetInClass for the class of the fragment's present disk.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -39,16 +40,30 @@ func getRecodeRule(policy *protocol.RecodePolicy, settings *protocol.Settings) r
 	return rule
 }
 
-// findDueCoding returns the coding of the pack's bucket, if the pack has reached the age for it.
-func (l *leader) findDueCoding(packID protocol.AttemptID) (_ coding, isDue bool) {
-	view := l.topology.Load().view
-	policy := view.Bucket(packID.BucketID()).GetRecodePolicy()
-	if policy == nil {
-		return coding{}, false
+// listRecodeRules returns the rules by bucket ID, with that of recodes_all_buckets at ID 0.
+func listRecodeRules(view *clustermap.View) map[protocol.BucketID]recodeRule {
+	rules := map[protocol.BucketID]recodeRule{}
+	if view.Settings().RecodesAllBuckets {
+		rules[0] = recodeRule{coding: getClusterCoding(view.Settings())}
 	}
-	rule := getRecodeRule(policy, view.Settings())
-	ageMs := l.options.WallClock().UnixMilli() - packID.UnixMilli()
-	return rule.coding, uint64(max(ageMs, 0)) >= rule.afterMs
+	for _, bucket := range view.Buckets() {
+		if (bucket.RecodePolicy != nil) && !bucket.IsDeleted {
+			rules[bucket.Id] = getRecodeRule(bucket.RecodePolicy, view.Settings())
+		}
+	}
+	return rules
+}
+
+// findDueCoding returns the coding of the pack's bucket if the pack has reached the age for it, and otherwise the
+// cluster's if that applies to all buckets.
+func (l *leader) findDueCoding(packID protocol.AttemptID) (_ coding, isDue bool) {
+	rules := l.topology.Load().getRecodeRules()
+	rule, isDue := rules[packID.BucketID()]
+	if isDue && (uint64(max(l.options.WallClock().UnixMilli()-packID.UnixMilli(), 0)) >= rule.afterMs) {
+		return rule.coding, true
+	}
+	rule, isDue = rules[0]
+	return rule.coding, isDue
 }
 
 // findRecoding returns the coding that a pack's stripe should have and lacks.
@@ -57,20 +72,19 @@ func (l *leader) findRecoding(packID protocol.AttemptID, stripe *protocol.Stripe
 	if !isDue {
 		return coding{}, false
 	}
-	dataCount := l.topology.Load().view.Settings().ChooseDataFragmentCount(int(stripe.Size), target.dataCount)
+	settings := l.topology.Load().view.Settings()
+	// A stripe that lacks parity gets the k that it needs, so that none keeps the cluster's tolerance low.
+	for (getStripeCoding(stripe).parityCount < settings.ParityFragmentCount) && !fitsInStripe(stripe, target) {
+		target.dataCount++
+	}
+	dataCount := settings.ChooseDataFragmentCount(int(stripe.Size), target.dataCount)
 	return target, getStripeCoding(stripe) != coding{dataCount, target.parityCount}
 }
 
 // recodePacks makes one pass if it is due.
 func (l *leader) recodePacks() error {
 	progress := &l.recodeProgress
-	view := l.topology.Load().view
-	rules := map[protocol.BucketID]recodeRule{}
-	for _, bucket := range view.Buckets() {
-		if (bucket.RecodePolicy != nil) && !bucket.IsDeleted {
-			rules[bucket.Id] = getRecodeRule(bucket.RecodePolicy, view.Settings())
-		}
-	}
+	rules := l.topology.Load().getRecodeRules()
 	if len(rules) == 0 {
 		*progress = recodeProgress{}
 		l.oversizedPackCount.Store(0)

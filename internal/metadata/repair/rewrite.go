@@ -53,7 +53,7 @@ func (l *leader) planRewrite(
 	settings := l.topology.Load().view.Settings()
 	for _, target := range codings {
 		r.header.DataFragmentCount = settings.ChooseDataFragmentCount(size, target.dataCount)
-		r.header.ParityFragmentCount = target.parityCount
+		r.header.ParityFragmentCount = max(target.parityCount, settings.ParityFragmentCount)
 		err = r.header.Validate()
 		if err == nil {
 			err = r.pickServers()
@@ -146,8 +146,8 @@ func (r *rewrite) callServer(address string, method protocol.Method, request, re
 
 func (r *rewrite) commitStripe(stripe *protocol.Stripe) error {
 	view := r.topology.Load().view
-	err := cmp.Or(placement.ValidateStripe(view, stripe.DiskIds), placement.CheckReplaced(view, stripe.DiskIds),
-		placement.CheckReturned(view, stripe.DiskIds))
+	err := cmp.Or(view.Settings().CheckParityCount(stripe), placement.ValidateStripe(view, stripe.DiskIds),
+		placement.CheckReplaced(view, stripe.DiskIds), placement.CheckReturned(view, stripe.DiskIds))
 	if err != nil {
 		return err
 	}

@@ -41,6 +41,8 @@ type topology struct {
 	// These scan the disks once for all leaders. listReopenedDisks has the latest records first.
 	listReopenedDisks                        func() []*protocol.Disk
 	getOpenCountSum, getUnreachableDisksHash func() uint64
+	// getRecodeRules returns a map that must not be modified.
+	getRecodeRules func() map[protocol.BucketID]recodeRule
 	// hasUnhealthyDisk ignores removed disks, which a stripe references only after a recovery.
 	hasUnhealthyDisk bool
 	hasReturnedDisk  bool
@@ -59,6 +61,7 @@ func newTopology(view *clustermap.View) *topology {
 	t.relabeledDisks = diskSet{}
 	t.getOpenCountSum = sync.OnceValue(view.SumDiskOpenCounts)
 	t.getUnreachableDisksHash = sync.OnceValue(view.HashUnreachableDisks)
+	t.getRecodeRules = sync.OnceValue(func() map[protocol.BucketID]recodeRule { return listRecodeRules(view) })
 	t.listReopenedDisks = sync.OnceValue(func() []*protocol.Disk {
 		// No stripe predates the first opening.
 		disks := slices.DeleteFunc(slices.Clone(view.Disks()), func(d *protocol.Disk) bool { return d.OpenCount <= 1 })

@@ -52,7 +52,7 @@ type staging struct {
 }
 
 // Stage encodes data and returns its descriptor once all k+m fragments are
-// durable. data holds 1 byte to k times MaxFragmentBytes, and is not retained.
+// durable. data holds 1 byte to MaxRequiredDataCount times MaxFragmentBytes, and is not retained.
 //
 // A fragment may reach several disks under one ID. The descriptor names one of
 // them, and the storage servers collect the other copies.
@@ -65,7 +65,9 @@ func (t *Transfer) StagePack(
 	ctx context.Context, attemptID protocol.AttemptID, data []byte, spanCount int,
 ) (*protocol.Stripe, error) {
 	settings := t.router.View().Settings()
-	dataCount := erasure.ChooseDataFragmentCount(len(data), settings)
+	// data may have been cut for a coding with more data fragments.
+	requiredCount := (len(data) + protocol.MaxFragmentBytes - 1) / protocol.MaxFragmentBytes
+	dataCount := max(erasure.ChooseDataFragmentCount(len(data), settings), requiredCount)
 	fragmentCount := dataCount + int(settings.ParityFragmentCount)
 	stripe := &protocol.Stripe{
 		AttemptId:         attemptID[:],

@@ -67,6 +67,7 @@ func newLocalCommand() *cobra.Command {
 		&options.Lease, "lease", 2*time.Second, "read lease and stage timeout; the repair delay is twice as long",
 	)
 	command.Flags().Uint32Var(&options.ShardCount, "shards", 0, "number of shards; by default the seed selects it")
+	command.Flags().BoolVar(&options.Grows, "grow", false, "change from 4+2 and 3 replicas to 8+3 and 5, and back")
 	command.Flags().StringSliceVar(&options.StopPromises, "stop-after", nil,
 		"promises whose violation skips the final checks")
 	command.Flags().StringSliceVar(&options.FaultKinds, "faults", nil,

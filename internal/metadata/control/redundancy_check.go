@@ -1,0 +1,209 @@
+package control
+
+// This file refuses a change of the coding, the rack rule or the replica count that the cluster cannot hold.
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+func hasCodingChanged(previous, updated *protocol.Settings) bool {
+	return (previous.DataFragmentCount != updated.DataFragmentCount) ||
+		(previous.ParityFragmentCount != updated.ParityFragmentCount)
+}
+
+func isRackRuleTighter(previous, updated *protocol.Settings) bool {
+	limit := updated.MaxFragmentsPerRack
+	return (limit > 0) && ((previous.MaxFragmentsPerRack == 0) || (limit < previous.MaxFragmentsPerRack))
+}
+
+func newRefusal(format string, arguments ...any) error {
+	return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, format, arguments...)
+}
+
+// checkRedundancyChange checks the draft's settings, which have just replaced previous.
+func (d *draft) checkRedundancyChange(previous *protocol.Settings, observed *observation, isForced bool) error {
+	updated := d.Settings
+	startsRecoding := updated.RecodesAllBuckets && !previous.RecodesAllBuckets
+	changesStripes := hasCodingChanged(previous, updated) || isRackRuleTighter(previous, updated) || startsRecoding
+	changesReplicas := previous.ReplicaCount != updated.ReplicaCount
+	if !changesStripes && !changesReplicas && (previous.MaxFragmentsPerRack == updated.MaxFragmentsPerRack) {
+		return nil
+	}
+	outdated := d.findLiveNode(func(node *protocol.Node) bool { return node.Revision < protocol.Revision4 })
+	if (outdated != nil) || (updated.Revision < protocol.Revision4) {
+		return newRefusal("the coding, the rack rule and the replica count can change only once every node runs "+
+			"v0.5.0; upgrade or remove node %q", outdated.GetName())
+	}
+	if updated.RecodesAllBuckets && (updated.GetEffectiveObjectLayout() < protocol.ObjectLayout2) {
+		return newRefusal("re-coding needs object layout 2; upgrade every client, and add --object-layout 2")
+	}
+	var err error
+	if !isForced {
+		err = d.checkMaintainedServers(previous)
+	}
+	if (err == nil) && changesStripes {
+		err = cmp.Or(d.checkRackLabels(previous), d.checkStripeWidths())
+	}
+	if (err == nil) && changesStripes && !isForced {
+		err = cmp.Or(d.checkZoneRuleIsKept(), d.checkStorageSpace(previous, observed))
+	}
+	if (err == nil) && changesReplicas {
+		err = d.checkReplicaCount(previous.ReplicaCount, observed, isForced)
+	}
+	return err
+}
+
+// checkMaintainedServers refuses a change that voids the check with which a present maintenance has started.
+func (d *draft) checkMaintainedServers(previous *protocol.Settings) error {
+	affectsRole := map[protocol.Role]bool{
+		protocol.Role_ROLE_METADATA: d.Settings.ReplicaCount != previous.ReplicaCount,
+		protocol.Role_ROLE_STORAGE: (d.Settings.ParityFragmentCount < previous.GetMinStoredParityCount()) ||
+			isRackRuleTighter(d.Settings, previous),
+	}
+	node := d.findLiveNode(func(node *protocol.Node) bool { return affectsRole[node.Role] && node.IsInMaintenance() })
+	if node != nil {
+		return newRefusal("node %q is in maintenance, and the new settings may not tolerate its stop; "+
+			"end the maintenance first, or use --force", node.Name)
+	}
+	return nil
+}
+
+func (d *draft) listActiveDisks() []*protocol.Disk {
+	return slices.DeleteFunc(slices.Clone(d.Disks), func(disk *protocol.Disk) bool { return disk.State != stateActive })
+}
+
+// checkRackLabels refuses a first rack rule while only some storage servers have a rack. The others would each count
+// as a rack, wherever they are.
+func (d *draft) checkRackLabels(previous *protocol.Settings) error {
+	if (previous.MaxFragmentsPerRack > 0) || (d.Settings.MaxFragmentsPerRack == 0) {
+		return nil
+	}
+	findServer := func(hasRack bool) *protocol.Node {
+		return d.findLiveNode(func(node *protocol.Node) bool {
+			return (node.Role == protocol.Role_ROLE_STORAGE) && ((node.Rack != node.GetMachineOrName()) == hasRack)
+		})
+	}
+	withRack, withoutRack := findServer(true), findServer(false)
+	if (withRack != nil) && (withoutRack != nil) {
+		return newRefusal("max_fragments_per_rack needs a rack for every storage server, but %q has one and %q has none",
+			withRack.Name, withoutRack.Name)
+	}
+	return nil
+}
+
+// checkStripeWidths requires disks for every stripe that may be written, rewritten or moved.
+func (d *draft) checkStripeWidths() error {
+	settings := d.Settings
+	machineCount := d.countPlaceableFragments(d.listActiveDisks())
+	parityCount := settings.ParityFragmentCount
+	checkWidth := func(fragmentCount uint32, subject string) error {
+		if fragmentCount > protocol.MaxStripeFragments {
+			return newRefusal("%s would have %d fragments, the limit is %d",
+				subject, fragmentCount, protocol.MaxStripeFragments)
+		}
+		if fragmentCount > machineCount {
+			return newRefusal("%s needs %d storage machines, but the cluster has %d that max_fragments_per_rack = %d "+
+				"lets one stripe use; add storage servers or racks first",
+				subject, fragmentCount, machineCount, settings.MaxFragmentsPerRack)
+		}
+		return nil
+	}
+	stored := settings.ComputeStoredBounds()
+	// A stripe stays one stripe, so a large one keeps its k when it gets more parity.
+	keptDataCount := min(stored.MaxDataCount, protocol.MaxRequiredDataCount)
+	err := cmp.Or(
+		checkWidth(settings.DataFragmentCount+parityCount, "the coding"),
+		checkWidth(stored.MaxFragmentCount, "a stored stripe of an earlier coding"),
+		checkWidth(keptDataCount+parityCount, "a large stripe of an earlier coding, with the new parity count,"),
+	)
+	for _, bucket := range d.Buckets {
+		policy := bucket.RecodePolicy
+		if (err == nil) && (policy != nil) && !bucket.IsDeleted {
+			fragmentCount := policy.DataFragmentCount + max(policy.ParityFragmentCount, parityCount)
+			err = checkWidth(fragmentCount, "the coding of bucket "+bucket.Name)
+		}
+	}
+	return err
+}
+
+func (d *draft) checkZoneRuleIsKept() error {
+	settings := d.Settings
+	if (settings.ZoneEpoch != 0) && !d.canSpreadOver(d.listDisksInService()) {
+		return newRefusal("%d+%d stripes would not fit with at most %d fragments in each zone, so the cluster would "+
+			"not survive the loss of one; choose more parity, or use --force",
+			settings.DataFragmentCount, settings.ParityFragmentCount, settings.ParityFragmentCount)
+	}
+	return nil
+}
+
+// checkStorageSpace estimates whether the stored data fits after the moves and the re-coding that the change starts.
+func (d *draft) checkStorageSpace(previous *protocol.Settings, observed *observation) error {
+	var requiredBytes uint64
+	if isRackRuleTighter(previous, d.Settings) {
+		requiredBytes = d.sumStoredBytes(observed)
+	}
+	if d.Settings.RecodesAllBuckets {
+		requiredBytes = max(requiredBytes, d.estimateRecodedBytes(observed))
+	}
+	usableBytes := d.computeUsableBytes(d.listActiveDisks(), requiredBytes, observed)
+	if usableBytes < requiredBytes {
+		return newRefusal("the stored data would need about %s, but distinct machines and racks have space for %s; "+
+			"add storage or delete objects first, or use --force",
+			humanize.IBytes(requiredBytes), humanize.IBytes(usableBytes))
+	}
+	return nil
+}
+
+// estimateRecodedBytes assumes full stripes in the most efficient coding of any bucket, so it errs toward less.
+func (d *draft) estimateRecodedBytes(observed *observation) uint64 {
+	parityCount := d.Settings.ParityFragmentCount
+	parityRatio := float64(parityCount) / float64(d.Settings.DataFragmentCount)
+	for _, bucket := range d.Buckets {
+		policy := bucket.RecodePolicy
+		if (policy.GetDataFragmentCount() > 0) && !bucket.IsDeleted {
+			parityRatio = min(parityRatio,
+				float64(max(policy.ParityFragmentCount, parityCount))/float64(policy.DataFragmentCount))
+		}
+	}
+	var objectBytes uint64
+	for _, report := range observed.groupReports {
+		objectBytes += report.ObjectBytes
+	}
+	return uint64(float64(objectBytes) * (1 + parityRatio))
+}
+
+func (d *draft) checkReplicaCount(previousCount uint32, observed *observation, isForced bool) error {
+	replicaCount := d.Settings.ReplicaCount
+	if (replicaCount == 1) && !isForced {
+		return newRefusal("with a replica_count of 1, the loss of one metadata disk loses objects; use --force")
+	}
+	machines := map[string]bool{}
+	var availableBytes, replicaBytes uint64
+	for _, node := range d.Nodes {
+		if (node.Role != protocol.Role_ROLE_METADATA) || (node.State != stateActive) {
+			continue
+		}
+		machines[node.Machine] = true
+		space := observed.nodes[node.Id].heartbeat.GetMetadataSpace()
+		availableBytes += space.GetAvailableBytes()
+		replicaBytes = max(replicaBytes, space.GetReplicaBytes())
+	}
+	if replicaCount < previousCount {
+		return nil
+	}
+	if len(machines) < int(replicaCount) {
+		return newRefusal("replica_count %d needs as many metadata machines, but the cluster has %d; "+
+			"add metadata servers first", replicaCount, len(machines))
+	}
+	addedBytes := uint64(replicaCount-previousCount) * uint64(len(d.Groups)) * replicaBytes
+	if (addedBytes > availableBytes) && !isForced {
+		return newRefusal("the new replicas need about %s, but the metadata servers have %s free; "+
+			"add metadata servers first, or use --force", humanize.IBytes(addedBytes), humanize.IBytes(availableBytes))
+	}
+	return nil
+}

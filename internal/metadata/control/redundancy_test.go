@@ -1,0 +1,105 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
+
+var changeTime = time.UnixMilli(1_000_000)
+
+func (f *mapFixture) changeSettings(observed *observation, modify func(*protocol.Settings)) error {
+	request := &protocol.UpdateSettingsRequest{Settings: f.Settings().CloneVT()}
+	modify(request.Settings)
+	return f.commit(func(d *draft) error { return d.changeSettings(request, observed, changeTime) })
+}
+
+func setCoding(dataCount, parityCount uint32) func(*protocol.Settings) {
+	return func(settings *protocol.Settings) {
+		settings.DataFragmentCount = dataCount
+		settings.ParityFragmentCount = parityCount
+	}
+}
+
+func newCodingFixture(t *testing.T) *mapFixture {
+	f := newMapFixture(t)
+	f.changeDraft(func(d *draft) { setCoding(4, 2)(d.Settings) })
+	f.addStorageNodes(8)
+	return f
+}
+
+func TestChangeThatTheClusterCannotHoldIsRefused(t *testing.T) {
+	f := newCodingFixture(t)
+	observed := newObservation()
+	observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{0: {ObjectBytes: 350 * gibibyte}}
+	for expectedMessage, modify := range map[string]func(*protocol.Settings){
+		"the coding needs 11 storage machines, but the cluster has 8": setCoding(8, 3),
+		"with the new parity count, needs 9 storage machines":         setCoding(1, 5),
+		"needs as many metadata machines, but the cluster has 3":      func(s *protocol.Settings) { s.ReplicaCount = 5 },
+		"loses objects; use --force":                                  func(s *protocol.Settings) { s.ReplicaCount = 1 },
+		"would need about 525 GiB":                                    func(s *protocol.Settings) { s.RecodesAllBuckets = true },
+	} {
+		require.ErrorContains(t, f.changeSettings(observed, modify), expectedMessage)
+	}
+	f.changeDraft(func(d *draft) {
+		node := getRecord(d.Nodes, testStorageNodeID)
+		node.Rack = node.Machine
+		getRecord(d.Nodes, testStorageNodeID+1).Rack = "rack-a"
+	})
+	limitRacks := func(s *protocol.Settings) { s.MaxFragmentsPerRack = 2 }
+	require.ErrorContains(t, f.changeSettings(observed, limitRacks), "needs a rack for every storage server")
+	f.changeDraft(func(d *draft) { getRecord(d.Nodes, testStorageNodeID).MaintenanceEndUnixMs = 1 })
+	require.ErrorContains(t, f.changeSettings(observed, setCoding(4, 1)), "is in maintenance")
+	f.changeDraft(func(d *draft) { getRecord(d.Nodes, testStorageNodeID).Revision = protocol.Revision3 })
+	require.ErrorContains(t, f.changeSettings(observed, setCoding(4, 3)), "once every node runs v0.5.0")
+}
+
+func TestChangeThatEndsTheZoneRuleIsRefused(t *testing.T) {
+	f := newCodingFixture(t)
+	f.changeDraft(func(d *draft) {
+		for _, node := range d.Nodes {
+			node.Zone = []string{"a", "b", "c"}[node.Id%3]
+		}
+		d.updateZoneEpoch()
+	})
+	require.ErrorContains(t, f.changeSettings(newObservation(), setCoding(5, 2)), "would not survive the loss of one")
+	require.NoError(t, f.changeSettings(newObservation(), setCoding(5, 3)))
+}
+
+func TestStoredBoundsNarrowOnlyAfterEveryCensusBehindTheFence(t *testing.T) {
+	f := newCodingFixture(t)
+	observed := newObservation()
+	advanceChange := func() { f.changeDraft(func(d *draft) { d.advanceRedundancyChange(observed) }) }
+	reportCensuses := func(shardCount uint32, fenceEpoch uint64) {
+		observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{}
+		for shardID := range protocol.ShardID(shardCount) {
+			census := &protocol.CodingCensus{FenceEpoch: fenceEpoch}
+			observed.groupReports[shardID] = &protocol.GroupReport{Repair: &protocol.RepairReport{CodingCensus: census}}
+		}
+		advanceChange()
+	}
+	require.NoError(t, f.changeSettings(observed, setCoding(2, 3)))
+	require.NoError(t, f.changeSettings(observed, func(s *protocol.Settings) { s.StoredCodings = nil }))
+	shardCount := f.Settings().ShardCount
+	reportCensuses(shardCount, 0)
+	require.EqualValues(t, 2, f.Settings().GetMinAcceptedParityCount())
+	require.ErrorContains(t, newDraft(f.Delta(0)).checkFailureDomains(f.Disks()[:5]), "may have 6 fragments")
+
+	observed.clusterTime = changeTime.Add(graceStageTimeouts * f.Settings().StageTimeout())
+	advanceChange()
+	require.EqualValues(t, 3, f.Settings().GetMinAcceptedParityCount())
+	fenceEpoch := f.Settings().StoredCodings.FenceEpoch
+	reportCensuses(shardCount, fenceEpoch-1)
+	reportCensuses(shardCount-1, fenceEpoch)
+	require.EqualValues(t, 2, f.Settings().GetMinStoredParityCount())
+	reportCensuses(shardCount, fenceEpoch)
+	require.EqualValues(t, 3, f.Settings().GetMinStoredParityCount())
+	require.False(t, f.Settings().MayHaveEarlierCodings())
+
+	f.changeDraft(func(d *draft) { d.recountCodings(0) })
+	reportCensuses(shardCount, fenceEpoch)
+	require.EqualValues(t, 2, f.Settings().GetMinStoredParityCount(), "a recovered shard may have earlier stripes")
+}

@@ -1,0 +1,24 @@
+package faults
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSimulatedGrowth(t *testing.T) {
+	if testing.Short() {
+		t.Skip("TestSimulatedCluster runs the one seed of a short run")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := newOptions(t, *firstSeed)
+		options.Duration = 3 * time.Minute
+		options.Grows = true
+		report := simulateFaults(t, options, shortLease)
+		require.Positive(t, report.FaultCounts["(redundancy raised)"])
+		require.Positive(t, report.FaultCounts["(redundancy lowered)"])
+	})
+}

@@ -1,0 +1,26 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfASettingsChangeHasAFailingTest(t *testing.T) {
+	const control, cluster = "./internal/metadata/control", "./test/metadata"
+	makeRule := func(path, original, replacement, packagePath, testName string) testedRule {
+		return testedRule{substitution{"internal/" + path, original, replacement}, packagePath, testName}
+	}
+	requireFailingTests(t, map[string]testedRule{
+		"witness-parity": makeRule("cluster/clustermap/witnesses.go", "group.OutgoingParityCount", "group.ParityCount",
+			control, "TestWitnessQuorumChangesOnlyThroughAJointGroup"),
+		"census-epoch": makeRule("metadata/control/redundancy_change.go", "census.GetFenceEpoch() != stored.FenceEpoch",
+			"census == nil", control, "TestStoredBoundsNarrowOnlyAfterEveryCensusBehindTheFence"),
+		"census-fence": makeRule("metadata/repair/census.go", "{MinPlacementEpoch: fenceEpoch}", "{}",
+			cluster, "TestCensusFencesALeaderWithAnEarlierMap"),
+		"grace-end": makeRule("protocol/coding.go", "s.StoredCodings.GetFenceEpoch() == 0", "true",
+			cluster, "TestStripeOfEarlierCodingCommitsOnlyDuringTheGracePeriod"),
+		"stored-parity": makeRule("metadata/control/redundancy_change.go", "bounds.MergeBounds(census.Bounds)", "",
+			cluster, "TestToleranceRisesOnlyOnceEveryStripeIsRecoded"),
+		"rack-scan": makeRule("metadata/control/redundancy_change.go", "\t\td.relabelStorageServers()\n", "",
+			cluster, "TestStripesFollowATighterRackRule"),
+		"rebuild-priority": makeRule("metadata/repair/rebuild.go", "int(t.view.Settings().GetMinStoredParityCount()) - 1",
+			"priorityMove", cluster, "TestStripeWithMoreParityThanTheClusterIsRepaired"),
+	})
+}
