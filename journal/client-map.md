@@ -51,4 +51,10 @@ Only the three requests with which a recovery installs a map may exceed 4 MiB.
   If the changes are corrupt, both files are discarded, since the older map alone could lack a witness's seal.
 - Each process still copies one pointer per disk for a change of a disk, and a client then builds its pickers again. Other changes no longer cause that.
 
-**Review.** A model that had not written the code found no defect in the cache or the two files. But finished drains, replaced disks and returned disks were outside the plan's bound: 50,000 of them made an entry of over 6 MB, which would have stopped every plan. Each now has 512 KiB (`TestPlansThatChangeMostDisksOnceFitInLogEntries`). By reading, these remain unbounded: a maintenance that reactivates about 34,000 lost disks, a batch of drains of as many, and a plan that changes 4,096 nodes with labels of 1 KB each.
+**Review.** A model that had not written the code found no defect in the cache or the two files. But finished drains, replaced disks and returned disks were outside the plan's bound: 50,000 of them made an entry of over 6 MB, which would have stopped every plan. Each now has 512 KiB (`TestPlansThatChangeMostDisksOnceFitInLogEntries`). Three more were unbounded, and are no longer:
+
+| Change | Bound |
+|---|---|
+| A maintenance that reactivates about 34,000 lost disks | It changes a bounded part, and the plans do the rest. With this fourth such step, each has 384 KiB |
+| A batch of drains of as many | A batch whose entry is too large is halved, whatever its requests. An estimate for each kind of request would have needed upkeep |
+| A plan that changes 4,096 nodes with labels of 1 KB each | All nodes' records may have 1 MiB, which a registration checks. A budget in the plan would not have covered a maintenance or a new rack rule |

@@ -13,7 +13,7 @@ const (
 	// maxPlannedDiskBytes keeps a plan within one log entry. The next plans change the remaining disks.
 	maxPlannedDiskBytes = 1 << 20
 	// maxSelectedDiskBytes bounds each further step of a plan that can change any number of disks.
-	maxSelectedDiskBytes = maxPlannedDiskBytes / 2
+	maxSelectedDiskBytes = 384 << 10
 	// maxSpaceUpdateCount bounds the disks whose space a plan updates without urgency.
 	maxSpaceUpdateCount = 512
 )

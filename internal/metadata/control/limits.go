@@ -18,6 +18,8 @@ const (
 	MaxGrantsPerKey = 64
 	// MaxTopologyBytes bounds the nodes, disks and groups.
 	MaxTopologyBytes = 10 << 20
+	// MaxNodeBytes bounds the nodes, since one plan or request can change them all.
+	MaxNodeBytes = 1 << 20
 	// MaxAccessBytes bounds the buckets and keys.
 	MaxAccessBytes = 8 << 20
 	MaxMapBytes    = clustermap.MaxBytes
@@ -38,6 +40,20 @@ func (d *draft) checkTopologyCapacity(addedNodeCount, addedDiskCount, addedBytes
 		return newLimitError(MaxTopologyBytes, "bytes of nodes and disks")
 	}
 	return d.checkMapSize(addedBytes)
+}
+
+// checkNodeCapacity checks that the map can take listed in place of registered, which may be nil. A node whose address
+// and labels do not grow always passes.
+func (d *draft) checkNodeCapacity(registered, listed *protocol.Node) error {
+	countTextBytes := func(node *protocol.Node) int {
+		return len(node.GetName()) + len(node.GetAddress()) + len(node.GetPublicUrl()) + len(node.GetMachineOrName()) +
+			len(node.GetRack()) + len(node.GetZone())
+	}
+	addedBytes := countTextBytes(listed) - countTextBytes(registered)
+	if (addedBytes > 0) && ((&protocol.ClusterMap{Nodes: excludeRemoved(d.Nodes)}).SizeVT()+addedBytes > MaxNodeBytes) {
+		return newLimitError(MaxNodeBytes, "bytes of nodes; use shorter names and labels")
+	}
+	return nil
 }
 
 // checkAccessCapacity checks that the map can hold its buckets and, unless it is nil, addedKey.

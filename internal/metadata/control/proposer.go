@@ -2,10 +2,13 @@ package control
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -14,14 +17,18 @@ const (
 	proposalTimeout  = 5 * time.Second
 	// registrationInterval follows an epoch that registered a node, so that nodes which start together share epochs.
 	registrationInterval = 200 * time.Millisecond
-	// These keep a batch within one log entry, and within proposalTimeout at the largest map.
+	// These keep most batches within one log entry, and all within proposalTimeout at the largest map.
 	maxBatchLength = 128
 	maxBatchBytes  = 1 << 20
 )
 
+var errEntryTooLarge = protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+	"the change of the cluster map exceeds a log entry of %d bytes", multiraft.MaxProposalBytes)
+
 // change is one queued modification of the map.
 type change struct {
 	// apply runs on the proposer's goroutine. If it fails, it has left the draft unchanged.
+	// It runs again on a new draft if its batch is halved.
 	apply          func(*draft) error
 	isRegistration bool
 	// sizeBytes estimates the changed records, if they can be many.
@@ -78,21 +85,30 @@ func (s *Service) runProposer() {
 			batch = append(batch, <-s.changes)
 			sizeBytes += batch[len(batch)-1].sizeBytes
 		}
-		epoch, isChanged, err := s.proposeBatch(batch)
-		hasRegistration := false
-		for _, queued := range batch {
-			hasRegistration = hasRegistration || queued.isRegistration
-			queued.epoch = epoch
-			if err != nil {
-				// A refusal may depend on an earlier change of the batch, so it is withdrawn as well.
-				queued.err = err
-			}
-			close(queued.done)
-		}
+		isChanged := commitBatch(batch, s.proposeBatch)
+		hasRegistration := slices.ContainsFunc(batch, func(queued *change) bool { return queued.isRegistration })
 		if isChanged && hasRegistration && (len(s.changes) < maxBatchLength) {
 			_ = async.Sleep(s.ctx, registrationInterval)
 		}
 	}
+}
+
+// commitBatch ends every change of batch. It halves a batch that does not fit in a log entry.
+func commitBatch(batch []*change, propose func([]*change) (uint64, bool, error)) (isChanged bool) {
+	epoch, isChanged, err := propose(batch)
+	if errors.Is(err, errEntryTooLarge) && (len(batch) > 1) {
+		isChanged = commitBatch(batch[:len(batch)/2], propose)
+		return commitBatch(batch[len(batch)/2:], propose) || isChanged
+	}
+	for _, queued := range batch {
+		queued.epoch = epoch
+		if err != nil {
+			// A refusal may depend on an earlier change of the batch, so it is withdrawn as well.
+			queued.err = err
+		}
+		close(queued.done)
+	}
+	return isChanged
 }
 
 func isBatchFull(batch []*change, sizeBytes int) bool {
@@ -117,6 +133,9 @@ func (s *Service) proposeBatch(batch []*change) (epoch uint64, isChanged bool, e
 	entry, err := encodeMap(delta)
 	if err != nil {
 		return 0, false, err
+	}
+	if len(entry) > multiraft.MaxProposalBytes {
+		return 0, false, errEntryTooLarge
 	}
 	if len(delta.Buckets) > 0 {
 		s.proposedBucketEpoch.Store(delta.Epoch)

@@ -170,7 +170,7 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 	}
 	switch {
 	case node == nil:
-		return d.checkTopologyCapacity(1, 0, listed.SizeVT())
+		return cmp.Or(d.checkTopologyCapacity(1, 0, listed.SizeVT()), d.checkNodeCapacity(nil, listed))
 	case node.State == stateRemoved:
 		return protocol.Errorf(
 			protocol.Code_PRECONDITION_FAILED,
@@ -183,7 +183,7 @@ func (d *draft) checkRegistration(node *protocol.Node, request *protocol.Registe
 			listed.Role,
 		)
 	}
-	return nil
+	return d.checkNodeCapacity(node, listed)
 }
 
 func (d *draft) updateNode(node *protocol.Node, request *protocol.RegisterNodeRequest) *protocol.Node {
