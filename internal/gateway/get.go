@@ -134,7 +134,7 @@ func (c *call) sendVersion(
 		connlimit.LimitUnsentBytes(c.request.Context(), maxUnsentBytes)
 		objectio.StartSpeculatively(reader)
 	}
-	return c.sendBody(reader, selected)
+	return c.sendBody(reader, &info.ObjectInfo, selected)
 }
 
 // selectRange makes reader deliver a non-empty range of its version.

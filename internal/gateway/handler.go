@@ -24,6 +24,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
 	"github.com/curlew-genomics/cpstore/internal/gateway/scheduler"
+	"github.com/curlew-genomics/cpstore/internal/gateway/sharedread"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -60,6 +61,7 @@ type gateway struct {
 	transferBudget  budget
 	xmlBudget       budget
 	pipelineSlots   chan struct{}
+	smallReads      sharedread.Group[contentRange]
 	requestCount    *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
 
 // responseBody delays the status until the first verified bytes exist, so that
@@ -18,11 +20,30 @@ type responseBody struct {
 	admittedBytes int64
 }
 
-// sendBody sends the status and the bytes of selected, which source delivers.
-func (c *call) sendBody(source io.WriterTo, selected selection) error {
+// contentRange names the bytes of a small response. Each request has looked its version up itself, so sharing them
+// changes no answer. It includes the access key, so that no request waits in the queue of another key.
+type contentRange struct {
+	keyID, bucket, key string
+	version            uint64
+	// A bucket that is created again, or a recovered shard, may repeat a version.
+	writeID        objectio.WriteID
+	checksum       objectio.Checksum
+	offset, length int64
+}
+
+// sendBody sends the status and the selected bytes of info's version, which source delivers.
+func (c *call) sendBody(source io.WriterTo, info *objectio.ObjectInfo, selected selection) error {
 	body := &responseBody{call: c, socket: getConnection(c.request).socket, selection: selected}
-	body.admitNextBlock()
-	_, err := source.WriteTo(body)
+	if isLargeTransfer(selected.length) {
+		body.admitNextBlock()
+		_, err := source.WriteTo(body)
+		return cmp.Or(err, body.flushBatch())
+	}
+	name := contentRange{
+		keyID: c.authorization.AccessKey, bucket: c.bucket, key: c.key, offset: selected.offset, length: selected.length,
+		version: info.Version, writeID: info.WriteID, checksum: info.Checksum,
+	}
+	err := c.smallReads.CopyBytes(c.ctx, name, int(selected.length), body, source)
 	return cmp.Or(err, body.flushBatch())
 }
 
