@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"crypto/md5"
 	"encoding/hex"
 	"hash"
 	"io"
@@ -41,7 +42,6 @@ type content struct {
 
 	pipeline                          digest.Pipeline
 	md5Hash, sha256Hash, checksumHash hash.Hash
-	releaseMD5                        func()
 
 	// What the client declared. Empty values are not checked.
 	declaredMD5, declaredSHA256 []byte
@@ -64,18 +64,14 @@ func (c *call) newContent(source io.Reader, size int64, limit sizeLimit, declare
 		call: c, source: source, size: size, limit: limit, declared: declared,
 		pipeline: digest.Pipeline{Slots: c.pipelineSlots},
 	}
-	b.md5Hash, b.releaseMD5 = newMD5()
-	b.pipeline.Add(b.md5Hash)
+	b.md5Hash = b.pipeline.Add(md5.New())
 	if declared.algorithm != nil {
 		b.checksumHash = b.pipeline.Add(declared.algorithm.New())
 	}
 	return b, nil
 }
 
-func (b *content) close() {
-	b.pipeline.Close()
-	b.releaseMD5()
-}
+func (b *content) close() { b.pipeline.Close() }
 
 func (b *content) Read(destination []byte) (int, error) {
 	if b.isAtEnd {

@@ -34,7 +34,7 @@ type contentRange struct {
 // sendBody sends the status and the selected bytes of info's version, which source delivers.
 func (c *call) sendBody(source io.WriterTo, info *objectio.ObjectInfo, selected selection) error {
 	body := &responseBody{call: c, socket: getConnection(c.request).socket, selection: selected}
-	if isLargeTransfer(selected.length) || (prototype == "unshared") {
+	if isLargeTransfer(selected.length) {
 		body.admitNextBlock()
 		_, err := source.WriteTo(body)
 		return cmp.Or(err, body.flushBatch())

@@ -113,11 +113,7 @@ func (s *Server) CloseConnections(match func(keyID string) bool) {
 func (s *Server) Serve(listener net.Listener) error {
 	limited := connlimit.NewListener(listener, s.limits)
 	s.listener.Store(limited)
-	serve := s.Server.Serve
-	if prototype == "loop" {
-		serve = s.serveMinimally
-	}
-	err := serve(framingListener{Listener: limited, tlsConfig: s.tlsConfig, proxies: s.proxies})
+	err := s.Server.Serve(framingListener{Listener: limited, tlsConfig: s.tlsConfig, proxies: s.proxies})
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
