@@ -58,45 +58,45 @@ var objectListingParameters = newSet(
 // repeatsResponse reports whether the client has copied the headers of a response: only those carry versionHeader.
 func repeatsResponse(header http.Header) bool { return header[versionHeader] != nil }
 
-func (c *call) refuseUnsupportedInput() error {
-	for name, values := range c.query {
-		if !c.operation.acceptsParameter(name, values[0]) {
+func (r *s3Request) refuseUnsupportedInput() error {
+	for name, values := range r.query {
+		if !r.operation.acceptsParameter(name, values[0]) {
 			return apierror.NotImplemented.Errorf(
-				"the query parameter %.64q is not supported with %s", name, c.request.Method)
+				"the query parameter %.64q is not supported with %s", name, r.request.Method)
 		}
-		if (c.operation.resource == serviceResource) && objectListingParameters[name] {
+		if (r.operation.resource == serviceResource) && objectListingParameters[name] {
 			return apierror.InvalidRequest.Errorf("the parameter %q lists objects, but the request names no bucket; "+
 				"use path-style addressing, or set the gateway's domain for virtual-host addressing", name)
 		}
 		// Handlers read the first value only.
-		isObeyed := (name == c.operation.subresource) || slices.Contains(c.operation.parameters, name)
+		isObeyed := (name == r.operation.subresource) || slices.Contains(r.operation.parameters, name)
 		if isObeyed && slices.ContainsFunc(values, func(value string) bool { return value != values[0] }) {
 			return apierror.InvalidArgument.Errorf("the query parameter %q has several values", name)
 		}
 	}
-	if c.form != nil {
-		err := c.form.refuseDigestHeaders()
+	if r.form != nil {
+		err := r.form.refuseDigestHeaders()
 		if err != nil {
 			return err
 		}
-		err = c.refuseUnsupportedHeaders(c.form.requestHeader)
+		err = r.refuseUnsupportedHeaders(r.form.requestHeader)
 		if err != nil {
 			return err
 		}
 	}
-	return c.refuseUnsupportedHeaders(c.request.Header)
+	return r.refuseUnsupportedHeaders(r.request.Header)
 }
 
-func (c *call) refuseUnsupportedHeaders(header http.Header) error {
+func (r *s3Request) refuseUnsupportedHeaders(header http.Header) error {
 	for name, values := range header {
 		switch {
 		case (name == writeIDHeader) && repeatsResponse(header):
-		case c.operation.acceptsHeader(name, values):
+		case r.operation.acceptsHeader(name, values):
 		case strings.HasSuffix(name, "-Expected-Bucket-Owner"):
 			return apierror.AccessDenied.Errorf("the bucket's owner is %q, not %.64q", clusterOwner.ID, values[0])
 		default:
 			return apierror.NotImplemented.Errorf(
-				"the header %.64q, or its value, is not supported by %s", strings.ToLower(name), c.operation.name)
+				"the header %.64q, or its value, is not supported by %s", strings.ToLower(name), r.operation.name)
 		}
 	}
 	return nil

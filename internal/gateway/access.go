@@ -44,14 +44,14 @@ func (c *call) authenticate() error {
 }
 
 // restoreHeaders moves back the headers that a presigner has put into the query, so that they are obeyed or refused.
-func (c *call) restoreHeaders() error {
-	header := c.authorization.ExtractHeaders(c.query)
+func (r *s3Request) restoreHeaders() error {
+	header := r.authorization.ExtractHeaders(r.query)
 	removePlaceholderChecksum(header)
 	for name, values := range header {
 		if !isToken(name) {
 			return apierror.InvalidArgument.Errorf("the query parameter %.64q is not a valid header name", name)
 		}
-		c.request.Header[name] = values
+		r.request.Header[name] = values
 	}
 	return nil
 }
@@ -163,12 +163,12 @@ func (c *call) authorizeBucketChange() error {
 }
 
 // newCaller describes the client to the metadata servers, which apply its grants and name it in the audit log.
-func (c *call) newCaller() *protocol.Caller {
+func (r *s3Request) newCaller() *protocol.Caller {
 	// A proxy may forward any text as the address.
 	const maxAddressBytes = 64
-	host := c.getClientHost()
+	host := r.getClientHost()
 	address := strings.ToValidUTF8(host[:min(len(host), maxAddressBytes)], "?")
-	return &protocol.Caller{KeyId: c.authorization.AccessKey, Address: address}
+	return &protocol.Caller{KeyId: r.authorization.AccessKey, Address: address}
 }
 
 // checkRevocation stops a transfer in progress. A key's grants never change, so only revocation matters.

@@ -20,10 +20,10 @@ var representationHeaders = []string{
 }
 
 // parseAttributes returns the metadata and the tags in the request's headers. SystemMetadata is not nil.
-func (c *call) parseAttributes() (objectio.UploadOptions, error) {
+func (r *s3Request) parseAttributes() (objectio.UploadOptions, error) {
 	attributes := objectio.UploadOptions{SystemMetadata: map[string]string{}}
 	userMetadataBytes := 0
-	for name, values := range c.request.Header {
+	for name, values := range r.request.Header {
 		userName, isUserMetadata := strings.CutPrefix(name, userMetadataPrefix)
 		if !isUserMetadata && !slices.Contains(representationHeaders, name) {
 			continue
@@ -54,7 +54,7 @@ func (c *call) parseAttributes() (objectio.UploadOptions, error) {
 		)
 	}
 	var err error
-	attributes.Tags, err = parseTaggingHeader(c.request.Header.Get("X-Amz-Tagging"))
+	attributes.Tags, err = parseTaggingHeader(r.request.Header.Get("X-Amz-Tagging"))
 	return attributes, err
 }
 

@@ -28,9 +28,9 @@ type checksum struct {
 }
 
 // parseChecksum returns the checksum that the request's headers declare or announce.
-func (c *call) parseChecksum() (checksum, error) {
+func (r *s3Request) parseChecksum() (checksum, error) {
 	var declared checksum
-	for name, values := range c.request.Header {
+	for name, values := range r.request.Header {
 		var algorithmName string
 		switch {
 		case name == "X-Amz-Trailer", name == "X-Amz-Sdk-Checksum-Algorithm", name == "X-Amz-Checksum-Algorithm":

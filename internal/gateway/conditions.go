@@ -20,24 +20,24 @@ func quoteETag(etag string) string { return `"` + etag + `"` }
 func unquoteETag(etag string) string { return strings.Trim(etag, "\" \t") }
 
 // parseWriteCondition returns the condition that the commit must evaluate.
-func (c *call) parseWriteCondition() (objectio.Condition, error) {
+func (r *s3Request) parseWriteCondition() (objectio.Condition, error) {
 	var condition objectio.Condition
 	var err error
-	values, isSet := c.request.Header["If-Match"]
+	values, isSet := r.request.Header["If-Match"]
 	if isSet {
 		condition.IfETag, condition.IfExists, err = parseWriteETag(values[0])
 		if err != nil {
 			return condition, err
 		}
 	}
-	values, isSet = c.request.Header["If-None-Match"]
+	values, isSet = r.request.Header["If-None-Match"]
 	if isSet {
 		condition.IfNotETag, condition.IfAbsent, err = parseWriteETag(values[0])
 		if err != nil {
 			return condition, err
 		}
 	}
-	values, isSet = c.request.Header[ifVersionHeader]
+	values, isSet = r.request.Header[ifVersionHeader]
 	if isSet {
 		condition.IfVersion, err = strconv.ParseUint(values[0], 10, 64)
 		if err != nil || condition.IfVersion == 0 {
@@ -133,4 +133,10 @@ func parseDate(values []string) (date time.Time, isSet bool) {
 	}
 	date, err := http.ParseTime(values[0])
 	return date, err == nil
+}
+
+// hasETagCondition reports whether the client guards against an overwrite itself.
+func (r *s3Request) hasETagCondition(headerName string) bool {
+	etags := r.request.Header.Get(headerName)
+	return etags != "" && !containsETag(etags, "*")
 }

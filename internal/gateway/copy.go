@@ -214,8 +214,8 @@ func (c *call) removeUnconfirmedSourceVersionID(selected copySource) {
 	}
 }
 
-func (c *call) parseDirective(headerName string) (isReplace bool, err error) {
-	directive := c.request.Header.Get(headerName)
+func (r *s3Request) parseDirective(headerName string) (isReplace bool, err error) {
+	directive := r.request.Header.Get(headerName)
 	if directive != "" && directive != "COPY" && directive != "REPLACE" {
 		return false, apierror.InvalidArgument.Errorf(
 			"%s is %.32q, expected COPY or REPLACE", strings.ToLower(headerName), directive,

@@ -94,24 +94,24 @@ func (c *call) pinNullSource(condition objectio.Condition, sourceVersion uint64)
 
 // startsWholeCopy reports whether a CreateMultipartUpload starts the copy of a whole object. s3cmd then repeats the
 // headers of a HEAD response. s3fs-fuse sends a metadata directive for chmod, chown and utime, but not for ftruncate.
-func (c *call) startsWholeCopy() bool {
-	replacesMetadata := c.request.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
-	return repeatsResponse(c.request.Header) || (replacesMetadata && isS3fsFuse(c.request.UserAgent()))
+func (r *s3Request) startsWholeCopy() bool {
+	replacesMetadata := r.request.Header.Get("X-Amz-Metadata-Directive") == "REPLACE"
+	return repeatsResponse(r.request.Header) || (replacesMetadata && isS3fsFuse(r.request.UserAgent()))
 }
 
 func isS3fsFuse(userAgent string) bool { return strings.HasPrefix(userAgent, "s3fs/") }
 
 // copiesWholeObject reports whether the client's ranges are meant to cover the source. These clients may plan them
 // from an earlier size than that of their last HEAD, so the range guard does not notice an overwrite in between.
-func (c *call) copiesWholeObject(selected copySource) bool {
-	userAgent := c.request.UserAgent()
+func (r *s3Request) copiesWholeObject(selected copySource) bool {
+	userAgent := r.request.UserAgent()
 	if isS3fsFuse(userAgent) {
 		// s3fs-fuse copies from another key only to rename it.
-		return selected.isCopiedWhole || (selected.bucket != c.bucket) || (selected.key != c.key)
+		return selected.isCopiedWhole || (selected.bucket != r.bucket) || (selected.key != r.key)
 	}
 	if findProduct(userAgent, "aiobotocore/") != "" {
 		// s3fs has no product of its own. Another program on aiobotocore can pin the source to copy a prefix of it.
-		return !hasFixedContent(selected.versionID) && !c.hasETagCondition(copySourceHeader+"-If-Match")
+		return !hasFixedContent(selected.versionID) && !r.hasETagCondition(copySourceHeader+"-If-Match")
 	}
 	return selected.isCopiedWhole || strings.HasPrefix(userAgent, "rclone/") || (findS3Subcommand(userAgent) != "")
 }

@@ -110,14 +110,14 @@ func (c *call) reportError(err error) {
 
 // getCodeName renames a refusal, except that of a write which asked for an absent key and found one that exists.
 // `aws s3` takes every PreconditionFailed for the effect of --no-overwrite, and silently exits with 0.
-func (c *call) getCodeName(code apierror.Code, err error) string {
+func (r *s3Request) getCodeName(code apierror.Code, err error) string {
 	if code != apierror.PreconditionFailed {
 		return code.Name
 	}
 	clientError, isClientError := errors.AsType[*objectio.Error](err)
 	hasFoundKey := isClientError && (clientError.CurrentVersion != 0)
-	isRequested := !c.operation.isRead() && hasFoundKey && (c.request.Header["If-None-Match"] != nil)
-	if !isRequested && (findProduct(c.request.UserAgent(), "md/command#s3.") != "") {
+	isRequested := !r.operation.isRead() && hasFoundKey && (r.request.Header["If-None-Match"] != nil)
+	if !isRequested && (findProduct(r.request.UserAgent(), "md/command#s3.") != "") {
 		return "ImplicitPreconditionFailed"
 	}
 	return code.Name

@@ -47,9 +47,9 @@ type uploadForm struct {
 	fileSizeBytes int64
 }
 
-func (c *call) isFormUpload() bool {
-	return (c.request.Method == http.MethodPost) && (c.key == "") && (len(c.query) == 0) &&
-		strings.HasPrefix(c.request.Header.Get("Content-Type"), formContentType)
+func (r *s3Request) isFormUpload() bool {
+	return (r.request.Method == http.MethodPost) && (r.key == "") && (len(r.query) == 0) &&
+		strings.HasPrefix(r.request.Header.Get("Content-Type"), formContentType)
 }
 
 // parseForm sets form, and returns its unverified signature.

@@ -83,8 +83,8 @@ func (c *call) selectRestartStep() protocol.ReadStep {
 }
 
 // isVersionPinned reports whether a condition of the request refers to a version that the client expects to read.
-func (c *call) isVersionPinned() bool {
-	header := c.request.Header
+func (r *s3Request) isVersionPinned() bool {
+	header := r.request.Header
 	return (header["If-Match"] != nil) || (header["If-Unmodified-Since"] != nil) || (header["If-Range"] != nil)
 }
 

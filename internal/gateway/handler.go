@@ -102,21 +102,10 @@ func NewHandler(options Options) http.Handler {
 // call is the state of one request.
 type call struct {
 	*gateway
+	s3Request
 	ctx      context.Context
-	request  *http.Request
 	response *timedResponse
 	id       string
-
-	bucket, key string
-	query       url.Values
-	operation   *operation
-	// versionID is 0 unless the query selects a version.
-	versionID objectio.VersionID
-
-	authorization *sigv4.Authorization
-	chunkSigner   sigv4.ChunkSigner
-	// form is set only in PostObject.
-	form *uploadForm
 
 	reservations []connlimit.Reservation[flow]
 	// hasBodyTimedOut tells a timeout from a disconnect: net/http cancels ctx after either.
@@ -130,7 +119,7 @@ type call struct {
 func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
 	c := &call{
-		gateway: g, ctx: request.Context(), request: request, operation: &unknownOperation,
+		gateway: g, ctx: request.Context(), s3Request: s3Request{request: request, operation: &unknownOperation},
 		response: &timedResponse{ResponseWriter: response, timeout: writeBlockTimeout},
 		id:       strconv.FormatUint(rand.Uint64()|1<<63, 16),
 	}

@@ -26,8 +26,8 @@ func parseCount(name, text string, defaultCount, maximum int) (int, error) {
 // keyEncoding is the request's encoding-type: "url" or empty.
 type keyEncoding string
 
-func (c *call) parseKeyEncoding() (keyEncoding, error) {
-	encoding := c.query.Get("encoding-type")
+func (r *s3Request) parseKeyEncoding() (keyEncoding, error) {
+	encoding := r.query.Get("encoding-type")
 	if encoding != "" && encoding != "url" {
 		return "", apierror.InvalidArgument.Errorf("encoding-type is %.32q, expected url", encoding)
 	}
@@ -69,14 +69,14 @@ type objectEntry struct {
 }
 
 // parseListing returns the options of the page after startAfter, and a response without entries.
-func (c *call) parseListing(startAfter string) (objectio.ListOptions, listing, error) {
-	encoding, encodingErr := c.parseKeyEncoding()
-	limit, limitErr := parseCount("max-keys", c.query.Get("max-keys"), objectio.MaxPageSize, objectio.MaxPageSize)
+func (r *s3Request) parseListing(startAfter string) (objectio.ListOptions, listing, error) {
+	encoding, encodingErr := r.parseKeyEncoding()
+	limit, limitErr := parseCount("max-keys", r.query.Get("max-keys"), objectio.MaxPageSize, objectio.MaxPageSize)
 	options := objectio.ListOptions{
-		Prefix: c.query.Get("prefix"), Delimiter: c.query.Get("delimiter"), StartAfter: startAfter, Limit: limit,
+		Prefix: r.query.Get("prefix"), Delimiter: r.query.Get("delimiter"), StartAfter: startAfter, Limit: limit,
 	}
 	result := listing{
-		Name: c.bucket, Prefix: encoding.encode(options.Prefix), Delimiter: encoding.encode(options.Delimiter),
+		Name: r.bucket, Prefix: encoding.encode(options.Prefix), Delimiter: encoding.encode(options.Delimiter),
 		MaxKeys: limit, EncodingType: encoding,
 	}
 	return options, result, cmp.Or(encodingErr, limitErr)

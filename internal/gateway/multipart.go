@@ -13,7 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/gateway/digest"
 )
 
-func (c *call) getUploadID() string { return c.query.Get("uploadId") }
+func (r *s3Request) getUploadID() string { return r.query.Get("uploadId") }
 
 func (c *call) createUpload() error {
 	attributes, err := c.parseAttributes()
@@ -70,8 +70,8 @@ func selectChecksumType(declared checksum, requestedType string) (string, error)
 	)
 }
 
-func (c *call) parsePartNumber() (int, error) {
-	text := c.query.Get("partNumber")
+func (r *s3Request) parsePartNumber() (int, error) {
+	text := r.query.Get("partNumber")
 	partNumber, err := strconv.Atoi(text)
 	if err != nil || partNumber < 1 || partNumber > objectio.MaxPartCount {
 		return 0, apierror.InvalidArgument.Errorf("partNumber is %.32q, expected 1 to %d", text, objectio.MaxPartCount)

@@ -119,12 +119,12 @@ func (c *call) findFirstCompletion(
 	return c.findFirstResult(write, tryErr)
 }
 
-func (c *call) getObjectURL() string {
+func (r *s3Request) getObjectURL() string {
 	scheme := "http://"
-	if isTLS(c.request) {
+	if isTLS(r.request) {
 		scheme = "https://"
 	}
-	return scheme + c.request.Host + sigv4.EscapePath(c.request.URL.Path)
+	return scheme + r.request.Host + sigv4.EscapePath(r.request.URL.Path)
 }
 
 func (c *call) parseCompletion() (*completion, error) {

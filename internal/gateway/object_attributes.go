@@ -62,18 +62,18 @@ func (c *call) getObjectAttributes() error {
 }
 
 // pageObjectParts returns the requested page of parts, numbered as selectPart numbers them, or nil if there are none.
-func (c *call) pageObjectParts(parts []objectio.PartInfo) (*objectParts, error) {
+func (r *s3Request) pageObjectParts(parts []objectio.PartInfo) (*objectParts, error) {
 	if len(parts) == 0 {
 		return nil, nil
 	}
 	limit, err := parseCount(
-		"x-amz-max-parts", c.request.Header.Get("X-Amz-Max-Parts"), objectio.MaxPageSize, objectio.MaxPageSize,
+		"x-amz-max-parts", r.request.Header.Get("X-Amz-Max-Parts"), objectio.MaxPageSize, objectio.MaxPageSize,
 	)
 	if err != nil {
 		return nil, err
 	}
 	marker, err := parseCount(
-		"x-amz-part-number-marker", c.request.Header.Get("X-Amz-Part-Number-Marker"), 0, objectio.MaxPartCount,
+		"x-amz-part-number-marker", r.request.Header.Get("X-Amz-Part-Number-Marker"), 0, objectio.MaxPartCount,
 	)
 	if err != nil {
 		return nil, err

@@ -161,21 +161,21 @@ var bucketOperations = []operation{
 		[]string{"prefix", "max-buckets", "continuation-token", "bucket-region"}, nil},
 }
 
-func (c *call) selectOperation() error {
+func (r *s3Request) selectOperation() error {
 	resource := serviceResource
-	if c.key != "" {
+	if r.key != "" {
 		resource = objectResource
-	} else if c.bucket != "" {
+	} else if r.bucket != "" {
 		resource = bucketResource
 	}
-	isCopy := (c.request.Method == http.MethodPut) && (c.request.Header[copySourceHeader] != nil)
+	isCopy := (r.request.Method == http.MethodPut) && (r.request.Header[copySourceHeader] != nil)
 	for index := range operations {
 		candidate := &operations[index]
-		if candidate.resource == resource && candidate.method == c.request.Method && candidate.isCopy == isCopy &&
-			(candidate.subresource == "" || c.query.Has(candidate.subresource)) {
-			c.operation = candidate
-			return c.refuseUnsupportedInput()
+		if candidate.resource == resource && candidate.method == r.request.Method && candidate.isCopy == isCopy &&
+			(candidate.subresource == "" || r.query.Has(candidate.subresource)) {
+			r.operation = candidate
+			return r.refuseUnsupportedInput()
 		}
 	}
-	return apierror.NotImplemented.Errorf("this %.16q request matches no supported operation", c.request.Method)
+	return apierror.NotImplemented.Errorf("this %.16q request matches no supported operation", r.request.Method)
 }

@@ -58,10 +58,10 @@ func (c proxiedConnection) CloseWrite() error { return c.socket.CloseWrite() }
 
 // getClientHost returns the nearest hop that is not a trusted proxy. Each proxy appends its peer to X-Forwarded-For,
 // so the entries before that hop are the client's own claims.
-func (c *call) getClientHost() string {
-	proxies := getConnection(c.request).proxies
-	host := removePort(c.request.RemoteAddr)
-	for _, line := range slices.Backward(c.request.Header["X-Forwarded-For"]) {
+func (r *s3Request) getClientHost() string {
+	proxies := getConnection(r.request).proxies
+	host := removePort(r.request.RemoteAddr)
+	for _, line := range slices.Backward(r.request.Header["X-Forwarded-For"]) {
 		for _, entry := range slices.Backward(strings.Split(line, ",")) {
 			if !proxies.containsHost(host) {
 				return host

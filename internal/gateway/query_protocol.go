@@ -23,12 +23,12 @@ var errQueryProtocol = apierror.NotImplemented.Errorf(
 	"this endpoint implements only S3, not STS or IAM; use an access key from `cpstore key create`")
 
 // usesQueryProtocol reports a request that names no bucket, and has an Action in its query or may have one in its body.
-func (c *call) usesQueryProtocol() bool {
-	if (c.bucket != "") || (c.key != "") {
+func (r *s3Request) usesQueryProtocol() bool {
+	if (r.bucket != "") || (r.key != "") {
 		return false
 	}
-	hasFormBody := strings.HasPrefix(c.request.Header.Get("Content-Type"), "application/x-www-form-urlencoded")
-	return c.query.Has("Action") || ((c.request.Method == http.MethodPost) && hasFormBody)
+	hasFormBody := strings.HasPrefix(r.request.Header.Get("Content-Type"), "application/x-www-form-urlencoded")
+	return r.query.Has("Action") || ((r.request.Method == http.MethodPost) && hasFormBody)
 }
 
 func (c *call) writeQueryError(apiError *apierror.Error) error {

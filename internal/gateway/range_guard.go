@@ -168,9 +168,3 @@ func (c *call) selectCopyStep(requested *objectio.Range) protocol.ReadStep {
 	}
 	return protocol.ReadStep_READ_STEP_CONTINUE
 }
-
-// hasETagCondition reports whether the client guards against an overwrite itself.
-func (c *call) hasETagCondition(headerName string) bool {
-	etags := c.request.Header.Get(headerName)
-	return etags != "" && !containsETag(etags, "*")
-}

@@ -62,8 +62,8 @@ func (c *call) setSourceVersionID(recorded receipt) {
 }
 
 // computeRequestDigest digests the operation's name and the parameters that every retry repeats.
-func (c *call) computeRequestDigest(parameters ...string) string {
-	digest := sha256.Sum256([]byte(c.operation.name + "\n" + strings.Join(parameters, "\n")))
+func (r *s3Request) computeRequestDigest(parameters ...string) string {
+	digest := sha256.Sum256([]byte(r.operation.name + "\n" + strings.Join(parameters, "\n")))
 	return fmt.Sprintf("%.16x", digest)
 }
 

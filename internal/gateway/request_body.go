@@ -75,9 +75,9 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 
 // selectPayloadMode returns the value of x-amz-content-sha256. The signature of a presigned URL need not cover
 // the header, which may then still declare a digest or unsigned chunks.
-func (c *call) selectPayloadMode() (string, error) {
-	signed := c.authorization.PayloadHash
-	declared := cmp.Or(c.request.Header.Get(payloadHashHeader), signed)
+func (r *s3Request) selectPayloadMode() (string, error) {
+	signed := r.authorization.PayloadHash
+	declared := cmp.Or(r.request.Header.Get(payloadHashHeader), signed)
 	hasSignedChunks := (declared == sigv4.StreamingSigned) || (declared == sigv4.StreamingSignedTrailer)
 	switch {
 	case (declared == signed) || (declared == sigv4.UnsignedPayload):
@@ -110,8 +110,8 @@ func (b *content) requireDigests(payloadHash string) (err error) {
 }
 
 // parseBodySize returns the declared size of the decoded body, or unknownSize.
-func (c *call) parseBodySize(isChunked bool) (int64, error) {
-	text := c.request.Header.Get("X-Amz-Decoded-Content-Length")
+func (r *s3Request) parseBodySize(isChunked bool) (int64, error) {
+	text := r.request.Header.Get("X-Amz-Decoded-Content-Length")
 	if text != "" {
 		size, err := strconv.ParseUint(text, 10, 63)
 		if err != nil {
@@ -124,13 +124,13 @@ func (c *call) parseBodySize(isChunked bool) (int64, error) {
 	if isChunked {
 		return unknownSize, nil
 	}
-	return c.request.ContentLength, nil
+	return r.request.ContentLength, nil
 }
 
 // requireBodyFraming refuses a request that declares no body. net/http would
 // treat it as empty, whatever bytes follow the header.
-func (c *call) requireBodyFraming() error {
-	if c.request.ContentLength == 0 && c.request.Header.Get("Content-Length") == "" {
+func (r *s3Request) requireBodyFraming() error {
+	if r.request.ContentLength == 0 && r.request.Header.Get("Content-Length") == "" {
 		return apierror.MissingContentLength.Errorf("the request needs Content-Length or Transfer-Encoding: chunked")
 	}
 	return nil
