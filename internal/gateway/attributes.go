@@ -68,7 +68,7 @@ func removeChunkedEncoding(contentEncoding string) string {
 
 // setAttributeHeaders sends an object's metadata, with the request's response-* overrides.
 func (c *call) setAttributeHeaders(info *objectio.ObjectInfo) {
-	c.setHeader("Content-Type", "binary/octet-stream")
+	c.response.setHeader("Content-Type", "binary/octet-stream")
 	for _, name := range representationHeaders {
 		value := info.SystemMetadata[name]
 		if len(c.query) > 0 {
@@ -78,11 +78,11 @@ func (c *call) setAttributeHeaders(info *objectio.ObjectInfo) {
 			}
 		}
 		if value != "" {
-			c.setHeader(name, encodeHeaderValue(value))
+			c.response.setHeader(name, encodeHeaderValue(value))
 		}
 	}
 	if len(info.Tags) > 0 {
-		c.setHeader("X-Amz-Tagging-Count", strconv.Itoa(len(info.Tags)))
+		c.response.setHeader("X-Amz-Tagging-Count", strconv.Itoa(len(info.Tags)))
 	}
 	if len(info.UserMetadata) == 0 {
 		return
@@ -99,7 +99,7 @@ func (c *call) setAttributeHeaders(info *objectio.ObjectInfo) {
 		header[headerName] = append(header[headerName], encodeMetadataValue(info.UserMetadata[name]))
 	}
 	if missingCount > 0 {
-		c.setHeader("X-Amz-Missing-Meta", strconv.Itoa(missingCount))
+		c.response.setHeader("X-Amz-Missing-Meta", strconv.Itoa(missingCount))
 	}
 }
 

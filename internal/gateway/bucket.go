@@ -78,7 +78,7 @@ func (c *call) listBuckets() error {
 			bucket.Name, formatTimestamp(bucket.CreatedAt), region,
 		})
 	}
-	return c.writeXML(result)
+	return c.response.writeXML(result)
 }
 
 // createBucket succeeds for an existing bucket that the caller may write, because rclone creates before each upload.
@@ -110,8 +110,8 @@ func (c *call) createBucket() error {
 	if err != nil {
 		return err
 	}
-	c.setHeader("Location", "/"+c.bucket)
-	c.writeHeader(http.StatusOK)
+	c.response.setHeader("Location", "/"+c.bucket)
+	c.response.writeStatus(http.StatusOK)
 	return nil
 }
 
@@ -192,7 +192,7 @@ func (c *call) updateBucket(update objectio.BucketUpdate, status int) error {
 	if err != nil {
 		return err
 	}
-	c.writeHeader(status)
+	c.response.writeStatus(status)
 	return nil
 }
 
@@ -205,7 +205,7 @@ func (c *call) deleteBucket() error {
 	if err != nil {
 		return err
 	}
-	c.writeHeader(http.StatusNoContent)
+	c.response.writeStatus(http.StatusNoContent)
 	return nil
 }
 
@@ -232,7 +232,7 @@ func (c *call) headBucket() error {
 	if err != nil {
 		return err
 	}
-	c.setHeader(regionHeader, DefaultRegion)
-	c.writeHeader(http.StatusOK)
+	c.response.setHeader(regionHeader, DefaultRegion)
+	c.response.writeStatus(http.StatusOK)
 	return nil
 }

@@ -109,12 +109,12 @@ func newChecksumElements(systemMetadata map[string]string) checksumElements {
 }
 
 // setChecksumHeaders sends a checksum, if there is one. An empty checksumType is omitted.
-func (c *call) setChecksumHeaders(sum checksum, checksumType string) {
+func (w *responseWriter) setChecksumHeaders(sum checksum, checksumType string) {
 	if sum.algorithm == nil {
 		return
 	}
-	c.setHeader(sum.algorithm.Header, sum.value)
+	w.setHeader(sum.algorithm.Header, sum.value)
 	if checksumType != "" {
-		c.setHeader(checksumTypeKey, checksumType)
+		w.setHeader(checksumTypeKey, checksumType)
 	}
 }

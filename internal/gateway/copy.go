@@ -107,7 +107,7 @@ func (c *call) copyObject() error {
 	}
 	info, err := c.storeCopy(source, options, write.requestDigest)
 	if err != nil {
-		c.removeUnconfirmedSourceVersionID(source)
+		c.response.removeUnconfirmedSourceVersionID(source)
 		info, err = c.findFirstResult(write, err)
 	}
 	if err != nil {
@@ -120,7 +120,7 @@ func (c *call) copyObject() error {
 		result.ETag = quoteETag(info.ETag)
 	}
 	c.setCommitHeaders(&info)
-	return c.writeXML(result)
+	return c.response.writeXML(result)
 }
 
 func (c *call) storeCopy(
@@ -188,7 +188,7 @@ func (c *call) storeCopy(
 	recorded, isValid := decodeReceipt(recordedReceipt)
 	if (err == nil) && isValid {
 		info.SystemMetadata = recorded.Checksum
-		c.setSourceVersionID(recorded)
+		c.response.setSourceVersionID(recorded)
 	}
 	return info, err
 }
@@ -200,7 +200,7 @@ func (c *call) storeCopiedObject(
 	proposed := receipt{RequestDigest: requestDigest, SourceVersionID: c.response.Header().Get(sourceVersionIDHeader)}
 	if options.Identity != (objectio.Identity{}) {
 		// The keep-alive may send the headers before the commit.
-		c.removeUnconfirmedSourceVersionID(selected)
+		c.response.removeUnconfirmedSourceVersionID(selected)
 	}
 	stopKeepAlive := c.startKeepAlive(body.size)
 	defer stopKeepAlive()
@@ -208,9 +208,9 @@ func (c *call) storeCopiedObject(
 }
 
 // removeUnconfirmedSourceVersionID removes the header if an earlier try may have copied another version.
-func (c *call) removeUnconfirmedSourceVersionID(selected copySource) {
+func (w *responseWriter) removeUnconfirmedSourceVersionID(selected copySource) {
 	if !hasFixedContent(selected.versionID) {
-		c.response.Header().Del(sourceVersionIDHeader)
+		w.Header().Del(sourceVersionIDHeader)
 	}
 }
 
@@ -269,7 +269,7 @@ func (c *call) copyPart() error {
 	if err != nil {
 		return err
 	}
-	return c.writeXML(copyResult{XMLName: xml.Name{Local: "CopyPartResult"}, ETag: quoteETag(part.ETag),
+	return c.response.writeXML(copyResult{XMLName: xml.Name{Local: "CopyPartResult"}, ETag: quoteETag(part.ETag),
 		LastModified:     formatModifiedTime(part.ModifiedAt),
 		checksumElements: checksumElements{Checksum: findChecksum(part.SystemMetadata).toElement()}})
 }

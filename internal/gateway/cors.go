@@ -50,7 +50,7 @@ func (c *call) getCORS() error {
 	for _, rule := range info.CORSRules {
 		response.Rules = append(response.Rules, corsRule(rule))
 	}
-	return c.writeXML(response)
+	return c.response.writeXML(response)
 }
 
 func (c *call) putCORS() error {
@@ -80,10 +80,10 @@ func (c *call) answerPreflight() error {
 	c.operation = &preflightOperation
 	err := c.checkPreflight()
 	if err != nil {
-		c.prepareClose()
+		c.response.prepareClose()
 		return err
 	}
-	c.writeHeader(http.StatusOK)
+	c.response.writeStatus(http.StatusOK)
 	return nil
 }
 
@@ -114,7 +114,7 @@ func (c *call) setCORSHeaders() {
 		return
 	}
 	// A cached response to a request without Origin must not answer one with it.
-	c.setHeader("Vary", "Origin, "+requestHeadersHeader+", "+requestMethodHeader)
+	c.response.setHeader("Vary", "Origin, "+requestHeadersHeader+", "+requestMethodHeader)
 	origin := c.request.Header.Get("Origin")
 	method := cmp.Or(c.request.Header.Get(requestMethodHeader), c.request.Method)
 	headerList := strings.ToLower(strings.Join(c.request.Header[requestHeadersHeader], ","))
@@ -126,28 +126,28 @@ func (c *call) setCORSHeaders() {
 		isRefused := func(name string) bool { return !matchesAnyPattern(rule.AllowedHeaders, name) }
 		isAllowed := matchesAnyPattern(rule.AllowedOrigins, origin) && slices.Contains(rule.AllowedMethods, method)
 		if isAllowed && !slices.ContainsFunc(headerNames, isRefused) {
-			c.applyCORSRule(rule, origin, headerNames)
+			c.response.applyCORSRule(rule, origin, headerNames)
 			return
 		}
 	}
 }
 
-func (c *call) applyCORSRule(rule *protocol.CorsRule, origin string, headerNames []string) {
+func (w *responseWriter) applyCORSRule(rule *protocol.CorsRule, origin string, headerNames []string) {
 	if slices.Contains(rule.AllowedOrigins, "*") {
-		c.setHeader("Access-Control-Allow-Origin", "*")
+		w.setHeader("Access-Control-Allow-Origin", "*")
 	} else {
-		c.setHeader("Access-Control-Allow-Origin", origin)
-		c.setHeader("Access-Control-Allow-Credentials", "true")
+		w.setHeader("Access-Control-Allow-Origin", origin)
+		w.setHeader("Access-Control-Allow-Credentials", "true")
 	}
-	c.setHeader("Access-Control-Allow-Methods", strings.Join(rule.AllowedMethods, ", "))
+	w.setHeader("Access-Control-Allow-Methods", strings.Join(rule.AllowedMethods, ", "))
 	if len(headerNames) > 0 {
-		c.setHeader("Access-Control-Allow-Headers", strings.Join(headerNames, ", "))
+		w.setHeader("Access-Control-Allow-Headers", strings.Join(headerNames, ", "))
 	}
 	if len(rule.ExposedHeaders) > 0 {
-		c.setHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
+		w.setHeader("Access-Control-Expose-Headers", strings.Join(rule.ExposedHeaders, ", "))
 	}
 	if rule.MaxAgeSeconds > 0 {
-		c.setHeader("Access-Control-Max-Age", strconv.FormatUint(uint64(rule.MaxAgeSeconds), 10))
+		w.setHeader("Access-Control-Max-Age", strconv.FormatUint(uint64(rule.MaxAgeSeconds), 10))
 	}
 }
 

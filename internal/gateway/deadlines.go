@@ -13,45 +13,39 @@ import (
 // A transfer may take any time while it makes progress, so each read and write gets its own deadline.
 // Setting a deadline fails only on a closed connection, which the read or write then reports.
 
-// timedResponse gives each write of a response its own timeout.
-type timedResponse struct {
-	http.ResponseWriter
-	timeout time.Duration
+func (w *responseWriter) WriteHeader(status int) {
+	w.extendWriteDeadline()
+	w.ResponseWriter.WriteHeader(status)
 }
 
-func (r *timedResponse) WriteHeader(status int) {
-	r.extendWriteDeadline()
-	r.ResponseWriter.WriteHeader(status)
+func (w *responseWriter) Write(data []byte) (int, error) {
+	w.extendWriteDeadline()
+	return w.ResponseWriter.Write(data)
 }
 
-func (r *timedResponse) Write(data []byte) (int, error) {
-	r.extendWriteDeadline()
-	return r.ResponseWriter.Write(data)
-}
-
-func (r *timedResponse) extendWriteDeadline() {
-	_ = http.NewResponseController(r.ResponseWriter).SetWriteDeadline(time.Now().Add(r.timeout))
+func (w *responseWriter) extendWriteDeadline() {
+	_ = http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(w.timeout))
 }
 
 // setReadTimeout must not follow the end of the body: net/http would take the timeout for a disconnect.
-func (r *timedResponse) setReadTimeout(timeout time.Duration) {
-	_ = http.NewResponseController(r.ResponseWriter).SetReadDeadline(time.Now().Add(timeout))
+func (w *responseWriter) setReadTimeout(timeout time.Duration) {
+	_ = http.NewResponseController(w.ResponseWriter).SetReadDeadline(time.Now().Add(timeout))
 }
 
 // timedBody gives each read of a request's body its own timeout, and converts its failures to S3 errors.
 type timedBody struct {
-	call    *call
-	isAtEnd bool
+	response *responseWriter
+	isAtEnd  bool
 }
 
 func (b *timedBody) Read(destination []byte) (int, error) {
-	request := b.call.request
+	request := b.response.request
 	if b.isAtEnd || request.ContentLength == 0 {
 		return 0, io.EOF
 	}
-	b.call.response.setReadTimeout(bodyIdleTimeout)
+	b.response.setReadTimeout(bodyIdleTimeout)
 	// TLS writes during a read, to answer a key update.
-	b.call.response.extendWriteDeadline()
+	b.response.extendWriteDeadline()
 	count, err := request.Body.Read(destination)
 	switch {
 	case err == nil:
@@ -60,7 +54,7 @@ func (b *timedBody) Read(destination []byte) (int, error) {
 		b.isAtEnd = true
 		return count, err
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		b.call.hasBodyTimedOut = true
+		b.response.hasBodyTimedOut = true
 		return count, errBodyTimeout
 	}
 	return count, apierror.IncompleteBody.Errorf("reading the request body: %v", err)
@@ -69,27 +63,27 @@ func (b *timedBody) Read(destination []byte) (int, error) {
 var errBodyTimeout = apierror.RequestTimeout.Errorf("the client sent no data for %s", bodyIdleTimeout)
 
 // prepareTransfer starts the deadlines of an authenticated request.
-func (c *call) prepareTransfer() {
-	// 100 Continue and the answer to a TLS key update bypass timedResponse.
-	c.response.extendWriteDeadline()
-	if c.request.ContentLength != 0 {
+func (w *responseWriter) prepareTransfer() {
+	// 100 Continue and the answer to a TLS key update bypass responseWriter.
+	w.extendWriteDeadline()
+	if w.request.ContentLength != 0 {
 		// net/http discards up to 256 KiB of a body that the handler leaves unread.
-		c.response.setReadTimeout(bodyIdleTimeout)
+		w.setReadTimeout(bodyIdleTimeout)
 	}
-	if c.request.Header["Expect"] == nil || !c.request.ProtoAtLeast(1, 1) {
+	if w.request.Header["Expect"] == nil || !w.request.ProtoAtLeast(1, 1) {
 		return
 	}
-	if c.request.ContentLength == 0 {
+	if w.request.ContentLength == 0 {
 		// net/http omits 100 Continue for an empty body, and botocore then misparses the next response.
-		c.response.WriteHeader(http.StatusContinue)
+		w.WriteHeader(http.StatusContinue)
 	}
 }
 
 // prepareClose makes the response the connection's last, and stops the peer from delaying it.
-func (c *call) prepareClose() {
-	c.setHeader("Connection", "close")
-	c.response.timeout = lingerTimeout
-	if c.request.ContentLength != 0 {
-		c.response.setReadTimeout(lingerTimeout)
+func (w *responseWriter) prepareClose() {
+	w.setHeader("Connection", "close")
+	w.timeout = lingerTimeout
+	if w.request.ContentLength != 0 {
+		w.setReadTimeout(lingerTimeout)
 	}
 }

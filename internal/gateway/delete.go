@@ -48,15 +48,15 @@ func (c *call) deleteObject() error {
 		return err
 	}
 	if outcome.Kind == objectio.OutcomeCommitted {
-		c.setVersionHeaders(outcome.Version, outcome.WriteID)
+		c.response.setVersionHeaders(outcome.Version, outcome.WriteID)
 	}
 	if outcome.IsDeleteMarker {
-		c.setHeader(deleteMarkerHeader, "true")
+		c.response.setHeader(deleteMarkerHeader, "true")
 	}
 	if outcome.IsDeleteMarker || (c.versionID != 0) {
-		c.setHeader(versionIDHeader, cmp.Or(c.versionID, outcome.VersionID).String())
+		c.response.setHeader(versionIDHeader, cmp.Or(c.versionID, outcome.VersionID).String())
 	}
-	c.writeHeader(http.StatusNoContent)
+	c.response.writeStatus(http.StatusNoContent)
 	return nil
 }
 
@@ -147,7 +147,7 @@ func (c *call) deleteObjects() error {
 			result.Deleted = append(result.Deleted, entry)
 		}
 	}
-	return c.writeXML(result)
+	return c.response.writeXML(result)
 }
 
 // deleteTargets returns the result of each target, with a Code if it was refused. A failure that does not concern

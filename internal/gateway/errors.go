@@ -70,7 +70,7 @@ type errorResponse struct {
 func (c *call) reportError(err error) {
 	apiError := convertError(err)
 	c.logError(err, apiError)
-	if (c.status != 0) && !c.isDocumentPending {
+	if (c.response.status != 0) && !c.response.isDocumentPending {
 		return
 	}
 	if errors.Is(err, errQueryProtocol) {
@@ -87,17 +87,17 @@ func (c *call) reportError(err error) {
 	}
 	writeID := findWriteID(err)
 	if !writeID.IsZero() {
-		c.setHeader(writeIDHeader, writeID.String())
+		c.response.setHeader(writeIDHeader, writeID.String())
 	}
 	marker, isMarker := errors.AsType[deleteMarkerError](err)
 	if isMarker {
-		c.setHeader(deleteMarkerHeader, "true")
-		c.setHeader(versionIDHeader, marker.versionID.String())
+		c.response.setHeader(deleteMarkerHeader, "true")
+		c.response.setHeader(versionIDHeader, marker.versionID.String())
 	} else if (apiError.Code == apierror.NoSuchKey) && c.operation.isRead() && !c.isVersioned(c.bucket) {
-		c.setHeader(deleteMarkerHeader, "false")
+		c.response.setHeader(deleteMarkerHeader, "false")
 	}
 	if apiError.Code == apierror.MethodNotAllowed {
-		c.setHeader("Allow", http.MethodDelete)
+		c.response.setHeader("Allow", http.MethodDelete)
 	}
 	response := errorResponse{Code: c.getCodeName(apiError.Code, err), Message: apiError.Message, RequestID: c.id}
 	size, hasSize := strings.CutPrefix(header.Get("Content-Range"), "bytes */")
@@ -105,7 +105,7 @@ func (c *call) reportError(err error) {
 		response.RangeRequested = c.request.Header.Get("Range")
 		response.ActualObjectSize = size
 	}
-	_ = c.writeXMLStatus(apiError.Code.Status, response) // A failure means that the client has disconnected.
+	_ = c.response.writeXMLStatus(apiError.Code.Status, response) // A failure means that the client has disconnected.
 }
 
 // getCodeName renames a refusal, except that of a write which asked for an absent key and found one that exists.

@@ -66,7 +66,7 @@ func (s fixedSetting) writeAnswer(c *call) error {
 		code := apierror.Code{Name: s.absenceCode, Status: http.StatusNotFound}
 		return code.Errorf("the bucket has no %s configuration", s.subresource)
 	}
-	return c.writeXML(struct {
+	return c.response.writeXML(struct {
 		XMLName xml.Name
 		namespace
 		InnerXML string `xml:",innerxml"`
@@ -78,7 +78,7 @@ func (c *call) deleteAbsentSetting() error {
 	if err != nil {
 		return err
 	}
-	c.writeHeader(http.StatusNoContent)
+	c.response.writeStatus(http.StatusNoContent)
 	return nil
 }
 
@@ -119,7 +119,7 @@ func (c *call) getACL() error {
 	if err != nil {
 		return err
 	}
-	return c.writeXML(accessControlPolicy{Owner: clusterOwner, Permission: "FULL_CONTROL",
+	return c.response.writeXML(accessControlPolicy{Owner: clusterOwner, Permission: "FULL_CONTROL",
 		Grantee: grantee{"http://www.w3.org/2001/XMLSchema-instance", "CanonicalUser", *clusterOwner}})
 }
 
@@ -167,6 +167,6 @@ func (c *call) putACL() error {
 	if err != nil {
 		return err
 	}
-	c.writeHeader(http.StatusOK)
+	c.response.writeStatus(http.StatusOK)
 	return nil
 }

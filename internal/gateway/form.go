@@ -125,7 +125,7 @@ func (c *call) acceptForm() error {
 	c.form.requestHeader = c.request.Header
 	c.request = c.request.WithContext(c.request.Context())
 	c.request.Header = header
-	c.form.input.Reader = bufio.NewReaderSize(&timedBody{call: c}, formBufferBytes)
+	c.form.input.Reader = bufio.NewReaderSize(&timedBody{response: c.response}, formBufferBytes)
 	return nil
 }
 
@@ -184,8 +184,8 @@ func (c *call) postObject() error {
 	if err != nil {
 		return err
 	}
-	c.setHeader("ETag", quoteETag(info.ETag))
-	c.setChecksumHeaders(findChecksum(info.SystemMetadata), fullObjectType)
+	c.response.setHeader("ETag", quoteETag(info.ETag))
+	c.response.setChecksumHeaders(findChecksum(info.SystemMetadata), fullObjectType)
 	c.setCommitHeaders(&info)
 	return c.writeFormResult(quoteETag(info.ETag))
 }
@@ -207,17 +207,17 @@ func (c *call) writeFormResult(etag string) error {
 	if (err == nil) && location.IsAbs() {
 		parameters := "&bucket=" + c.bucket + "&key=" + url.QueryEscape(c.key) + "&etag=" + url.QueryEscape(etag)
 		location.RawQuery = strings.TrimPrefix(location.RawQuery+parameters, "&")
-		c.setHeader("Location", location.String())
-		c.writeHeader(http.StatusSeeOther)
+		c.response.setHeader("Location", location.String())
+		c.response.writeStatus(http.StatusSeeOther)
 		return nil
 	}
 	objectURL := strings.TrimSuffix(c.getObjectURL(), "/") + "/" + sigv4.EscapePath(c.key)
-	c.setHeader("Location", objectURL)
+	c.response.setHeader("Location", objectURL)
 	switch c.form.fields["success_action_status"] {
 	case "200":
-		c.writeHeader(http.StatusOK)
+		c.response.writeStatus(http.StatusOK)
 	case "201":
-		return c.writeXMLStatus(http.StatusCreated, struct {
+		return c.response.writeXMLStatus(http.StatusCreated, struct {
 			XMLName  xml.Name `xml:"PostResponse"`
 			Location string
 			Bucket   string
@@ -225,7 +225,7 @@ func (c *call) writeFormResult(etag string) error {
 			ETag     string
 		}{Location: objectURL, Bucket: c.bucket, Key: exactText(c.key), ETag: etag})
 	default:
-		c.writeHeader(http.StatusNoContent)
+		c.response.writeStatus(http.StatusNoContent)
 	}
 	return nil
 }

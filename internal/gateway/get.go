@@ -30,7 +30,7 @@ func (c *call) headObject() error {
 	}
 	selected, err := c.prepareRead(&info.ObjectInfo, parseRange(c.request.Header.Get("Range")), info.OtherContentUnixMs)
 	if err == nil {
-		c.writeHeader(selected.status)
+		c.response.writeStatus(selected.status)
 	}
 	return err
 }
@@ -56,7 +56,7 @@ func (c *call) getObject() error {
 			}
 			return nil
 		})
-		canRestart := errors.Is(err, objectio.ErrReadLeaseExpired) && (c.status == 0) && !c.isVersionPinned()
+		canRestart := errors.Is(err, objectio.ErrReadLeaseExpired) && (c.response.status == 0) && !c.isVersionPinned()
 		if !canRestart || (restartCount == maxGetRestarts) {
 			return err
 		}
@@ -118,7 +118,7 @@ func (c *call) sendVersion(
 		return err
 	}
 	if selected.length == 0 {
-		c.writeHeader(selected.status)
+		c.response.writeStatus(selected.status)
 		return nil
 	}
 	err = c.admitTransfer(selected.length)
@@ -154,9 +154,9 @@ func (c *call) prepareRead(
 	if err != nil {
 		return selection{}, err
 	}
-	c.setHeader("ETag", encodeHeaderValue(quoteETag(info.ETag)))
-	c.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
-	c.setVersionHeaders(info.Version, info.WriteID)
+	c.response.setHeader("ETag", encodeHeaderValue(quoteETag(info.ETag)))
+	c.response.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
+	c.response.setVersionHeaders(info.Version, info.WriteID)
 	if !isModified && !hasAmbiguousDate(c.request.Header, otherContentUnixMs) {
 		return selection{status: http.StatusNotModified}, nil
 	}
@@ -183,7 +183,7 @@ func (c *call) prepareRead(
 		// No checksum is sent: SDKs would compare the whole object's with the range.
 		offset, length, isSatisfiable := resolveRange(requested, info.Size)
 		if !isSatisfiable {
-			c.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
+			c.response.setHeader("Content-Range", fmt.Sprintf("bytes */%d", info.Size))
 			return selection{}, apierror.InvalidRange.Errorf(
 				"the range is outside the object, which has %d bytes", info.Size,
 			)
@@ -193,13 +193,13 @@ func (c *call) prepareRead(
 		c.addChecksumHeaders(info, info.SystemMetadata)
 	}
 	if selected.status == http.StatusPartialContent {
-		c.setHeader(
+		c.response.setHeader(
 			"Content-Range",
 			fmt.Sprintf("bytes %d-%d/%d", selected.offset, selected.offset+selected.length-1, info.Size),
 		)
 	}
-	c.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
-	c.setHeader("Accept-Ranges", "bytes")
+	c.response.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
+	c.response.setHeader("Accept-Ranges", "bytes")
 	c.setAttributeHeaders(info)
 	if c.versionID == 0 {
 		c.setExpirationHeader(info.ModifiedAt)
@@ -227,7 +227,7 @@ func (c *call) selectPart(info *objectio.ObjectInfo) (selection, error) {
 	if len(parts) == 0 {
 		parts = []objectio.PartInfo{{Size: info.Size, SystemMetadata: info.SystemMetadata}}
 	} else {
-		c.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(len(parts)))
+		c.response.setHeader("X-Amz-Mp-Parts-Count", strconv.Itoa(len(parts)))
 	}
 	if partNumber > len(parts) {
 		return selection{}, apierror.InvalidPart.Errorf(
@@ -256,5 +256,5 @@ func (c *call) addChecksumHeaders(info *objectio.ObjectInfo, systemMetadata map[
 		// Only the parts have checksums, and SDKs report a FULL_OBJECT value as the object's.
 		checksumType = compositeType
 	}
-	c.setChecksumHeaders(findChecksum(systemMetadata), checksumType)
+	c.response.setChecksumHeaders(findChecksum(systemMetadata), checksumType)
 }

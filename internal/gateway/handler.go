@@ -104,39 +104,33 @@ type call struct {
 	*gateway
 	s3Request
 	ctx      context.Context
-	response *timedResponse
+	response *responseWriter
 	id       string
 
 	reservations []connlimit.Reservation[flow]
-	// hasBodyTimedOut tells a timeout from a disconnect: net/http cancels ctx after either.
-	hasBodyTimedOut bool
-	// status is 0 until the response header is written.
-	status int
-	// isDocumentPending is true from the first blank of a keep-alive until the XML document follows.
-	isDocumentPending bool
 }
 
 func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	startTime := time.Now()
 	c := &call{
 		gateway: g, ctx: request.Context(), s3Request: s3Request{request: request, operation: &unknownOperation},
-		response: &timedResponse{ResponseWriter: response, timeout: writeBlockTimeout},
+		response: &responseWriter{ResponseWriter: response, request: request, timeout: writeBlockTimeout},
 		id:       strconv.FormatUint(rand.Uint64()|1<<63, 16),
 	}
 	defer c.logPanic()
-	c.setHeader(requestIDHeader, c.id)
+	c.response.setHeader(requestIDHeader, c.id)
 	err := c.serve()
-	if c.hasBodyTimedOut {
+	if c.response.hasBodyTimedOut {
 		c.reportError(errBodyTimeout)
 	} else if err != nil {
 		// After an error in mid-body the response is short, so the server closes the connection.
-		isInterrupted := (c.status != 0) && !c.isDocumentPending
+		isInterrupted := (c.response.status != 0) && !c.response.isDocumentPending
 		c.reportError(err)
 		if !isInterrupted && c.ctx.Err() != nil {
-			c.status = statusClientClosed
+			c.response.status = statusClientClosed
 		}
 	}
-	g.requestCount.WithLabelValues(c.operation.name, strconv.Itoa(c.status)).Inc()
+	g.requestCount.WithLabelValues(c.operation.name, strconv.Itoa(c.response.status)).Inc()
 	g.requestDuration.WithLabelValues(c.operation.name).Observe(time.Since(startTime).Seconds())
 }
 
@@ -201,14 +195,14 @@ func (c *call) serve() error {
 	}
 	err := c.admitRequest()
 	if err != nil {
-		c.prepareClose()
+		c.response.prepareClose()
 		return err
 	}
 	c.ctx = admission.WithKeyID(c.ctx, c.authorization.AccessKey)
 	c.ctx = protocol.WithCaller(c.ctx, c.newCaller())
 	var unansweredWrites *routing.UnansweredWrites
 	c.ctx, unansweredWrites = routing.WithProposalDeadlines(c.ctx)
-	c.prepareTransfer()
+	c.response.prepareTransfer()
 	mayIssueWrongIDs := c.mayIssueWrongIDs()
 	err = c.runOperation()
 	if (err != nil) && (convertError(err).Code.Status >= http.StatusInternalServerError) {
@@ -271,12 +265,4 @@ func (c *call) parseResource() {
 	if c.bucket == "" {
 		c.bucket, c.key, _ = strings.Cut(path, "/")
 	}
-}
-
-// setHeader keeps the spelling of name: htslib needs "ETag", and boto3 keeps the case of metadata names.
-func (c *call) setHeader(name, value string) { c.response.Header()[name] = []string{value} }
-
-func (c *call) writeHeader(status int) {
-	c.status = status
-	c.response.WriteHeader(status)
 }

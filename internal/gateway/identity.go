@@ -101,7 +101,7 @@ func convertAbsentKey(err error, condition objectio.Condition) error {
 	return err
 }
 
-func (c *call) setVersionHeaders(version uint64, writeID objectio.WriteID) {
-	c.setHeader(versionHeader, strconv.FormatUint(version, 10))
-	c.setHeader(writeIDHeader, writeID.String())
+func (w *responseWriter) setVersionHeaders(version uint64, writeID objectio.WriteID) {
+	w.setHeader(versionHeader, strconv.FormatUint(version, 10))
+	w.setHeader(writeIDHeader, writeID.String())
 }

@@ -45,7 +45,7 @@ func (c *call) startKeepAlive(size int64) (stop func()) {
 			case <-stopped:
 				return
 			case <-time.After(delay):
-				c.sendBlank()
+				c.response.sendBlank()
 				delay = keepAliveInterval
 			}
 		}
@@ -57,31 +57,31 @@ func (c *call) startKeepAlive(size int64) (stop func()) {
 }
 
 // sendBlank ignores errors, because a disconnect cancels the call.
-func (c *call) sendBlank() {
+func (w *responseWriter) sendBlank() {
 	text := " "
-	if !c.isDocumentPending {
-		c.isDocumentPending = true
-		c.setHeader("Content-Type", xmlContentType)
-		c.writeHeader(http.StatusOK)
+	if !w.isDocumentPending {
+		w.isDocumentPending = true
+		w.setHeader("Content-Type", xmlContentType)
+		w.writeStatus(http.StatusOK)
 		text = xml.Header
 	}
-	_, _ = io.WriteString(c.response, text)
-	_ = http.NewResponseController(c.response.ResponseWriter).Flush()
+	_, _ = io.WriteString(w, text)
+	_ = http.NewResponseController(w.ResponseWriter).Flush()
 }
 
 // finishDocument ends a response that sendBlank has begun. status only reaches the metrics.
-func (c *call) finishDocument(status int, document any) error {
-	c.isDocumentPending = false
-	c.status = status
+func (w *responseWriter) finishDocument(status int, document any) error {
+	w.isDocumentPending = false
+	w.status = status
 	// The AWS SDKs look for an error in the body. Another client could take it for a success, and delete the source.
-	if (status != http.StatusOK) && (c.request.Header[invocationIDHeader] == nil) {
-		return getConnection(c.request).Close()
+	if (status != http.StatusOK) && (w.request.Header[invocationIDHeader] == nil) {
+		return getConnection(w.request).Close()
 	}
 	var encoded bytes.Buffer
 	err := encodeXML(&encoded, document)
 	if err != nil {
 		return err
 	}
-	_, err = encoded.WriteTo(c.response)
+	_, err = encoded.WriteTo(w)
 	return err
 }

@@ -133,7 +133,7 @@ func (c *call) getLifecycle() error {
 	for _, rule := range info.LifecycleRules {
 		response.Rules = append(response.Rules, formatLifecycleRule(rule))
 	}
-	return c.writeXML(response)
+	return c.response.writeXML(response)
 }
 
 func (c *call) putLifecycle() error {
@@ -166,6 +166,6 @@ func (c *call) setExpirationHeader(modifiedAt time.Time) {
 	rule, age := lifecycle.FindRule(c.key, (*protocol.LifecycleRule).GetObjectAgeMs)
 	if rule != nil {
 		date := modifiedAt.Add(age + time.Second - 1).UTC().Format(http.TimeFormat)
-		c.setHeader(expirationHeader, fmt.Sprintf("expiry-date=%q, rule-id=%q", date, sigv4.EscapePath(rule.Id)))
+		c.response.setHeader(expirationHeader, fmt.Sprintf("expiry-date=%q, rule-id=%q", date, sigv4.EscapePath(rule.Id)))
 	}
 }

@@ -122,7 +122,7 @@ func (c *call) listObjects() error {
 		// As in Amazon S3, the client continues from the last key. Some clients do not decode NextMarker.
 		page.nextKey = ""
 	}
-	return c.writeXML(struct {
+	return c.response.writeXML(struct {
 		XMLName xml.Name `xml:"ListBucketResult"`
 		listing
 		Marker     exactText
@@ -156,7 +156,7 @@ func (c *call) listObjectsV2() error {
 	if err != nil {
 		return err
 	}
-	return c.writeXML(struct {
+	return c.response.writeXML(struct {
 		XMLName xml.Name `xml:"ListBucketResult"`
 		listing
 		KeyCount              int

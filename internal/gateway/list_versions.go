@@ -85,7 +85,7 @@ func (c *call) listObjectVersions() error {
 			result.NextVersionIDMarker = cmp.Or(page.Cursor, objectio.NullVersionID.String())
 		}
 	}
-	return c.writeXML(result)
+	return c.response.writeXML(result)
 }
 
 func (c *call) fetchVersionPage(options objectio.ListOptions, markerText string) (objectio.VersionPage, error) {

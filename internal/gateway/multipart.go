@@ -31,8 +31,8 @@ func (c *call) createUpload() error {
 	if declared.algorithm != nil {
 		attributes.SystemMetadata[checksumAlgorithmKey] = declared.algorithm.Name
 		attributes.SystemMetadata[checksumTypeKey] = checksumType
-		c.setHeader(checksumAlgorithmKey, declared.algorithm.Name)
-		c.setHeader(checksumTypeKey, checksumType)
+		c.response.setHeader(checksumAlgorithmKey, declared.algorithm.Name)
+		c.response.setHeader(checksumTypeKey, checksumType)
 	}
 	if c.startsWholeCopy() {
 		attributes.SystemMetadata[wholeCopyKey] = "1"
@@ -41,7 +41,7 @@ func (c *call) createUpload() error {
 	if err != nil {
 		return err
 	}
-	return c.writeXML(struct {
+	return c.response.writeXML(struct {
 		XMLName xml.Name `xml:"InitiateMultipartUploadResult"`
 		namespace
 		Bucket   string
@@ -130,9 +130,9 @@ func (c *call) uploadPart() error {
 	if err != nil {
 		return err
 	}
-	c.setHeader("ETag", quoteETag(part.ETag))
-	c.setChecksumHeaders(findChecksum(part.SystemMetadata), "")
-	c.writeHeader(http.StatusOK)
+	c.response.setHeader("ETag", quoteETag(part.ETag))
+	c.response.setChecksumHeaders(findChecksum(part.SystemMetadata), "")
+	c.response.writeStatus(http.StatusOK)
 	return nil
 }
 
@@ -158,6 +158,6 @@ func (c *call) abortUpload() error {
 	if err != nil {
 		return err
 	}
-	c.writeHeader(http.StatusNoContent)
+	c.response.writeStatus(http.StatusNoContent)
 	return nil
 }

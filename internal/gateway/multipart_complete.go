@@ -78,7 +78,7 @@ func (c *call) completeUpload() error {
 		return convertAbsentKey(err, request.condition)
 	}
 	c.setCommitHeaders(&info)
-	return c.writeXML(struct {
+	return c.response.writeXML(struct {
 		XMLName xml.Name `xml:"CompleteMultipartUploadResult"`
 		namespace
 		Location string

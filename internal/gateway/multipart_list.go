@@ -69,7 +69,7 @@ func (c *call) listParts() error {
 			partElement{part.Number, formatModifiedTime(part.ModifiedAt), quoteETag(part.ETag), part.Size,
 				findChecksum(part.SystemMetadata).toElement()})
 	}
-	return c.writeXML(result)
+	return c.response.writeXML(result)
 }
 
 type uploadEntry struct {
@@ -125,7 +125,7 @@ func (c *call) listUploads() error {
 			}
 			if len(result.Uploads)+len(result.CommonPrefixes) == limit {
 				result.IsTruncated = limit > 0
-				return c.writeXML(result)
+				return c.response.writeXML(result)
 			}
 			if prefix != "" {
 				lastKey = prefix
@@ -140,7 +140,7 @@ func (c *call) listUploads() error {
 			result.NextKeyMarker = encoding.encode(lastKey)
 		}
 		if !page.IsTruncated {
-			return c.writeXML(result)
+			return c.response.writeXML(result)
 		}
 	}
 }

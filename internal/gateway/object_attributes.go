@@ -57,8 +57,8 @@ func (c *call) getObjectAttributes() error {
 			return apierror.InvalidArgument.Errorf("x-amz-object-attributes names the unknown attribute %.32q", name)
 		}
 	}
-	c.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
-	return c.writeXML(response)
+	c.response.setHeader("Last-Modified", info.ModifiedAt.UTC().Format(http.TimeFormat))
+	return c.response.writeXML(response)
 }
 
 // pageObjectParts returns the requested page of parts, numbered as selectPart numbers them, or nil if there are none.

@@ -34,10 +34,10 @@ func (c *call) putObject() error {
 	if err != nil {
 		return err
 	}
-	c.setHeader("ETag", quoteETag(info.ETag))
-	c.setChecksumHeaders(findChecksum(info.SystemMetadata), fullObjectType)
+	c.response.setHeader("ETag", quoteETag(info.ETag))
+	c.response.setChecksumHeaders(findChecksum(info.SystemMetadata), fullObjectType)
 	c.setCommitHeaders(&info)
-	c.writeHeader(http.StatusOK)
+	c.response.writeStatus(http.StatusOK)
 	return nil
 }
 

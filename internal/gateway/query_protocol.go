@@ -32,7 +32,7 @@ func (r *s3Request) usesQueryProtocol() bool {
 }
 
 func (c *call) writeQueryError(apiError *apierror.Error) error {
-	return c.writeXMLStatus(apiError.Code.Status, queryErrorResponse{
+	return c.response.writeXMLStatus(apiError.Code.Status, queryErrorResponse{
 		Type: "Sender", Code: apiError.Code.Name, Message: apiError.Message, RequestID: c.id,
 	})
 }

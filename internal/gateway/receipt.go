@@ -55,9 +55,9 @@ func decodeReceipt(text string) (recorded receipt, isValid bool) {
 	return recorded, (err == nil) && (recorded.FormatVersion == receiptFormatVersion)
 }
 
-func (c *call) setSourceVersionID(recorded receipt) {
+func (w *responseWriter) setSourceVersionID(recorded receipt) {
 	if recorded.SourceVersionID != "" {
-		c.setHeader(sourceVersionIDHeader, recorded.SourceVersionID)
+		w.setHeader(sourceVersionIDHeader, recorded.SourceVersionID)
 	}
 }
 
@@ -116,7 +116,7 @@ func (c *call) findFirstResult(write repeatableWrite, tryErr error) (objectio.Ob
 	case outcome.Receipt == "":
 		return c.findResultWithoutReceipt(write, outcome, tryErr)
 	}
-	c.setSourceVersionID(recorded)
+	c.response.setSourceVersionID(recorded)
 	return newCommittedInfo(outcome, recorded.ETag, recorded.Checksum), nil
 }
 

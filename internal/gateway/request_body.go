@@ -39,7 +39,7 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 		)
 	}
 
-	var source io.Reader = &timedBody{call: c}
+	var source io.Reader = &timedBody{response: c.response}
 	var decoder *chunked.Reader
 	payloadHash := sigv4.UnsignedPayload
 	switch mode {

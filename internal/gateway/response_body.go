@@ -74,8 +74,8 @@ func (b *responseBody) writeBlock(block []byte) error {
 	if err != nil {
 		return err
 	}
-	if b.call.status == 0 {
-		b.call.writeHeader(b.status)
+	if b.call.response.status == 0 {
+		b.call.response.writeStatus(b.status)
 	}
 	b.writtenBytes += int64(len(block))
 	b.socket.startBatch()

@@ -39,7 +39,7 @@ func (c *call) getObjectTagging() error {
 	for _, key := range slices.Sorted(maps.Keys(info.Tags)) {
 		response.TagSet.Tags = append(response.TagSet.Tags, tag{exactText(key), exactText(info.Tags[key])})
 	}
-	return c.writeXML(response)
+	return c.response.writeXML(response)
 }
 
 func (c *call) putObjectTagging() error {
@@ -77,7 +77,7 @@ func (c *call) setTags(tags map[string]string, status int) error {
 		return c.explainAbsence(err)
 	}
 	c.setReadVersionID(versionIDHeader, &objectio.ObjectInfo{Bucket: c.bucket, VersionID: versionID})
-	c.writeHeader(status)
+	c.response.writeStatus(status)
 	return nil
 }
 

@@ -40,7 +40,7 @@ func (c *call) getVersioning() error {
 			response.Status = status
 		}
 	}
-	return c.writeXML(response)
+	return c.response.writeXML(response)
 }
 
 func (c *call) putVersioning() error {
@@ -88,16 +88,16 @@ func (c *call) isVersioned(bucket string) bool {
 // setReadVersionID names the version that a request has read. An unversioned bucket shows no version IDs.
 func (c *call) setReadVersionID(headerName string, info *objectio.ObjectInfo) {
 	if hasFixedContent(info.VersionID) || c.isVersioned(info.Bucket) {
-		c.setHeader(headerName, info.VersionID.String())
+		c.response.setHeader(headerName, info.VersionID.String())
 	}
 }
 
 // setCommitHeaders describes the version that a request has written. Like Amazon S3, it omits the null version's ID.
 func (c *call) setCommitHeaders(info *objectio.ObjectInfo) {
-	c.setVersionHeaders(info.Version, info.WriteID)
+	c.response.setVersionHeaders(info.Version, info.WriteID)
 	c.setExpirationHeader(info.ModifiedAt)
 	if hasFixedContent(info.VersionID) {
-		c.setHeader(versionIDHeader, info.VersionID.String())
+		c.response.setHeader(versionIDHeader, info.VersionID.String())
 	}
 }
 

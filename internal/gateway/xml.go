@@ -86,21 +86,23 @@ func encodeXML(output *bytes.Buffer, document any) error {
 	return err
 }
 
-func (c *call) writeXML(document any) error { return c.writeXMLStatus(http.StatusOK, document) }
+func (w *responseWriter) writeXML(document any) error {
+	return w.writeXMLStatus(http.StatusOK, document)
+}
 
-func (c *call) writeXMLStatus(status int, document any) error {
-	if c.isDocumentPending {
-		return c.finishDocument(status, document)
+func (w *responseWriter) writeXMLStatus(status int, document any) error {
+	if w.isDocumentPending {
+		return w.finishDocument(status, document)
 	}
 	encoded := bytes.NewBufferString(xml.Header)
 	err := encodeXML(encoded, document)
 	if err != nil {
 		return err
 	}
-	c.setHeader("Content-Type", xmlContentType)
-	c.setHeader("Content-Length", strconv.Itoa(encoded.Len()))
-	c.writeHeader(status)
-	_, err = encoded.WriteTo(c.response)
+	w.setHeader("Content-Type", xmlContentType)
+	w.setHeader("Content-Length", strconv.Itoa(encoded.Len()))
+	w.writeStatus(status)
+	_, err = encoded.WriteTo(w)
 	return err
 }
 
