@@ -128,15 +128,6 @@ func (c *call) findAccessKey() (*protocol.AccessKey, error) {
 // errInvalidAccessKey omits the key's ID, in case the client sent its secret in that field.
 var errInvalidAccessKey = apierror.InvalidAccessKeyID.Errorf("the access key does not exist or is revoked")
 
-// authorize checks the caller's grants, by bucket name, in the latest cached map.
-func (c *call) authorize(bucket string, permission clustermap.Permission, target clustermap.Target) error {
-	_, err := c.Router.View().AuthorizeName(c.authorization.AccessKey, bucket, permission, target)
-	if err != nil {
-		return apierror.AccessDenied.Errorf("%v", err)
-	}
-	return nil
-}
-
 // authorizeOperation checks operation.permission.
 func (c *call) authorizeOperation() error {
 	switch {
@@ -147,19 +138,9 @@ func (c *call) authorizeOperation() error {
 	case c.operation.permission == 0:
 		return nil
 	case c.key == "":
-		return c.authorize(c.bucket, c.operation.permission, clustermap.RequireAnyKey(c.query.Get("prefix")))
+		return c.grants.authorize(c.bucket, c.operation.permission, clustermap.RequireAnyKey(c.query.Get("prefix")))
 	}
-	return c.authorize(c.bucket, c.operation.permission, clustermap.RequireKey(c.key))
-}
-
-// authorizeAny passes a caller with any grant in bucket.
-func (c *call) authorizeAny(bucket string) error {
-	return c.authorize(bucket, clustermap.AnyPermission, clustermap.RequireAnyKey(""))
-}
-
-// authorizeBucketChange passes a caller that may create, configure and delete buckets.
-func (c *call) authorizeBucketChange() error {
-	return c.authorize(clustermap.AllBuckets, clustermap.Write, clustermap.RequireAllKeys(""))
+	return c.grants.authorize(c.bucket, c.operation.permission, clustermap.RequireKey(c.key))
 }
 
 // newCaller describes the client to the metadata servers, which apply its grants and name it in the audit log.
@@ -169,13 +150,4 @@ func (r *s3Request) newCaller() *protocol.Caller {
 	host := r.getClientHost()
 	address := strings.ToValidUTF8(host[:min(len(host), maxAddressBytes)], "?")
 	return &protocol.Caller{KeyId: r.authorization.AccessKey, Address: address}
-}
-
-// checkRevocation stops a transfer in progress. A key's grants never change, so only revocation matters.
-func (c *call) checkRevocation() error {
-	key := c.Router.View().Key(c.authorization.AccessKey)
-	if key == nil || key.IsRevoked {
-		return errInvalidAccessKey
-	}
-	return nil
 }

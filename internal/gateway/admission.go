@@ -8,6 +8,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/connlimit"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/gateway/scheduler"
 )
 
 const (
@@ -73,73 +74,102 @@ func newBudget(limit int64, unit string) budget {
 	return budget{Budget: connlimit.NewBudget[flow](limit), refusal: refusal}
 }
 
-func (c *call) getFlow(class flowClass) flow {
-	return flow{keyID: c.authorization.AccessKey, class: class}
+// loadLimits divides the CPU time and the memory of a gateway among the flows. It is safe for concurrent use.
+type loadLimits struct {
+	scheduler  *scheduler.Scheduler[flow]
+	contention contentionDetector
+
+	requestBudget, transferBudget, xmlBudget budget
+}
+
+func newLoadLimits() *loadLimits {
+	return &loadLimits{
+		scheduler:      scheduler.New[flow](scheduler.WaitForNetworkPoll),
+		requestBudget:  newBudget(maxActiveRequests, "requests in progress"),
+		transferBudget: newBudget(maxLargeTransfers, "large transfers"),
+		xmlBudget:      newBudget(xmlBudgetBytes, "bytes of large XML bodies"),
+	}
+}
+
+// admissionTicket is what one authenticated request holds of the loadLimits.
+type admissionTicket struct {
+	*loadLimits
+	request      *http.Request
+	keyID        string
+	reservations []connlimit.Reservation[flow]
+}
+
+func (t *admissionTicket) getFlow(class flowClass) flow {
+	return flow{keyID: t.keyID, class: class}
 }
 
 // admitOperation counts the request as in progress until releaseBudgets, and waits for the scheduler.
-func (c *call) admitOperation() error {
-	requestFlow := c.getFlow(requestClass)
+func (t *admissionTicket) admitOperation() error {
+	requestFlow := t.getFlow(requestClass)
 	costBytes := requestCostBytes
-	if c.request.Method == http.MethodHead {
+	if t.request.Method == http.MethodHead {
 		requestFlow.class = headClass
 		costBytes = headCostBytes
-	} else if !isLargeTransfer(c.request.ContentLength) {
-		costBytes += uploadCostFactor * int(c.request.ContentLength)
+	} else if !isLargeTransfer(t.request.ContentLength) {
+		costBytes += uploadCostFactor * int(t.request.ContentLength)
 	}
-	acquired, isAcquired := c.requestBudget.TryAcquire(requestFlow, 1)
+	acquired, isAcquired := t.requestBudget.TryAcquire(requestFlow, 1)
 	if !isAcquired {
-		return c.requestBudget.refusal
+		return t.requestBudget.refusal
 	}
-	c.reservations = append(c.reservations, acquired)
-	isContended := c.contention.recordRequest(requestFlow)
+	t.reservations = append(t.reservations, acquired)
+	isContended := t.contention.recordRequest(requestFlow)
 	if !isContended {
 		costBytes /= uncontendedCostDivisor
 	}
 	if acquired.HeldAmount > maxUnscheduledRequests {
-		c.scheduler.AdmitWork(requestFlow, costBytes)
+		t.scheduler.AdmitWork(requestFlow, costBytes)
 	}
 	return nil
 }
 
 // reserveBudget holds amount until the request ends.
 // It waits up to admissionTimeout, because htslib does not retry a 503.
-func (c *call) reserveBudget(shared budget, amount int64) error {
-	ctx, cancel := context.WithTimeout(c.ctx, admissionTimeout)
+func (t *admissionTicket) reserveBudget(shared budget, amount int64) error {
+	ctx, cancel := context.WithTimeout(t.request.Context(), admissionTimeout)
 	defer cancel()
-	acquired, err := shared.Acquire(ctx, c.getFlow(transferClass), amount)
+	acquired, err := shared.Acquire(ctx, t.getFlow(transferClass), amount)
 	if err != nil {
 		return shared.refusal
 	}
-	c.reservations = append(c.reservations, acquired)
+	t.reservations = append(t.reservations, acquired)
 	return nil
 }
 
-func (c *call) releaseBudgets() {
-	for _, held := range c.reservations {
+func (t *admissionTicket) releaseBudgets() { t.keepReservations(0) }
+
+// keepReservations releases all but the first keptCount reservations.
+func (t *admissionTicket) keepReservations(keptCount int) {
+	for _, held := range t.reservations[keptCount:] {
 		held.Release()
 	}
+	t.reservations = t.reservations[:keptCount]
 }
 
 func isLargeTransfer(size int64) bool { return (size == unknownSize) || (size > maxSmallTransferBytes) }
 
 // admitTransfer precedes the buffering of a body of size bytes, which may be unknownSize.
-func (c *call) admitTransfer(size int64) error {
+func (t *admissionTicket) admitTransfer(size int64) error {
 	if !isLargeTransfer(size) {
 		return nil
 	}
-	return c.reserveBudget(c.transferBudget, 1)
+	return t.reserveBudget(t.transferBudget, 1)
 }
 
 // admitBlock waits until a large transfer may process byteCount more bytes.
-func (c *call) admitBlock(byteCount int) {
+func (t *admissionTicket) admitBlock(byteCount int) {
 	// A long transfer contends with the requests of other keys only.
-	c.contention.recordRequest(c.getFlow(requestClass))
-	c.scheduler.AdmitWork(c.getFlow(transferClass), byteCount)
+	t.contention.recordRequest(t.getFlow(requestClass))
+	t.scheduler.AdmitWork(t.getFlow(transferClass), byteCount)
 }
 
 // admitDocument precedes the buffering of an XML body.
-func (c *call) admitDocument(body *content) error {
+func (t *admissionTicket) admitDocument(body *content) error {
 	size := body.size
 	if size == unknownSize {
 		size = body.limit.bytes
@@ -147,5 +177,5 @@ func (c *call) admitDocument(body *content) error {
 	if size <= maxSmallXMLBytes {
 		return nil
 	}
-	return c.reserveBudget(c.xmlBudget, size)
+	return t.reserveBudget(t.xmlBudget, size)
 }

@@ -66,7 +66,7 @@ func (c *call) listBuckets() error {
 	}
 	for _, bucket := range buckets {
 		if bucket.Name <= c.query.Get("continuation-token") || !strings.HasPrefix(bucket.Name, prefix) ||
-			c.authorizeAny(bucket.Name) != nil {
+			c.grants.authorizeAny(bucket.Name) != nil {
 			continue
 		}
 		entries := result.Buckets.Entries
@@ -89,7 +89,7 @@ func (c *call) createBucket() error {
 	}
 	err = c.confirmBucketIsKept()
 	if errors.Is(err, objectio.ErrBucketNotFound) {
-		authorizeErr := c.authorizeBucketChange()
+		authorizeErr := c.grants.authorizeBucketChange()
 		if authorizeErr != nil {
 			return authorizeErr
 		}
@@ -184,7 +184,7 @@ func (c *call) newBucketChangeContext() context.Context {
 
 // updateBucket changes a setting, and responds with status.
 func (c *call) updateBucket(update objectio.BucketUpdate, status int) error {
-	err := c.authorizeBucketChange()
+	err := c.grants.authorizeBucketChange()
 	if err != nil {
 		return err
 	}
@@ -197,7 +197,7 @@ func (c *call) updateBucket(update objectio.BucketUpdate, status int) error {
 }
 
 func (c *call) deleteBucket() error {
-	err := c.authorizeBucketChange()
+	err := c.grants.authorizeBucketChange()
 	if err != nil {
 		return err
 	}
@@ -211,7 +211,7 @@ func (c *call) deleteBucket() error {
 
 // requireBucket checks that the bucket exists and that the caller has some grant on it.
 func (c *call) requireBucket() error {
-	err := c.authorizeAny(c.bucket)
+	err := c.grants.authorizeAny(c.bucket)
 	if err != nil {
 		return err
 	}
@@ -220,7 +220,7 @@ func (c *call) requireBucket() error {
 
 // getAuthorizedBucket returns the bucket's current configuration to a caller with any grant on it.
 func (c *call) getAuthorizedBucket() (objectio.BucketInfo, error) {
-	err := c.authorizeAny(c.bucket)
+	err := c.grants.authorizeAny(c.bucket)
 	if err != nil {
 		return objectio.BucketInfo{}, err
 	}

@@ -31,7 +31,8 @@ func (l sizeLimit) check(size int64) error {
 // content hashes a request body or a copy source while it streams to the store.
 // Its bytes may be committed only after verify succeeds.
 type content struct {
-	call      *call
+	ticket    *admissionTicket
+	grants    keyGrants
 	source    io.Reader
 	size      int64 // as declared, or unknownSize
 	limit     sizeLimit
@@ -56,12 +57,12 @@ func (c *call) newContent(source io.Reader, size int64, limit sizeLimit, declare
 	if err != nil {
 		return nil, err
 	}
-	err = c.admitTransfer(size)
+	err = c.ticket.admitTransfer(size)
 	if err != nil {
 		return nil, err
 	}
 	b := &content{
-		call: c, source: source, size: size, limit: limit, declared: declared,
+		ticket: &c.ticket, grants: c.grants, source: source, size: size, limit: limit, declared: declared,
 		pipeline: digest.Pipeline{Slots: c.pipelineSlots},
 	}
 	b.md5Hash = b.pipeline.Add(md5.New())
@@ -80,7 +81,7 @@ func (b *content) Read(destination []byte) (int, error) {
 	if isLargeTransfer(b.size) && (b.readBytes != b.size) {
 		destination = b.admitRead(destination)
 	}
-	err := b.call.checkRevocation()
+	err := b.grants.checkRevocation()
 	if err != nil {
 		return 0, err
 	}
@@ -101,7 +102,7 @@ func (b *content) Read(destination []byte) (int, error) {
 // admitRead waits for the scheduler at the start of each block, and ends destination at the end of the block.
 func (b *content) admitRead(destination []byte) []byte {
 	if b.readBytes == b.admittedBytes {
-		b.call.admitBlock(uploadCostFactor * readBlockBytes)
+		b.ticket.admitBlock(uploadCostFactor * readBlockBytes)
 		b.admittedBytes += readBlockBytes
 	}
 	return destination[:min(len(destination), int(b.admittedBytes-b.readBytes))]
@@ -137,5 +138,5 @@ func (b *content) verify() (objectio.CommitOptions, error) {
 	}
 	return objectio.CommitOptions{
 		ETag: hex.EncodeToString(md5Sum), SystemMetadata: computed.toMetadata(),
-	}, b.call.checkRevocation()
+	}, b.grants.checkRevocation()
 }

@@ -55,7 +55,7 @@ func (c *call) parseCopySource() (copySource, error) {
 		return copySource{}, err
 	}
 	source := copySource{bucket: bucket, key: key, versionID: versionID}
-	return source, c.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
+	return source, c.grants.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
 }
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.

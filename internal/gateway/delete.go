@@ -200,7 +200,7 @@ func (c *call) prepareNewestIDs(targets []deleteTarget) map[string]func() (objec
 
 // findNewestID returns 0 for a key without entries, and for one whose deletes will be refused.
 func (c *call) findNewestID(key string) (objectio.VersionID, error) {
-	if c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(key)) != nil {
+	if c.grants.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(key)) != nil {
 		return 0, nil
 	}
 	for entry, err := range c.Client.ListKeyVersions(c.ctx, c.bucket, key, 1) {
@@ -262,8 +262,8 @@ func (c *call) deleteTarget(target deleteTarget, identity objectio.Identity) (ob
 	if target.ETag != nil {
 		options.IfETag, options.IfExists, etagErr = parseWriteETag(*target.ETag)
 	}
-	err := cmp.Or(versionErr, etagErr, c.checkRevocation(),
-		c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(target.Key)))
+	err := cmp.Or(versionErr, etagErr, c.grants.checkRevocation(),
+		c.grants.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(target.Key)))
 	if err != nil {
 		return objectio.Outcome{}, err
 	}

@@ -176,7 +176,7 @@ func (c *call) postObject() error {
 		return err
 	}
 	defer body.close()
-	err = body.requireDigests(cmp.Or(c.request.Header.Get(payloadHashHeader), sigv4.UnsignedPayload))
+	err = body.requireDigests(c.request.Header, cmp.Or(c.request.Header.Get(payloadHashHeader), sigv4.UnsignedPayload))
 	if err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ func (c *call) getObject() error {
 	step := c.selectGetStep(requested)
 	isWholeGet := (requested == nil) && !c.query.Has("partNumber")
 	initialHeader := maps.Clone(c.response.Header())
-	initialReservationCount := len(c.reservations)
+	initialReservationCount := len(c.ticket.reservations)
 	var firstChecksum objectio.Checksum
 	for restartCount := 0; ; restartCount++ {
 		err := c.sendVersion(requested, step, func(checksum objectio.Checksum) error {
@@ -67,10 +67,7 @@ func (c *call) getObject() error {
 		}
 		clear(c.response.Header())
 		maps.Copy(c.response.Header(), initialHeader)
-		for _, reservation := range c.reservations[initialReservationCount:] {
-			reservation.Release()
-		}
-		c.reservations = c.reservations[:initialReservationCount]
+		c.ticket.keepReservations(initialReservationCount)
 	}
 }
 
@@ -121,7 +118,7 @@ func (c *call) sendVersion(
 		c.response.writeStatus(selected.status)
 		return nil
 	}
-	err = c.admitTransfer(selected.length)
+	err = c.ticket.admitTransfer(selected.length)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/gateway/scheduler"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sharedread"
 	"github.com/curlew-genomics/cpstore/internal/gateway/sigv4"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -55,11 +54,7 @@ type Options struct {
 type gateway struct {
 	Options
 	verifier        *sigv4.Verifier
-	scheduler       *scheduler.Scheduler[flow]
-	contention      contentionDetector
-	requestBudget   budget
-	transferBudget  budget
-	xmlBudget       budget
+	limits          *loadLimits
 	pipelineSlots   chan struct{}
 	smallReads      sharedread.Group[contentRange]
 	requestCount    *prometheus.CounterVec
@@ -80,13 +75,10 @@ func NewHandler(options Options) http.Handler {
 	}
 	metrics := promauto.With(options.Registerer)
 	return &gateway{
-		Options:        options,
-		verifier:       sigv4.NewVerifier(),
-		scheduler:      scheduler.New[flow](scheduler.WaitForNetworkPoll),
-		requestBudget:  newBudget(maxActiveRequests, "requests in progress"),
-		transferBudget: newBudget(maxLargeTransfers, "large transfers"),
-		xmlBudget:      newBudget(xmlBudgetBytes, "bytes of large XML bodies"),
-		pipelineSlots:  make(chan struct{}, maxPipelinedUploads),
+		Options:       options,
+		verifier:      sigv4.NewVerifier(),
+		limits:        newLoadLimits(),
+		pipelineSlots: make(chan struct{}, maxPipelinedUploads),
 		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "cpstore_gateway_requests_total",
 			Help: "S3 requests by operation and HTTP status.",
@@ -107,7 +99,9 @@ type call struct {
 	response *responseWriter
 	id       string
 
-	reservations []connlimit.Reservation[flow]
+	// ticket and grants are set once the request is authenticated.
+	ticket admissionTicket
+	grants keyGrants
 }
 
 func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -175,11 +169,14 @@ func (c *call) admitRequest() error {
 	if err != nil {
 		return err
 	}
-	if !connlimit.Authenticate(c.ctx, c.authorization.AccessKey) {
+	keyID := c.authorization.AccessKey
+	c.grants = keyGrants{router: c.Router, keyID: keyID}
+	c.ticket = admissionTicket{loadLimits: c.limits, request: c.request, keyID: keyID}
+	if !connlimit.Authenticate(c.ctx, keyID) {
 		return apierror.SlowDown.Errorf("the gateway has reached its limit of authenticated connections")
 	}
 	// Server.CloseConnections may have run between the check of the key and its record in the connection.
-	return c.checkRevocation()
+	return c.grants.checkRevocation()
 }
 
 func countHeaderLines(header http.Header) (lineCount int) {
@@ -221,8 +218,8 @@ func (c *call) serve() error {
 }
 
 func (c *call) runOperation() error {
-	defer c.releaseBudgets()
-	err := c.admitOperation()
+	defer c.ticket.releaseBudgets()
+	err := c.ticket.admitOperation()
 	if err != nil {
 		return err
 	}

@@ -116,7 +116,7 @@ func (c *call) fetchVersionPage(options objectio.ListOptions, markerText string)
 // findMarkerSequence accepts the version ID of an entry of key, and a sequence.
 // The two differ only for the null version and for an undeleted one.
 func (c *call) findMarkerSequence(key string, marker objectio.VersionID) (uint64, error) {
-	mayReadKey := c.authorize(c.bucket, clustermap.Read, clustermap.RequireKey(key)) == nil
+	mayReadKey := c.grants.authorize(c.bucket, clustermap.Read, clustermap.RequireKey(key)) == nil
 	if (marker == 0) || !mayReadKey {
 		return 0, nil
 	}

@@ -96,7 +96,7 @@ func (c *call) completeUpload() error {
 func (c *call) deriveCompletionIdentities(fingerprint string) (own, other objectio.Identity) {
 	writer := c.deriveIdentity(c.getUploadID(), fingerprint)
 	creator := c.deriveIdentity(c.getUploadID(), fingerprint, "create")
-	mayOverwrite := c.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(c.key)) == nil
+	mayOverwrite := c.grants.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(c.key)) == nil
 	if mayOverwrite {
 		return writer, creator
 	}

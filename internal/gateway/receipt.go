@@ -84,7 +84,7 @@ type repeatableWrite struct {
 func (c *call) findFirstResult(write repeatableWrite, tryErr error) (objectio.ObjectInfo, error) {
 	code := convertError(tryErr).Code
 	// The client retries after ServiceUnavailable, and a revoked key may read nothing.
-	if write.identity == (objectio.Identity{}) || code == apierror.ServiceUnavailable || c.checkRevocation() != nil {
+	if write.identity == (objectio.Identity{}) || code == apierror.ServiceUnavailable || c.grants.checkRevocation() != nil {
 		return objectio.ObjectInfo{}, tryErr
 	}
 	outcome, err := c.fetchFirstOutcome(write, code)

@@ -65,7 +65,7 @@ func (c *call) openBody(declared checksum, limit sizeLimit) (*content, error) {
 	if trailerName != "" {
 		body.trailer = decoder
 	}
-	err = body.requireDigests(payloadHash)
+	err = body.requireDigests(c.request.Header, payloadHash)
 	if err != nil {
 		body.close()
 		return nil, err
@@ -89,10 +89,10 @@ func (r *s3Request) selectPayloadMode() (string, error) {
 		"x-amz-content-sha256 is %.80q, but the signature covers %.80q", declared, signed)
 }
 
-// requireDigests makes verify check the request's Content-MD5 and payloadHash, which is a SHA-256 digest
+// requireDigests makes verify check the Content-MD5 in header and payloadHash, which is a SHA-256 digest
 // or sigv4.UnsignedPayload. It must precede the first Read.
-func (b *content) requireDigests(payloadHash string) (err error) {
-	b.declaredMD5, err = parseContentMD5(b.call.request.Header)
+func (b *content) requireDigests(header http.Header, payloadHash string) (err error) {
+	b.declaredMD5, err = parseContentMD5(header)
 	if (err != nil) || (payloadHash == sigv4.UnsignedPayload) {
 		return err
 	}

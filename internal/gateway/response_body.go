@@ -12,8 +12,10 @@ import (
 // responseBody delays the status until the first verified bytes exist, so that
 // an unreadable object gets an error response.
 type responseBody struct {
-	call   *call
-	socket *batchingConnection
+	response *responseWriter
+	ticket   *admissionTicket
+	grants   keyGrants
+	socket   *batchingConnection
 	selection
 	writtenBytes int64
 	// admittedBytes is the offset up to which the scheduler has admitted a large transfer.
@@ -33,7 +35,10 @@ type contentRange struct {
 
 // sendBody sends the status and the selected bytes of info's version, which source delivers.
 func (c *call) sendBody(source io.WriterTo, info *objectio.ObjectInfo, selected selection) error {
-	body := &responseBody{call: c, socket: getConnection(c.request).socket, selection: selected}
+	body := &responseBody{
+		response: c.response, ticket: &c.ticket, grants: c.grants,
+		socket: getConnection(c.request).socket, selection: selected,
+	}
 	if isLargeTransfer(selected.length) {
 		body.admitNextBlock()
 		_, err := source.WriteTo(body)
@@ -51,7 +56,7 @@ func (c *call) sendBody(source io.WriterTo, info *objectio.ObjectInfo, selected 
 func (b *responseBody) admitNextBlock() {
 	if isLargeTransfer(b.length) && (b.admittedBytes <= b.writtenBytes) && (b.writtenBytes < b.length) {
 		byteCount := min(b.length-b.admittedBytes, writeBlockBytes)
-		b.call.admitBlock(int(byteCount))
+		b.ticket.admitBlock(int(byteCount))
 		b.admittedBytes += byteCount
 	}
 }
@@ -70,16 +75,16 @@ func (b *responseBody) Write(data []byte) (int, error) {
 }
 
 func (b *responseBody) writeBlock(block []byte) error {
-	err := b.call.checkRevocation()
+	err := b.grants.checkRevocation()
 	if err != nil {
 		return err
 	}
-	if b.call.response.status == 0 {
-		b.call.response.writeStatus(b.status)
+	if b.response.status == 0 {
+		b.response.writeStatus(b.status)
 	}
 	b.writtenBytes += int64(len(block))
 	b.socket.startBatch()
-	_, err = b.call.response.Write(block)
+	_, err = b.response.Write(block)
 	// A large body's next block may have to wait for storage servers.
 	if (err == nil) && isLargeTransfer(b.length) {
 		return b.flushBatch()
@@ -91,6 +96,6 @@ func (b *responseBody) flushBatch() error {
 	if !b.socket.isBatching.Load() {
 		return nil
 	}
-	err := http.NewResponseController(b.call.response.ResponseWriter).Flush()
+	err := http.NewResponseController(b.response.ResponseWriter).Flush()
 	return cmp.Or(err, b.socket.endBatch())
 }

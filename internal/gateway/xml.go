@@ -113,7 +113,7 @@ func (c *call) readDocument(declared checksum, limitBytes int64) ([]byte, error)
 		return nil, err
 	}
 	defer body.close()
-	err = c.admitDocument(body)
+	err = c.ticket.admitDocument(body)
 	if err != nil {
 		return nil, err
 	}
