@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
@@ -29,7 +28,7 @@ func (c *call) authenticate() error {
 	if err != nil {
 		return err
 	}
-	checkErr := c.checkOwnClock()
+	checkErr := c.newClockCheck().checkOwnClock()
 	if checkErr != nil {
 		return checkErr
 	}
@@ -64,39 +63,6 @@ func removePlaceholderChecksum(header http.Header) {
 		header.Del(algorithm.Header)
 		header.Del("X-Amz-Sdk-Checksum-Algorithm")
 	}
-}
-
-func (c *call) isClockUnconfirmed() bool { return (c.HasClusterTime != nil) && !c.HasClusterTime() }
-
-// checkOwnClock asks for a retry if a request disagrees with a clock that the cluster has yet to correct,
-// because either side may be wrong.
-func (c *call) checkOwnClock() error {
-	if c.isClockUnconfirmed() && ((c.authorization.CheckTime(c.WallClock()) != nil) || c.mayIssueExpiredIDs()) {
-		return c.newClockError()
-	}
-	return nil
-}
-
-// mayIssueExpiredIDs reports whether a write was signed so far ahead of the gateway's clock that its ID could lose
-// over an eighth of write_id_retention. A valid signature allows that only if the retention is below two hours.
-func (c *call) mayIssueExpiredIDs() bool {
-	if (c.request.Method == http.MethodGet) || (c.request.Method == http.MethodHead) {
-		return false
-	}
-	lagMs := c.authorization.SignedAt.Sub(c.WallClock()).Milliseconds()
-	return lagMs > int64(c.Router.View().Settings().GetWriteIdRetentionMs()/8)
-}
-
-// mayIssueWrongIDs reports whether neither the cluster nor a recent signature supports the gateway's clock.
-// That takes an old presigned URL.
-func (c *call) mayIssueWrongIDs() bool {
-	return c.isClockUnconfirmed() && (c.WallClock().Sub(c.authorization.SignedAt) > sigv4.MaxClockSkew)
-}
-
-func (c *call) newClockError() error {
-	return apierror.ServiceUnavailable.Errorf(
-		"the request was signed at %s, and the cluster has not yet confirmed the gateway's time %s",
-		c.authorization.SignedAt.UTC().Format(time.RFC3339), c.WallClock().UTC().Format(time.RFC3339))
 }
 
 // findAccessKey returns the unrevoked key that the request names. The node credential is not an access key.

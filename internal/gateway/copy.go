@@ -60,7 +60,7 @@ func (c *call) parseCopySource() (copySource, error) {
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.
 func (c *call) openCopySource(source copySource, requested *objectio.Range) (*objectio.Reader, error) {
-	guard := c.newLookupGuard(source.versionID, c.selectCopyStep(requested), requested)
+	guard := c.identifyReader().newLookupGuard(source.versionID, c.identifyReader().selectCopyStep(requested), requested)
 	options := objectio.GetOptions{VersionID: source.versionID, Range: requested}
 	reader, info, err := c.Client.GetGuarded(c.ctx, source.bucket, source.key, options, guard)
 	switch {

@@ -14,6 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // deleteConcurrency bounds the deletes that one DeleteObjects call has in flight.
@@ -268,4 +269,19 @@ func (c *call) deleteTarget(target deleteTarget, identity objectio.Identity) (ob
 		return objectio.Outcome{}, err
 	}
 	return c.deleteKey(deletion{options, target.Key, versionID, target.attributeCondition})
+}
+
+// checkMoveSource refuses a delete by a tool whose latest GET of key may have been cut to the size of an earlier
+// version. "mc mv" deletes right after its GET, while "mc rm" first sends a HEAD or a listing.
+func (c *call) checkMoveSource(key string) error {
+	reader := c.identifyReader()
+	if !reader.tool.cutsWholeGets {
+		return nil
+	}
+	guard := reader.newLookupGuard(0, protocol.ReadStep_READ_STEP_CHECK_SIZE, nil)
+	_, err := c.Client.StatGuarded(c.ctx, c.bucket, key, objectio.StatOptions{}, guard)
+	if errors.Is(err, objectio.ErrNotFound) {
+		return nil
+	}
+	return err
 }

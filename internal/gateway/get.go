@@ -24,7 +24,7 @@ type selection struct {
 }
 
 func (c *call) headObject() error {
-	info, err := c.statVersion(c.newOpenGuard(), c.query.Has("partNumber"))
+	info, err := c.statVersion(c.identifyReader().newOpenGuard(), c.query.Has("partNumber"))
 	if err != nil {
 		return err
 	}
@@ -42,16 +42,18 @@ func (c *call) headObject() error {
 // A whole GET restarts with the result of selectRestartStep.
 func (c *call) getObject() error {
 	requested := parseRange(c.request.Header.Get("Range"))
-	step := c.selectGetStep(requested)
+	reader := c.identifyReader()
+	step := reader.selectGetStep(requested)
 	isWholeGet := (requested == nil) && !c.query.Has("partNumber")
 	initialHeader := maps.Clone(c.response.Header())
 	initialReservationCount := len(c.ticket.reservations)
 	var firstChecksum objectio.Checksum
 	for restartCount := 0; ; restartCount++ {
-		err := c.sendVersion(requested, step, func(checksum objectio.Checksum) error {
+		guard := reader.newLookupGuard(c.versionID, step, requested)
+		err := c.sendVersion(requested, guard, func(checksum objectio.Checksum) error {
 			if restartCount == 0 {
 				firstChecksum = checksum
-			} else if isWholeGet && (checksum != firstChecksum) && c.hasGuardedWholeGets() {
+			} else if isWholeGet && (checksum != firstChecksum) && reader.hasGuardedWholeGets() {
 				return objectio.ErrReadLeaseExpired
 			}
 			return nil
@@ -61,7 +63,7 @@ func (c *call) getObject() error {
 			return err
 		}
 		if isWholeGet {
-			step = c.selectRestartStep()
+			step = reader.selectRestartStep()
 		} else if step != protocol.ReadStep_READ_STEP_CONTINUE {
 			return err
 		}
@@ -71,30 +73,16 @@ func (c *call) getObject() error {
 	}
 }
 
-// selectRestartStep classifies the restart of a whole GET. With hasGuardedWholeGets, it returns no other content.
-func (c *call) selectRestartStep() protocol.ReadStep {
-	if c.hasGuardedWholeGets() {
-		return protocol.ReadStep_READ_STEP_NONE
-	}
-	return protocol.ReadStep_READ_STEP_RESTART
-}
-
 // isVersionPinned reports whether a condition of the request refers to a version that the client expects to read.
 func (r *s3Request) isVersionPinned() bool {
 	header := r.request.Header
 	return (header["If-Match"] != nil) || (header["If-Unmodified-Since"] != nil) || (header["If-Range"] != nil)
 }
 
-// hasGuardedWholeGets reports a tool for which the read session must refuse or record a whole GET of other content.
-func (c *call) hasGuardedWholeGets() bool {
-	return repeatsWholeGets(c.request.UserAgent()) || identifyTool(c.request.UserAgent()).cutsWholeGets
-}
-
 func (c *call) sendVersion(
-	requested *objectio.Range, step protocol.ReadStep, checkContent func(objectio.Checksum) error,
+	requested *objectio.Range, guard objectio.LookupGuard, checkContent func(objectio.Checksum) error,
 ) error {
 	options := objectio.GetOptions{VersionID: c.versionID, Range: requested, IncludeParts: c.query.Has("partNumber")}
-	guard := c.newLookupGuard(c.versionID, step, requested)
 	reader, info, err := c.Client.GetGuarded(c.ctx, c.bucket, c.key, options, guard)
 	if errors.Is(err, objectio.ErrInvalidRange) {
 		// Conditions take precedence over the range, and they need the object's attributes.

@@ -200,7 +200,7 @@ func (c *call) serve() error {
 	var unansweredWrites *routing.UnansweredWrites
 	c.ctx, unansweredWrites = routing.WithProposalDeadlines(c.ctx)
 	c.response.prepareTransfer()
-	mayIssueWrongIDs := c.mayIssueWrongIDs()
+	mayIssueWrongIDs := c.newClockCheck().mayIssueWrongIDs()
 	err = c.runOperation()
 	if (err != nil) && (convertError(err).Code.Status >= http.StatusInternalServerError) {
 		// A write that failed must not replace one that starts after the response.
@@ -212,7 +212,7 @@ func (c *call) serve() error {
 	}
 	// These are the shard's final refusals of an ID that is too far ahead, and of an upload ID that is too old.
 	if mayIssueWrongIDs && (errors.Is(err, objectio.ErrInvalidArgument) || errors.Is(err, objectio.ErrUploadNotFound)) {
-		return c.newClockError()
+		return c.newClockCheck().newClockError()
 	}
 	return err
 }

@@ -92,7 +92,7 @@ func (c *call) listPage(startAfter string, objectOwner *owner) (listing, error) 
 	if options.Limit == 0 {
 		return result, c.requireBucket()
 	}
-	page, err := c.Client.ListGuardedPage(c.ctx, c.bucket, options, c.newListingGuard())
+	page, err := c.Client.ListGuardedPage(c.ctx, c.bucket, options, c.identifyReader().newListingGuard())
 	if err != nil {
 		return listing{}, err
 	}

@@ -223,7 +223,7 @@ func (c *call) commitUpload(request *completion, write repeatableWrite) (objecti
 		UserMetadata: upload.UserMetadata, SystemMetadata: systemMetadata, Tags: upload.Tags,
 		Receipt: encodeReceipt(receipt{RequestDigest: write.requestDigest}, etag, systemMetadata),
 	}
-	objectio.SetReaderID(&options, c.computeWriterID())
+	objectio.SetReaderID(&options, c.identifyReader().computeWriterID())
 	info, err := c.Client.CompleteUpload(c.ctx, c.bucket, c.key, c.getUploadID(), parts, options)
 	// A retry reports its own checksum, also if the stored one is unreadable.
 	info.SystemMetadata = systemMetadata

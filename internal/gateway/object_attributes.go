@@ -30,7 +30,7 @@ type objectParts struct {
 
 func (c *call) getObjectAttributes() error {
 	names := strings.Join(c.request.Header.Values("X-Amz-Object-Attributes"), ",")
-	info, err := c.statVersion(c.newOpenGuard(), strings.Contains(names, "ObjectParts"))
+	info, err := c.statVersion(c.identifyReader().newOpenGuard(), strings.Contains(names, "ObjectParts"))
 	if err != nil {
 		return err
 	}

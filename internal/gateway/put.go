@@ -76,7 +76,7 @@ func (c *call) storeObject(
 		return objectio.ObjectInfo{}, "", err
 	}
 	verified.Receipt = encodeReceipt(proposed, verified.ETag, verified.SystemMetadata)
-	request := objectio.CommitRequest{CommitOptions: verified, ReaderID: c.computeWriterID(), IssuedAt: issuedAt}
+	request := objectio.CommitRequest{CommitOptions: verified, ReaderID: c.identifyReader().computeWriterID(), IssuedAt: issuedAt}
 	result, err := c.Client.CommitStaged(c.ctx, staged, request)
 	if err == nil {
 		// A retry reports its own checksum, also if the stored one is unreadable.
