@@ -166,6 +166,7 @@ func (c *call) setExpirationHeader(modifiedAt time.Time) {
 	rule, age := lifecycle.FindRule(c.key, (*protocol.LifecycleRule).GetObjectAgeMs)
 	if rule != nil {
 		date := modifiedAt.Add(age + time.Second - 1).UTC().Format(http.TimeFormat)
-		c.response.setHeader(expirationHeader, fmt.Sprintf("expiry-date=%q, rule-id=%q", date, sigv4.EscapePath(rule.Id)))
+		expiration := fmt.Sprintf("expiry-date=%q, rule-id=%q", date, sigv4.EscapePath(rule.Id))
+		c.response.setHeader(expirationHeader, expiration)
 	}
 }

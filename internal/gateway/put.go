@@ -76,7 +76,8 @@ func (c *call) storeObject(
 		return objectio.ObjectInfo{}, "", err
 	}
 	verified.Receipt = encodeReceipt(proposed, verified.ETag, verified.SystemMetadata)
-	request := objectio.CommitRequest{CommitOptions: verified, ReaderID: c.identifyReader().computeWriterID(), IssuedAt: issuedAt}
+	writerID := c.identifyReader().computeWriterID()
+	request := objectio.CommitRequest{CommitOptions: verified, ReaderID: writerID, IssuedAt: issuedAt}
 	result, err := c.Client.CommitStaged(c.ctx, staged, request)
 	if err == nil {
 		// A retry reports its own checksum, also if the stored one is unreadable.

@@ -84,7 +84,8 @@ type repeatableWrite struct {
 func (c *call) findFirstResult(write repeatableWrite, tryErr error) (objectio.ObjectInfo, error) {
 	code := convertError(tryErr).Code
 	// The client retries after ServiceUnavailable, and a revoked key may read nothing.
-	if write.identity == (objectio.Identity{}) || code == apierror.ServiceUnavailable || c.grants.checkRevocation() != nil {
+	isRevoked := c.grants.checkRevocation() != nil
+	if (write.identity == objectio.Identity{}) || (code == apierror.ServiceUnavailable) || isRevoked {
 		return objectio.ObjectInfo{}, tryErr
 	}
 	outcome, err := c.fetchFirstOutcome(write, code)

@@ -12,7 +12,7 @@ type responseWriter struct {
 	// timeout applies to each write.
 	timeout time.Duration
 
-	// hasBodyTimedOut tells a timeout from a disconnect: net/http cancels ctx after either.
+	// hasBodyTimedOut tells a timeout from a disconnect: net/http cancels the request's context after either.
 	hasBodyTimedOut bool
 	// status is 0 until the response header is written.
 	status int

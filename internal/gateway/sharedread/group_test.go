@@ -96,7 +96,8 @@ func TestStalledFetchDelaysJoinedReadByWaitTimeout(t *testing.T) {
 
 func TestStalledDestinationDelaysNoOtherRead(t *testing.T) {
 	last := &read{key: "a"}
-	runReads(t, time.Millisecond, &read{key: "a", writeDelay: time.Minute}, &read{key: "a", writeDelay: time.Minute}, last)
+	reads := []*read{{key: "a", writeDelay: time.Minute}, {key: "a", writeDelay: time.Minute}, last}
+	runReads(t, time.Millisecond, reads...)
 	require.False(t, last.hasFetched)
 	require.Less(t, last.duration, fetchDuration)
 }
