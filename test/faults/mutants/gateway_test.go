@@ -77,3 +77,17 @@ func TestEachRuleOfFirstOpensHasAFailingTest(t *testing.T) {
 		},
 	})
 }
+
+func TestEachRuleOfSharedReadsHasAFailingTest(t *testing.T) {
+	requireFailingTests(t, map[string]testedRule{
+		"version": {
+			substitution{"internal/gateway/response_body.go",
+				"version: info.Version, writeID: info.WriteID, checksum: info.Checksum,", ""},
+			gatewayPackage, "TestConcurrentGetsShareOnlyTheSameRangeOfOneVersion",
+		},
+		"failed-fetch": {
+			substitution{"internal/gateway/sharedread/group.go", "if err == nil {", "if true {"},
+			gatewayPackage + "/sharedread", "TestFailedFetchDeliversNothingToJoinedRead",
+		},
+	})
+}
