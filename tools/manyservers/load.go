@@ -19,8 +19,7 @@ import (
 )
 
 const (
-	bucketName  = "load"
-	objectBytes = 64 << 10
+	bucketName = "load"
 	// One operation in putInterval is a put.
 	putInterval     = 5
 	passConcurrency = 64
@@ -46,8 +45,9 @@ type loadFigures struct {
 
 // load is an open loop of overwrites and gets. It outlasts the phases, so it verifies what each restart has kept.
 type load struct {
-	clients []*client.Client
-	objects []*object
+	clients     []*client.Client
+	objects     []*object
+	objectBytes int
 
 	mutex     sync.Mutex
 	figures   loadFigures
@@ -63,6 +63,7 @@ func (l *load) close() {
 // fill creates the clients, the bucket and the objects.
 func (l *load) fill(ctx context.Context, c *cluster) error {
 	l.latencies = histogram.Histogram{}
+	l.objectBytes = c.objectBytes
 	for range c.clientCount {
 		store, err := client.New(client.Config(c.client))
 		if err != nil {
@@ -133,7 +134,7 @@ func (l *load) runOperation(
 func (l *load) pickClient() *client.Client { return l.clients[rand.N(len(l.clients))] }
 
 func (l *load) putObject(ctx context.Context, target *object) error {
-	value := payload.NewValue(target.key, objectBytes)
+	value := payload.NewValue(target.key, int64(l.objectBytes))
 	_, err := l.pickClient().Put(ctx, bucketName, target.key, value.NewReader(), client.PutOptions{})
 	if (err == nil) && (len(target.values) > 0) {
 		target.values[0] = value

@@ -21,7 +21,7 @@ import (
 type options struct {
 	executable, outputDirectory                       string
 	storageCount, diskCount, metadataCount, rackCount int
-	zoneCount                                         int
+	zoneCount, objectBytes                            int
 	shardCount                                        uint32
 	rate, clientCount, keyCount, restartBatchSize     int
 	memoryLimitGiB                                    float64
@@ -53,9 +53,10 @@ func main() {
 	flags.IntVar(&o.rackCount, "racks", 10, "racks, each with at most 3 fragments of a stripe")
 	flags.IntVar(&o.zoneCount, "zones", 0, "zones that share the racks, with 6+3 coding; 0 skips the zone phases")
 	flags.Uint32Var(&o.shardCount, "shards", 256, "shard_count")
-	flags.IntVar(&o.rate, "rate", 500, "operations per second, of which a fifth are puts of 64 KiB")
+	flags.IntVar(&o.rate, "rate", 500, "operations per second, of which a fifth are puts")
 	flags.IntVar(&o.clientCount, "clients", 8, "clients, each with a connection to every server")
 	flags.IntVar(&o.keyCount, "keys", 4000, "objects")
+	flags.IntVar(&o.objectBytes, "object-size", 64<<10, "bytes of each object; a full 6+3 stripe has at least 196608")
 	flags.IntVar(&o.restartBatchSize, "restart-batch", 20, "servers of one rack that restart together")
 	flags.Float64Var(&o.memoryLimitGiB, "memory-limit", 24, "end the run above this many GiB, the tmpfs included")
 	flags.DurationVar(&o.timers, "timers", 5*time.Minute, "read_lease and stage_timeout")
@@ -81,7 +82,7 @@ func (o *options) validate() (err error) {
 			return strings.HasPrefix(name, zonePhasePrefix)
 		})
 	}
-	lowestCount := min(o.diskCount, o.rackCount, o.rate, o.clientCount, o.keyCount, o.restartBatchSize)
+	lowestCount := min(o.diskCount, o.rackCount, o.rate, o.clientCount, o.keyCount, o.restartBatchSize, o.objectBytes)
 	if lowestCount < 1 {
 		return fmt.Errorf("a count or --rate is %d, expected at least 1", lowestCount)
 	}

@@ -218,7 +218,7 @@ func (c *cluster) measureAbortedSpace(ctx context.Context, result figures) error
 	startTime := time.Now()
 	result["tmpfs_mib_at_abort"] = c.measureFileBytes() >> 20
 	settings := c.inventory.Settings.ToProto()
-	stripeWidth := erasure.ChooseDataFragmentCount(objectBytes, settings) + int(settings.ParityFragmentCount)
+	stripeWidth := erasure.ChooseDataFragmentCount(c.objectBytes, settings) + int(settings.ParityFragmentCount)
 	// The promise is three times stage_timeout.
 	err = waitUntil(ctx, 3*c.timers, func() error {
 		status, err := c.getStatus(ctx)
