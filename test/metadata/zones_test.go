@@ -77,7 +77,7 @@ func TestStripesOfAZoneOutageAreSpreadAfterIt(t *testing.T) {
 	}
 }
 
-// The client alone cannot reach zone-1, and the other servers cannot write to it, so only the marks show the risk.
+// Neither the client nor the other storage servers reach those of zone-1. They are not down, so only the marks show it.
 func TestConcentratedStripesAreReportedAndRefuseZoneMaintenance(t *testing.T) {
 	runSimulation(t, useThreeZones, func(t *testing.T, f *fixture) {
 		f.waitForHealthyStatus()
@@ -132,7 +132,7 @@ func TestCorrectedZoneSurvivesItsLoss(t *testing.T) {
 	})
 }
 
-// The witnesses used to leave a domain that was down, so that the two others were then each indispensable.
+// If all witnesses left a zone that is down, each of the two others would be indispensable.
 func TestZoneMayFailJustAsAnotherReturns(t *testing.T) {
 	runSimulation(t, useThreeZones, func(_ *testing.T, f *fixture) {
 		f.putFullStripes("key-", 5)

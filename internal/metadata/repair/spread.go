@@ -42,6 +42,9 @@ func (l *leader) scanZones() error {
 	_, err = l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
 		return l.markStripes(records, true)
 	})
+	if err == nil {
+		err = l.confirmLeadership(l.ctx)
+	}
 	if err != nil {
 		return err
 	}

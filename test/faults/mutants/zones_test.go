@@ -1,0 +1,28 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfZonesHasAFailingTest(t *testing.T) {
+	makeRule := func(path, original, replacement, packagePath, testName string) testedRule {
+		return testedRule{substitution{"internal/" + path, original, replacement}, packagePath, testName}
+	}
+	const clusterTests, shardTests = "./test/metadata", "./internal/metadata/shard"
+	requireFailingTests(t, map[string]testedRule{
+		"commit-verdict": makeRule("metadata/propose.go", "placement.IsConcentrated(view, getStagedStripe(command))",
+			"false", clusterTests, "TestConcentratedStripesAreReportedAndRefuseZoneMaintenance"),
+		"repair-verdict": makeRule("metadata/repair/rebuild.go", "IsConcentrated: placement.IsConcentrated(",
+			"IsConcentrated: false && placement.IsConcentrated(", clusterTests,
+			"TestStripesOfAZoneOutageAreSpreadAfterIt"),
+		"zone-change": makeRule("metadata/control/zones.go", " && d.holdsData(node.Id) {", " && false {",
+			clusterTests, "TestCorrectedZoneSurvivesItsLoss"),
+		"zone-maintenance": makeRule("metadata/control/zones.go", " || (report.ConcentratedStripeCount > 0)", "",
+			clusterTests, "TestConcentratedStripesAreReportedAndRefuseZoneMaintenance"),
+		"mark-locations": makeRule("metadata/shard/concentrated.go", " && slices.Equal(stripe.DiskIds, mark.DiskIds)",
+			"", shardTests, "TestMarkFollowsTheLatestPlacementOfItsStripe"),
+		"mark-epoch": makeRule("metadata/shard/concentrated.go",
+			"if t.command.PlacementEpoch < t.state.MinPlacementEpoch {", "if false {", shardTests,
+			"TestMarksOfAnEarlierMapAreRefused"),
+		"witness-domains": makeRule("cluster/placement/witnesses.go", "\t\tg.survivedLevel,\n", "", clusterTests,
+			"TestZoneMayFailJustAsAnotherReturns"),
+	})
+}
