@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "{{ $value }} shards have not counted their stripes since the latest failure."
           description: "Stripes may be degraded or unreadable without an alert. Look for a flapping storage server, and run cpstore fsck."
+      - alert: CpstoreZoneLossNotSurvived
+        expr: max(cpstore_cluster_survives_zone_loss) == 0 and max(cpstore_cluster_zone_rule_in_force) == 1 unless max(cpstore_cluster_planned_down_nodes) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster would not survive the loss of a zone."
+          description: "cpstore status gives the reason. Restore the servers that are down. Stripes that were written during a zone's outage are then spread; cpstore_cluster_concentrated_stripes counts them."
       - alert: CpstorePutsRefused
         expr: max(cpstore_cluster_missing_failure_domains) > 0
         for: 2m

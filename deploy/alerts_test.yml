@@ -27,6 +27,21 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 90m
         exp_samples: []
+  - name: stripes stay concentrated after a zone's maintenance
+    interval: 1m
+    input_series:
+      - {series: cpstore_cluster_map_epoch, values: 7x90}
+      - {series: cpstore_cluster_zone_rule_in_force, values: 1x90}
+      - {series: cpstore_cluster_survives_zone_loss, values: 0x90}
+      - {series: cpstore_cluster_planned_down_nodes, values: 5x39 0x50}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 69m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 70m
+        exp_samples:
+          - {labels: '{alertname="CpstoreZoneLossNotSurvived"}', value: 1}
   - name: a clock drifts past 10 seconds
     interval: 1m
     input_series:

@@ -99,6 +99,27 @@ func TestConcentratedStripesAreReportedAndRefuseZoneMaintenance(t *testing.T) {
 	})
 }
 
+func TestBriefStallConcentratesNoStripe(t *testing.T) {
+	runSimulation(t, useThreeZones, func(t *testing.T, f *fixture) {
+		f.putFullStripes("warm-up-", 20)
+		servers := f.listZoneServers("zone-1")[2:]
+		for _, stalled := range [][]*simcluster.Node{servers[:1], servers} {
+			for _, name := range listHostNames(stalled...) {
+				f.Network.SetDelay("client", name, 200*time.Millisecond)
+			}
+			for index := range 10 {
+				key := fmt.Sprint("key-", len(stalled), "-", index)
+				f.putObject(key, 200_000)
+				zoneCounts := map[string]int{}
+				for _, name := range f.listStripeNodes(key) {
+					zoneCounts[getZone(name)]++
+				}
+				require.Equal(t, map[string]int{"zone-0": 2, "zone-1": 2, "zone-2": 2}, zoneCounts)
+			}
+		}
+	})
+}
+
 func TestAddedZonesSpreadExistingData(t *testing.T) {
 	runSimulation(t, useFifteenServers, func(t *testing.T, f *fixture) {
 		f.putFullStripes("key-", 40)
