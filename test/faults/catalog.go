@@ -43,6 +43,8 @@ var plansByKind = map[string]func(*fault){
 	"rack-outage":         (*fault).planRackOutage,
 	"relabel":             (*fault).planRelabeling,
 	"rack-loss":           (*fault).planRackLoss,
+	"zone-outage":         (*fault).planZoneOutage,
+	"zone-loss":           (*fault).planZoneLoss,
 	"unmounted-disk":      func(f *fault) { f.planUnmountedDisk(false) },
 	"late-mount":          func(f *fault) { f.planUnmountedDisk(true) },
 	"hot-swap":            (*fault).planHotSwap,

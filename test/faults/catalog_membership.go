@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -70,15 +71,15 @@ func (f *fault) planServerChange(role string, minCount int) (change func() error
 	}, nil
 }
 
-// filterLargestRacks returns the hosts of the racks that have the most. Draining others could leave too few racks.
+// filterLargestRacks returns the hosts of the racks or zones that have the most. Draining others could leave too few.
 func filterLargestRacks(hosts []*host) []*host {
 	countsByRack := map[string]int{}
 	maxCount := 0
 	for _, counted := range hosts {
-		countsByRack[counted.Rack]++
-		maxCount = max(maxCount, countsByRack[counted.Rack])
+		countsByRack[cmp.Or(counted.Zone, counted.Rack)]++
+		maxCount = max(maxCount, countsByRack[cmp.Or(counted.Zone, counted.Rack)])
 	}
-	return filterHosts(hosts, func(listed *host) bool { return countsByRack[listed.Rack] == maxCount })
+	return filterHosts(hosts, func(listed *host) bool { return countsByRack[cmp.Or(listed.Zone, listed.Rack)] == maxCount })
 }
 
 // requestDrain repeats the request, which is refused until a successor has registered.

@@ -118,6 +118,20 @@ func TestSimulatedRewrites(t *testing.T) {
 	})
 }
 
+func TestSimulatedZones(t *testing.T) {
+	if testing.Short() {
+		t.Skip("TestSimulatedCluster runs the one seed of a short run")
+	}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := newOptions(t, *firstSeed)
+		options.Duration = time.Minute
+		options.FaultKinds = []string{"zone-outage", "zone-outage", "zone-loss", "kill", "partition"}
+		report := simulateFaults(t, options, shortLease)
+		require.Positive(t, report.FaultCounts["(stripes concentrated)"])
+	})
+}
+
 func runSimulation(t *testing.T, seed uint64) {
 	options := newOptions(t, seed)
 	options.Duration = *faultDuration

@@ -20,9 +20,11 @@ import (
 const burstCallCount = 60
 
 // ListFaultKinds returns the names of all faults.
-func ListFaultKinds() []string { return append(listRoundKinds(), recoverKind) }
+func ListFaultKinds() []string { return append(slices.Sorted(maps.Keys(plansByKind)), recoverKind) }
 
-func listRoundKinds() []string { return slices.Sorted(maps.Keys(plansByKind)) }
+func listRoundKinds() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(plansByKind)), isZoneKind)
+}
 
 // listDefaultKinds repeats the replica moves, whose steps need many draws. Two seeds in seven end with a recovery.
 func listDefaultKinds(seed uint64) []string {

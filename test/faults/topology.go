@@ -25,6 +25,8 @@ type topology struct {
 	dataFragments, parityFragments uint32
 	// A positive rackCount limits a stripe to parityFragments in each rack.
 	rackCount int
+	// zoneCount is 0 in a topology with racks.
+	zoneCount int
 	// mountedDiskCount is 0 for storage servers whose only disk is in their data directory.
 	mountedDiskCount int
 	// hasFlash makes the first mounted disk flash that is always due for demotion, and the others hard disks.
@@ -69,6 +71,9 @@ func (o Options) getTopology() topology {
 	if o.Grows {
 		shape = growingTopology
 	}
+	if slices.ContainsFunc(o.FaultKinds, isZoneKind) {
+		shape = zonedTopology
+	}
 	shape.shardCount = cmp.Or(o.ShardCount, shape.shardCount)
 	isOddRepetition := (o.Seed/uint64(len(topologies)))%2 == 1
 	shape.hasFlash = isOddRepetition && shape.mountedDiskCount > 1
@@ -101,8 +106,8 @@ func shortenTimers(settings *config.Settings, lease time.Duration, includesReten
 
 func (t topology) String() string {
 	return fmt.Sprintf("%d metadata servers, %d shards, %d replicas, %d storage servers with %d disks, %d racks, "+
-		"%d+%d, TLS %t, flash %t", t.metadataCount, t.shardCount, t.replicaCount, t.storageCount,
-		max(t.mountedDiskCount, 1), t.rackCount, t.dataFragments, t.parityFragments, t.isTLS, t.hasFlash)
+		"%d zones, %d+%d, TLS %t, flash %t", t.metadataCount, t.shardCount, t.replicaCount, t.storageCount,
+		max(t.mountedDiskCount, 1), t.rackCount, t.zoneCount, t.dataFragments, t.parityFragments, t.isTLS, t.hasFlash)
 }
 
 // serverList is the operator's inventory. It gives each new server its name, address, rack and directories.
@@ -132,7 +137,9 @@ func countMatches[Element any](elements []Element, isMatch func(Element) bool) (
 func (l *serverList) addServer(role string) config.Server {
 	l.addedRoles = append(l.addedRoles, role)
 	number := countMatches(l.addedRoles, func(added string) bool { return added == role })
-	server := config.Server{Name: fmt.Sprintf("%s-%d", role, number), Role: role, Rack: l.chooseRack(role)}
+	server := config.Server{Name: fmt.Sprintf("%s-%d", role, number), Role: role}
+	server.Rack = l.chooseDomain(role, "rack", l.shape.rackCount)
+	server.Zone = l.chooseDomain(role, "zone", l.shape.zoneCount)
 	for addressIndex := 0; server.Address == ""; addressIndex++ {
 		address := l.getAddress(addressIndex)
 		if !slices.ContainsFunc(l.servers, func(listed config.Server) bool { return listed.Address == address }) {
@@ -160,20 +167,20 @@ func (l *serverList) addServer(role string) config.Server {
 	return server
 }
 
-// chooseRack returns the rack with the fewest servers of role, or "" in a topology without racks.
-func (l *serverList) chooseRack(role string) (chosenRack string) {
+// chooseDomain returns the rack or zone, as kind says, with the fewest servers of role, or "" if domainCount is 0.
+func (l *serverList) chooseDomain(role, kind string, domainCount int) (chosenDomain string) {
 	minServerCount := len(l.servers) + 1
-	for rackIndex := range l.shape.rackCount {
-		rack := fmt.Sprintf("rack-%d", rackIndex+1)
+	for domainIndex := range domainCount {
+		domain := fmt.Sprintf("%s-%d", kind, domainIndex+1)
 		serverCount := countMatches(l.servers, func(listed config.Server) bool {
-			return listed.Role == role && listed.Rack == rack
+			return (listed.Role == role) && ((listed.Rack == domain) || (listed.Zone == domain))
 		})
 		if serverCount < minServerCount {
-			chosenRack = rack
+			chosenDomain = domain
 			minServerCount = serverCount
 		}
 	}
-	return chosenRack
+	return chosenDomain
 }
 
 func (l *serverList) removeServer(name string) {
