@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+
+	"github.com/spf13/cobra"
 )
 
 // The entries of a large run stay live for a whole command, and Go's default would let as much garbage accumulate.
@@ -14,29 +16,48 @@ const (
 	maxGarbageBytes       = 384 << 20
 	minGarbagePercent     = 15
 	defaultGarbagePercent = 100
+	// A command on a run accepts runGarbageBytes at least. Its heap grows from the start, and each
+	// doubling would otherwise take a collection that frees little. See journal/run-speed.md.
+	runGarbageBytes = 64 << 20
+	// minHeapBytes is the heap size of Go's first collection, at defaultGarbagePercent.
+	minHeapBytes = 4 << 20
 )
 
-func computeGarbagePercent(liveBytes uint64) int {
-	return int(min(max(100*maxGarbageBytes/max(liveBytes, 1), minGarbagePercent), defaultGarbagePercent))
+func computeGarbagePercent(liveBytes, minGarbageBytes uint64) int {
+	liveBytes = max(liveBytes, minHeapBytes)
+	percent := min(max(100*maxGarbageBytes/liveBytes, minGarbagePercent), defaultGarbagePercent)
+	return int(max(percent, 100*minGarbageBytes/liveBytes))
 }
 
-// limitClientGarbage applies those limits from now on, unless GOGC or GOMEMLIMIT is set.
-var limitClientGarbage = sync.OnceFunc(func() {
-	if (os.Getenv("GOGC") == "") && (os.Getenv("GOMEMLIMIT") == "") {
-		adjustAfterCollection(defaultGarbagePercent)
-	}
-})
+var clientGarbageOnce sync.Once
 
-// adjustAfterCollection sets the percentage after the next collection, and then calls itself.
-func adjustAfterCollection(currentPercent int) {
+// limitClientGarbage applies those limits from now on, unless GOGC or GOMEMLIMIT is set. Only the first call counts.
+func limitClientGarbage(minGarbageBytes uint64) {
+	clientGarbageOnce.Do(func() {
+		if (os.Getenv("GOGC") == "") && (os.Getenv("GOMEMLIMIT") == "") {
+			adjustGarbagePercent(defaultGarbagePercent, 0, minGarbageBytes)
+		}
+	})
+}
+
+// allowRunGarbage adapts the body of a command on a run.
+func allowRunGarbage(run runFunction) runFunction {
+	return func(command *cobra.Command, arguments []string) error {
+		limitClientGarbage(runGarbageBytes)
+		return run(command, arguments)
+	}
+}
+
+// adjustGarbagePercent sets the percentage for liveBytes, and calls itself after the next collection.
+func adjustGarbagePercent(currentPercent int, liveBytes, minGarbageBytes uint64) {
+	percent := computeGarbagePercent(liveBytes, minGarbageBytes)
+	if percent != currentPercent {
+		debug.SetGCPercent(percent)
+	}
 	// An object with a pointer has an allocation of its own, so the next collection frees it.
 	runtime.AddCleanup(new(*byte), func(struct{}) {
 		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 		metrics.Read(samples)
-		percent := computeGarbagePercent(samples[0].Value.Uint64())
-		if percent != currentPercent {
-			debug.SetGCPercent(percent)
-		}
-		adjustAfterCollection(percent)
+		adjustGarbagePercent(percent, samples[0].Value.Uint64(), minGarbageBytes)
 	}, struct{}{})
 }

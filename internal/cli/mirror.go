@@ -98,7 +98,7 @@ func (a *application) runMirror(ctx context.Context, f mirrorFlags) error {
 		}
 		f.StateDirectory = filepath.Join(cacheDirectory, "cpstore", "mirror")
 	}
-	limitClientGarbage()
+	limitClientGarbage(0)
 	logger, closeLog := a.newLogger(slog.LevelInfo)
 	defer closeLog()
 	f.Logger = logger

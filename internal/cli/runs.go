@@ -56,7 +56,7 @@ func (a *application) newPublishCommand() *cobra.Command {
 			if isDryRun {
 				return a.planPublish(command.Context(), arguments[0], arguments[1], options)
 			}
-			return a.runOnObject(1, publishRun)(command, arguments)
+			return allowRunGarbage(a.runOnObject(1, publishRun))(command, arguments)
 		},
 	}
 	flags := command.Flags()
@@ -186,7 +186,7 @@ func (a *application) newDownloadCommand() *cobra.Command {
 			"It receives no file until all of them are complete. After an interruption, running it again resumes.",
 		Example: "  cpstore download runs/42 input --include '*.fastq.gz' --include SampleSheet.csv --timeout 12h",
 		Args:    cobra.ExactArgs(2),
-		RunE:    a.runOnObject(0, downloadRun),
+		RunE:    allowRunGarbage(a.runOnObject(0, downloadRun)),
 	}
 	flags := command.Flags()
 	flags.StringArrayVar(&options.Include, "include", nil, includeUsage)
@@ -223,7 +223,7 @@ func (a *application) newVerifyCommand() *cobra.Command {
 			"It lists all differences, and then exits with 1.",
 		Example: "  cpstore verify runs/42 /data/run-42 && rm -r /data/run-42",
 		Args:    cobra.RangeArgs(1, 2),
-		RunE:    a.runOnObject(0, verifyRun),
+		RunE:    allowRunGarbage(a.runOnObject(0, verifyRun)),
 	}
 	flags := command.Flags()
 	flags.BoolVar(&options.IsQuick, "quick", false, "compare the objects' stored checksums instead of reading them")
