@@ -60,6 +60,7 @@ func (t *transaction) detectNewKeys() {
 		return
 	}
 	t.hasOnlyNewKeys = true
+	t.hasNoRemovedKeys = !t.hasRemovedMember()
 }
 
 // makeVersionBounds returns the range of the rows from firstKey up to and including lastKey.

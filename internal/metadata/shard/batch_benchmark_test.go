@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -35,8 +37,22 @@ func (r *replica) encodePacks(memberCount int) (entries [][]byte) {
 }
 
 // One operation is one member.
-func BenchmarkCommitPack(b *testing.B) {
+func BenchmarkCommitPack(b *testing.B) { measurePacks(b, newBenchmarkReplica(b)) }
+
+// One operation is one member. The shard has just removed another run.
+func BenchmarkCommitPackAfterRemoval(b *testing.B) {
 	r := newBenchmarkReplica(b)
+	keys := make([]string, benchmarkPackMembers)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("removed/%04d", index)
+	}
+	r.requireSuccess(r.newCommitPack(keys...))
+	r.requireSuccess(r.newDeleteBatch(keys...))
+	require.NotZero(b, r.shard.state.RemovalEndPeriod)
+	measurePacks(b, r)
+}
+
+func measurePacks(b *testing.B, r *replica) {
 	entries := r.encodePacks(b.N)
 	b.ReportAllocs()
 	b.ResetTimer()

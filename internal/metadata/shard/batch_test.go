@@ -190,3 +190,23 @@ func TestLargePackFindsAnExistingKeyAtEachPosition(t *testing.T) {
 		require.EqualValues(t, len(keys), r.shard.GetStats().ObjectCount)
 	}
 }
+
+func TestLargePackFindsARemovedKeyAtEachPosition(t *testing.T) {
+	keys := strings.Split("abcdefghijklmnopqrstuvwxyz"[:minSeekedMemberCount], "")
+	for removedIndex, removedKey := range keys {
+		r := newReplica(t)
+		r.putObject(removedKey)
+		createdUnixMs := r.nowUnixMs
+		r.requireOutcome(kindCommitted, r.newDelete(removedKey))
+		// Every second removal is in the earlier period. The rows of other keys lie between those of the members.
+		r.advanceTime(1000 + uint64(removedIndex%2)*removalPeriodMs)
+		otherKeys := strings.Split("01234567", "")
+		r.requireSuccess(r.newInlinePack(otherKeys...))
+		r.requireSuccess(r.newDeleteBatch(otherKeys...))
+
+		r.requireSuccess(r.newInlinePack(keys...))
+		for _, key := range keys {
+			require.Equal(t, key == removedKey, r.lookUpAsReader(key).FirstVersionUnixMs == createdUnixMs, key)
+		}
+	}
+}
