@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"testing/fstest"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -131,6 +133,37 @@ func TestBatchedLookupFollowsANewLeader(t *testing.T) {
 
 		_, reads := f.planReads(keys)
 		requireContents(t, files, f.executeReads(keys, reads))
+	})
+}
+
+func TestBatchedReadEndsWithoutADeadlineIfDisksHang(t *testing.T) {
+	runInConfiguredCluster(t, useOneShard, func(t *testing.T, f *fixture) {
+		files, keys := f.publishTiles(6)
+		_, reads := f.planReads(keys)
+		f.ctx = context.WithoutCancel(f.ctx)
+		hangReads := func(node *simcluster.Node) (resume func()) {
+			resumed := make(chan struct{})
+			node.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, _ string) error {
+				if operation == filesystem.OperationRead {
+					<-resumed
+				}
+				return nil
+			})
+			return sync.OnceFunc(func() { close(resumed) })
+		}
+		for _, node := range f.listStorageNodes() {
+			resume := hangReads(node)
+			contents := f.executeReads(keys, reads)
+			resume()
+			requireContents(t, files, contents)
+		}
+
+		for _, node := range f.listStorageNodes() {
+			defer hangReads(node)()
+		}
+		startTime := time.Now()
+		require.NotContains(t, f.executeReads(keys, reads), "run/4")
+		require.Less(t, time.Since(startTime), time.Duration(len(reads))*client.DefaultTimeout+time.Second)
 	})
 }
 

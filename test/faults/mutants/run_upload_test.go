@@ -46,6 +46,12 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			substitution{statePath, " || (s.number != earlier.number)", ""},
 			"./client", "TestPublishUntilDistinguishesContentsWithOneTimestamp",
 		},
+		"stat-after-read": {
+			substitution{
+				"internal/base/localfile/small_file_linux.go", " && s.isConfirmedByState(convertStatus(&status))", "",
+			},
+			"./internal/base/localfile", "TestSettledStateRevealsEveryLaterWrite",
+		},
 		"conclusive-time": {
 			substitution{statePath, ".Add(s.getTimestampResolution() + clockTick)", ""},
 			"./client", "TestPublishUntilDistinguishesContentsWithOneTimestamp",
