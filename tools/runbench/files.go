@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -72,10 +73,13 @@ func verifyDirectory(directory string, expectedFiles []file) error {
 // truncateFiles frees the space of the files below directory, and keeps their inodes. ext4 without a journal avoids
 // recently deleted inodes by a linear search, which would dominate the next download.
 func truncateFiles(directory string) error {
-	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if (err != nil) || entry.IsDir() {
-			return err
+	var group errgroup.Group
+	group.SetLimit(fileConcurrency)
+	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if (err == nil) && !entry.IsDir() {
+			group.Go(func() error { return os.Truncate(path, 0) })
 		}
-		return os.Truncate(path, 0)
+		return err
 	})
+	return errors.Join(err, group.Wait())
 }
