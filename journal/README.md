@@ -27,6 +27,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The Raft event loop](raft-event-loop.md)
 - [The shared Raft log and snapshots](raft-log.md)
 - [Confirming reads](raft-reads.md)
+- [Lookups in one round trip](leadership-claims.md)
 - [Failover](raft-failover.md)
 - [Membership changes](raft-membership.md)
 - [A metadata server's packets](raft-packets.md)

@@ -16,10 +16,11 @@ const maxForwardedReplyBytes = 1 << 20
 var errForwardedReplyTooLarge = protocol.Errorf(protocol.Code_UNAVAILABLE,
 	"the results of the forwarded lookups exceed %d bytes", maxForwardedReplyBytes)
 
-// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It has one of two orders; see docs/reads.md.
+// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It has one of three orders; see docs/reads.md.
 //
 //	confirmed:    confirmation round, read the rows, reply
 //	provisional:  read the rows, provisional reply, confirmation round, reply
+//	claimed:      claim the leadership, read the rows, reply; the client confirms the claim
 type lookupCall struct {
 	server      *Server
 	call        *rpc.Call
@@ -30,9 +31,10 @@ type lookupCall struct {
 	// firstLookup saves an allocation in a call with one lookup.
 	firstLookup [1]lookup
 	unreadCount atomic.Int32
-	// provisionalRead spans the reads and their later confirmation. It is used only if isProvisional.
+	// provisionalRead spans the reads and either their later confirmation or claim. The confirmed order has neither.
 	provisionalRead shardRead
 	isProvisional   bool
+	claim           *protocol.LeadershipClaim
 	// isOpenCandidate is the result of mayBeFirstOpen. Such a call takes the provisional order, also without that reply.
 	isOpenCandidate bool
 	// sendsProvisionalReply means that a client can use the time of the round.
@@ -89,13 +91,18 @@ func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsReques
 	return nil
 }
 
-// start selects the provisional order if a client or the range guard can use the time of the round, and otherwise the
-// confirmed one.
+// start prefers the claimed order, and then the provisional one if a client or the range guard can use the time of
+// the round.
 func (c *lookupCall) start() {
+	c.provisionalRead = c.shard.beginRead()
+	c.claim = c.claimLeadership()
+	if c.claim != nil {
+		c.readRows(nil)
+		return
+	}
 	c.isOpenCandidate = c.mayBeFirstOpen()
 	c.sendsProvisionalReply = c.isProvisionalReplyUseful()
 	if c.isOpenCandidate || (c.sendsProvisionalReply && c.allowsProvisionalRead()) {
-		c.provisionalRead = c.shard.beginRead()
 		c.isProvisional = c.server.host.AllowsProvisionalRead(c.shard.id)
 	}
 	if c.isProvisional {
@@ -142,6 +149,10 @@ func (c *lookupCall) readRows(err error) {
 }
 
 func (c *lookupCall) finishReads() {
+	if c.claim != nil {
+		c.finishProvisionalRead(nil)
+		return
+	}
 	if !c.isProvisional {
 		c.checkSessions()
 		return
@@ -230,12 +241,10 @@ func (c *lookupCall) sendProvisionalStripes() {
 // selectProvisionalSpan returns a span without its key, which only a confirmed reply may carry.
 // If there is nothing to prefetch, the result has only an empty stripe.
 func (l *lookup) selectProvisionalSpan() *protocol.LocatedSpan {
-	isSmall := l.err == nil && min(l.request.Length, l.response.Object.Size) <= protocol.MaxPrefetchBytes
-	spans := protocol.DecodeLocations(l.response)
-	if !l.request.AcceptsProvisional || !isSmall || (len(spans) != 1) {
+	if (l.err != nil) || !l.request.AllowsPrefetch(l.response) {
 		return &protocol.LocatedSpan{Stripe: &protocol.Stripe{}}
 	}
-	provisional := spans[0].CloneVT()
+	provisional := protocol.DecodeLocations(l.response)[0].CloneVT()
 	provisional.Span.Key = nil
 	return provisional
 }
@@ -247,7 +256,7 @@ func (s *Server) sendProvisionalReply(call *rpc.Call, spans []*protocol.LocatedS
 	call.SendProvisional(provisional)
 }
 
-// sendResults answers the call with rows that are known to be current.
+// sendResults answers the call with rows that are known to be current, or with their claim.
 func (c *lookupCall) sendResults() {
 	if !c.isForwarded {
 		response, refusal := c.lookups[0].buildResult()
@@ -273,7 +282,7 @@ func (c *lookupCall) sendResults() {
 	c.call.Reply(&protocol.ForwardLookupsResponse{Results: results})
 }
 
-// buildResult adds the shard's route. Exactly one result is nil.
+// buildResult adds the call's claim and the hints for later lookups. Exactly one result is nil.
 func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
 	err := l.err
 	if err == nil {
@@ -287,11 +296,14 @@ func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
 		l.server.metrics.lookupLatency.Observe(time.Since(l.startTime).Seconds())
 	}
 	route := l.shard.lookups.route.Load()
+	suggestsClaims := l.server.suggestsClaims()
 	if err != nil {
 		refusal := rpc.ConvertError(err)
-		refusal.Route = route
+		refusal.Route, refusal.SuggestsClaims = route, suggestsClaims
+		refusal.LeadershipClaim = l.claim
 		return nil, refusal
 	}
-	l.response.Route = route
+	l.response.Route, l.response.SuggestsClaims = route, suggestsClaims
+	l.response.LeadershipClaim = l.claim
 	return l.response, nil
 }

@@ -35,6 +35,7 @@ type lookupForwarding struct {
 	forwardedLookups   prometheus.Counter
 	forwardedBatches   prometheus.Counter
 	provisionalReplies prometheus.Counter
+	leadershipClaims   prometheus.Counter
 }
 
 // startLookupForwarding must precede the registration of the LOOKUP handler.
@@ -46,9 +47,11 @@ func (s *Server) startLookupForwarding() {
 	s.forwarding.forwardedLookups = newCounter("forwarded_lookups", "Lookups forwarded to a busy shard's leader.")
 	s.forwarding.forwardedBatches = newCounter("forwarded_batches", "Batches of forwarded lookups.")
 	s.forwarding.provisionalReplies = newCounter("provisional_replies", "Replies sent before a confirmation.")
+	s.forwarding.leadershipClaims = newCounter("leadership_claims", "Lookups that their client had to confirm.")
 	s.forwarding.rates.Store(&requestRates{})
 	rpc.HandleAsync(s.options.Server, protocol.Method_FORWARD_LOOKUPS, rpc.AccessNode, s.handleForwardedLookups)
 	rpc.HandleAsync(s.options.Server, protocol.Method_GET_REQUEST_RATE, rpc.AccessNode, s.handleGetRequestRate)
+	rpc.HandleAsync(s.options.Server, protocol.Method_GET_TERM, rpc.AccessKey, s.handleGetTerm)
 	s.workers.Go(s.runRouteUpdates)
 }
 

@@ -182,6 +182,8 @@ func ConvertError(err error) *protocol.Error {
 		result.Code = cause.Code
 		result.LeaderNodeId = cause.LeaderNodeId
 		result.Route = cause.Route
+		result.LeadershipClaim = cause.LeadershipClaim
+		result.SuggestsClaims = cause.SuggestsClaims
 		result.IsClusterUnformed = cause.IsClusterUnformed
 		result.IsGenesisMismatch = cause.IsGenesisMismatch
 		result.ClockReading = cause.ClockReading

@@ -36,7 +36,14 @@ func (r *Router) CallLookup(
 	request.CallLog = tracing.NewCallLog(ctx)
 	span := tracing.StartSpan(ctx, "lookup")
 	defer span.EndWait(request.CallLog)
-	isAnswered, err := r.callOnRoute(ctx, cache, request, lookup)
+	isAnswered := false
+	if r.prefersClaim(ctx, cache, lookup) {
+		isAnswered, err = r.callWithClaim(ctx, cache, request, lookup)
+	}
+	if !isAnswered {
+		response.Reset()
+		isAnswered, err = r.callOnRoute(ctx, cache, request, lookup)
+	}
 	if !isAnswered {
 		lookup.LeaderNodeId = 0
 		err = r.CallGroup(ctx, shardID, request)
@@ -45,10 +52,13 @@ func (r *Router) CallLookup(
 	if ctx.Err() != nil || protocol.GetCode(err) == protocol.Code_OVERLOADED {
 		return response, err
 	}
-	route := response.Route
+	route, suggestsClaims := response.Route, response.SuggestsClaims
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	if isRefusal {
-		route = refusal.Route
+		route, suggestsClaims = refusal.Route, refusal.SuggestsClaims
+	}
+	if suggestsClaims != r.areClaimsSuggested.Load() {
+		r.areClaimsSuggested.Store(suggestsClaims)
 	}
 	if route != cache.lookupRoute.Load() {
 		cache.lookupRoute.Store(route)
@@ -139,8 +149,8 @@ func (r *Router) tryOnce(ctx context.Context, address string, request rpc.Reques
 
 type randomPathKey struct{}
 
-// WithRandomLookupPaths sends the lookups of a context through any metadata server, and makes half of them
-// provisional. Fault tests use it, because their request rates and network delays would select neither path.
+// WithRandomLookupPaths sends the lookups of a context through any metadata server, makes half of them provisional,
+// and accepts a claim in a third. Fault tests use it, because their rates and network delays select none of these paths.
 func WithRandomLookupPaths(ctx context.Context) context.Context {
 	return context.WithValue(ctx, randomPathKey{}, true)
 }

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,6 +38,8 @@ type leaderCache struct {
 	// lookupRoute is that of the shard's latest lookup, or nil.
 	lookupRoute     atomic.Pointer[protocol.LookupRoute]
 	hasRoutedLookup atomic.Bool
+	// followerCursor selects the followers that confirm a claim first. It advances when they are late.
+	followerCursor atomic.Uint32
 	// announcementCount increases before an announcement sets address.
 	announcementCount atomic.Uint32
 
@@ -71,6 +74,7 @@ func (r *Router) getLeaderCache(ctx context.Context, groupID protocol.GroupID) (
 	}
 	cache = &leaderCache{groupID: groupID, probeLimiter: rate.NewLimiter(probesPerSecond, probeBurst)}
 	cache.address.Store(&address)
+	cache.followerCursor.Store(rand.Uint32())
 	slot.CompareAndSwap(nil, cache)
 	return slot.Load(), nil
 }

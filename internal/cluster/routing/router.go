@@ -52,6 +52,8 @@ type Router struct {
 	unrecordedAddresses atomic.Pointer[map[uint64]string]
 	// prefersControlReplicas is set by PreferControlReplicas.
 	prefersControlReplicas atomic.Bool
+	// areClaimsSuggested is LookupResponse.suggests_claims of the latest lookup.
+	areClaimsSuggested atomic.Bool
 	// firstMapCalls holds the requests for the first map, which belong to no operation.
 	firstMapCalls tracing.CallLog
 	retryCount    atomic.Int64

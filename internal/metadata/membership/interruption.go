@@ -39,14 +39,27 @@ func (m *Member) AdmitBatch() bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
-	// The monotonic clock stops while a machine is suspended, and the wall clock can be set back.
-	interval := max(now.Sub(g.lastBatchTime), now.Round(0).Sub(g.lastBatchTime))
+	interval := g.computeInterval(now)
 	g.lastBatchTime = now
 	if interval >= minInterruption {
 		g.interruptionCount++
 		async.Notify(g.interrupted)
 	}
 	return g.checkedCount == g.interruptionCount
+}
+
+// IsUninterrupted reports whether AdmitBatch would admit a batch now. It records nothing, and never blocks.
+func (m *Member) IsUninterrupted() bool {
+	g := &m.gate
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return (g.computeInterval(time.Now()) < minInterruption) && (g.checkedCount == g.interruptionCount)
+}
+
+// computeInterval returns the time since the last batch. The caller holds the mutex.
+func (g *batchGate) computeInterval(now time.Time) time.Duration {
+	// The monotonic clock stops while a machine is suspended, and the wall clock can be set back.
+	return max(now.Sub(g.lastBatchTime), now.Round(0).Sub(g.lastBatchTime))
 }
 
 // recordAdmission starts the first interval when the store has passed the checks of a start.

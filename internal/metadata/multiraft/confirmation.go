@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -187,11 +185,11 @@ func (r *readTracker) sendRound(round *round, isSelected func(protocol.NodeID) b
 	return nodeIDs
 }
 
-// permitsLeader is false in a later term, and under another leader of term, which only a rollback can cause.
 func (v *groupView) permitsLeader(nodeID protocol.NodeID, term uint64) bool {
-	hasOtherLeader := (v.leaderID != raft.None) && (getNodeID(v.leaderID) != nodeID)
-	return (v.term < term) || ((v.term == term) && !hasOtherLeader)
+	return (&protocol.ReplicaTerm{Term: v.term, LeaderNodeId: getNodeID(v.leaderID)}).PermitsLeader(nodeID, term)
 }
+
+func (g *group) mayConfirmReads() bool { return !g.isFenced.Load() && !g.hasLostCommits.Load() }
 
 // answerConfirmRequest confirms each named replica that is here and has not entered a
 // higher term. The event loop publishes a term before it votes in it.
@@ -208,8 +206,8 @@ func (h *Host) answerConfirmRequest(header batchHeader, body []byte) error {
 		sequence := decoder.ReadUint32()
 		term := decoder.ReadUint()
 		g := groups[groupID]
-		if g != nil && !g.isFenced.Load() && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), sequence) &&
-			g.view.Load().permitsLeader(header.nodeID, term) && !g.hasLostCommits.Load() {
+		if g != nil && g.mayConfirmReads() && g.ReplicaID == protocol.NewReplicaID(protocol.NodeID(nodeID), sequence) &&
+			g.view.Load().permitsLeader(header.nodeID, term) {
 			response = codec.AppendUints(response, slot, uint64(sequence))
 		}
 	}

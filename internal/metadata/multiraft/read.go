@@ -68,7 +68,8 @@ type readTracker struct {
 	host   *Host
 	chunks chan []completion
 	// slowRoundCount counts the consecutive rounds above slowRoundLatency.
-	slowRoundCount atomic.Int64
+	slowRoundCount    atomic.Int64
+	lastFastRoundTick atomic.Int64
 
 	mutex        sync.Mutex
 	isStopped    bool

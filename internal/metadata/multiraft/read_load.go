@@ -9,6 +9,8 @@ const (
 	// fast network delays most rounds as much, but not all.
 	slowRoundLatency  = 400 * time.Microsecond
 	minSlowRoundCount = 64
+	// A machine that is saturated can delay 64 rounds in a row, but hardly all rounds of slowNetworkTicks.
+	slowNetworkTicks = int64(10 * time.Second / tickInterval)
 	// The number of pending reads is their rate times their latency, and so rises with either kind of congestion.
 	busyReadCount      = 16
 	congestedReadCount = 32
@@ -22,11 +24,17 @@ func (r *readTracker) recordRoundLatency(latency time.Duration) {
 		r.slowRoundCount.Add(1)
 	} else {
 		r.slowRoundCount.Store(0)
+		r.lastFastRoundTick.Store(r.host.tickCount.Load())
 	}
 }
 
 // HasSlowRounds reports whether a confirmation takes long enough that overlapping it is worth a message.
 func (h *Host) HasSlowRounds() bool { return h.reads.slowRoundCount.Load() >= minSlowRoundCount }
+
+// HasSlowNetwork reports whether the rounds are slow for another reason than a lack of processors.
+func (h *Host) HasSlowNetwork() bool {
+	return h.HasSlowRounds() && (h.tickCount.Load()-h.reads.lastFastRoundTick.Load() >= slowNetworkTicks)
+}
 
 // IsBusy reports whether so many reads are pending that this host should send no optional messages.
 func (h *Host) IsBusy() bool { return h.countPendingReads() >= busyReadCount }
