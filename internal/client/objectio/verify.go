@@ -9,7 +9,8 @@ import (
 // objectVerifier checks a whole read against the object's checksum. The blocks
 // are verified already, so this guards against a wrong decoding or order of stripes.
 type objectVerifier struct {
-	hasher xxh3.Hasher
+	// hasher is nil while each part has arrived in one piece. It has over 1 KiB.
+	hasher *xxh3.Hasher
 	// parts holds the unfinished parts. The size of the first counts its remaining bytes.
 	parts []PartInfo
 }
@@ -33,21 +34,35 @@ func (v *objectVerifier) verifyNext(data []byte) error {
 		}
 		part := &v.parts[0]
 		length := min(int64(len(data)), part.Size)
-		_, _ = v.hasher.Write(data[:length]) // It never fails.
+		actual := v.hashPiece(data[:length], length == part.Size)
 		data, part.Size = data[length:], part.Size-length
 		if part.Size > 0 {
 			break
 		}
-		actual := Checksum(v.hasher.Sum128().Bytes())
 		if actual != part.Checksum {
 			return fmt.Errorf(
 				"%w: part %d has checksum %s, expected %s", ErrChecksumMismatch, part.Number, actual, part.Checksum,
 			)
 		}
-		v.hasher.Reset()
 		v.parts = v.parts[1:]
 	}
 	return nil
+}
+
+// hashPiece adds piece to the current part. If isLast, it ends the part and returns its checksum.
+func (v *objectVerifier) hashPiece(piece []byte, isLast bool) Checksum {
+	if v.hasher == nil {
+		if isLast {
+			return xxh3.Hash128(piece).Bytes()
+		}
+		v.hasher = xxh3.New()
+	}
+	_, _ = v.hasher.Write(piece) // It never fails.
+	if !isLast {
+		return Checksum{}
+	}
+	defer v.hasher.Reset()
+	return v.hasher.Sum128().Bytes()
 }
 
 // verifyInlineData checks an inline object, which has no block checksums.

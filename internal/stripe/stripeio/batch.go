@@ -99,8 +99,8 @@ func (b *batch) initialize(pool *rpc.Pool, tracker *tracker, callCount, requestB
 	b.startedAt = time.Now()
 	b.requestBytes = requestBytes
 	b.hedgeDelay = tracker.getHedgeDelay(requestBytes, false)
-	b.calls = make([]*call, 0, callCount)
-	b.completed = make([]*call, 0, callCount)
+	storage := make([]*call, 2*callCount)
+	b.calls, b.completed = storage[:0:callCount], storage[callCount:callCount]
 	b.wake = make(chan struct{}, 1)
 }
 

@@ -194,7 +194,11 @@ func (r *reading) startReads() {
 		return
 	}
 	var sources [protocol.MaxStripeFragments]source
-	for _, chosen := range r.appendSources(sources[:0], ^(expected | r.started)) {
+	ranked := r.appendUsualSources(sources[:0])
+	if len(ranked) == 0 {
+		ranked = r.appendSources(sources[:0], ^(expected | r.started))
+	}
+	for _, chosen := range ranked {
 		r.startRead(chosen)
 		expected |= 1 << chosen.fragmentIndex
 		if r.isSufficient(expected) {

@@ -82,6 +82,27 @@ func (r *reading) acceptsParity() bool {
 	return r.isSpread && needsAllData && (r.stripe.Size <= bulkBytes || r.copyCount > 1)
 }
 
+// appendUsualSources fills an empty slice with the disks of the required fragments, for the first requests of a read
+// that would gain nothing from others. That saves the ranking of all sources, and the decoding. Otherwise it adds none.
+func (r *reading) appendUsualSources(sources []source) []source {
+	// Without caches, only parity spreads the reads of a hot stripe.
+	needsSpreading := (r.copyCount > 1) || ((r.copyCount == 0) && r.acceptsParity())
+	if needsSpreading || (len(r.calls) > 0) || (r.started != 0) {
+		return sources
+	}
+	for index, diskID := range r.stripe.DiskIds {
+		if !r.required.HasIndex(index) {
+			continue
+		}
+		isHealthy := r.transfer.getHealth(r.view, r.tracker, diskID) == healthy
+		if !isHealthy || r.isOnHardDisk(index) || !r.tracker.hasUsualLatency(r.view.Disk(diskID).NodeId) {
+			return sources[:0]
+		}
+		sources = append(sources, source{fragmentIndex: index})
+	}
+	return sources
+}
+
 // appendSources fills an empty slice with one source for each of candidates, the best one first.
 // If the read accepts parity, it prefers fast disks and servers, and otherwise picks at random.
 func (r *reading) appendSources(sources []source, candidates protocol.FragmentSet) []source {

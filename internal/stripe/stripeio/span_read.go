@@ -155,7 +155,7 @@ func (s *SpanRead) FetchRanges(ctx context.Context) (StoredRanges, error) {
 
 // DecodeRange returns the verified plaintext of one range, in a buffer that the caller releases.
 func (r StoredRanges) DecodeRange(index int) (*buffer.Buffer, error) {
-	var pieces [protocol.MaxStripeFragments][]byte
+	var pieces [2][]byte
 	selected := r.read.ranges[index]
 	offset, end := selected.ComputeStripeBounds()
 	return selected.decode(appendSlices(pieces[:0], r.stored, offset-r.read.offset, end-r.read.offset))

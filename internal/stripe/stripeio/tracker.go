@@ -20,6 +20,8 @@ const (
 	bulkHedgeFactor = 3
 	// A hedged request is lost if it is unanswered after outlierFactor times the latency of the answered ones.
 	outlierFactor = 2
+	// maxUsualSlowness is a factor of 1.4.
+	maxUsualSlowness = 0.5
 	// Size classes end at 64 KiB, 256 KiB, 1 MiB and 4 MiB.
 	sizeClassCount = 4
 )
@@ -115,6 +117,13 @@ func (t *tracker) getHealth(nodeID protocol.NodeID) health {
 		return slow
 	}
 	return healthy
+}
+
+// hasUsualLatency is false for a server that the ranking of sources would mostly avoid.
+func (t *tracker) hasUsualLatency(nodeID protocol.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.slownessByNodeID[nodeID].value <= maxUsualSlowness
 }
 
 // considerServer returns the slowness of a server that an operation could use, and decays it.
