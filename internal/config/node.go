@@ -31,7 +31,7 @@ var (
 		"hdd":   protocol.DiskClass_DISK_CLASS_HDD,
 	}
 	// Node names become file names and systemd instance names.
-	nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+	nodeNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 )
 
 // Server holds what an operator says about one node.
@@ -97,7 +97,7 @@ type Genesis struct {
 // Validate checks the fields of one server.
 func (s Server) Validate() error {
 	switch {
-	case !nodeNamePattern.MatchString(s.Name):
+	case !nodeNamePattern.MatchString(s.Name) || (len(s.Name) > 63):
 		return fmt.Errorf(
 			"name %q must have 1 to 63 letters, digits, dots, hyphens and underscores, and begin with a letter "+
 				"or digit", s.Name,

@@ -31,7 +31,7 @@ const (
 	MaxCopyBytes = 8 << 20
 )
 
-var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+var bucketNamePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]+[a-z0-9]$`)
 
 // ValidateKey checks that key is 1 to MaxKeyBytes bytes of UTF-8.
 func ValidateKey(key string) error {
@@ -48,7 +48,7 @@ func ValidateKey(key string) error {
 
 // ValidateBucketName checks the characters and the length of a bucket name.
 func ValidateBucketName(name string) error {
-	if !bucketNamePattern.MatchString(name) {
+	if !bucketNamePattern.MatchString(name) || (len(name) > 63) {
 		return Errorf(Code_INVALID_ARGUMENT,
 			"bucket name %.80q must have 3 to 63 lowercase letters, digits, dots and hyphens, and begin and end "+
 				"with a letter or digit", name)

@@ -16,12 +16,13 @@ const (
 	maxRevokedKeyCount             = 4096
 )
 
-// keyIDPattern excludes the separators of S3 credential scopes and of HTTP Basic.
-var keyIDPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{3,128}$`)
+// keyIDPattern excludes the separators of S3 credential scopes and of HTTP Basic. An upper bound would take 0.3 ms
+// to compile at the start of every command.
+var keyIDPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{3,}$`)
 
 func validateAccessKey(key *protocol.AccessKey) error {
 	switch {
-	case !keyIDPattern.MatchString(key.GetId()):
+	case !keyIDPattern.MatchString(key.GetId()) || (len(key.GetId()) > 128):
 		return protocol.Errorf(
 			protocol.Code_INVALID_ARGUMENT,
 			"access key ID %.80q must have 3 to 128 letters, digits, underscores, dots and hyphens", key.GetId(),

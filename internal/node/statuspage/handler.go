@@ -55,7 +55,7 @@ func NewHandler(router *routing.Router) http.Handler {
 		defer cancel()
 		content.Search = runSearch(ctx, router, status, request.URL.Query().Get("find"))
 		var body bytes.Buffer
-		err := pageTemplate.Execute(&body, content)
+		err := getPageTemplate().Execute(&body, content)
 		if err != nil {
 			http.Error(writer, err.Error(), http.StatusInternalServerError)
 			return

@@ -7,6 +7,7 @@ import (
 	"html/template"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -18,16 +19,19 @@ import (
 //go:embed page.html
 var pageSource string
 
-var pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-	"getScript":      func() template.JS { return template.JS(reloadScript) },
-	"formatBytes":    humanize.IBytes,
-	"formatLatency":  admin.FormatLatency,
-	"formatNumber":   formatNumber,
-	"formatByteRate": formatByteRate,
-	"formatAge":      func(ageMs uint64) time.Duration { return time.Duration(ageMs/1000) * time.Second },
-	"formatCount":    func(count uint64) string { return humanize.Comma(int64(count)) },
-	"formatPercent":  func(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) },
-}).Parse(pageSource))
+// getPageTemplate parses on first use, since every command of the program would otherwise pay for it.
+var getPageTemplate = sync.OnceValue(func() *template.Template {
+	return template.Must(template.New("page").Funcs(template.FuncMap{
+		"getScript":      func() template.JS { return template.JS(reloadScript) },
+		"formatBytes":    humanize.IBytes,
+		"formatLatency":  admin.FormatLatency,
+		"formatNumber":   formatNumber,
+		"formatByteRate": formatByteRate,
+		"formatAge":      func(ageMs uint64) time.Duration { return time.Duration(ageMs/1000) * time.Second },
+		"formatCount":    func(count uint64) string { return humanize.Comma(int64(count)) },
+		"formatPercent":  func(ratio float64) string { return fmt.Sprintf("%.0f%%", 100*ratio) },
+	}).Parse(pageSource))
+})
 
 // page is the template's input. It holds no secret.
 type page struct {
