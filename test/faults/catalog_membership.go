@@ -79,7 +79,9 @@ func filterLargestRacks(hosts []*host) []*host {
 		countsByRack[cmp.Or(counted.Zone, counted.Rack)]++
 		maxCount = max(maxCount, countsByRack[cmp.Or(counted.Zone, counted.Rack)])
 	}
-	return filterHosts(hosts, func(listed *host) bool { return countsByRack[cmp.Or(listed.Zone, listed.Rack)] == maxCount })
+	return filterHosts(hosts, func(listed *host) bool {
+		return countsByRack[cmp.Or(listed.Zone, listed.Rack)] == maxCount
+	})
 }
 
 // requestDrain repeats the request, which is refused until a successor has registered.

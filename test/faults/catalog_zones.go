@@ -55,7 +55,7 @@ func (f *fault) waitForZoneSurvival() error {
 }
 
 // requireServiceWithoutZone requires writes to every shard, a full stripe, and a count without an unreadable stripe.
-func (f *fault) requireServiceWithoutZone() error {
+func (f *fault) requireServiceWithoutZone() {
 	f.waitUntil(history.Progress, recoveryTimeout, func(ctx context.Context) error {
 		return errors.Join(f.prober.writeStripe(ctx), f.prober.writeEachShard(ctx))
 	})
@@ -74,7 +74,6 @@ func (f *fault) requireServiceWithoutZone() error {
 		}
 		return nil
 	})
-	return nil
 }
 
 // planZoneOutage cuts the power or the uplink of a zone, or pauses its servers.
@@ -96,7 +95,10 @@ func (f *fault) planZoneOutage() {
 	}
 	injectOutage := f.inject
 	f.prepare = f.waitForZoneSurvival
-	f.inject = func() error { return errors.Join(injectOutage(), f.requireServiceWithoutZone()) }
+	f.inject = func() error {
+		defer f.requireServiceWithoutZone()
+		return injectOutage()
+	}
 }
 
 // planZoneLoss destroys the storage and metadata servers of a zone.
@@ -113,5 +115,8 @@ func (f *fault) planZoneLoss() {
 		}
 		return err
 	}
-	f.inject = func() error { return errors.Join(f.loseServers(lost), f.requireServiceWithoutZone()) }
+	f.inject = func() error {
+		defer f.requireServiceWithoutZone()
+		return f.loseServers(lost)
+	}
 }

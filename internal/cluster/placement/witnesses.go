@@ -44,11 +44,13 @@ func ChooseWitnesses(candidates []WitnessCandidate, parityCount uint32) []protoc
 	selector := newWitnessSelector(candidates)
 	minSize := min(GetMinWitnessCount(parityCount), selector.domainCounts[machineLevel])
 	var best witnessGroup
+	var bestCost []int
 	for size := minSize; size <= GetMinWitnessCount(parityCount)+4; size++ {
 		for level := range levelCount {
 			group := selector.selectGroup(size, level, countToleratedWitnesses(size, parityCount))
-			if (len(group.nodeIDs) == size) &&
-				((best.nodeIDs == nil) || (slices.Compare(group.computeCost(parityCount), best.computeCost(parityCount)) < 0)) {
+			cost := group.computeCost(parityCount)
+			if (len(group.nodeIDs) == size) && ((bestCost == nil) || (slices.Compare(cost, bestCost) < 0)) {
+				bestCost = cost
 				best = group
 			}
 		}
@@ -59,7 +61,8 @@ func ChooseWitnesses(candidates []WitnessCandidate, parityCount uint32) []protoc
 
 // countToleratedWitnesses returns how many members of a group of size may be down.
 func countToleratedWitnesses(size int, parityCount uint32) int {
-	return size - clustermap.NewWitnessSet(make([]protocol.NodeID, size), parityCount).GetQuorumSize(clustermap.BasicQuorum)
+	set := clustermap.NewWitnessSet(make([]protocol.NodeID, size), parityCount)
+	return size - set.GetQuorumSize(clustermap.BasicQuorum)
 }
 
 // computeCost ranks groups. The first element that differs decides, and the lower one is better.

@@ -85,6 +85,11 @@ func (p *Picker) countZoneCapacities() Capacities {
 // HasZones reports whether the picker spreads stripes over zones.
 func (p *Picker) HasZones() bool { return len(p.zoneCapacities) > 0 }
 
+// CanSpread reports whether the usable zones hold fragmentCount fragments with at most parityCount in each.
+func (p *Picker) CanSpread(fragmentCount, parityCount int) bool {
+	return p.zoneCapacities.SumWithin(parityCount) >= fragmentCount
+}
+
 // AvoidZones returns a picker that uses no disk in zones. Call it after PreferClass.
 func (p *Picker) AvoidZones(zones []string) *Picker {
 	if (p == nil) || (len(zones) == 0) {

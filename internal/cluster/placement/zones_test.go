@@ -23,7 +23,8 @@ func newZonedMap(nodeCount, zoneCount int) *protocol.ClusterMap {
 
 func TestPickedStripeIsSpreadWheneverTheZonesAllowIt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		clusterMap := newZonedMap(rapid.IntRange(12, 40).Draw(t, "nodeCount"), rapid.IntRange(3, 5).Draw(t, "zoneCount"))
+		nodeCount := rapid.IntRange(12, 40).Draw(t, "nodeCount")
+		clusterMap := newZonedMap(nodeCount, rapid.IntRange(3, 5).Draw(t, "zoneCount"))
 		clusterMap.Settings.MaxFragmentsPerRack = rapid.Uint32Range(0, 3).Draw(t, "rackLimit")
 		for _, disk := range clusterMap.Disks {
 			disk.FreeBytes = rapid.Uint64Range(100, 1000).Draw(t, "freeBytes")
@@ -43,7 +44,8 @@ func TestStripeIsSharedEvenlyByTheRemainingZones(t *testing.T) {
 	for range 20 {
 		diskIDs, err := NewPicker(view).AvoidZones([]string{"zone0"}).Pick(9, nil, nil)
 		require.NoError(t, err)
-		require.ElementsMatch(t, []int{4, 5}, []int{CountInZone(view, diskIDs, "zone1"), CountInZone(view, diskIDs, "zone2")})
+		zoneCounts := []int{CountInZone(view, diskIDs, "zone1"), CountInZone(view, diskIDs, "zone2")}
+		require.ElementsMatch(t, []int{4, 5}, zoneCounts)
 		require.True(t, IsConcentrated(view, &protocol.Stripe{DataFragmentCount: 6, DiskIds: diskIDs}))
 	}
 }

@@ -64,8 +64,9 @@ func (d *draft) listOwners(disks []*protocol.Disk) (nodes []*protocol.Node) {
 }
 
 func (d *draft) canSpreadOver(disks []*protocol.Disk) bool {
+	settings := d.Settings
 	return placement.CanSpreadOverZones(
-		d.listOwners(disks), d.Settings.MaxFragmentsPerRack, d.Settings.DataFragmentCount, d.Settings.ParityFragmentCount,
+		d.listOwners(disks), settings.MaxFragmentsPerRack, settings.DataFragmentCount, settings.ParityFragmentCount,
 	)
 }
 
@@ -123,7 +124,8 @@ func (d *draft) checkRecodingZones(dataCount, parityCount uint32) error {
 
 // survivesLossOf reports whether disks are all in one zone, and every shard has reported no concentrated stripe.
 func (d *draft) survivesLossOf(disks []*protocol.Disk, observed *observation) bool {
-	if (d.Settings.ZoneEpoch == 0) || (len(placement.CountCapacities(d.listOwners(disks), 0, (*protocol.Node).GetZone)) > 1) {
+	zones := placement.CountCapacities(d.listOwners(disks), 0, (*protocol.Node).GetZone)
+	if (d.Settings.ZoneEpoch == 0) || (len(zones) > 1) {
 		return false
 	}
 	for shardID := range protocol.ShardID(d.Settings.ShardCount) {

@@ -85,9 +85,9 @@ func (l *leader) spreadStripes() error {
 	if !isDue || l.hasUnconfirmedRecovery() || l.topology.Load().isAwaitingZone() {
 		return nil
 	}
-	startTime := time.Now()
 	group := &rebuildGroup{leader: l, purpose: purposeSpreading}
-	_, err := l.scanPages(l.ctx, nil, l.machine.ScanConcentratedStripes, func(records []shard.StripeRecord) error {
+	readPage := l.machine.ScanConcentratedStripes
+	readTime, err := l.scanPages(l.ctx, nil, readPage, func(records []shard.StripeRecord) error {
 		for _, record := range records {
 			plan := l.planSpreading(record.Stripe)
 			if plan == nil {
@@ -104,8 +104,7 @@ func (l *leader) spreadStripes() error {
 	if movedCount > 0 {
 		l.logger.Info("spread stripes over the zones", "count", movedCount)
 	} else {
-		delay := min(idleTimePerScan*time.Since(startTime), l.topology.Load().view.Settings().RepairDelay())
-		l.nextSpreadTime = time.Now().Add(delay)
+		l.nextSpreadTime = time.Now().Add(idleTimePerScan * readTime)
 	}
 	return err
 }
@@ -113,8 +112,8 @@ func (l *leader) spreadStripes() error {
 // isAwaitingZone reports whether the zone rule is in force, but too few zones are up for a full stripe to obey it.
 func (t *topology) isAwaitingZone() bool {
 	settings := t.view.Settings()
-	zoneLimit := t.picker.GetZoneLimit(int(settings.DataFragmentCount + settings.ParityFragmentCount))
-	return (settings.ZoneEpoch != 0) && (zoneLimit > int(settings.ParityFragmentCount))
+	parityCount := int(settings.ParityFragmentCount)
+	return (settings.ZoneEpoch != 0) && !t.picker.CanSpread(int(settings.DataFragmentCount)+parityCount, parityCount)
 }
 
 // planSpreading moves the fragments beyond the stripe's parity count out of each zone, as far as other zones have room.
@@ -123,10 +122,11 @@ func (l *leader) planSpreading(stripe *protocol.Stripe) *protocol.ReplaceFragmen
 	topology := l.topology.Load()
 	view := topology.view
 	health := topology.evaluateStripe(inspection{stripe: stripe})
-	if !placement.IsConcentrated(view, stripe) || (health.misplaced != 0) || !health.isReadable() {
+	parityCount := health.countSpareFragments(0)
+	canSpread := topology.picker.CanSpread(len(stripe.DiskIds), parityCount)
+	if !canSpread || !placement.IsConcentrated(view, stripe) || (health.misplaced != 0) || !health.isReadable() {
 		return nil
 	}
-	parityCount := health.countSpareFragments(0)
 	plan := &protocol.ReplaceFragments{Expected: stripe}
 	diskIDs := slices.Clone(stripe.DiskIds)
 	// Parity moves first, since a read with the earlier locations needs it least.
