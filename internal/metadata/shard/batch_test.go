@@ -198,9 +198,12 @@ func TestLargePackFindsARemovedKeyAtEachPosition(t *testing.T) {
 		r.putObject(removedKey)
 		createdUnixMs := r.nowUnixMs
 		r.requireOutcome(kindCommitted, r.newDelete(removedKey))
-		// Every second removal is in the earlier period. The rows of other keys lie between those of the members.
+		// The rows of other keys lie between those of the members.
+		otherKeys := strings.Split("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ", "")
+		r.requireSuccess(r.newInlinePack(otherKeys...))
+		r.requireSuccess(r.newDeleteBatch(otherKeys...))
+		// Every second removal is not in the latest period.
 		r.advanceTime(1000 + uint64(removedIndex%2)*removalPeriodMs)
-		otherKeys := strings.Split("01234567", "")
 		r.requireSuccess(r.newInlinePack(otherKeys...))
 		r.requireSuccess(r.newDeleteBatch(otherKeys...))
 
