@@ -33,14 +33,26 @@ type RunUpload struct {
 	ids []uint64
 	// isLoaded is set for each shard whose members have been listed.
 	isLoaded []bool
-	members  map[string]stagedMember
+	// A run has millions of members, of which few are uploads. Each key of uploads is in members.
+	members map[string]memberContent
+	uploads map[string]memberUpload
 }
 
-// stagedMember is lost once its shard has reported a higher ID than runUploadID.
+// stagedMember is the cached state of one member.
 type stagedMember struct {
+	memberContent
+	memberUpload
+}
+
+// memberContent is lost once its shard has reported a higher ID than runUploadID.
+type memberContent struct {
 	runUploadID uint64
 	// content is unset for an upload that StageParts has not compared with a whole file.
-	content  Content
+	content Content
+}
+
+// memberUpload is zero for a member of a pack.
+type memberUpload struct {
 	uploadID []byte
 	// parts holds the finished parts of uploadID by number. It is nil until they have been listed.
 	parts map[uint32]*protocol.Part
@@ -66,7 +78,7 @@ func (c *Client) OpenRunUpload(ctx context.Context, bucket, prefix string) (*Run
 	if !c.SupportsRunUploads() {
 		return nil, fmt.Errorf("%w: a run upload needs v0.5.0 on every metadata server", ErrInvalidArgument)
 	}
-	u := &RunUpload{client: c, target: t, members: map[string]stagedMember{}}
+	u := &RunUpload{client: c, target: t, members: map[string]memberContent{}, uploads: map[string]memberUpload{}}
 	u.ids = make([]uint64, c.GetSettings().ShardCount)
 	u.isLoaded = make([]bool, len(u.ids))
 	return u, nil
@@ -150,7 +162,8 @@ func (u *RunUpload) forEachStoredMember(
 		}
 		u.recordID(shardID, response.RunUploadId)
 		for _, listed := range response.Members {
-			member := stagedMember{runUploadID: response.RunUploadId, uploadID: listed.UploadId}
+			var member stagedMember
+			member.runUploadID, member.uploadID = response.RunUploadId, listed.UploadId
 			member.content.Size = int64(listed.Size)
 			copy(member.content.Checksum[:], listed.Checksum)
 			visit(listed.Key, member)
@@ -200,19 +213,25 @@ func (u *RunUpload) getMember(key string) (_ stagedMember, isStaged bool) {
 	if !isStaged || (member.runUploadID != u.ids[u.getShardID(key)]) {
 		return stagedMember{}, false
 	}
-	return member, true
+	return stagedMember{member, u.uploads[key]}, true
 }
 
 func (u *RunUpload) setMember(key string, member stagedMember) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.members[key] = member
+	u.members[key] = member.memberContent
+	if member.uploadID == nil {
+		delete(u.uploads, key)
+	} else {
+		u.uploads[key] = member.memberUpload
+	}
 }
 
 func (u *RunUpload) forgetMember(key string) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
 	delete(u.members, key)
+	delete(u.uploads, key)
 }
 
 // GetContent returns what a commit of key would store. It is zero for a member that has only some parts of a file.
@@ -270,6 +289,7 @@ func (u *RunUpload) DropMembers(ctx context.Context, isKept func(key string) boo
 			keysByShard[shardID] = append(keysByShard[shardID], key)
 			// After a failure, the shard releases the member with the run upload.
 			delete(u.members, key)
+			delete(u.uploads, key)
 		}
 	}
 	u.mutex.Unlock()

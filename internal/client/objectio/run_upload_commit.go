@@ -62,7 +62,7 @@ func (u *RunUpload) stagePack(ctx context.Context, pack *Pack) error {
 	}
 	for _, member := range pack.Members {
 		content := Content{Size: int64(member.Object.Size), Checksum: Checksum(member.Object.Checksum)}
-		u.setMember(member.Key, stagedMember{runUploadID: runUploadID, content: content})
+		u.setMember(member.Key, stagedMember{memberContent: memberContent{runUploadID, content}})
 	}
 	return nil
 }

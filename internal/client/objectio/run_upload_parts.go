@@ -105,7 +105,7 @@ func (u *RunUpload) openMemberUpload(ctx context.Context, key string) (member st
 	u.forgetMember(key)
 	uploadID := protocol.NewUUIDv7(u.client.wallClock())
 	creation := &protocol.CreateUpload{Upload: &protocol.Upload{UploadId: uploadID[:]}}
-	member = stagedMember{uploadID: uploadID[:], parts: map[uint32]*protocol.Part{}}
+	member = stagedMember{memberUpload: memberUpload{uploadID: uploadID[:], parts: map[uint32]*protocol.Part{}}}
 	member.runUploadID, err = u.proposeCommand(ctx, u.getShardID(key), key,
 		&protocol.Command{Operation: &protocol.Command_CreateUpload{CreateUpload: creation}})
 	return member, err

@@ -76,14 +76,13 @@ func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, r
 		return err
 	}
 	for index, file := range files {
-		entry := s.files[file.Path].entry
+		entry := s.findFile(file.Path).entry
 		switch {
 		case file.Version != 0:
 		case entry == nil:
 			return s.fileErr
 		default:
-			files[index].Checksum = entry.Checksum
-			files[index].Digests = entry.Digests
+			entry.completeFile(&files[index])
 		}
 	}
 	return nil
@@ -129,7 +128,7 @@ func (p *publication) commitMembers(ctx context.Context, window []ManifestFile) 
 		file := files[index]
 		file.Version = result.Outcome.Version
 		p.recordWrittenVersion(file.Path, file.Version)
-		if p.stager.files[file.Path].isUploaded {
+		if p.stager.findFile(file.Path).isUploaded {
 			p.uploadedCount.Add(1)
 		}
 	}

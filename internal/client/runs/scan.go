@@ -189,10 +189,7 @@ func (s *directoryScan) readFile(
 	ctx context.Context, entry *ManifestFile, digests objectio.DigestSelection, destination []byte,
 ) error {
 	localPath := entry.GetLocalPath()
-	if (ctx.Err() == nil) && s.getState(localPath).ReadIfUnwritten(s.getFullPath(localPath), destination) {
-		digester := objectio.NewDigester(digests)
-		_, _ = digester.Write(destination) // It never fails.
-		entry.Checksum, entry.Digests = xxh3.Hash128(destination).Bytes(), digester.GetDigests()
+	if s.readSettledFile(ctx, s.getState(localPath), entry, digests, destination) {
 		return nil
 	}
 	return s.useFile(ctx, localPath, digests, func(source *objectio.FileSource) (err error) {
@@ -200,6 +197,20 @@ func (s *directoryScan) readFile(
 		entry.Digests = source.GetDigests()
 		return err
 	})
+}
+
+// readSettledFile is readFile for a file that still has state, if a stat can show that.
+func (r localRun) readSettledFile(
+	ctx context.Context, state localfile.State, entry *ManifestFile, digests objectio.DigestSelection,
+	destination []byte,
+) (isRead bool) {
+	if (ctx.Err() != nil) || !state.ReadIfUnwritten(r.getFullPath(entry.GetLocalPath()), destination) {
+		return false
+	}
+	digester := objectio.NewDigester(digests)
+	_, _ = digester.Write(destination) // It never fails.
+	entry.Checksum, entry.Digests = xxh3.Hash128(destination).Bytes(), digester.GetDigests()
+	return true
 }
 
 // describeFile reads a scanned file, and returns entry with that file's size, checksum and selected digests.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"slices"
 	"sync"
 	"time"
 
@@ -44,7 +43,7 @@ func (s *stager) getKey(file ManifestFile) string { return joinKey(s.publication
 
 // isStaged reports whether the member of file has the file's content.
 func (s *stager) isStaged(file ManifestFile) bool {
-	entry := s.files[file.Path].entry
+	entry := s.findFile(file.Path).entry
 	content, hasMember := s.upload.GetContent(s.getKey(file))
 	return (entry != nil) && hasMember && (content == entry.Content)
 }
@@ -109,7 +108,7 @@ func (s *stager) stagePlan(
 	maxMemberCount := s.publication.options.Concurrency
 	return s.upload.StagePlan(ctx, plan, maxMemberCount, readMember, func(staged []objectio.PackEntry) {
 		for _, entry := range staged {
-			s.files[files[entry.Index].Path].isUploaded = true
+			s.findFile(files[entry.Index].Path).isUploaded = true
 			progress.addProgress(int64(entry.Size), 1)
 		}
 	})
@@ -117,15 +116,18 @@ func (s *stager) stagePlan(
 
 // compareMembers reads each packed file that has no entry, and whose member has its size.
 func (s *stager) compareMembers(ctx context.Context, files []ManifestFile) error {
-	files = slices.DeleteFunc(slices.Clone(files), func(file ManifestFile) bool {
+	var selected []*ManifestFile
+	for index, file := range files {
 		content, hasMember := s.upload.GetContent(s.getKey(file))
-		return (s.files[file.Path].entry != nil) || !s.isPacked(file) || !hasMember || (content.Size != file.Size)
-	})
+		if hasMember && (content.Size == file.Size) && s.isPacked(file) && (s.findFile(file.Path).entry == nil) {
+			selected = append(selected, &files[index])
+		}
+	}
 	compareFile := func(ctx context.Context, file *ManifestFile) error {
 		_, err := s.readPackedFile(ctx, *file, make([]byte, file.Size))
 		return err
 	}
-	return forEachFile(ctx, files, s.publication.options.Concurrency, compareFile)
+	return forEachSelectedFile(ctx, selected, s.publication.options.Concurrency, compareFile)
 }
 
 // readFile calls read once the state of file is conclusive, and records the entry that it returns if the file still
@@ -133,7 +135,7 @@ func (s *stager) compareMembers(ctx context.Context, files []ManifestFile) error
 func (s *stager) readFile(
 	ctx context.Context, file ManifestFile, read func(*objectio.FileSource) (*ManifestFile, error),
 ) error {
-	tracked := s.files[file.Path]
+	tracked := s.findFile(file.Path)
 	tracked.entry = nil
 	err := async.Sleep(ctx, time.Until(tracked.conclusiveAt))
 	if err != nil {
@@ -155,7 +157,7 @@ func (s *stager) readFile(
 			return objectio.ErrFileChanged
 		}
 		if entry != nil {
-			tracked.entry = &trackedEntry{entry.getContent(), entry.Digests}
+			tracked.entry = newTrackedEntry(entry)
 		}
 		return nil
 	})
@@ -177,13 +179,18 @@ func (s *stager) readFile(
 
 // readPackedFile returns the checksum of content, which is not that of the file if the read has failed.
 func (s *stager) readPackedFile(ctx context.Context, file ManifestFile, content []byte) (objectio.Checksum, error) {
+	tracked := s.findFile(file.Path)
+	if s.scan.readSettledFile(ctx, tracked.state, &file, s.publication.options.Digests, content) {
+		tracked.entry = newTrackedEntry(&file)
+		return file.Checksum, nil
+	}
 	err := s.readFile(ctx, file, func(source *objectio.FileSource) (*ManifestFile, error) {
 		var err error
 		file.Checksum, err = source.ReadWhole(ctx, content)
 		file.Digests = source.GetDigests()
 		return &file, err
 	})
-	if s.files[file.Path].entry == nil {
+	if tracked.entry == nil {
 		// The buffer may hold earlier data of this process.
 		clear(content)
 		file.Checksum = xxh3.Hash128(content).Bytes()
@@ -203,7 +210,7 @@ func (s *stager) stageLargeFile(ctx context.Context, file ManifestFile, isGrowin
 
 // stageParts is objectio.RunUpload.StageParts. With isGrowing, the file gets no entry.
 func (s *stager) stageParts(ctx context.Context, file ManifestFile, isGrowing bool, addBytes func(int64)) error {
-	tracked := s.files[file.Path]
+	tracked := s.findFile(file.Path)
 	return s.readFile(ctx, file, func(source *objectio.FileSource) (*ManifestFile, error) {
 		digester := objectio.NewDigester(s.publication.options.Digests)
 		result, err := s.upload.StageParts(ctx, objectio.PartsRequest{

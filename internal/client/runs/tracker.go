@@ -1,7 +1,6 @@
 package runs
 
 import (
-	"maps"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
@@ -13,10 +12,9 @@ import (
 // Invariant: a file has an entry only if a read produced it that began after the conclusive time of the file's state,
 // and every later scan has found that state. So a write during or after the read ends the entry at the next scan.
 type tracker struct {
-	// files has the files of the latest scan, by ManifestFile.Path.
-	files map[string]*trackedFile
-	// scanCount is the number of calls of observeScan.
-	scanCount uint32
+	// fileIndex is that of the latest scan, and files corresponds to it.
+	fileIndex pathIndex
+	files     []*trackedFile
 }
 
 type trackedFile struct {
@@ -30,8 +28,6 @@ type trackedFile struct {
 	hasGrown bool
 	// isUploaded is set once this process has uploaded any content of the path.
 	isUploaded bool
-	// lastScan is tracker.scanCount at the latest observation.
-	lastScan uint32
 	// entry is nil unless the content is known.
 	entry *trackedEntry
 	// rereadDuration is the time that it last took to compare the file with its stored parts.
@@ -41,24 +37,47 @@ type trackedFile struct {
 // trackedEntry is the part of a ManifestFile that a read produces.
 type trackedEntry struct {
 	objectio.Content
-	objectio.Digests
+	// digests is nil if there are none.
+	digests *objectio.Digests
+}
+
+func newTrackedEntry(file *ManifestFile) *trackedEntry {
+	entry := &trackedEntry{Content: file.getContent()}
+	if file.Digests != (objectio.Digests{}) {
+		entry.digests = new(file.Digests)
+	}
+	return entry
+}
+
+// completeFile is the inverse of newTrackedEntry, for a file that has its size.
+func (e *trackedEntry) completeFile(file *ManifestFile) {
+	file.Checksum = e.Checksum
+	file.Digests = objectio.Digests{}
+	if e.digests != nil {
+		file.Digests = *e.digests
+	}
+}
+
+// findFile takes a ManifestFile.Path. It returns nil if the latest scan lacks that.
+func (t *tracker) findFile(path string) *trackedFile {
+	index, isFound := t.fileIndex.findEncodedPath(path)
+	if !isFound {
+		return nil
+	}
+	return t.files[index]
 }
 
 // observeScan ends the entries of the files that may have changed, and reports whether scan differs from the previous.
 func (t *tracker) observeScan(scan *directoryScan) (hasChanges bool) {
-	if t.files == nil {
-		t.files = make(map[string]*trackedFile, len(scan.states))
-	}
-	earlierCount := len(t.files)
-	t.scanCount++
+	earlier := *t
+	*t = tracker{fileIndex: scan.fileIndex, files: make([]*trackedFile, len(scan.states))}
 	for index, state := range scan.states {
-		path := scan.manifest.Files[index].Path
-		file := t.files[path]
+		path, _ := scan.fileIndex.getPath(index)
+		file := earlier.findFile(path)
 		if file == nil {
 			file = &trackedFile{}
-			t.files[path] = file
 		}
-		file.lastScan = t.scanCount
+		t.files[index] = file
 		if isSameState(file.state, state) {
 			file.isSettled = true
 			file.state = state
@@ -71,13 +90,12 @@ func (t *tracker) observeScan(scan *directoryScan) (hasChanges bool) {
 		file.isSettled = false
 		file.entry = nil
 	}
-	maps.DeleteFunc(t.files, func(_ string, file *trackedFile) bool { return file.lastScan != t.scanCount })
-	return hasChanges || (len(t.files) != earlierCount)
+	return hasChanges || (len(t.files) != len(earlier.files))
 }
 
 // getState returns the zero State for an unknown path.
 func (t *tracker) getState(path string) localfile.State {
-	file := t.files[path]
+	file := t.findFile(path)
 	if file == nil {
 		return localfile.State{}
 	}

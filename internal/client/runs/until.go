@@ -260,7 +260,7 @@ func (f *follower) stageScan(ctx context.Context, scan *directoryScan) error {
 		return nil
 	}
 	prefix := joinKey(f.prefix, "")
-	return s.upload.DropMembers(ctx, func(key string) bool { return s.files[key[len(prefix):]] != nil })
+	return s.upload.DropMembers(ctx, func(key string) bool { return s.findFile(key[len(prefix):]) != nil })
 }
 
 // stageDueFiles requires files of the stager's scan.
@@ -290,7 +290,7 @@ func (f *follower) selectFiles(files []ManifestFile) (dueFiles, growingFiles, sm
 		if f.storedPaths[file.Path] || s.isStaged(file) {
 			continue
 		}
-		tracked := s.files[file.Path]
+		tracked := s.findFile(file.Path)
 		isQuiet := tracked.isSettled && now.After(tracked.conclusiveAt)
 		err := protocol.ValidateKey(s.getKey(file))
 		switch {
