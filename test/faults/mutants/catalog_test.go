@@ -150,6 +150,15 @@ var mutants = []mutant{
 		substitutions:    []substitution{{"internal/metadata/lookup_call.go", "if !c.isProvisional {", "if true {"}},
 	},
 	{
+		name:             "claim-confirmation",
+		faultKinds:       "depose-leader",
+		simulatedFlags:   []string{"-duration=4m"},
+		expectedPromises: []history.Promise{history.Linearizability},
+		substitutions: []substitution{
+			{"internal/cluster/routing/lookup_claim.go", "claim.IsConfirmedBy(replies)", "len(replies) >= 0"},
+		},
+	},
+	{
 		name:             "closed-lookup-batch",
 		faultKinds:       "hot-key",
 		simulatedFlags:   []string{"-duration=0s"},
