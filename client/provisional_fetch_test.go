@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"io"
 	"sync"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
@@ -132,5 +134,17 @@ func TestProvisionalFetchCompletesWithoutARead(t *testing.T) {
 		time.Sleep(client.DefaultTimeout + time.Second)
 		f.Network.Isolate("client")
 		requireRemainder(t, reader, data)
+	})
+}
+
+func TestProvisionalFetchCountsAsRead(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.putData("key", testutil.GenerateBytes(smallSize))
+		f.setRoundTrip(roundTrip)
+		objects := f.NewObjectClient("reader")
+		_, err := objects.GetTo(f.ctx, bucket, "key", io.Discard, objectio.GetOptions{})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, f.countProvisionalReplies())
+		require.EqualValues(t, smallSize, objects.GetReadBytes())
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/stripe/stripeio"
@@ -254,10 +255,14 @@ func (e *extentReader) startFetch(read plannedRead, offset, position int64, isRe
 
 func (x *extent) fetchPieces(ctx context.Context, r *Reader) {
 	defer close(x.done)
+	startTime := time.Now()
 	x.pieces = r.provisionalFetch.takePieces(ctx, x.read)
 	if x.pieces == nil {
 		x.pieces, x.err = r.locations.executeRead(ctx, x.read)
+		return
 	}
+	hasRead := r.locations.hasRead.Swap(true)
+	r.locations.recordRead(x.read.CountBytes(), time.Since(startTime), !hasRead)
 }
 
 // releaseExtent ends one use of x, which has consumed byteCount of its bytes.
