@@ -92,11 +92,9 @@ type Stripe struct {
 	// Bytes at the start of each fragment that precede its share of size. 0 unless a rewrite staged the stripe.
 	HeaderSize uint32 `protobuf:"varint,8,opt,name=header_size,json=headerSize,proto3" json:"header_size,omitempty"`
 	// The number of spans with which the stripe was staged; 0 means 1. The shard sets it.
-	SpanCount uint32 `protobuf:"varint,9,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
-	// Fragment 0 is the concatenation of all data fragments. It needs object layout 2.
-	IsFirstFragmentWhole bool `protobuf:"varint,10,opt,name=is_first_fragment_whole,json=isFirstFragmentWhole,proto3" json:"is_first_fragment_whole,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	SpanCount     uint32 `protobuf:"varint,9,opt,name=span_count,json=spanCount,proto3" json:"span_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Stripe) Reset() {
@@ -190,13 +188,6 @@ func (x *Stripe) GetSpanCount() uint32 {
 		return x.SpanCount
 	}
 	return 0
-}
-
-func (x *Stripe) GetIsFirstFragmentWhole() bool {
-	if x != nil {
-		return x.IsFirstFragmentWhole
-	}
-	return false
 }
 
 type Replacement struct {
@@ -1182,7 +1173,7 @@ var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
-	"\fobject.proto\x12\acpstore\"\xed\x02\n" +
+	"\fobject.proto\x12\acpstore\"\xb6\x02\n" +
 	"\x06Stripe\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\fR\tattemptId\x12\x12\n" +
@@ -1195,9 +1186,7 @@ const file_object_proto_rawDesc = "" +
 	"\vheader_size\x18\b \x01(\rR\n" +
 	"headerSize\x12\x1d\n" +
 	"\n" +
-	"span_count\x18\t \x01(\rR\tspanCount\x125\n" +
-	"\x17is_first_fragment_whole\x18\n" +
-	" \x01(\bR\x14isFirstFragmentWhole\"S\n" +
+	"span_count\x18\t \x01(\rR\tspanCount\"S\n" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +

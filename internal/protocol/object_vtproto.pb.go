@@ -30,7 +30,6 @@ func (m *Stripe) CloneVT() *Stripe {
 	r.Offset = m.Offset
 	r.HeaderSize = m.HeaderSize
 	r.SpanCount = m.SpanCount
-	r.IsFirstFragmentWhole = m.IsFirstFragmentWhole
 	if rhs := m.AttemptId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -435,9 +434,6 @@ func (this *Stripe) EqualVT(that *Stripe) bool {
 		return false
 	}
 	if this.SpanCount != that.SpanCount {
-		return false
-	}
-	if this.IsFirstFragmentWhole != that.IsFirstFragmentWhole {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -888,16 +884,6 @@ func (m *Stripe) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsFirstFragmentWhole {
-		i--
-		if m.IsFirstFragmentWhole {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.SpanCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanCount))
@@ -1903,9 +1889,6 @@ func (m *Stripe) SizeVT() (n int) {
 	if m.SpanCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpanCount))
 	}
-	if m.IsFirstFragmentWhole {
-		n += 2
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2579,26 +2562,6 @@ func (m *Stripe) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFirstFragmentWhole", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsFirstFragmentWhole = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -11,21 +11,6 @@ func (s *Stripe) FragmentSize() int {
 	return int(s.HeaderSize) + ComputeFragmentSize(int(s.Size), int(s.DataFragmentCount))
 }
 
-// ComputeStoredSize returns the length of one fragment on its disk. It exceeds FragmentSize for a whole first fragment.
-func (s *Stripe) ComputeStoredSize(fragmentIndex int) int {
-	if s.IsFirstFragmentWhole && (fragmentIndex == 0) {
-		return int(s.DataFragmentCount) * s.FragmentSize()
-	}
-	return s.FragmentSize()
-}
-
-// AllowsWholeFirstFragment holds for two data fragments of up to one block each, without a header.
-// With more of them, a whole first fragment would add over a quarter to the stripe's space.
-func (s *Stripe) AllowsWholeFirstFragment() bool {
-	const maxSize = 128 << 10
-	return (s.DataFragmentCount == 2) && (s.Size <= maxSize) && (s.HeaderSize == 0)
-}
-
 // ComputeFragmentSize returns the share of stripeSize in each data fragment, which is all of one without a header.
 func ComputeFragmentSize(stripeSize, dataCount int) int {
 	return (stripeSize + dataCount - 1) / dataCount
@@ -64,11 +49,6 @@ func (s *Stripe) Validate() error {
 			Code_INVALID_ARGUMENT, "stripe has size %d at offset %d with data_fragment_count %d and header_size %d",
 			s.Size, s.Offset, s.DataFragmentCount, s.HeaderSize,
 		)
-	}
-	if s.IsFirstFragmentWhole && !s.AllowsWholeFirstFragment() {
-		return Errorf(Code_INVALID_ARGUMENT,
-			"stripe has is_first_fragment_whole with size %d, data_fragment_count %d and header_size %d",
-			s.Size, s.DataFragmentCount, s.HeaderSize)
 	}
 	for index, diskID := range s.DiskIds {
 		if diskID == 0 || slices.Contains(s.DiskIds[:index], diskID) {

@@ -89,7 +89,7 @@ func (s *Server) readSource(ctx context.Context, copied *protocol.FragmentCopy) 
 	index := int(copied.FragmentIndex)
 	source := s.findLocalDisk(stripe.DiskIds[index])
 	if source != nil {
-		blocks := segment.BlockRange{Count: uint32(checksum.CountBlocks(stripe.ComputeStoredSize(index)))}
+		blocks := segment.BlockRange{Count: uint32(checksum.CountBlocks(stripe.FragmentSize()))}
 		data, err := runAtGate(&source.readGate, func() (*buffer.Buffer, error) {
 			_, data, err := source.store.Read(stripe.FragmentID(index), blocks)
 			return data, err

@@ -148,6 +148,6 @@ func discardSpanFields(command *protocol.Command) {
 	}
 	stripe := cmp.Or(command.GetCommit().GetStripe(), command.GetAttachAttempt().GetStripe())
 	if stripe != nil {
-		stripe.HeaderSize, stripe.SpanCount, stripe.IsFirstFragmentWhole = 0, 0, false
+		stripe.HeaderSize, stripe.SpanCount = 0, 0
 	}
 }

@@ -65,17 +65,10 @@ func (t *Transfer) ReadFragments(
 		}
 		required |= 1 << index
 	}
-	needsWhole := stripe.IsFirstFragmentWhole && required.HasIndex(0)
-	if needsWhole {
-		required |= 1<<stripe.DataFragmentCount - 1
-	}
 	allBlocks := fragmentRange{blockCount: checksum.CountBlocks(stripe.FragmentSize())}
 	blocks, err := t.newReading(ctx, stripe, required, allBlocks).readBlocks(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if needsWhole {
-		joinDataFragments(stripe, blocks)
 	}
 	fragments := make([]*buffer.Buffer, len(fragmentIndexes))
 	for position, index := range fragmentIndexes {
@@ -183,7 +176,7 @@ func (r *reading) getExpected() protocol.FragmentSet {
 	expected := r.received
 	for _, read := range r.calls {
 		if read.isInFlight && !read.isHedged() {
-			expected |= r.getDelivered(read.fragmentIndex)
+			expected |= 1 << read.fragmentIndex
 		}
 	}
 	return expected
@@ -207,7 +200,7 @@ func (r *reading) startReads() {
 	}
 	for _, chosen := range ranked {
 		r.startRead(chosen)
-		expected |= r.getDelivered(chosen.fragmentIndex)
+		expected |= 1 << chosen.fragmentIndex
 		if r.isSufficient(expected) {
 			return
 		}
@@ -221,8 +214,7 @@ func (r *reading) hedgeStragglers() {
 		if !hasUnusedSource || !r.isStraggler(r.transfer, r.view, straggler) {
 			continue
 		}
-		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().CountFragments(), 0) +
-			r.getDelivered(straggler.fragmentIndex).CountFragments()
+		addedCount := max(int(r.stripe.DataFragmentCount)-r.getExpected().CountFragments(), 0) + 1
 		isGranted := r.acquireBudget(addedCount)
 		if !isGranted {
 			return
@@ -247,16 +239,15 @@ func (r *reading) startRead(chosen source) {
 	if read.cacheNode == nil {
 		r.started |= 1 << read.fragmentIndex
 	}
-	selected, _ := r.getRequestedRange(read.fragmentIndex)
 	r.start(r.view, read, rpc.Request{
 		Method: protocol.Method_READ_FRAGMENT,
 		Message: &protocol.ReadFragmentRequest{
 			DiskId:         read.diskID,
 			FragmentId:     read.fragmentID[:],
-			FirstBlock:     uint32(selected.firstBlock),
-			BlockCount:     uint32(selected.blockCount),
-			ByteOffset:     uint32(selected.byteOffset),
-			ByteCount:      uint32(selected.byteCount),
+			FirstBlock:     uint32(r.firstBlock),
+			BlockCount:     uint32(r.blockCount),
+			ByteOffset:     uint32(r.byteOffset),
+			ByteCount:      uint32(r.byteCount),
 			IsStreamed:     r.isStreamed,
 			CopyCount:      uint32(r.copyCount),
 			UseCache:       read.cacheNode != nil,
@@ -285,17 +276,11 @@ func (r *reading) recordCall(read *call) {
 		return
 	}
 	data := read.payload.GetBytes()
-	selected, expectedBytes := r.getRequestedRange(read.fragmentIndex)
-	if read.err == nil && len(data) != expectedBytes {
-		read.err = protocol.Errorf(protocol.Code_CORRUPT, "reply has %d bytes, expected %d", len(data), expectedBytes)
+	if read.err == nil && len(data) != r.requestBytes {
+		read.err = protocol.Errorf(protocol.Code_CORRUPT, "reply has %d bytes, expected %d", len(data), r.requestBytes)
 	}
-	if (read.err == nil) && (selected.byteCount == 0) {
-		read.err = verifyBlocks(r.stripe, read.fragmentIndex, selected.firstBlock, read.response.ChecksumTable, data)
-	}
-	if (read.err == nil) && r.isWhole(read.fragmentIndex) {
-		r.splitWholeFragment(read.payload)
-		r.received |= r.getDelivered(0)
-		return
+	if (read.err == nil) && (r.byteCount == 0) {
+		read.err = verifyBlocks(r.stripe, read.fragmentIndex, r.firstBlock, read.response.ChecksumTable, data)
 	}
 	if read.err == nil {
 		// A cache and the disk may both have answered.

@@ -102,7 +102,6 @@ func (t *Transfer) readDataFragments(
 	fragments := make([]*buffer.Buffer, len(stripe.DiskIds))
 	for position, index := range readIndexes {
 		fragments[index] = buffers[position]
-		fragments[index].Bytes = fragments[index].Bytes[:stripe.FragmentSize()]
 	}
 	if mustDecode {
 		err = erasure.Reconstruct(fragments, dataCount, requiredIndexes)

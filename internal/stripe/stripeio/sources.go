@@ -121,9 +121,6 @@ func (r *reading) appendSources(sources []source, candidates protocol.FragmentSe
 		case added.health == slow:
 			r.tracker.considerServer(nodeID)
 		}
-		if r.isWhole(index) && acceptsParity {
-			added.cost -= wholeFragmentBonus
-		}
 		sources = append(sources, added)
 	}
 	slices.SortFunc(sources, func(a, b source) int {

@@ -34,8 +34,6 @@ type staging struct {
 	stripe       *protocol.Stripe
 	fragments    [][]byte
 	tables       []byte
-	wholeTable   []byte
-	fragmentSize int
 	parityCount  int
 	missingCount int
 	hedgeCount   int
@@ -78,8 +76,6 @@ func (t *Transfer) StagePack(
 		DiskIds:           make([]protocol.DiskID, fragmentCount),
 		Checksums:         make([]uint64, fragmentCount),
 	}
-	isEncrypted := settings.GetEffectiveObjectLayout() >= protocol.ObjectLayout2
-	stripe.IsFirstFragmentWhole = isEncrypted && (spanCount == 1) && stripe.AllowsWholeFirstFragment()
 	return t.stageStripe(ctx, stripe, data, placement.ChooseClass(stripe.FragmentSize()/spanCount))
 }
 
@@ -98,14 +94,6 @@ func (t *Transfer) stageStripe(
 	s.class = class
 	s.stripe = stripe
 	s.tables = tables
-	s.fragmentSize = stripe.FragmentSize()
-	if stripe.IsFirstFragmentWhole {
-		if len(data) < stripe.ComputeStoredSize(0) {
-			data = slices.Concat(fragments[:dataCount]...)
-		}
-		fragments[0] = data
-		s.wholeTable = checksum.AppendTable(nil, checksum.ComputeSeed(protocol.AttemptID(stripe.AttemptId), 0), data)
-	}
 	for index := range fragments {
 		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
 	}
@@ -124,13 +112,10 @@ func (t *Transfer) stageStripe(
 }
 
 func (s *staging) getTableSize() int {
-	return checksum.CountBlocks(s.fragmentSize) * checksum.EntrySize
+	return checksum.CountBlocks(len(s.fragments[0])) * checksum.EntrySize
 }
 
 func (s *staging) getTable(fragmentIndex int) []byte {
-	if (fragmentIndex == 0) && (s.wholeTable != nil) {
-		return s.wholeTable
-	}
 	return s.tables[fragmentIndex*s.getTableSize():][:s.getTableSize()]
 }
 
