@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Publishes and verifies the run in SOURCE_DIR on a local 4+2 cluster under PARENT_DIR, and prints the seconds per GiB:
+# Publishes, verifies and gets the files in SOURCE_DIR on a local 4+2 cluster under PARENT_DIR. Prints seconds per GiB:
 # elapsed, and the CPU time of the client and of all servers.
 #
 # Usage: bench-transfer-cpu.sh PARENT_DIR SOURCE_DIR
@@ -25,6 +25,7 @@ count_server_ticks() {
 
 publish_runs() { for name in a b; do "$cpstore" publish "$source_directory" "runs/$name" || return; done; }
 verify_runs() { for name in a b a b; do "$cpstore" verify "runs/$name" || return; done; }
+get_files() { for path in "$source_directory"/*; do "$cpstore" get "runs/a/${path##*/}" - || return; done; }
 
 # measure_command FUNCTION RUN_COUNT
 measure_command() {
@@ -39,3 +40,4 @@ measure_command() {
 
 measure_command publish_runs 2
 measure_command verify_runs 4
+measure_command get_files 1
