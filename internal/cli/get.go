@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 )
 
@@ -18,6 +19,7 @@ func (a *application) newGetCommand() *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 		RunE: a.runOnObject(0,
 			func(ctx context.Context, store *client.Client, bucket, key string, arguments []string) error {
+				buffer.EnableHugePages()
 				path := arguments[1]
 				err := localfile.CheckInherited(path)
 				if err != nil {

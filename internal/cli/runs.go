@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 )
 
 const (
@@ -167,6 +168,7 @@ func (a *application) printDryRun(run client.RunInfo) error {
 func (a *application) newDownloadCommand() *cobra.Command {
 	var options client.DownloadOptions
 	downloadRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
+		buffer.EnableHugePages()
 		bar := a.newProgressBar("download")
 		options.Progress = bar.setRunProgress
 		options.OnMissingFile = func(key string) {
@@ -200,6 +202,7 @@ func (a *application) newDownloadCommand() *cobra.Command {
 func (a *application) newVerifyCommand() *cobra.Command {
 	var options client.VerifyOptions
 	verifyRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
+		buffer.EnableHugePages()
 		if len(arguments) == 2 {
 			options.Directory = arguments[1]
 			// An unset shell variable must not turn the comparison off.

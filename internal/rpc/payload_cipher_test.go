@@ -234,16 +234,16 @@ func TestChangedPayloadIsNeverDelivered(t *testing.T) {
 	const segmentSize = segmentBytes + segmentTagBytes
 	// Each function returns the bytes that replace the segments of a payload.
 	changes := map[string]func(segments []byte, other otherSegments) []byte{
-		"first byte":   func(s []byte, _ otherSegments) []byte { s[0] ^= 1; return s },
-		"last byte":    func(s []byte, _ otherSegments) []byte { s[len(s)-segmentTagBytes-1] ^= 1; return s },
-		"tag":          func(s []byte, _ otherSegments) []byte { s[segmentSize-1] ^= 1; return s },
-		"reordered":    func(s []byte, _ otherSegments) []byte { return slices.Concat(s[segmentSize:], s[:segmentSize]) },
-		"repeated":     func(s []byte, _ otherSegments) []byte { return bytes.Repeat(s[:segmentSize], 2) },
-		"truncated":    func(s []byte, _ otherSegments) []byte { return s[:segmentSize] },
-		"omitted":      func([]byte, otherSegments) []byte { return nil },
-		"replayed":     func(_ []byte, other otherSegments) []byte { return other.earlierCall },
-		"transplanted": func(_ []byte, other otherSegments) []byte { return other.otherConnection },
-		"unchanged":    func(s []byte, _ otherSegments) []byte { return s },
+		"first byte": func(s []byte, _ otherSegments) []byte { s[0] ^= 1; return s },
+		"last byte":  func(s []byte, _ otherSegments) []byte { s[len(s)-segmentTagBytes-1] ^= 1; return s },
+		"tag":        func(s []byte, _ otherSegments) []byte { s[segmentSize-1] ^= 1; return s },
+		"swapped":    func(s []byte, _ otherSegments) []byte { return slices.Concat(s[segmentSize:], s[:segmentSize]) },
+		"repeated":   func(s []byte, _ otherSegments) []byte { return bytes.Repeat(s[:segmentSize], 2) },
+		"truncated":  func(s []byte, _ otherSegments) []byte { return s[:segmentSize] },
+		"omitted":    func([]byte, otherSegments) []byte { return nil },
+		"replayed":   func(_ []byte, other otherSegments) []byte { return other.earlierCall },
+		"foreign":    func(_ []byte, other otherSegments) []byte { return other.otherConnection },
+		"unchanged":  func(s []byte, _ otherSegments) []byte { return s },
 	}
 	for name, change := range changes {
 		for _, direction := range []string{"request", "reply"} {

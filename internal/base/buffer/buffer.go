@@ -28,7 +28,7 @@ func Get(size int) *Buffer {
 	classIndex, capacity := findClass(size)
 	b, _ := selectPool(classIndex, capacity).Get().(*Buffer)
 	if b == nil {
-		b = &Buffer{storage: make([]byte, capacity)}
+		b = &Buffer{storage: allocateStorage(capacity)}
 	}
 	b.Bytes = b.storage[:size]
 	b.isReleased = false

@@ -75,7 +75,7 @@ type CachedBlocks struct {
 
 // Prefetch is Read without the copy. blocks is nil if the file system has no page
 // cache or the read would fail; the caller then uses Read. The range turns to zeros if the
-// fragment is deleted or moved meanwhile, so its receiver must verify it against table.
+// fragment is deleted or moved meanwhile, so its receiver must verify it, against table or by its tags.
 func (s *Store) Prefetch(id protocol.FragmentID, selected BlockRange) (table []byte, blocks *CachedBlocks) {
 	removalCount := s.index.removalCount.Load()
 	found, err := s.findFragment(id, true)
