@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 )
 
 // timeSlice is how long one goroutine runs readers in sequence. Then the rest move to other goroutines, so that a
@@ -123,7 +125,10 @@ func runReaders(queued []*polledReader) {
 // splitReaders passes each half of a non-empty queued to a new goroutine.
 func splitReaders(queued []*polledReader) {
 	for half := range slices.Chunk(slices.Clone(queued), (len(queued)+1)/2) {
-		go runReaders(half)
+		go func() {
+			async.GrowStack()
+			runReaders(half)
+		}()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 )
 
@@ -132,6 +133,7 @@ func (s *sender) flush(mode flushMode) {
 }
 
 func (s *sender) writeUntilIdle(mode flushMode) {
+	async.GrowStack()
 	if mode == flushBatched {
 		runtime.Gosched()
 	}
