@@ -276,6 +276,26 @@ func TestSlowVoterDelaysCommitOnlyUntilWitnessesAnswer(t *testing.T) {
 	})
 }
 
+func TestSlowWitnessesAreNotAskedForSlightlyLateVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, 1)
+		c.moveLeaders(1)
+		c.witnesses.extraRecordDelay.Store(int64(maxWitnessLatencySample))
+		countRequests := func(voterDelay time.Duration) int64 {
+			c.faults.Store(&networkFaults{extraDelays: map[protocol.NodeID]time.Duration{3: voterDelay}})
+			previousCount := c.witnesses.sharedRecordCount.Load()
+			for range 10 {
+				c.commitEntry(0, 10)
+				time.Sleep(4 * voterDelay)
+			}
+			return c.witnesses.sharedRecordCount.Load() - previousCount
+		}
+		require.Positive(t, countRequests(minUnanimityDelay+time.Millisecond))
+		require.Zero(t, countRequests(minUnanimityDelay+time.Millisecond))
+		require.EqualValues(t, 10, countRequests(2*maxWitnessLatencySample))
+	})
+}
+
 func TestLeaderWithoutWitnessesHandsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t, 3, 3, 1)

@@ -15,6 +15,10 @@ const (
 	// A quorum waits for the other voters for minUnanimityDelay, or for two log writes if those are slower.
 	// See journal/old-disks.md.
 	minUnanimityDelay = 5 * time.Millisecond
+	// It also waits as long as the witnesses take to answer, up to maxWitnessLatencySample. A load that delays every
+	// message would otherwise add requests that lose against the late voter. See journal/server-cpu.md.
+	maxWitnessLatencySample   = 25 * time.Millisecond
+	witnessLatencySampleCount = 4
 	// The timeout of a request doubles with each failure, so that slow disks at the witnesses only delay it.
 	minWitnessTimeout = time.Second
 	maxWitnessTimeout = 16 * time.Second
@@ -48,6 +52,8 @@ type witnessRequests struct {
 	// firstSendTime is that of the first request since the last successful one, or zero.
 	firstSendTime time.Time
 	failureCount  int
+	// meanLatency is a moving average over the successful requests.
+	meanLatency time.Duration
 }
 
 // witnessedResponse is a response as it was when a request left.
@@ -61,7 +67,7 @@ func (w *witnessRequests) isStalled(now time.Time) bool {
 }
 
 func (l *eventLoop) getUnanimityDelay() time.Duration {
-	return max(minUnanimityDelay, 2*l.host.GetSyncDuration())
+	return max(minUnanimityDelay, 2*l.host.GetSyncDuration(), l.witnessRequests.meanLatency)
 }
 
 // awaitWitnesses schedules a request for g, whose tally has a quorumIndex.
@@ -131,7 +137,8 @@ func (l *eventLoop) sendWitnessRequest() {
 	h.tasks.Go(func() {
 		startTime := time.Now()
 		refusedStoreIDs, err := h.recordCounts(counts, timeout)
-		h.metrics.witnessSeconds.Observe(time.Since(startTime).Seconds())
+		latency := time.Since(startTime)
+		h.metrics.witnessSeconds.Observe(latency.Seconds())
 		if err != nil {
 			_ = async.Sleep(h.ctx, tickInterval) // The command is dropped if the host has stopped.
 			h.inbox.addCommand(func() { l.failWitnessRequest(err) })
@@ -140,7 +147,10 @@ func (l *eventLoop) sendWitnessRequest() {
 		for _, storeID := range refusedStoreIDs {
 			delete(counts, storeID)
 		}
-		h.inbox.addCommand(func() { l.finishWitnessRequest(responses, counts) })
+		h.inbox.addCommand(func() {
+			w.meanLatency += (min(latency, maxWitnessLatencySample) - w.meanLatency) / witnessLatencySampleCount
+			l.finishWitnessRequest(responses, counts)
+		})
 	})
 }
 
