@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -65,6 +66,7 @@ func Handle[T any, Pointer messagePointer[T]](
 ) {
 	HandleAsync[T, Pointer](s, method, access, func(call *Call, request *T) {
 		s.goroutines.Go(func() {
+			async.GrowStack()
 			response, err := handle(call.Context(), call, request)
 			if err != nil {
 				call.Fail(err)
