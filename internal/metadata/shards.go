@@ -75,13 +75,12 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 	}
 	state := s.getShardState(groupID)
 	cacheBytes := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes))
-	// Even with the largest rows, the row caches together take half of the block cache's size.
-	cachedRowCount := cacheBytes / 2 / shard.MaxCachedRowBytes
+	shardCount := s.getShardCount(genesis)
 	recorder := &changeRecorder{state: state, changeLog: s.changeLog}
 	recorder.Shard = shard.New(groupID, shard.Options{
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
-		CachedRowCount:    cachedRowCount / s.getShardCount(genesis),
-		CachedDeleteBytes: cacheBytes / 4 / s.getShardCount(genesis),
+		CachedRowCount:    s.computeCachedRowCount(shardCount, shardCount),
+		CachedDeleteBytes: cacheBytes / 4 / shardCount,
 		GetBucket: func(bucketID protocol.BucketID) *protocol.Bucket {
 			return s.options.Router.View().Bucket(bucketID)
 		},

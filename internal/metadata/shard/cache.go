@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -16,11 +17,15 @@ const MaxCachedRowBytes = 2048
 // Invariant: a cached row equals that row after the last Apply. Every write
 // replaces its key's slot. A query fills a slot only if the slot's last write
 // was published before the query read the database, and only by compare-and-swap,
-// so no write to the slot is missing from what it read. Load starts a new cache.
+// so no write to the slot is missing from what it read. Only Load and Publish start a new
+// cache, since every write is then in the database.
 type rowCache struct {
+	// slots is empty if the cache is disabled. Such a cache may replace another at any time.
 	slots []atomic.Pointer[cachedRow]
 	// publishedIndex is the log index up to which entries are readable in the database.
 	publishedIndex atomic.Uint64
+	// removals belongs to the transactions.
+	removals removalFilter
 }
 
 // cachedRow is immutable.
@@ -38,11 +43,39 @@ func isCachedTable(table table) bool {
 	return (table == tableVersions) || (table == tableAttempts) || (table == tablePackLocations)
 }
 
-func newRowCache(slotCount int) *rowCache {
-	return &rowCache{slots: make([]atomic.Pointer[cachedRow], max(slotCount, 1))}
+// newRowCache takes the shard's State.removal_end_period.
+func newRowCache(slotCount int, removalEndPeriod uint64) *rowCache {
+	return &rowCache{
+		slots: make([]atomic.Pointer[cachedRow], slotCount), removals: newRemovalFilter(removalEndPeriod, slotCount),
+	}
+}
+
+func newDisabledRowCache() *rowCache { return newRowCache(0, math.MaxUint64) }
+
+// SetCachedRowCount changes Options.CachedRowCount, from any goroutine. A different rowCount empties the cache at the
+// next Publish or, if it is 0, at once.
+func (s *Shard) SetCachedRowCount(rowCount int) {
+	s.cachedRowCount.Store(int64(rowCount))
+	if (rowCount == 0) && (len(s.rows.Load().slots) > 0) {
+		s.rows.Store(newDisabledRowCache())
+	}
+}
+
+// publishCachedRows requires that the database has every applied entry.
+func (s *Shard) publishCachedRows() {
+	cache := s.rows.Load()
+	slotCount := int(s.cachedRowCount.Load())
+	if (slotCount > 0) && (slotCount != len(cache.slots)) {
+		cache = newRowCache(slotCount, s.state.RemovalEndPeriod)
+		s.rows.Store(cache)
+	}
+	cache.publishedIndex.Store(s.appliedIndex)
 }
 
 func (c *rowCache) getSlot(key rowKey) *atomic.Pointer[cachedRow] {
+	if len(c.slots) == 0 {
+		return &atomic.Pointer[cachedRow]{}
+	}
 	return &c.slots[xxh3.Hash(key)%uint64(len(c.slots))]
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -57,8 +58,49 @@ func TestLargeRowInvalidatesCachedRow(t *testing.T) {
 	require.Equal(t, version, r.lookUpRange("key", 0, 0).Object.Version)
 }
 
+func TestResizedCacheHasNoStaleRow(t *testing.T) {
+	r := newReplica(t)
+	r.putObject("key")
+	r.shard.SetCachedRowCount(0)
+	require.Zero(t, r.lookUpCachedVersion("key"))
+	r.putObject("key")
+	require.Zero(t, r.lookUpCachedVersion("key"))
+
+	// The new cache starts after this put, which is not in the database until then.
+	r.shard.SetCachedRowCount(1024)
+	_, version := r.putObject("key")
+	require.Len(t, r.shard.rows.Load().slots, 1024)
+	require.Equal(t, version, r.lookUpRange("key", 0, 0).Object.Version)
+	require.Equal(t, version, r.lookUpCachedVersion("key"))
+}
+
+func TestRemovalIsFoundWithAnyCache(t *testing.T) {
+	for _, rowCounts := range [][2]int{{16, 16}, {16, 32}, {16, 0}, {0, 16}, {0, 0}} {
+		r := newReplica(t)
+		r.putObject("key")
+		createdUnixMs := r.nowUnixMs
+		r.shard.SetCachedRowCount(rowCounts[0])
+		r.requireOutcome(kindCommitted, r.newDelete("key"))
+		r.shard.SetCachedRowCount(rowCounts[1])
+		r.advanceTime(1000)
+		r.putObject("key")
+		require.Equal(t, createdUnixMs, r.lookUpAsReader("key").FirstVersionUnixMs, "rowCounts %v", rowCounts)
+	}
+}
+
 // With two slots, lookups keep filling slots that concurrent writes replace.
-func TestConcurrentLookupsCacheNoStaleRow(t *testing.T) {
+func TestConcurrentLookupsCacheNoStaleRow(t *testing.T) { runConcurrentLookups(t, func(*Shard) {}) }
+
+func TestConcurrentResizesCacheNoStaleRow(t *testing.T) {
+	runConcurrentLookups(t, func(s *Shard) {
+		if rand.N(64) == 0 {
+			s.SetCachedRowCount(rand.N(4))
+		}
+	})
+}
+
+// runConcurrentLookups calls beforeLookup on the goroutines of the readers.
+func runConcurrentLookups(t *testing.T, beforeLookup func(*Shard)) {
 	r := newIdleReplica(t)
 	r.cachedRowCount = 2
 	r.reload()
@@ -68,6 +110,7 @@ func TestConcurrentLookupsCacheNoStaleRow(t *testing.T) {
 	for keyIndex := range publishedVersions {
 		readers.Go(func() {
 			for !isFinished.Load() {
+				beforeLookup(r.shard)
 				minVersion := publishedVersions[keyIndex].Load()
 				response, _ := r.shard.Lookup(r.db, &protocol.LookupRequest{
 					BucketId: testBucketID, Key: fmt.Sprint(keyIndex),

@@ -554,7 +554,9 @@ func TestShardAgreesWithModel(t *testing.T) {
 			require.Equal(t, m.lastWrites, m.follower.lastWrites, "replicas compare a checksum of their writes")
 			require.Equal(t, m.shard.GetStats(), m.follower.shard.GetStats())
 		}
-		actions := map[string]func(*rapid.T){}
+		actions := map[string]func(*rapid.T){"resizeCache": func(t *rapid.T) {
+			m.shard.SetCachedRowCount(rapid.SampledFrom([]int{0, 4, 1024}).Draw(t, "cachedRowCount"))
+		}}
 		for name, action := range m.listActions() {
 			actions[name] = func(*rapid.T) { action() }
 		}

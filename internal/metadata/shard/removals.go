@@ -24,7 +24,9 @@ func (t *transaction) recordRemoval(removed *protocol.Object) {
 		return
 	}
 	period := t.state.ShardTimeMs / removalPeriodMs
-	t.setRow(t.makeRemovalKey(period), &protocol.Object{
+	key := t.makeRemovalKey(period)
+	t.cache.removals.addRow(period, key)
+	t.setRow(key, &protocol.Object{
 		Size:                 removed.Size,
 		Checksum:             removed.Checksum,
 		Crc64:                removed.Crc64,
@@ -49,8 +51,12 @@ func (t *transaction) findRemoval() *protocol.Object {
 		return nil
 	}
 	for endPeriod := t.state.RemovalEndPeriod; endPeriod > t.getFirstRemovalPeriod(); endPeriod-- {
+		key := t.makeRemovalKey(endPeriod - 1)
+		if !t.cache.removals.mayHaveRow(endPeriod-1, key) {
+			continue
+		}
 		removal := &protocol.Object{}
-		if t.getRow(t.makeRemovalKey(endPeriod-1), removal) {
+		if t.getRow(key, removal) {
 			return removal
 		}
 	}
@@ -63,10 +69,13 @@ func (t *transaction) hasRemovedMember() bool {
 	for endPeriod := t.state.RemovalEndPeriod; endPeriod > t.getFirstRemovalPeriod(); endPeriod-- {
 		keys := make([]rowKey, 0, t.command.CountMembers())
 		for range t.command.SelectMembers() {
-			keys = append(keys, t.makeRemovalKey(endPeriod-1))
+			key := t.makeRemovalKey(endPeriod - 1)
+			if t.cache.removals.mayHaveRow(endPeriod-1, key) {
+				keys = append(keys, key)
+			}
 		}
 		slices.SortFunc(keys, func(a, b rowKey) int { return bytes.Compare(a, b) })
-		if t.hasAnyRow(keys) {
+		if (len(keys) > 0) && t.hasAnyRow(keys) {
 			return true
 		}
 	}

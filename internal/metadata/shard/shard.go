@@ -95,7 +95,7 @@ type Shard struct {
 	onKeysChanged   func([]ChangedKey)
 	onApplied       func(uint64, int, *protocol.Command, *protocol.CommandResult)
 	getBucket       func(bucketID protocol.BucketID) *protocol.Bucket
-	cachedRowCount  int
+	cachedRowCount  atomic.Int64
 	published       atomic.Pointer[Stats]
 	rows            atomic.Pointer[rowCache]
 	scannedRowCount atomic.Int64
@@ -120,13 +120,14 @@ type Shard struct {
 // New returns a shard that is ready for Load.
 func New(groupID protocol.GroupID, options Options) *Shard {
 	s := &Shard{
-		id: groupID, keyPrefix: options.KeyPrefix, cachedRowCount: options.CachedRowCount,
+		id: groupID, keyPrefix: options.KeyPrefix,
 		onKeysChanged: options.OnKeysChanged, onApplied: options.OnApplied, getBucket: options.GetBucket,
 		tombstones: cmp.Or(options.Tombstones, &TombstoneRanges{}),
 	}
 	s.deleteCache.limitBytes = options.CachedDeleteBytes
 	s.published.Store(&Stats{})
-	s.rows.Store(newRowCache(0))
+	s.rows.Store(newDisabledRowCache())
+	s.SetCachedRowCount(max(options.CachedRowCount, 1))
 	return s
 }
 
@@ -137,7 +138,7 @@ func (s *Shard) Load(source pebble.Reader) error {
 	s.stats = Stats{}
 	s.isQueueDrained = [len(queueTables)]bool{}
 	s.appliedIndex = 0
-	s.rows.Store(newRowCache(s.cachedRowCount))
+	s.rows.Store(newDisabledRowCache())
 	if r.getRow(r.makeKey(tableState), s.state) &&
 		(s.state.FormatVersion < 1 || s.state.FormatVersion > latestFormatVersion) {
 		return fmt.Errorf(
@@ -180,7 +181,7 @@ func (s *Shard) Publish() {
 	stats.ScannedZoneEpoch = s.state.ScannedZoneEpoch
 	stats.HasMoreWork = s.state.HasMoreWork
 	s.published.Store(&stats)
-	s.rows.Load().publishedIndex.Store(s.appliedIndex)
+	s.publishCachedRows()
 	if len(s.changedKeys) > 0 && s.onKeysChanged != nil {
 		s.onKeysChanged(s.changedKeys)
 	}

@@ -271,7 +271,7 @@ func TestRemovedReplicaAnswersPending(t *testing.T) {
 	stripe, _ := r.putObject("key")
 	r.advanceTime(pastRetentionMs)
 	require.NoError(t, r.db.DeleteRange(testPrefix, rowKey(testPrefix).computeEnd(), pebble.NoSync))
-	r.shard.rows.Store(newRowCache(1)) // A cached row would still answer keep.
+	r.shard.SetCachedRowCount(0) // A cached row would still answer keep.
 	r.requireVerdict(verdictPending, stripe)
 }
 
