@@ -113,8 +113,7 @@ func (p *prefix) getBodyBytes() int { return p.messageBytes + p.payloadBytes }
 
 // frame is an outgoing frame. Once it is queued, sender.ioMutex guards its contents.
 type frame struct {
-	isAsync bool
-	next    *frame
+	next *frame
 	// head holds the prefix, the message and a copied payload. It is nil once the frame is written or dropped.
 	head *buffer.Buffer
 	// pieces are the bytes that remain to be written; they refer to head, ownedPayload or the caller's memory.

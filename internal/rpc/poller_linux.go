@@ -3,7 +3,6 @@ package rpc
 import (
 	"errors"
 	"fmt"
-	"github.com/curlew-genomics/cpstore/internal/base/x"
 	"os"
 	"sync"
 	"syscall"
@@ -45,9 +44,6 @@ func (p *poller) registerReader(socket syscall.RawConn, reader *polledReader) (u
 	if err != nil {
 		p.removeReader(id)
 		return nil, err
-	}
-	if x.R {
-		_ = socket.Control(func(fd uintptr) { unix.EpollCtl(runtimeEpoll(), unix.EPOLL_CTL_DEL, int(fd), nil) })
 	}
 	return func() {
 		_ = p.controlSocket(socket, unix.EPOLL_CTL_DEL, id) // The kernel removes a closed socket itself.
@@ -192,12 +188,3 @@ func (p *poller) recordEvents(queued []*polledReader, events []unix.EpollEvent) 
 	}
 	return queued
 }
-
-var runtimeEpoll = sync.OnceValue(func() int {
-	for i := 3; ; i++ {
-		l, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", i))
-		if l == "anon_inode:[eventpoll]" {
-			return i
-		}
-	}
-})
