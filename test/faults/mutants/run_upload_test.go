@@ -33,6 +33,10 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			substitution{shardPath, "addUint64(t.index+1)", "addUint64(t.index)"},
 			shardPackage, "TestRunUploadsThatExpireInOneTick",
 		},
+		"recovery-voids-fence": {
+			substitution{"internal/metadata/run_check.go", "if isOutdated(condition.GetFenceMapEpoch()) {", "if false {"},
+			"./test/metadata", "TestRecoveryVoidsTheFenceOfEachMember",
+		},
 		"owner-of-abort": {
 			substitution{"internal/metadata/run_upload.go",
 				"return s.authorizePrefixDeletion(view, keyID, command.BucketId, name.Prefix)", "return nil"},
