@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: install-clients tools test-known test-devices test-upgrade test-model test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: build-race install-clients tools test-known test-devices test-upgrade test-model test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -29,10 +29,25 @@ test:
 	go test -C tools -tags assertions ./...
 
 RACE_PACKAGES ?= ./...
+RACE_FLAGS := -race -tags assertions -modfile bin/race/go.mod
+PEBBLE := github.com/cockroachdb/pebble/v2
+
+# Under the race detector, Pebble formats a stack trace whenever it opens a table, which takes half of a simulation's time.
+# This copy omits that. It keeps every check, and still reports a leaked iterator.
+bin/race/go.mod: go.mod go.sum
+	rm -rf $(@D) && mkdir -p $(@D)
+	go mod download $(PEBBLE)
+	cp -r --no-preserve=mode "$$(go list -m -f '{{.Dir}}' $(PEBBLE))" $(@D)/pebble
+	sed -i 's/stack := debug.Stack()/stack, _ := []byte(nil), debug.Stack/' $(@D)/pebble/file_cache.go
+	cp go.sum $(@D)
+	go mod edit -print -replace $(PEBBLE)=./$(@D)/pebble >$@
+
+build-race: bin/race/go.mod
+	go list -export -deps -test $(RACE_FLAGS) ./... >/dev/null
 
 # -cpu 1 avoids a ThreadSanitizer abort inside testing/synctest (golang/go#78156).
-test-race:
-	scripts/run-sharded-tests.sh -tags assertions -race -short -cpu 1 -timeout 75m $(RACE_PACKAGES)
+test-race: bin/race/go.mod
+	scripts/run-sharded-tests.sh $(RACE_FLAGS) -short -cpu 1 -timeout 75m $(RACE_PACKAGES)
 
 # Checks the Promela models of the protocols. Requires spin and gcc.
 test-model:

@@ -30,7 +30,7 @@ install:
 	$(MAKE) install-clients
 
 build-race:
-	go list -export -deps -test -race -tags assertions ./... >/dev/null
+	$(MAKE) build-race
 
 # The second variant is that of package testcluster and of the Linux archive.
 build: build-race
@@ -62,7 +62,7 @@ devices: upgrade install
 release: devices archives
 	$(call run,$(ON_SECOND_HALF),test-release)
 
-# Any core. The one simulation of race-faults is the longest step, so it keeps the normal priority.
+# Any core. Each simulation of race-faults takes minutes of one core, so that step keeps the normal priority.
 
 race-faults: build-race
 	$(call run,,test-race RACE_PACKAGES=$(FAULT_PACKAGE))

@@ -43,6 +43,16 @@ which makes it the variant of the Linux archive and of the earlier releases' bui
 
 ## The race simulation after packs and rewrites
 
-With packed runs, `publish --until` and rewrites in its workload, the one simulation of `race-faults` had reached only its last check, of empty disks, after 45 minutes on a shared machine. Without the race detector it passes in 94 s. A profile without the race detector is flat,
-with 18% in Pebble's reads. The runner's timeout for a race test is now 75 minutes instead of 45, so that a slower machine does not fail it. The simulation's own limits, faults and seed are unchanged.
-Shorter seeds would not keep its longest faults, which outlast a read lease of 5 minutes.
+With packed runs, `publish --until` and rewrites in its workload, the one simulation of `race-faults` took over half an hour, and CI 2,231 s. Without the race detector it passes in 94 s,
+and its profile is flat. That profile misled: `perf` on the race binary showed **52% in `debug.Stack`**. In race builds, Pebble records a stack trace for each table that a read opens,
+only for the message about a leaked iterator.
+
+| Option | Processor seconds of the longest test, on a loaded machine |
+|---|---|
+| One simulation of 11 minutes, with a lease of 5 minutes | about 2,600 |
+| Several of at most 3 minutes, with a lease of 30 s | over 1,100, because each has the final checks |
+| The same with a copy of Pebble that omits the trace. Chosen | 490 |
+| `-overlay` in place of the copy | Go refuses it for the module cache |
+
+The race detector now sees 15 minutes of faults in place of 11, on several topologies, with TLS, flash, zones and a recovery, which it did not see before.
+The long faults still outlast the lease and the repair delay. The simulation with default timers is unchanged in `make test`.

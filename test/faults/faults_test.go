@@ -19,7 +19,13 @@ import (
 	"github.com/curlew-genomics/cpstore/test/faults/workload"
 )
 
-const shortLease = 15 * time.Second
+const (
+	shortLease = 15 * time.Second
+	// The race detector slows a simulation 20 times and confines it to one core. So with -short, which the race tests
+	// pass, several tests share the fault time, with a lease that their long faults still outlast.
+	raceLease         = 30 * time.Second
+	raceFaultDuration = 3 * time.Minute
+)
 
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "first seed of the simulated runs")
@@ -78,10 +84,17 @@ func TestSimulatedCluster(t *testing.T) {
 	}
 }
 
-func TestTieredCluster(t *testing.T) {
-	if testing.Short() {
-		t.Skip("TestSimulatedCluster runs the one seed of a short run")
+func TestShortSimulationWithRacks(t *testing.T) { runShortSimulation(t, 1) }
+func TestShortSimulationWithTLS(t *testing.T)   { runShortSimulation(t, 3) }
+
+func runShortSimulation(t *testing.T, seed uint64) {
+	if !testing.Short() {
+		t.Skip("it divides the fault time of a short run")
 	}
+	synctest.Test(t, func(t *testing.T) { runSimulation(t, seed) })
+}
+
+func TestTieredCluster(t *testing.T) {
 	t.Parallel()
 	var options Options
 	for !options.getTopology().hasFlash {
@@ -91,9 +104,6 @@ func TestTieredCluster(t *testing.T) {
 }
 
 func TestSimulatedRecovery(t *testing.T) {
-	if testing.Short() {
-		t.Skip("TestSimulatedCluster runs the one seed of a short run")
-	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options := newOptions(t, *firstSeed)
@@ -104,9 +114,6 @@ func TestSimulatedRecovery(t *testing.T) {
 
 // Packs are rewritten only a few leases after a delete, which the default timers leave no time for.
 func TestSimulatedRewrites(t *testing.T) {
-	if testing.Short() {
-		t.Skip("TestSimulatedCluster runs the one seed of a short run")
-	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options := newOptions(t, *firstSeed)
@@ -119,9 +126,6 @@ func TestSimulatedRewrites(t *testing.T) {
 }
 
 func TestSimulatedZones(t *testing.T) {
-	if testing.Short() {
-		t.Skip("TestSimulatedCluster runs the one seed of a short run")
-	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options := newOptions(t, *firstSeed)
@@ -139,6 +143,10 @@ func runSimulation(t *testing.T, seed uint64) {
 	// One seed in five has timers so short that it crosses the ID horizon.
 	if (lease == 0) && (seed%5 == 4) {
 		lease = shortLease
+	}
+	if testing.Short() {
+		options.Duration = min(options.Duration, raceFaultDuration)
+		lease = cmp.Or(lease, raceLease)
 	}
 	report := simulateFaults(t, options, lease)
 	if (options.Duration >= time.Minute) && (len(report.Violations) == 0) {
