@@ -60,7 +60,8 @@ func (c *call) parseCopySource() (copySource, error) {
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.
 func (c *call) openCopySource(source copySource, requested *objectio.Range) (*objectio.Reader, error) {
-	guard := c.identifyReader().newLookupGuard(source.versionID, c.identifyReader().selectCopyStep(requested), requested)
+	sender := c.identifyReader()
+	guard := sender.newLookupGuard(source.versionID, sender.selectCopyStep(requested), requested)
 	options := objectio.GetOptions{VersionID: source.versionID, Range: requested}
 	reader, info, err := c.Client.GetGuarded(c.ctx, source.bucket, source.key, options, guard)
 	switch {

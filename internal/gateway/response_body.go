@@ -45,7 +45,8 @@ func (c *call) sendBody(source io.WriterTo, info *objectio.ObjectInfo, selected 
 		return cmp.Or(err, body.flushBatch())
 	}
 	name := contentRange{
-		keyID: c.authorization.AccessKey, bucket: c.bucket, key: c.key, offset: selected.offset, length: selected.length,
+		keyID: c.authorization.AccessKey, bucket: c.bucket, key: c.key,
+		offset: selected.offset, length: selected.length,
 		version: info.Version, writeID: info.WriteID, checksum: info.Checksum,
 	}
 	err := c.smallReads.CopyBytes(c.ctx, name, int(selected.length), body, source)
