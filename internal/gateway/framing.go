@@ -94,9 +94,6 @@ func (s *headerScan) addData(data []byte) {
 func (c *framingConnection) NetConn() net.Conn { return c.halfCloser }
 
 func (c *framingConnection) Read(data []byte) (int, error) {
-	if isLeanPrototype && (len(data) == 1) {
-		return 0, nil
-	}
 	count, err := c.halfCloser.Read(data)
 	recordError, isPlain := errors.AsType[tls.RecordHeaderError](err)
 	if isPlain && recordError.Conn != nil {
