@@ -20,7 +20,15 @@ For `aws s3` and boto3's downloads it first asked a majority for an earlier sess
 | A HEAD, or a GET of htslib or mc | 2 | 1 |
 | A small GET of `aws s3` or of boto3's `download_file` | 3 | 1 |
 
-A native get has the same one. A first open may also have a provisional reply, so the gateway fetches the fragments meanwhile.
+Real tools read 304 packed files of 8 KiB, one at a time, with TLS and a round trip of 2 ms on every link. Seconds, in three alternating runs on 7 cores of a loaded machine:
+
+| | Before | After |
+|---|---|---|
+| `aws s3 cp --recursive` | 8.1; 7.8; 7.8 | 5.5; 5.2; 5.8 |
+| `s5cmd cp` | 2.0; 2.0; 2.0 | 1.7; 1.6; 1.5 |
+| `rclone lsl`, which sends a HEAD for each | 3.8; 3.8; 3.8 | 3.1; 3.1; 3.0 |
+
+A confirmed native lookup has the same one round. A first open may also have a provisional reply, so the gateway fetches the fragments meanwhile.
 Overwritten keys and forwarded lookups keep the earlier order.
 
 ## Safety

@@ -35,7 +35,7 @@ type lookupCall struct {
 	provisionalRead shardRead
 	isProvisional   bool
 	claim           *protocol.LeadershipClaim
-	// isOpenCandidate is the result of mayBeFirstOpen. Such a call takes the provisional order, also without that reply.
+	// isOpenCandidate is the result of mayBeFirstOpen. It selects the provisional order, also without that reply.
 	isOpenCandidate bool
 	// sendsProvisionalReply means that a client can use the time of the round.
 	sendsProvisionalReply bool
