@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -31,6 +32,9 @@ type site struct {
 	usesS3 bool
 	// accessKey and secretKey, if set, are those of a mirror that writes to the site.
 	accessKey, secretKey string
+	// beforeWrite and wrapConnection, if set, apply to the next mirror that writes to the site.
+	beforeWrite    func(key string)
+	wrapConnection func(net.Conn) net.Conn
 }
 
 func startSite(t *testing.T) *site {
@@ -70,6 +74,13 @@ func newMirror(host string, source, target *site, options mirror.Options) (_ *mi
 	if target.accessKey != "" {
 		targetConfig.AccessKey, targetConfig.SecretKey = target.accessKey, target.secretKey
 	}
+	dial, wrap := targetConfig.Dial, target.wrapConnection
+	if wrap != nil {
+		targetConfig.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+			connection, err := dial(ctx, address)
+			return wrap(connection), err
+		}
+	}
 	var store mirror.Target
 	var err error
 	if target.usesS3 {
@@ -81,6 +92,10 @@ func newMirror(host string, source, target *site, options mirror.Options) (_ *mi
 		store, err = mirror.NewClusterTarget(targetConfig)
 	}
 	require.NoError(t, err)
+	if target.beforeWrite != nil {
+		store = mirror.WithHook(store, target.beforeWrite)
+	}
+	target.beforeWrite, target.wrapConnection = nil, nil
 	options.Bucket = bucket
 	m, err := mirror.New(source.NewClientConfig(host), store, options)
 	require.NoError(t, err)

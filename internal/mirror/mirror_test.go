@@ -309,9 +309,11 @@ func TestSharesCopyEachKeyOnce(t *testing.T) {
 		var statuses [2]mirror.Status
 		var results [2]error
 		for index := range statuses {
+			m, closeAll := newMirror("mirror", source, target, mirror.Options{ShareIndex: index, ShareCount: 2})
+			defer closeAll()
 			processes.Go(func() {
-				options := mirror.Options{ShareIndex: index, ShareCount: 2}
-				statuses[index], results[index] = catchUp(source, target, options)
+				results[index] = m.CatchUp(t.Context())
+				statuses[index] = m.GetStatus()
 			})
 		}
 		processes.Wait()

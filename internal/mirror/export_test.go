@@ -1,0 +1,34 @@
+package mirror
+
+import (
+	"context"
+	"io"
+)
+
+// hookedTarget lets a test pause a process between its lookups and a write.
+type hookedTarget struct {
+	Target
+	beforeWrite func(key string)
+}
+
+// WithHook returns a Target that calls beforeWrite before each put and each delete.
+func WithHook(target Target, beforeWrite func(key string)) Target {
+	return hookedTarget{target, beforeWrite}
+}
+
+func (t hookedTarget) putObject(ctx context.Context, w *write, source io.Reader) error {
+	t.beforeWrite(w.key)
+	return t.Target.putObject(ctx, w, source)
+}
+
+func (t hookedTarget) putSmallObjects(ctx context.Context, writes []*write) {
+	for _, w := range writes {
+		t.beforeWrite(w.key)
+	}
+	t.Target.putSmallObjects(ctx, writes)
+}
+
+func (t hookedTarget) deleteObjects(ctx context.Context, objects []targetObject) (map[string]error, error) {
+	t.beforeWrite(objects[0].Key)
+	return t.Target.deleteObjects(ctx, objects)
+}

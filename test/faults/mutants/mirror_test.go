@@ -1,0 +1,35 @@
+package mutants
+
+import "testing"
+
+func TestEachRuleOfTheMirrorHasAFailingTest(t *testing.T) {
+	newRule := func(fileName, original, replacement, testName string) testedRule {
+		return testedRule{substitution{"internal/" + fileName, original, replacement}, "./internal/mirror", testName}
+	}
+	requireFailingTests(t, map[string]testedRule{
+		"create-if-absent": newRule("mirror/target_cluster.go", "options.IfAbsent = w.previous.isAbsent()", "",
+			"TestPausedProcessWritesNoOlderVersion"),
+		"replace-if-unchanged": newRule("mirror/target_cluster.go", "options.IfVersion = w.previous.Version", "",
+			"TestPausedProcessWritesNoOlderVersion"),
+		"abort-other-uploads": newRule("mirror/target_s3_put.go", "range listing.Uploads", "range listing.Uploads[:0]",
+			"TestLateCompletionFailsAfterETagHasReturned"),
+		"commit-on-intent": newRule("mirror/run.go", "r.manifest.condition = condition", "",
+			"TestPausedCommitOfRunFailsAfterRemovalOfItsFiles"),
+		"run-needs-all-files": newRule("mirror/run.go", "\tif r.lackingCount > 0 {", "\tif false {",
+			"TestIncompleteRunGetsNoManifest"),
+		"foreign-content-stays": newRule("mirror/decide.go", "case !isFromTarget:", "case false:",
+			"TestOtherContentIsReportedAndKept"),
+		"stamp-is-verified": newRule("mirror/decide.go", "err = m.verifyStamp(ctx, object)", "",
+			"TestOtherContentIsReportedAndKept"),
+		"lost-version-stays": newRule("mirror/decide.go", "case isOwnCopy && !isOlderCopy:", "case false:",
+			"TestRecoveredSourceDestroysNoCopy"),
+		"lost-key-stays": newRule("mirror/sweep.go", "if isAtRisk(object) {", "if isAtRisk == nil {",
+			"TestRecoveredSourceDestroysNoCopy"),
+		"failback-keeps-later-version": newRule("mirror/decide.go", "(object.Version >= sourceStamp.version)", "false",
+			"TestFailoverAndFailback"),
+		"delete-needs-delay": newRule("mirror/sweep.go", ">= s.options.DeleteDelay.Milliseconds()", ">= 0",
+			"TestDeletesNeedRequestAndDelay"),
+		"listed-file-stays": newRule("client/runs/copy.go", "if errorsByKey[object.Key] == nil {", "if true {",
+			"TestDeletesNeedRequestAndDelay"),
+	})
+}
