@@ -111,6 +111,7 @@ func (m *Mirror) copyBatch(ctx context.Context, items []*item) (singles []*item,
 	var oldestTime time.Time
 	for index, it := range items {
 		source := states[index].Info
+		it.committedAt = selectEarlier(it.committedAt, source.ModifiedAt)
 		if m.needsRead(source, objects[index]) {
 			singles = append(singles, it)
 			continue
@@ -213,6 +214,7 @@ func (m *Mirror) copySingle(ctx context.Context, it *item, transfer func(*write)
 		return err
 	}
 	source, object := states[0].Info, objects[0]
+	it.committedAt = selectEarlier(it.committedAt, source.ModifiedAt)
 	var required action
 	required, it.err = m.decideAction(ctx, source, object)
 	switch {

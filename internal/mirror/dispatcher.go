@@ -29,16 +29,13 @@ const (
 // item is a request to compare one key.
 type item struct {
 	key string
-	// size and committedAt belong to the version that has caused the request.
-	size        int64
+	// size belongs to the version that has caused the request.
+	size int64
+	// committedAt is that of the oldest version that is known, or zero before the first lookup.
 	committedAt time.Time
 	// isRunFile is set if a run that is being copied lists the key.
 	isRunFile bool
 	err       error
-}
-
-func newItem(info objectio.ObjectInfo) *item {
-	return &item{key: info.Key, size: info.Size, committedAt: info.ModifiedAt}
 }
 
 // getSmallBytes returns the memory that a batch needs for the content.
@@ -202,17 +199,17 @@ func (m *Mirror) repeatInOutage(
 // compareAll processes each key of a listing of the source.
 func (m *Mirror) compareAll(ctx context.Context, outlastsOutages bool) error {
 	d := m.newDispatcher(ctx, outlastsOutages)
-	options := objectio.NewCompleteListOptions(m.options.Prefix)
 	var listErr error
-	for page := (objectio.Page{IsTruncated: true}); page.IsTruncated && (listErr == nil); {
+	// A merged listing would return only 1,000 keys for each round trip.
+	for page := (objectio.ObservedPage{IsTruncated: true}); page.IsTruncated && (listErr == nil); {
+		startAfter := page.LastKey
 		listErr = m.repeatInOutage(d.ctx, outlastsOutages, time.Time{}, func() (err error) {
-			page, err = m.source.ListPage(d.ctx, m.options.Bucket, options)
+			page, err = m.source.ListObserved(d.ctx, m.options.Bucket, m.options.Prefix, startAfter)
 			return wrapSiteError("source", err)
 		})
-		for _, entry := range page.Entries {
-			options.StartAfter = entry.Key
-			if m.isOwnKey(entry.Key) {
-				d.addItem(newItem(entry.ObjectInfo))
+		for _, object := range page.Objects {
+			if m.isOwnKey(object.Key) {
+				d.addItem(&item{key: object.Key, size: object.Size})
 			}
 		}
 	}

@@ -78,7 +78,7 @@ func (m *Mirror) copyCommits(ctx context.Context, watch *watcher.Watcher) error 
 		for err == nil {
 			for _, object := range objects {
 				if m.isOwnKey(object.Key) {
-					d.addItem(newItem(object))
+					d.addItem(&item{key: object.Key, size: object.Size, committedAt: object.ModifiedAt})
 				}
 			}
 			objects, err = watch.ReadObjects(batchContext)

@@ -57,6 +57,27 @@ func TestMirroredRunIsARun(t *testing.T) {
 	})
 }
 
+func TestListingsOfS3StoreHideNoObject(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		files := map[string]string{}
+		for index := range 1100 {
+			files[fmt.Sprintf("%04d", index)] = "1"
+		}
+		directory := source.publishFiles("42", files)
+		requireCatchUp(source, target, mirror.Options{})
+		// These keys are on the first and the second page.
+		for _, key := range []string{"42/0500", "42/1050", "42/manifest.json"} {
+			target.deleteKey(key)
+		}
+		target.putText("42/1051", "2")
+		requireConflicts(source, target, mirror.Options{}, "42/1051", "42/manifest.json")
+		status := requireCatchUp(source, target, mirror.Options{ReplacesConflicts: true})
+		require.EqualValues(t, 2, status.CopiedObjectCount)
+		target.requireRun("42", directory)
+	})
+}
+
 func TestMirrorKeepsMetadataAndFollowsTags(t *testing.T) {
 	runWithEachTarget(t, func(t *testing.T, source, target *site) {
 		options := client.PutOptions{

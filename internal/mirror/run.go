@@ -161,7 +161,7 @@ func (r *runCopy) listKeys(files []runs.ManifestFile) []string {
 func (r *runCopy) findMissingFiles(
 	ctx context.Context, files []runs.ManifestFile,
 ) (missing []runs.ManifestFile, _ []targetObject, _ error) {
-	objects, err := r.target.lookUpObjects(ctx, r.listKeys(files))
+	objects, err := r.target.lookUpContents(ctx, r.listKeys(files))
 	if err != nil {
 		return nil, nil, lookupError{wrapSiteError("target", err)}
 	}

@@ -19,6 +19,8 @@ type Target interface {
 	listKeys(ctx context.Context, prefix string) iter.Seq2[string, error]
 	// lookUpObjects returns the linearizable state of each of some distinct keys.
 	lookUpObjects(ctx context.Context, keys []string) ([]targetObject, error)
+	// lookUpContents is lookUpObjects for a caller that needs only the content of each object.
+	lookUpContents(ctx context.Context, keys []string) ([]targetObject, error)
 	// openObject fails with ErrPreconditionFailed if object has been replaced.
 	openObject(ctx context.Context, object targetObject) (io.ReadCloser, error)
 	// putObject commits only after source has returned io.EOF.

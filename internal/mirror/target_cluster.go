@@ -68,8 +68,17 @@ func (t *clusterTarget) listKeys(ctx context.Context, prefix string) iter.Seq2[s
 }
 
 func (t *clusterTarget) lookUpObjects(ctx context.Context, keys []string) ([]targetObject, error) {
+	return t.lookUpBatch(ctx, keys, objectio.LookupBatchOptions{IncludesMetadata: true})
+}
+
+func (t *clusterTarget) lookUpContents(ctx context.Context, keys []string) ([]targetObject, error) {
+	return t.lookUpBatch(ctx, keys, objectio.LookupBatchOptions{})
+}
+
+func (t *clusterTarget) lookUpBatch(
+	ctx context.Context, keys []string, options objectio.LookupBatchOptions,
+) ([]targetObject, error) {
 	objects := make([]targetObject, len(keys))
-	options := objectio.LookupBatchOptions{IncludesMetadata: true}
 	err := t.objects.LookUpBatch(ctx, t.bucket.Name, keys, options, func(index int, state objectio.KeyState) {
 		state.Info.IsImmutable = state.Info.IsImmutable || (t.bucket.IsWriteOnce && (state.Info.Version != 0))
 		objects[index] = targetObject{

@@ -35,6 +35,7 @@ type s3Target struct {
 	requestSlots, partBudget *semaphore.Weighted
 	// isProbed is set by the first put that checkConditions follows.
 	isProbed atomic.Bool
+	created  createdObjects
 }
 
 func (t *s3Target) Close() error {
@@ -93,46 +94,6 @@ func (t *s3Target) listKeys(ctx context.Context, prefix string) iter.Seq2[string
 			}
 		}
 	}
-}
-
-func (t *s3Target) lookUpObjects(ctx context.Context, keys []string) ([]targetObject, error) {
-	objects := make([]targetObject, len(keys))
-	return objects, t.forEachRequest(ctx, len(keys), func(ctx context.Context, index int) (err error) {
-		objects[index], err = t.lookUpObject(ctx, keys[index])
-		if errors.Is(err, objectio.ErrInvalidArgument) {
-			objects[index].err = err
-			return nil
-		}
-		return err
-	})
-}
-
-func (t *s3Target) lookUpObject(ctx context.Context, key string) (targetObject, error) {
-	head, err := t.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &t.bucket, Key: &key})
-	var tagging *s3.GetObjectTaggingOutput
-	if (err == nil) && (aws.ToInt32(head.TagCount) > 0) {
-		tagging, err = t.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &t.bucket, Key: &key})
-	}
-	err = convertS3Error(err)
-	if errors.Is(err, objectio.ErrNotFound) {
-		return targetObject{}, nil
-	}
-	if err != nil {
-		return targetObject{}, objectio.WrapError("look up", t.bucket, key, err)
-	}
-	object := targetObject{ObjectInfo: objectio.ObjectInfo{
-		Bucket: t.bucket, Key: key, Version: 1, PartCount: 1, Size: aws.ToInt64(head.ContentLength),
-		ETag: aws.ToString(head.ETag), UserMetadata: head.Metadata,
-	}}
-	if tagging != nil {
-		object.Tags = map[string]string{}
-		for _, tag := range tagging.TagSet {
-			object.Tags[aws.ToString(tag.Key)] = aws.ToString(tag.Value)
-		}
-	}
-	object.stamp = decodeStamp(object.ObjectInfo)
-	object.IsImmutable = object.stamp.isImmutable
-	return object, nil
 }
 
 func (t *s3Target) openObject(ctx context.Context, object targetObject) (io.ReadCloser, error) {

@@ -28,7 +28,7 @@ import (
 
 const (
 	// maxS3RequestCount bounds the requests without a part that are in flight. Each needs a connection.
-	maxS3RequestCount = 512
+	maxS3RequestCount = 1024
 	abortTimeout      = 2 * time.Second
 	// responseTimeoutFactor multiplies Timeout, since a store may take minutes to complete a large upload.
 	responseTimeoutFactor = 4

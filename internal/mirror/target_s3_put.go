@@ -72,7 +72,10 @@ func (t *s3Target) createObject(ctx context.Context, w *write, content []byte) e
 	put := func() error {
 		input := t.buildPutInput(w)
 		input.Body, input.ContentMD5, input.IfNoneMatch = bytes.NewReader(content), computeContentMD5(content), new("*")
-		_, err := t.client.PutObject(ctx, input)
+		output, err := t.client.PutObject(ctx, input)
+		if err == nil {
+			t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp.checksum)
+		}
 		return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
 	}
 	err := put()

@@ -1,0 +1,172 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/url"
+	"slices"
+	"sync"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/zeebo/xxh3"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+)
+
+// Only a HeadObject returns a stamp. A listing spares that request for an absent key, and for the check of a file
+// that this process has just written. So a small file of a run costs one request instead of three.
+
+const (
+	// minKeysPerListing is the number of requests that a page of a listing must spare to be followed by another.
+	minKeysPerListing = 16
+	// keysPerListingRange is the number of keys whose pages are fetched one after the other.
+	keysPerListingRange = 4000
+	maxCreatedCount     = 1_000_000
+)
+
+// createdObjects remembers the checksums of the objects that this process has created, by key and ETag.
+// An entry never becomes wrong, since other content has another ETag.
+type createdObjects struct {
+	mutex     sync.Mutex
+	checksums map[xxh3.Uint128]objectio.Checksum
+}
+
+func hashETag(key, etag string) xxh3.Uint128 { return xxh3.HashString128(etag + " " + key) }
+
+func (c *createdObjects) addObject(key, etag string, checksum objectio.Checksum) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if (c.checksums == nil) || (len(c.checksums) == maxCreatedCount) {
+		c.checksums = map[xxh3.Uint128]objectio.Checksum{}
+	}
+	c.checksums[hashETag(key, etag)] = checksum
+}
+
+func (c *createdObjects) findChecksum(key, etag string) (_ objectio.Checksum, isFound bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	checksum, isFound := c.checksums[hashETag(key, etag)]
+	return checksum, isFound && (etag != "")
+}
+
+// s3Lookup is the state of one lookup of many keys.
+type s3Lookup struct {
+	*s3Target
+	keys    []string
+	objects []targetObject
+	// isDecided is set for each key whose state a listing has shown.
+	isDecided   []bool
+	needsStamps bool
+}
+
+func (t *s3Target) lookUpObjects(ctx context.Context, keys []string) ([]targetObject, error) {
+	return (&s3Lookup{s3Target: t, keys: keys, needsStamps: true}).lookUpAll(ctx)
+}
+
+func (t *s3Target) lookUpContents(ctx context.Context, keys []string) ([]targetObject, error) {
+	return (&s3Lookup{s3Target: t, keys: keys}).lookUpAll(ctx)
+}
+
+func (l *s3Lookup) lookUpAll(ctx context.Context) ([]targetObject, error) {
+	l.objects, l.isDecided = make([]targetObject, len(l.keys)), make([]bool, len(l.keys))
+	indexes := make([]int, len(l.keys))
+	for index := range indexes {
+		indexes[index] = index
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(l.keys[a], l.keys[b]) })
+	ranges := slices.Collect(slices.Chunk(indexes, keysPerListingRange))
+	err := l.forEachRequest(ctx, len(ranges), func(ctx context.Context, index int) error {
+		return l.listRange(ctx, ranges[index])
+	})
+	if err != nil {
+		return nil, err
+	}
+	indexes = slices.DeleteFunc(indexes, func(index int) bool { return l.isDecided[index] })
+	return l.objects, l.forEachRequest(ctx, len(indexes), func(ctx context.Context, position int) (err error) {
+		index := indexes[position]
+		l.objects[index], err = l.lookUpObject(ctx, l.keys[index])
+		if errors.Is(err, objectio.ErrInvalidArgument) {
+			l.objects[index].err = err
+			return nil
+		}
+		return err
+	})
+}
+
+// listRange decides some of the keys at indexes, which are in ascending order.
+func (l *s3Lookup) listRange(ctx context.Context, indexes []int) error {
+	for decidedCount := len(indexes); min(decidedCount, len(indexes)) >= minKeysPerListing; {
+		// A listing starts after a key, so the first one is left to HeadObject.
+		input := &s3.ListObjectsV2Input{
+			Bucket: &l.bucket, Prefix: &l.prefix, StartAfter: &l.keys[indexes[0]], EncodingType: types.EncodingTypeUrl,
+		}
+		indexes = indexes[1:]
+		page, err := l.client.ListObjectsV2(ctx, input)
+		if err != nil {
+			// The store may refuse that key, and HeadObject reports any other failure too.
+			return ctx.Err()
+		}
+		listed := make(map[string]types.Object, len(page.Contents))
+		lastKey := ""
+		for _, object := range page.Contents {
+			key, err := url.QueryUnescape(aws.ToString(object.Key))
+			if err != nil {
+				return err
+			}
+			listed[key] = object
+			lastKey = max(lastKey, key)
+		}
+		decidedCount = 0
+		for (len(indexes) > 0) && (!aws.ToBool(page.IsTruncated) || (l.keys[indexes[0]] <= lastKey)) {
+			if l.decideKey(indexes[0], listed) {
+				decidedCount++
+			}
+			indexes = indexes[1:]
+		}
+	}
+	return nil
+}
+
+// decideKey requires that the page of listed covers the key at index.
+func (l *s3Lookup) decideKey(index int, listed map[string]types.Object) (isDecided bool) {
+	key := l.keys[index]
+	object, isListed := listed[key]
+	l.isDecided[index] = !isListed
+	if isListed && !l.needsStamps {
+		info := objectio.ObjectInfo{Key: key, Version: 1, Size: aws.ToInt64(object.Size)}
+		info.Checksum, l.isDecided[index] = l.created.findChecksum(key, aws.ToString(object.ETag))
+		l.objects[index].ObjectInfo = info
+	}
+	return l.isDecided[index]
+}
+
+func (t *s3Target) lookUpObject(ctx context.Context, key string) (targetObject, error) {
+	head, err := t.client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &t.bucket, Key: &key})
+	var tagging *s3.GetObjectTaggingOutput
+	if (err == nil) && (aws.ToInt32(head.TagCount) > 0) {
+		tagging, err = t.client.GetObjectTagging(ctx, &s3.GetObjectTaggingInput{Bucket: &t.bucket, Key: &key})
+	}
+	err = convertS3Error(err)
+	if errors.Is(err, objectio.ErrNotFound) {
+		return targetObject{}, nil
+	}
+	if err != nil {
+		return targetObject{}, objectio.WrapError("look up", t.bucket, key, err)
+	}
+	object := targetObject{ObjectInfo: objectio.ObjectInfo{
+		Bucket: t.bucket, Key: key, Version: 1, PartCount: 1, Size: aws.ToInt64(head.ContentLength),
+		ETag: aws.ToString(head.ETag), UserMetadata: head.Metadata,
+	}}
+	if tagging != nil {
+		object.Tags = map[string]string{}
+		for _, tag := range tagging.TagSet {
+			object.Tags[aws.ToString(tag.Key)] = aws.ToString(tag.Value)
+		}
+	}
+	object.stamp = decodeStamp(object.ObjectInfo)
+	object.IsImmutable = object.stamp.isImmutable
+	return object, nil
+}
