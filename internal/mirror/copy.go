@@ -19,7 +19,7 @@ const (
 	// batchBudgetBytes bounds the batches in progress: their small objects, and keyWeightBytes for each key.
 	batchBudgetBytes = 384 << 20
 	keyWeightBytes   = 3 << 10
-	// An object that is copied alone weighs its size, within these bounds. maxStreamCount large ones fit the budget.
+	// An object that is copied alone weighs its size, within these bounds. maxStreamCount large ones fit a budget.
 	minStreamWeightBytes = 1 << 20
 	maxStreamWeightBytes = 16 << 20
 	maxStreamCount       = 12
@@ -35,9 +35,12 @@ func (m *Mirror) copyObjects(ctx context.Context, items []*item) error {
 		if err != nil {
 			return err
 		}
+		isSingle := make(map[*item]bool, len(singles))
 		for _, it := range singles {
+			isSingle[it] = true
 			oldestTime = selectEarlier(oldestTime, it.committedAt)
 		}
+		m.locks.unlockItems(slices.DeleteFunc(slices.Clone(items), func(it *item) bool { return isSingle[it] })...)
 		defer m.status.trackWork(oldestTime)()
 		return m.copySingles(ctx, singles)
 	})
@@ -58,14 +61,17 @@ func selectLookupError(err error) error {
 }
 
 // lookUpBothSites reads the target first; see decideAction.
-func (m *Mirror) lookUpBothSites(ctx context.Context, keys []string) ([]objectio.KeyState, []targetObject, error) {
+// isChangeExpected locates the contents even if the target has every key.
+func (m *Mirror) lookUpBothSites(
+	ctx context.Context, keys []string, isChangeExpected bool,
+) ([]objectio.KeyState, []targetObject, error) {
 	objects, err := m.target.lookUpObjects(ctx, keys)
 	if err != nil {
 		return nil, nil, lookupError{wrapSiteError("target", err)}
 	}
 	// A comparison of keys that are all mirrored needs no inline data.
 	options := objectio.LookupBatchOptions{
-		IncludesMetadata: true, LocatesContent: slices.ContainsFunc(objects, targetObject.isAbsent),
+		IncludesMetadata: true, LocatesContent: isChangeExpected || slices.ContainsFunc(objects, targetObject.isAbsent),
 	}
 	states, err := m.lookUpSource(ctx, keys, options)
 	return states, objects, err
@@ -102,7 +108,8 @@ func (m *Mirror) copyBatch(ctx context.Context, items []*item) (singles []*item,
 		return nil, err
 	}
 	defer m.batchBudget.Release(weight)
-	states, objects, err := m.lookUpBothSites(ctx, listKeys(items))
+	isReportedByWatch := !items[0].committedAt.IsZero()
+	states, objects, err := m.lookUpBothSites(ctx, listKeys(items), isReportedByWatch)
 	if err != nil {
 		return nil, err
 	}
@@ -190,16 +197,26 @@ func (m *Mirror) finishWrite(w *write, err error) error {
 	return err
 }
 
+func (it *item) getStreamWeight() int64 {
+	return min(max(it.size, minStreamWeightBytes), maxStreamWeightBytes)
+}
+
 // copySingles sets the error of each item. After a lookupError it starts no copy, but finishes those in progress.
 func (m *Mirror) copySingles(ctx context.Context, items []*item) error {
+	// The short copies come first, and have their own budget, so that they never wait for a long one.
+	slices.SortStableFunc(items, func(a, b *item) int { return cmp.Compare(a.getStreamWeight(), b.getStreamWeight()) })
 	group, startContext := errgroup.WithContext(ctx)
 	for _, it := range items {
-		weight := min(max(it.size, minStreamWeightBytes), maxStreamWeightBytes)
-		if m.streamBudget.Acquire(startContext, weight) != nil {
+		weight, budget := it.getStreamWeight(), m.shortStreamBudget
+		if weight == maxStreamWeightBytes {
+			budget = m.longStreamBudget
+		}
+		if budget.Acquire(startContext, weight) != nil {
 			break
 		}
 		group.Go(func() error {
-			defer m.streamBudget.Release(weight)
+			defer budget.Release(weight)
+			defer m.locks.unlockItems(it)
 			it.err = m.copySingle(ctx, it, func(w *write) error { return m.streamObject(ctx, w) })
 			return selectLookupError(it.err)
 		})
@@ -209,7 +226,7 @@ func (m *Mirror) copySingles(ctx context.Context, items []*item) error {
 
 // copySingle compares one key, and calls transfer if it must be written.
 func (m *Mirror) copySingle(ctx context.Context, it *item, transfer func(*write) error) error {
-	states, objects, err := m.lookUpBothSites(ctx, []string{it.key})
+	states, objects, err := m.lookUpBothSites(ctx, []string{it.key}, false)
 	if err != nil {
 		return err
 	}

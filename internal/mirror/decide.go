@@ -57,11 +57,11 @@ func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, o
 	sourceStamp := decodeStamp(source)
 	isFromTarget := m.isTargetCluster() && (sourceStamp.origin == m.targetBucket.origin)
 	isTargetCurrent := isFromTarget && (object.Version >= sourceStamp.version)
-	if isTargetCurrent && !m.options.AdoptsEqualObjects {
+	isOwnCopy := object.stamp.origin == m.origin
+	if isTargetCurrent && (isOwnCopy || !m.options.AdoptsEqualObjects) {
 		return keepObject, nil
 	}
 	isEqual, err := m.haveSameContent(ctx, source, object)
-	isOwnCopy := object.stamp.origin == m.origin
 	isOlderCopy := isOwnCopy && (object.stamp.version < source.Version)
 	switch {
 	case err != nil:

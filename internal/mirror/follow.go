@@ -118,10 +118,11 @@ func (m *Mirror) repeatComparisons(ctx context.Context, finish func()) error {
 
 func (m *Mirror) repeatProblems(ctx context.Context) error {
 	d := m.newDispatcher(ctx, true)
-	for async.Sleep(d.ctx, minRetryDelay) == nil {
+	// The end of an earlier watch may have interrupted a try.
+	for isFirstRound := true; async.Sleep(d.ctx, minRetryDelay) == nil; isFirstRound = false {
 		now := time.Now()
 		items := m.status.selectProblems(func(p *problem) bool {
-			isDue := p.retryAt.Before(now)
+			isDue := isFirstRound || p.retryAt.Before(now)
 			if isDue {
 				// The result of the try sets the real time.
 				p.retryAt = now.Add(m.options.CompareInterval)

@@ -1,72 +1,91 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // keyLocks keeps one process from transferring a key twice at a time. No safety property depends on it.
 type keyLocks struct {
-	mutex sync.Mutex
-	// released has a channel for each locked key, which is closed when the key is unlocked.
-	released map[string]chan struct{}
+	mutex   sync.Mutex
+	holders map[string]*keyHolder
+}
+
+// keyHolder is the lock of one key.
+type keyHolder struct {
+	item *item
+	// released is created by the first waiter, and closed when the key is unlocked.
+	released chan struct{}
 }
 
 // lockItems locks the keys that are free, and returns the other items as busy.
-func (l *keyLocks) lockItems(items []*item) (locked, busy []*item, unlock func()) {
+func (l *keyLocks) lockItems(items []*item) (locked, busy []*item) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.released == nil {
-		l.released = map[string]chan struct{}{}
+	if l.holders == nil {
+		l.holders = map[string]*keyHolder{}
 	}
-	released := make(chan struct{})
 	for _, it := range items {
-		if l.released[it.key] == nil {
-			l.released[it.key] = released
+		if l.holders[it.key] == nil {
+			l.holders[it.key] = &keyHolder{item: it}
 			locked = append(locked, it)
 		} else {
 			busy = append(busy, it)
 		}
 	}
-	return locked, busy, func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		for _, it := range locked {
-			delete(l.released, it.key)
+	return locked, busy
+}
+
+// unlockItems ignores an item that no longer holds its key.
+func (l *keyLocks) unlockItems(items ...*item) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, it := range items {
+		holder := l.holders[it.key]
+		if (holder != nil) && (holder.item == it) {
+			delete(l.holders, it.key)
+			if holder.released != nil {
+				close(holder.released)
+			}
 		}
-		close(released)
 	}
 }
 
 // waitForKey returns once the current holder of key, if any, has unlocked it, or ctx has ended.
 func (l *keyLocks) waitForKey(ctx context.Context, key string) {
 	l.mutex.Lock()
-	released := l.released[key]
+	holder := l.holders[key]
+	if (holder != nil) && (holder.released == nil) {
+		holder.released = make(chan struct{})
+	}
 	l.mutex.Unlock()
-	if released != nil {
+	if holder != nil {
 		select {
-		case <-released:
+		case <-holder.released:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// runLocked calls process for each item once, while its key is locked. It holds no lock while it waits for one.
+// runLocked calls process for each item once, while its key is locked. process may unlock keys earlier.
+// The calls are concurrent, so that no busy key delays a free one.
 func (l *keyLocks) runLocked(ctx context.Context, items []*item, process func([]*item) error) error {
+	var calls errgroup.Group
 	for (len(items) > 0) && (ctx.Err() == nil) {
-		locked, busy, unlock := l.lockItems(items)
-		var err error
+		locked, busy := l.lockItems(items)
 		if len(locked) > 0 {
-			err = process(locked)
-		}
-		unlock()
-		if err != nil {
-			return err
+			calls.Go(func() error {
+				defer l.unlockItems(locked...)
+				return process(locked)
+			})
 		}
 		for _, it := range busy {
 			l.waitForKey(ctx, it.key)
 		}
 		items = busy
 	}
-	return ctx.Err()
+	return cmp.Or(calls.Wait(), ctx.Err())
 }

@@ -62,8 +62,8 @@ type Mirror struct {
 	bandwidth     *rate.Limiter
 	outageWarning rate.Sometimes
 	// These bound the memory of the batches, of the objects that are copied alone, and of the runs.
-	batchBudget, streamBudget, runBudget *semaphore.Weighted
-	readWindow                           objectio.PackWindow
+	batchBudget, shortStreamBudget, longStreamBudget, runBudget *semaphore.Weighted
+	readWindow                                                  objectio.PackWindow
 	// absenceTimes maps the result of hashCopy to the Unix time in ms at which a sweep first found it obsolete.
 	absenceTimes map[uint64]int64
 }
@@ -84,8 +84,9 @@ func New(source objectio.Config, target Target, options Options, clientOptions .
 		options: options, source: client, clusterID: source.ClusterID, target: target,
 		status: newStatus(client.GetRouter().ReadTime, options.Logger), bandwidth: rate.NewLimiter(rate.Inf, 0),
 		batchBudget: semaphore.NewWeighted(batchBudgetBytes), runBudget: semaphore.NewWeighted(runBudgetBytes),
-		streamBudget:  semaphore.NewWeighted(maxStreamCount * maxStreamWeightBytes),
-		outageWarning: rate.Sometimes{Interval: time.Minute},
+		shortStreamBudget: semaphore.NewWeighted(maxStreamCount * maxStreamWeightBytes),
+		longStreamBudget:  semaphore.NewWeighted(maxStreamCount * maxStreamWeightBytes),
+		outageWarning:     rate.Sometimes{Interval: time.Minute},
 	}
 	if options.BytesPerSecond > 0 {
 		m.bandwidth = rate.NewLimiter(rate.Limit(options.BytesPerSecond), bandwidthBurstBytes)

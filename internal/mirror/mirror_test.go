@@ -364,6 +364,27 @@ func TestBandwidthLimitCoversSmallAndLargeObjects(t *testing.T) {
 	})
 }
 
+func TestLargeObjectDelaysNoRun(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		source.putText("large", generateContent(16<<20))
+		source.publishFiles("42", map[string]string{"a": "1"})
+		m, _ := startFollower("mirror", source, target, mirror.Options{BytesPerSecond: 256 << 10})
+		time.Sleep(10 * time.Second)
+		require.Equal(t, []string{"42/a", "42/manifest.json"}, target.listKeys())
+		require.Greater(t, m.GetStatus().Lag, 9*time.Second)
+	})
+}
+
+func TestOppositeMirrorsComeToRest(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		siteA.putText("key", "1")
+		options := mirror.Options{AdoptsEqualObjects: true}
+		requireCatchUp(siteA, siteB, options)
+		requireCatchUp(siteB, siteA, options)
+		require.Zero(t, requireCatchUp(siteA, siteB, options).CopiedObjectCount)
+	})
+}
+
 func TestLagShowsOutageOfEitherSite(t *testing.T) {
 	runWithEachTarget(t, func(t *testing.T, source, target *site) {
 		m, _ := startFollower("mirror", source, target, mirror.Options{})

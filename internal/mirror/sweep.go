@@ -127,7 +127,7 @@ func (s *sweep) findObsoleteCopies(ctx context.Context, keys []string) (obsolete
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	states, objects, err := s.lookUpBothSites(ctx, keys)
+	states, objects, err := s.lookUpBothSites(ctx, keys, false)
 	if err != nil {
 		return nil, err
 	}
@@ -206,7 +206,10 @@ func (s *sweep) recordObsoleteCopies(ctx context.Context, keys []string) error {
 // deleteDueCopies compares keys again, since a delete must follow its observation.
 func (s *sweep) deleteDueCopies(ctx context.Context, keys []string) error {
 	objects, err := s.findObsoleteCopies(ctx, keys)
-	objects = slices.DeleteFunc(objects, func(object targetObject) bool { return !s.isDue(object) })
+	objects = slices.DeleteFunc(objects, func(object targetObject) bool {
+		// Reading each file of a run back would cost as much as its copy.
+		return !s.isDue(object) || (!object.IsImmutable && (s.verifyStamp(ctx, object) != nil))
+	})
 	if len(objects) == 0 {
 		return err
 	}
