@@ -8,15 +8,19 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
 
-// clientMemoryBytes lets maxStreamCount large objects read ahead and pipeline their stripes.
-const clientMemoryBytes = 768 << 20
+const (
+	// clientMemoryBytes lets maxStreamCount large objects read ahead and pipeline their stripes.
+	clientMemoryBytes = 512 << 20
+	// readAheadBytes keeps a long link busy while one of its connections recovers from a loss.
+	readAheadBytes = 128 << 20
+)
 
-func newClient(config objectio.Config, options []objectio.Option) (*objectio.Client, error) {
-	return objectio.New(config, append(options, objectio.WithMemoryLimit(clientMemoryBytes))...)
+func newClient(config objectio.Config) (*objectio.Client, error) {
+	return objectio.New(config, objectio.WithMemoryLimit(clientMemoryBytes), objectio.WithReadAhead(readAheadBytes))
 }
 
-// LoadTarget reads a client configuration, or a file with only the table [s3]. options apply to a cluster.
-func LoadTarget(path string, timeout time.Duration, options ...objectio.Option) (target Target, _ error) {
+// LoadTarget reads a client configuration, or a file with only the table [s3].
+func LoadTarget(path string, timeout time.Duration) (target Target, _ error) {
 	var file struct {
 		objectio.Config
 		S3 *S3Config `toml:"s3"`
@@ -27,7 +31,7 @@ func LoadTarget(path string, timeout time.Duration, options ...objectio.Option) 
 		return nil, err
 	case file.S3 == nil:
 		file.Timeout = timeout
-		target, err = NewClusterTarget(file.Config, options...)
+		target, err = NewClusterTarget(file.Config)
 	case (file.ClusterID != "") || (len(file.MetadataAddresses) > 0):
 		return nil, fmt.Errorf("%s: it describes both a cluster and an S3 store, expected one of them", path)
 	default:

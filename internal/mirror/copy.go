@@ -19,6 +19,9 @@ const (
 	// batchBudgetBytes bounds the batches in progress: their small objects, and keyWeightBytes for each key.
 	batchBudgetBytes = 384 << 20
 	keyWeightBytes   = 3 << 10
+	// readBudgetBytes bounds the batches that are being read. If all shared the link, they would end together,
+	// and leave it idle while they are written.
+	readBudgetBytes = 3 * (maxBatchBytes + objectio.MaxMemberBytes)
 	// An object that is copied alone weighs its size, within these bounds. maxStreamCount large ones fit a budget.
 	minStreamWeightBytes = 1 << 20
 	maxStreamWeightBytes = 16 << 20
@@ -161,9 +164,22 @@ func (it *item) replacesLeftover() bool { return it.isRunFile && errors.Is(it.er
 func (m *Mirror) readSmallObjects(
 	ctx context.Context, states []objectio.KeyState, selectedIndexes []int, writes []*write,
 ) error {
+	reads := objectio.PlanBatchReads(states, selectedIndexes)
+	var weight int64
+	for _, read := range reads {
+		weight += read.ByteCount
+	}
+	if len(reads) == 0 {
+		return nil
+	}
+	err := m.readBudget.Acquire(ctx, weight)
+	if err != nil {
+		return err
+	}
+	defer m.readBudget.Release(weight)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxRequestCount)
-	for _, read := range objectio.PlanBatchReads(states, selectedIndexes) {
+	for _, read := range reads {
 		read.Window = &m.readWindow
 		group.Go(func() error {
 			err := m.waitForBandwidth(ctx, read.ByteCount)

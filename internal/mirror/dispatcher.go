@@ -16,7 +16,7 @@ import (
 const (
 	// A batch has at most maxBatchKeyCount keys, and maxBatchBytes in its small objects.
 	maxBatchKeyCount = 16 * 1024
-	maxBatchBytes    = 32 << 20
+	maxBatchBytes    = 16 << 20
 	// maxQueuedKeyCount bounds the keys of a dispatcher. A batch counts as at least minBatchWeight.
 	maxQueuedKeyCount = 256 * 1024
 	minBatchWeight    = 64

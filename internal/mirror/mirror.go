@@ -62,15 +62,15 @@ type Mirror struct {
 	bandwidth     *rate.Limiter
 	outageWarning rate.Sometimes
 	// These bound the memory of the batches, of the objects that are copied alone, and of the runs.
-	batchBudget, shortStreamBudget, longStreamBudget, runBudget *semaphore.Weighted
-	readWindow                                                  objectio.PackWindow
+	batchBudget, readBudget, shortStreamBudget, longStreamBudget, runBudget *semaphore.Weighted
+	readWindow                                                              objectio.PackWindow
 	// absenceTimes maps the result of hashCopy to the Unix time in ms at which a sweep first found it obsolete.
 	absenceTimes map[uint64]int64
 }
 
 // New returns a Mirror, which must be closed. It does not close target.
-func New(source objectio.Config, target Target, options Options, clientOptions ...objectio.Option) (*Mirror, error) {
-	client, err := newClient(source, clientOptions)
+func New(source objectio.Config, target Target, options Options) (*Mirror, error) {
+	client, err := newClient(source)
 	if err != nil {
 		return nil, err
 	}
@@ -84,6 +84,7 @@ func New(source objectio.Config, target Target, options Options, clientOptions .
 		options: options, source: client, clusterID: source.ClusterID, target: target,
 		status: newStatus(client.GetRouter().ReadTime, options.Logger), bandwidth: rate.NewLimiter(rate.Inf, 0),
 		batchBudget: semaphore.NewWeighted(batchBudgetBytes), runBudget: semaphore.NewWeighted(runBudgetBytes),
+		readBudget:        semaphore.NewWeighted(readBudgetBytes),
 		shortStreamBudget: semaphore.NewWeighted(maxStreamCount * maxStreamWeightBytes),
 		longStreamBudget:  semaphore.NewWeighted(maxStreamCount * maxStreamWeightBytes),
 		outageWarning:     rate.Sometimes{Interval: time.Minute},

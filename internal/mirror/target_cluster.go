@@ -30,8 +30,8 @@ type clusterTarget struct {
 }
 
 // NewClusterTarget returns a Target that uses the native protocol.
-func NewClusterTarget(config objectio.Config, options ...objectio.Option) (Target, error) {
-	objects, err := newClient(config, options)
+func NewClusterTarget(config objectio.Config) (Target, error) {
+	objects, err := newClient(config)
 	if err != nil {
 		return nil, err
 	}

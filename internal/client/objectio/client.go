@@ -53,6 +53,7 @@ type Client struct {
 	// ownsRouter is false after WithRouter.
 	ownsRouter        bool
 	mapCacheDirectory string
+	readAheadBytes    int64
 	fullShards        fullShards
 	// stagingSwaps maps a swapKey to its *stagingSwap.
 	stagingSwaps sync.Map

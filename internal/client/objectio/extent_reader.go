@@ -222,7 +222,7 @@ func (e *extentReader) startFetch(read plannedRead, offset, position int64, isRe
 	r := e.reader
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if (r.ctx.Err() != nil) || (len(e.extents) >= maxExtentCount) {
+	if (r.ctx.Err() != nil) || (len(e.extents) >= max(maxExtentCount, int(e.window.maxBytes/BaseTransferBytes))) {
 		return false
 	}
 	if e.plannedOffset > offset {

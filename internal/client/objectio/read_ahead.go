@@ -23,6 +23,13 @@ type readAheadWindow struct {
 	start, end int64
 	// isSpeculative means that nothing suggests that the sequence will reach end.
 	isSpeculative bool
+	// maxBytes, if larger, replaces maxReadAheadBytes for a sequence that is not speculative.
+	maxBytes int64
+}
+
+// WithReadAhead raises the bytes that Read and WriteTo fetch ahead, for a link with a long round trip.
+func WithReadAhead(maxBytes int64) Option {
+	return func(c *Client) { c.readAheadBytes = maxBytes }
 }
 
 // newReadAheadWindow reads a short remainder in one step, as a provisional fetch does.
@@ -35,7 +42,7 @@ func (w readAheadWindow) computeSize(position int64) int64 {
 	consumedBytes := max(position-w.start, 0)
 	switch {
 	case !w.isSpeculative:
-		return min(BaseTransferBytes+2*consumedBytes, maxReadAheadBytes)
+		return min(BaseTransferBytes+2*consumedBytes, max(maxReadAheadBytes, w.maxBytes))
 	case consumedBytes < minSequentialBytes:
 		return 0
 	}

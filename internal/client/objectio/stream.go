@@ -17,6 +17,7 @@ type stream struct {
 func (s *stream) restart(window readAheadWindow) {
 	r := s.extents.reader
 	s.extents.discardExtents()
+	window.maxBytes = r.client.readAheadBytes
 	s.extents.window = window
 	s.offset = window.start
 	s.verifiedOffset = window.start
