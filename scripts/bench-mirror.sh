@@ -37,10 +37,10 @@ time_command() {
 		'{ printf "%-28s %6.2f s %7.1f MB/s %6d MB resident %5.1f CPU s\n", label, $1, bytes / $1 / 1e6, $2 / 1e3, $3 + $4 }'
 }
 
-for site in source:7400 target:8400; do
-	./cpstore dev --dir "${site%:*}" --base-port "${site#*:}" --tls >"${site%:*}.log" 2>&1 &
-done
-until grep -q ^ready source.log && grep -q ^ready target.log; do sleep 0.2; done
+./cpstore dev --dir source --base-port 7400 --tls >source.log 2>&1 &
+# The short lease returns the space of each copy.
+./cpstore dev --dir target --base-port 8400 --tls --read-lease 10s >target.log 2>&1 &
+until grep -qs ^ready source.log && grep -qs ^ready target.log; do sleep 0.2; done
 jq -r --rawfile ca target/ca.pem \
 	'"[s3]\nendpoint = \"https://\(.s3_endpoints[0])\"\naccess_key = \(.access_key | tojson)
 secret_key = \(.secret_key | tojson)\nca_certificate = \($ca | tojson)"' target/cluster.json >s3.toml

@@ -19,14 +19,14 @@ const (
 	// batchBudgetBytes bounds the batches in progress: their small objects, and keyWeightBytes for each key.
 	batchBudgetBytes = 384 << 20
 	keyWeightBytes   = 3 << 10
-	// readBudgetBytes bounds the batches that are being read. If all shared the link, they would end together,
-	// and leave it idle while they are written.
-	readBudgetBytes = 3 * (maxBatchBytes + objectio.MaxMemberBytes)
+	// readBudgetBytes bounds the reads of small objects in flight. Each weighs at least minReadWeightBytes.
+	readBudgetBytes    = 48 << 20
+	minReadWeightBytes = 32 << 10
 	// An object that is copied alone weighs its size, within these bounds. maxStreamCount large ones fit a budget.
 	minStreamWeightBytes = 1 << 20
 	maxStreamWeightBytes = 16 << 20
 	maxStreamCount       = 12
-	// maxRequestCount bounds the reads or the puts that one batch has in flight.
+	// maxRequestCount bounds the puts that one batch has in flight.
 	maxRequestCount = 256
 )
 
@@ -162,26 +162,25 @@ func (it *item) replacesLeftover() bool { return it.isRunFile && errors.Is(it.er
 
 // readSmallObjects sets the content of each selected write, unless its read fails.
 func (m *Mirror) readSmallObjects(
-	ctx context.Context, states []objectio.KeyState, selectedIndexes []int, writes []*write,
+	parent context.Context, states []objectio.KeyState, selectedIndexes []int, writes []*write,
 ) error {
 	reads := objectio.PlanBatchReads(states, selectedIndexes)
-	var weight int64
-	for _, read := range reads {
-		weight += read.ByteCount
-	}
 	if len(reads) == 0 {
 		return nil
 	}
-	err := m.readBudget.Acquire(ctx, weight)
+	err := m.readTurn.Acquire(parent, 1)
 	if err != nil {
 		return err
 	}
-	defer m.readBudget.Release(weight)
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxRequestCount)
+	group, ctx := errgroup.WithContext(parent)
 	for _, read := range reads {
 		read.Window = &m.readWindow
+		weight := max(read.ByteCount, minReadWeightBytes)
+		if m.readBudget.Acquire(ctx, weight) != nil {
+			break
+		}
 		group.Go(func() error {
+			defer m.readBudget.Release(weight)
 			err := m.waitForBandwidth(ctx, read.ByteCount)
 			if err != nil {
 				return err
@@ -196,7 +195,8 @@ func (m *Mirror) readSmallObjects(
 			})
 		})
 	}
-	return group.Wait()
+	m.readTurn.Release(1)
+	return cmp.Or(group.Wait(), parent.Err())
 }
 
 // finishWrite counts a write, and returns the error of its item.

@@ -64,6 +64,9 @@ type Mirror struct {
 	// These bound the memory of the batches, of the objects that are copied alone, and of the runs.
 	batchBudget, readBudget, shortStreamBudget, longStreamBudget, runBudget *semaphore.Weighted
 	readWindow                                                              objectio.PackWindow
+	// readTurn lets one batch at a time start its reads. If all shared the link, they would end together,
+	// and leave it idle while they are written.
+	readTurn *semaphore.Weighted
 	// absenceTimes maps the result of hashCopy to the Unix time in ms at which a sweep first found it obsolete.
 	absenceTimes map[uint64]int64
 }
@@ -85,6 +88,7 @@ func New(source objectio.Config, target Target, options Options) (*Mirror, error
 		status: newStatus(client.GetRouter().ReadTime, options.Logger), bandwidth: rate.NewLimiter(rate.Inf, 0),
 		batchBudget: semaphore.NewWeighted(batchBudgetBytes), runBudget: semaphore.NewWeighted(runBudgetBytes),
 		readBudget:        semaphore.NewWeighted(readBudgetBytes),
+		readTurn:          semaphore.NewWeighted(1),
 		shortStreamBudget: semaphore.NewWeighted(maxStreamCount * maxStreamWeightBytes),
 		longStreamBudget:  semaphore.NewWeighted(maxStreamCount * maxStreamWeightBytes),
 		outageWarning:     rate.Sometimes{Interval: time.Minute},
