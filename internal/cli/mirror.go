@@ -128,7 +128,8 @@ func (a *application) runMirror(ctx context.Context, f mirrorFlags) error {
 		return err
 	}
 	status := m.GetStatus()
-	return a.printResult(status, "caught up: copied %d objects (%s) with %d runs; deleted %d, and %d wait for the delay",
+	return a.printResult(status,
+		"caught up: copied %d objects (%s) with %d runs; deleted %d, and %d wait for the delay",
 		status.CopiedObjectCount, humanize.IBytes(uint64(status.CopiedBytes)), status.CopiedRunCount,
 		status.DeletedObjectCount, status.PendingDeleteCount)
 }

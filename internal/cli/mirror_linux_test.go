@@ -17,6 +17,7 @@ func TestMirrorRefusesInvalidArguments(t *testing.T) {
 		} {
 			f.runCommand(exitUsage, append([]string{"mirror", "--target-config", targetPath}, arguments...)...)
 		}
-		require.Contains(t, f.runCommand(exitFailure, "mirror", "runs", "--target-config", targetPath).stderr, targetPath)
+		output := f.runCommand(exitFailure, "mirror", "runs", "--target-config", targetPath)
+		require.Contains(t, output.stderr, targetPath)
 	})
 }

@@ -130,7 +130,7 @@ func TestPausedSweepKeepsRestoredRun(t *testing.T) {
 }
 
 func TestPausedCommitOfRunFailsAfterRemovalOfItsFiles(t *testing.T) {
-	runWithSites(t, func(t *testing.T, source, target *site) {
+	runWithSites(t, func(_ *testing.T, source, target *site) {
 		directory := source.publishFiles("42", map[string]string{"a": "1"})
 		p := newPause()
 		target.beforeWrite = p.waitAtKey("42/manifest.json")
@@ -169,7 +169,8 @@ func TestRecoveredSourceDestroysNoCopy(t *testing.T) {
 		restore := source.recoverFromBackup()
 		source.putText("changed", "2")
 		directory := source.publishFiles("42", map[string]string{"a": "1"})
-		m, _ := startFollower("mirror", source, target, mirror.Options{DeleteDelay: time.Second, ReplacesConflicts: true})
+		options := mirror.Options{DeleteDelay: time.Second, ReplacesConflicts: true}
+		m, _ := startFollower("mirror", source, target, options)
 		target.waitForText("changed", "2")
 		time.Sleep(time.Second)
 
