@@ -108,6 +108,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Mixed versions through S3](read-sessions.md)
 - [The limits of the range guard, and why its rules are frozen](range-guard-limits.md)
 - [A reader's first request for a key](first-open.md)
+- [The gateway's CPU time per operation](gateway-cpu.md)
 - [Cheap requests on a saturated gateway](gateway-scheduling.md)
 - [What a peer can hold without finishing a request](anonymous-connections.md)
 - [The S3 tail at 2,000 operations a second per gateway](s3-tail.md)
