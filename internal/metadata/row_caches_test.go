@@ -14,7 +14,8 @@ func TestRowCachesUseAtLeastHalfOfTheirLimit(t *testing.T) {
 	server := &Server{}
 	for _, shardCount := range []int{1, 12, 256} {
 		for replicaCount := 1; replicaCount <= shardCount; replicaCount++ {
-			totalBytes := replicaCount * server.computeCachedRowCount(replicaCount, shardCount) * shard.MaxCachedRowBytes
+			rowCount := server.computeCachedRowCount(replicaCount, shardCount)
+			totalBytes := replicaCount * rowCount * shard.MaxCachedRowBytes
 			require.LessOrEqual(t, totalBytes, limitBytes, "%d of %d shards", replicaCount, shardCount)
 			require.Greater(t, totalBytes, limitBytes/2, "%d of %d shards", replicaCount, shardCount)
 		}

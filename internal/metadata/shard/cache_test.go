@@ -60,18 +60,18 @@ func TestLargeRowInvalidatesCachedRow(t *testing.T) {
 
 func TestResizedCacheHasNoStaleRow(t *testing.T) {
 	r := newReplica(t)
-	r.putObject("key")
+	r.putObject("resized")
 	r.shard.SetCachedRowCount(0)
-	require.Zero(t, r.lookUpCachedVersion("key"))
-	r.putObject("key")
-	require.Zero(t, r.lookUpCachedVersion("key"))
+	require.Zero(t, r.lookUpCachedVersion("resized"))
+	r.putObject("resized")
+	require.Zero(t, r.lookUpCachedVersion("resized"))
 
 	// The new cache starts after this put, which is not in the database until then.
 	r.shard.SetCachedRowCount(1024)
-	_, version := r.putObject("key")
+	_, version := r.putObject("resized")
 	require.Len(t, r.shard.rows.Load().slots, 1024)
-	require.Equal(t, version, r.lookUpRange("key", 0, 0).Object.Version)
-	require.Equal(t, version, r.lookUpCachedVersion("key"))
+	require.Equal(t, version, r.lookUpRange("resized", 0, 0).Object.Version)
+	require.Equal(t, version, r.lookUpCachedVersion("resized"))
 }
 
 func TestRemovalIsFoundWithAnyCache(t *testing.T) {
