@@ -124,6 +124,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The processor governor on contended machines](processor-governor.md)
 - [Small operations](small-operations.md)
 - [CPU per operation, and the runtime's mechanisms](cpu-per-operation.md)
+- [The servers' CPU under `peak`, and fixed replica sets](server-cpu.md)
 - [The cost of a small get](small-gets.md)
 - [Overload control](overload.md)
 - [Isolating access keys, and telling a stall from an overload](key-isolation.md)
