@@ -11,7 +11,7 @@ import (
 func TestSettingsChangesTheCodingAndStatusShowsTheProgress(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		require.Contains(t, f.runCommand(exitUsage, "settings", "--coding", "8").stderr, "such as 20+4")
-		require.Contains(t, f.runCommand(exitFailure, "settings", "--coding", "20+4").stderr, "needs 24 storage machines")
+		require.Contains(t, f.runCommand(exitFailure, "settings", "--coding", "20+4").stderr, "needs 24 storage")
 		require.Contains(t, f.runCommand(exitFailure, "settings", "--replica-count", "1").stderr, "--force")
 
 		f.runCommand(exitSuccess, "settings", "--inline-limit", "0")

@@ -82,6 +82,12 @@ func TestToleranceRisesOnlyOnceEveryStripeIsRecoded(t *testing.T) {
 			f.GetNode(name).Kill()
 		}
 		f.requireContents()
+
+		f.changeCoding(4, 2, true)
+		f.waitForMinStoredParityCount(2)
+		time.Sleep(time.Minute)
+		require.Equal(t, []string{"4+2"}, f.listCodings("new"))
+		f.requireContents()
 	})
 }
 

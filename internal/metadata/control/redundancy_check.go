@@ -90,7 +90,8 @@ func (d *draft) checkRackLabels(previous *protocol.Settings) error {
 	}
 	withRack, withoutRack := findServer(true), findServer(false)
 	if (withRack != nil) && (withoutRack != nil) {
-		return newRefusal("max_fragments_per_rack needs a rack for every storage server, but %q has one and %q has none",
+		return newRefusal(
+			"max_fragments_per_rack needs a rack for every storage server, but %q has one and %q has none",
 			withRack.Name, withoutRack.Name)
 	}
 	return nil

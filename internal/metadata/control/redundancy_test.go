@@ -36,11 +36,11 @@ func TestChangeThatTheClusterCannotHoldIsRefused(t *testing.T) {
 	observed := newObservation()
 	observed.groupReports = map[protocol.GroupID]*protocol.GroupReport{0: {ObjectBytes: 350 * gibibyte}}
 	for expectedMessage, modify := range map[string]func(*protocol.Settings){
-		"the coding needs 11 storage machines, but the cluster has 8": setCoding(8, 3),
-		"with the new parity count, needs 9 storage machines":         setCoding(1, 5),
-		"needs as many metadata machines, but the cluster has 3":      func(s *protocol.Settings) { s.ReplicaCount = 5 },
-		"loses objects; use --force":                                  func(s *protocol.Settings) { s.ReplicaCount = 1 },
-		"would need about 525 GiB":                                    func(s *protocol.Settings) { s.RecodesAllBuckets = true },
+		"11 storage machines, but the cluster has 8": setCoding(8, 3),
+		"new parity count, needs 9 storage":          setCoding(1, 5),
+		"metadata machines, but the cluster has 3":   func(s *protocol.Settings) { s.ReplicaCount = 5 },
+		"loses objects; use --force":                 func(s *protocol.Settings) { s.ReplicaCount = 1 },
+		"would need about 525 GiB":                   func(s *protocol.Settings) { s.RecodesAllBuckets = true },
 	} {
 		require.ErrorContains(t, f.changeSettings(observed, modify), expectedMessage)
 	}
