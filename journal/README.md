@@ -163,6 +163,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [The full cluster with a key for each client](full-fleet.md)
 - [Costs that are products, on the way to 24,000 disks](thousand-servers.md)
 - [A compact map, cached on disk](client-map.md)
+- [Changing the coding, the rack rule and the replica count online](online-settings.md)
 - [Separate machines of two cores, before v0.2.0](earlier-fleet-figures.md)
 
 ## Bugs
