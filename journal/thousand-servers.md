@@ -22,14 +22,24 @@ record changes, which adds it again. A recovery of the map may break that, so it
 
 Backing off from a shard that *defers* a comparison was tried and dropped. A deferral is how a disk waits for a repair, and the two processors already bound its cost.
 
-## Idle shards still tick
+## Idle shards
 
 Six servers with 4,096 shards and one operation a second used 2.46 cores before these changes, and 1.93 after. The guess that ticks were most of it was wrong:
 in the profile of the second run, committing and applying them is about 40%, the Raft timers 13%, and the loops that poll every replica's status 13%.
 
-A lazy tick was designed and not built. An idle shard would claim up to 10 s in one tick, if no entry lies between that and the previous one, and a command would be preceded
-by the tick that is due. That is safe for leases. But ticks are also the only writes of an idle server, from which it learns that its disk hangs and that a follower is behind.
-Keys are hashed, so a cluster in use has no idle shard, and the target needs 256 shards: a sixteenth of this cost.
+An idle shard now ticks up to eight times less often. Without any load, six servers went from 2.56, 2.71 and 2.56 cores to 2.01, 1.97 and 1.85, in alternating runs on 8 reserved cores
+of a loaded machine. What remains is mostly cache misses in loops over all replicas: the Raft timers 21%, the polls of their status about 17%, and garbage collection 10%. Stopping an idle group's timers was not tried.
+
+**Why it is safe.** Every timer's margin covers 1 s that the first tick after its command may claim from before it. The state machine keeps that cap: it raises it to 8 s only while its latest command is a tick,
+and any other command clears that flag. A longer tick's interval starts when its proposer saw the previous tick applied, which follows every earlier command. So no choice of a leader can make shard time too fast.
+
+| Risk | Answer |
+|---|---|
+| A command after skipped ticks loses their time, so sparse writes would slow leases and retentions up to eightfold | The server proposes the skipped tick first. A command of repair, a concurrent command or an election still loses up to 6 s once |
+| Ticks are the only writes of an idle server, from which it learns that its disk hangs | It keeps about 32 in each round, so nothing changes below 64 led shards |
+| A timer fires late | By a 32nd of the shorter of `read_lease` and `stage_timeout` at most |
+
+An earlier design had the tick name the index of its predecessor. The entries of state comparisons would have voided that every 10 s.
 
 ## Left as they are
 

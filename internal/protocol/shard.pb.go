@@ -2251,7 +2251,9 @@ type Tick struct {
 	MultipartTimeoutMs uint64 `protobuf:"varint,5,opt,name=multipart_timeout_ms,json=multipartTimeoutMs,proto3" json:"multipart_timeout_ms,omitempty"`
 	WriteIdRetentionMs uint64 `protobuf:"varint,6,opt,name=write_id_retention_ms,json=writeIdRetentionMs,proto3" json:"write_id_retention_ms,omitempty"`
 	// From Revision3: time between the proposal and the application of the previous tick, which elapsed_ms omits.
-	CommitMs      uint64 `protobuf:"varint,7,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	CommitMs uint64 `protobuf:"varint,7,opt,name=commit_ms,json=commitMs,proto3" json:"commit_ms,omitempty"`
+	// From Revision4: if the next command is a tick too, its elapsed_ms has a higher cap.
+	AllowsIdling  bool `protobuf:"varint,710,opt,name=allows_idling,json=allowsIdling,proto3" json:"allows_idling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2333,6 +2335,13 @@ func (x *Tick) GetCommitMs() uint64 {
 		return x.CommitMs
 	}
 	return 0
+}
+
+func (x *Tick) GetAllowsIdling() bool {
+	if x != nil {
+		return x.AllowsIdling
+	}
+	return false
 }
 
 // FenceDisks makes the shard refuse new fragments on draining disks, and drops
@@ -3175,7 +3184,7 @@ const file_shard_proto_rawDesc = "" +
 	"\fUnsealBucket\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\x9c\x02\n" +
+	"generation\"\xc2\x02\n" +
 	"\x04Tick\x12%\n" +
 	"\x0eprevious_index\x18\x01 \x01(\x04R\rpreviousIndex\x12\x1d\n" +
 	"\n" +
@@ -3184,7 +3193,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x10stage_timeout_ms\x18\x04 \x01(\x04R\x0estageTimeoutMs\x120\n" +
 	"\x14multipart_timeout_ms\x18\x05 \x01(\x04R\x12multipartTimeoutMs\x121\n" +
 	"\x15write_id_retention_ms\x18\x06 \x01(\x04R\x12writeIdRetentionMs\x12\x1b\n" +
-	"\tcommit_ms\x18\a \x01(\x04R\bcommitMs\"\xbe\x01\n" +
+	"\tcommit_ms\x18\a \x01(\x04R\bcommitMs\x12$\n" +
+	"\rallows_idling\x18\xc6\x05 \x01(\bR\fallowsIdling\"\xbe\x01\n" +
 	"\n" +
 	"FenceDisks\x12*\n" +
 	"\x11draining_disk_ids\x18\x01 \x03(\rR\x0fdrainingDiskIds\x12(\n" +

@@ -899,6 +899,7 @@ func (m *Tick) CloneVT() *Tick {
 	r.MultipartTimeoutMs = m.MultipartTimeoutMs
 	r.WriteIdRetentionMs = m.WriteIdRetentionMs
 	r.CommitMs = m.CommitMs
+	r.AllowsIdling = m.AllowsIdling
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2790,6 +2791,9 @@ func (this *Tick) EqualVT(that *Tick) bool {
 		return false
 	}
 	if this.CommitMs != that.CommitMs {
+		return false
+	}
+	if this.AllowsIdling != that.AllowsIdling {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5467,6 +5471,18 @@ func (m *Tick) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsIdling {
+		i--
+		if m.AllowsIdling {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.CommitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitMs))
 		i--
@@ -7228,6 +7244,9 @@ func (m *Tick) SizeVT() (n int) {
 	}
 	if m.CommitMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitMs))
+	}
+	if m.AllowsIdling {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12817,6 +12836,26 @@ func (m *Tick) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 710:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsIdling", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsIdling = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -68,6 +68,8 @@ type Stats struct {
 	IsFollowedByBackup bool
 	// ConcentratedStripeCount counts the marked stripes. They include all that are concentrated under ScannedZoneEpoch.
 	ConcentratedStripeCount, ScannedZoneEpoch uint64
+	// IsIdle reports that the next tick may claim MaxIdleTickElapsedMs, unless another command precedes it.
+	IsIdle bool
 	// HasMoreWork reports that the last tick reached its work limit, so the next one should not wait.
 	HasMoreWork bool
 	// DeleteQueues has an entry for each disk with unacknowledged deletes.
@@ -180,6 +182,7 @@ func (s *Shard) Publish() {
 	stats.ConcentratedStripeCount = s.state.ConcentratedStripeCount
 	stats.ScannedZoneEpoch = s.state.ScannedZoneEpoch
 	stats.HasMoreWork = s.state.HasMoreWork
+	stats.IsIdle = s.state.IsIdle
 	s.published.Store(&stats)
 	s.publishCachedRows()
 	if len(s.changedKeys) > 0 && s.onKeysChanged != nil {
@@ -239,6 +242,7 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 				t.result.Error = newInvalidError("%v", err)
 			} else {
 				t.raiseRevision()
+				t.endIdling()
 				t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
 				t.applyBucketStamp()
 				t.applyRetentionPolicy()

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// MaxTickElapsedMs caps Tick.elapsed_ms.
-	MaxTickElapsedMs = 1000
+	// MaxTickElapsedMs caps Tick.elapsed_ms. MaxIdleTickElapsedMs does if no command has followed the previous tick.
+	MaxTickElapsedMs     = 1000
+	MaxIdleTickElapsedMs = 8 * MaxTickElapsedMs
 	// maxRowsPerQueue bounds the rows of each queue that one tick processes.
 	maxRowsPerQueue = 1024
 	// maxExpiriesPerTick is lower, because the expiry of a retained version writes four rows.
@@ -38,7 +39,12 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	if tick.PreviousIndex != state.TickIndex {
 		return
 	}
-	elapsedMs := min(tick.ElapsedMs, MaxTickElapsedMs) + t.claimCommitTime(tick)
+	maxElapsedMs := uint64(MaxTickElapsedMs)
+	if state.IsIdle {
+		maxElapsedMs = MaxIdleTickElapsedMs
+	}
+	state.IsIdle = tick.AllowsIdling && (t.getRevision() >= protocol.Revision4)
+	elapsedMs := min(tick.ElapsedMs, maxElapsedMs) + t.claimCommitTime(tick)
 	state.ShardTimeMs += elapsedMs
 	// The lease is fixed at cluster creation; changing it would change the garbage slots.
 	if state.TickIndex == 0 {
@@ -64,6 +70,15 @@ func (t *transaction) applyTick(tick *protocol.Tick) {
 	t.collectGarbage()
 	t.processReleases()
 	t.saveState()
+}
+
+// endIdling keeps the next tick from claiming over MaxTickElapsedMs of the time before a command, whose timers have
+// only that margin.
+func (t *transaction) endIdling() {
+	if t.state.IsIdle && (t.command.GetTick() == nil) {
+		t.state.IsIdle = false
+		t.saveState()
+	}
 }
 
 // claimCommitTime returns the commit latency that tick adds to shard time. An entry becomes visible with the next tick

@@ -77,8 +77,10 @@ type State struct {
 	// From Revision4, the number of rows that mark concentrated stripes, and the latest MarkStripes.scanned_zone_epoch.
 	ConcentratedStripeCount uint64 `protobuf:"varint,700,opt,name=concentrated_stripe_count,json=concentratedStripeCount,proto3" json:"concentrated_stripe_count,omitempty"`
 	ScannedZoneEpoch        uint64 `protobuf:"varint,701,opt,name=scanned_zone_epoch,json=scannedZoneEpoch,proto3" json:"scanned_zone_epoch,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The latest command is a tick with allows_idling.
+	IsIdle        bool `protobuf:"varint,710,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -319,6 +321,13 @@ func (x *State) GetScannedZoneEpoch() uint64 {
 		return x.ScannedZoneEpoch
 	}
 	return 0
+}
+
+func (x *State) GetIsIdle() bool {
+	if x != nil {
+		return x.IsIdle
+	}
+	return false
 }
 
 // AgeOrigin converts the wall-clock times of the rows that have no shard time.
@@ -1892,7 +1901,7 @@ var File_row_proto protoreflect.FileDescriptor
 const file_row_proto_rawDesc = "" +
 	"\n" +
 	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\"\xbc\n" +
+	"span.proto\"\xd6\n" +
 	"\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1927,7 +1936,8 @@ const file_row_proto_rawDesc = "" +
 	"\x10commit_margin_ms\x18\xfb\x01 \x01(\x04R\x0ecommitMarginMs\x12-\n" +
 	"\x12removal_end_period\x18\xb6\x02 \x01(\x04R\x10removalEndPeriod\x12;\n" +
 	"\x19concentrated_stripe_count\x18\xbc\x05 \x01(\x04R\x17concentratedStripeCount\x12-\n" +
-	"\x12scanned_zone_epoch\x18\xbd\x05 \x01(\x04R\x10scannedZoneEpoch\"H\n" +
+	"\x12scanned_zone_epoch\x18\xbd\x05 \x01(\x04R\x10scannedZoneEpoch\x12\x18\n" +
+	"\ais_idle\x18\xc6\x05 \x01(\bR\x06isIdle\"H\n" +
 	"\tAgeOrigin\x12\"\n" +
 	"\rshard_time_ms\x18\x01 \x01(\x04R\vshardTimeMs\x12\x17\n" +
 	"\aunix_ms\x18\x02 \x01(\x03R\x06unixMs\"Q\n" +

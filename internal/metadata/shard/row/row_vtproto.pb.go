@@ -51,6 +51,7 @@ func (m *State) CloneVT() *State {
 	r.RemovalEndPeriod = m.RemovalEndPeriod
 	r.ConcentratedStripeCount = m.ConcentratedStripeCount
 	r.ScannedZoneEpoch = m.ScannedZoneEpoch
+	r.IsIdle = m.IsIdle
 	if rhs := m.Cursors; rhs != nil {
 		tmpContainer := make([]*Cursor, len(rhs))
 		for k, v := range rhs {
@@ -795,6 +796,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.ScannedZoneEpoch != that.ScannedZoneEpoch {
+		return false
+	}
+	if this.IsIdle != that.IsIdle {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1544,6 +1548,18 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsIdle {
+		i--
+		if m.IsIdle {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2c
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.ScannedZoneEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScannedZoneEpoch))
@@ -3362,6 +3378,9 @@ func (m *State) SizeVT() (n int) {
 	if m.ScannedZoneEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScannedZoneEpoch))
 	}
+	if m.IsIdle {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4674,6 +4693,26 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 710:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIdle", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIdle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
