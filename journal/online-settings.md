@@ -24,6 +24,7 @@ What remained was each place that read the setting as a fact about stored data. 
 | How the cluster knows its weakest stripe | A counter for each coding in each shard's state. It is exact, but changes the apply path, and needs a scan for existing rows anyway | A scan behind the existing placement fence. No log entry changes |
 | Writes in flight | Refusing them at once: a gateway cannot read its source again. Accepting them by the leader's clock alone: a scan could then miss one | A grace period that the map ends |
 | Whether `--coding` re-codes | Always: that rewrites 30 PB without being asked | `--recode`, and `status` says what is tolerated without it |
+| Which stripes must fit | Every stored one, at first. A cluster that had lost a machine of its 11 could then not change to 7+3 in order to write again | The stored ones only for more parity or a lower rack limit |
 | A lower rack limit | A mechanism of its own, with a sequential scan | Relabeling every server. It reads each stripe through the index, which is slower |
 
 ## Cost at 1,000 servers with one down

@@ -3,6 +3,7 @@ package faults
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
@@ -24,8 +25,9 @@ func getRedundancy(settings config.Settings) redundancy {
 	}
 }
 
+// requestRedundancy forces the change, since a fault may have left a server in maintenance.
 func (n *nemesis) requestRedundancy(ctx context.Context, target redundancy) error {
-	_, err := admin.UpdateSettings(ctx, n.router, func(settings *protocol.Settings) {
+	_, err := admin.UpdateSettingsWithForce(ctx, n.router, true, func(settings *protocol.Settings) {
 		settings.DataFragmentCount = target.dataFragments
 		settings.ParityFragmentCount = target.parityFragments
 		settings.ReplicaCount = target.replicaCount
@@ -68,6 +70,10 @@ func (n *nemesis) restoreSettings(ctx context.Context) error {
 	}
 	err := n.requestRedundancy(ctx, getRedundancy(n.settings))
 	n.hasChangedSettings = err != nil
+	isLost := func(listed *host) bool { return listed.isLost }
+	if (protocol.GetCode(err) == protocol.Code_INVALID_ARGUMENT) && slices.ContainsFunc(n.hosts, isLost) {
+		return nil // Too few servers are left for any stripe. The call is repeated once they are replaced.
+	}
 	return err
 }
 

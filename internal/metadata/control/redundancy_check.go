@@ -47,7 +47,7 @@ func (d *draft) checkRedundancyChange(previous *protocol.Settings, observed *obs
 		err = d.checkMaintainedServers(previous)
 	}
 	if (err == nil) && changesStripes {
-		err = cmp.Or(d.checkRackLabels(previous), d.checkStripeWidths())
+		err = cmp.Or(d.checkRackLabels(previous), d.checkStripeWidths(previous))
 	}
 	if (err == nil) && changesStripes && !isForced {
 		err = cmp.Or(d.checkZoneRuleIsKept(), d.checkStorageSpace(previous, observed))
@@ -97,8 +97,9 @@ func (d *draft) checkRackLabels(previous *protocol.Settings) error {
 	return nil
 }
 
-// checkStripeWidths requires disks for every stripe that may be written, rewritten or moved.
-func (d *draft) checkStripeWidths() error {
+// checkStripeWidths requires disks for new stripes, and for the stored ones if the change asks more of them. So a
+// cluster that has lost machines can take a narrower coding.
+func (d *draft) checkStripeWidths(previous *protocol.Settings) error {
 	settings := d.Settings
 	machineCount := d.countPlaceableFragments(d.listActiveDisks())
 	parityCount := settings.ParityFragmentCount
@@ -115,13 +116,19 @@ func (d *draft) checkStripeWidths() error {
 		return nil
 	}
 	stored := settings.ComputeStoredBounds()
+	hasMoreParity := parityCount > previous.ParityFragmentCount
+	isTighter := isRackRuleTighter(previous, settings)
+	err := checkWidth(settings.DataFragmentCount+parityCount, "the coding")
+	if isTighter {
+		err = cmp.Or(err, checkWidth(stored.MaxFragmentCount, "a stored stripe of an earlier coding"))
+	}
+	if !hasMoreParity && !isTighter {
+		return err
+	}
 	// A stripe stays one stripe, so a large one keeps its k when it gets more parity.
 	keptDataCount := min(stored.MaxDataCount, protocol.MaxRequiredDataCount)
-	err := cmp.Or(
-		checkWidth(settings.DataFragmentCount+parityCount, "the coding"),
-		checkWidth(stored.MaxFragmentCount, "a stored stripe of an earlier coding"),
-		checkWidth(keptDataCount+parityCount, "a large stripe of an earlier coding, with the new parity count,"),
-	)
+	err = cmp.Or(err,
+		checkWidth(keptDataCount+parityCount, "a large stripe of an earlier coding, with the new parity count,"))
 	for _, bucket := range d.Buckets {
 		policy := bucket.RecodePolicy
 		if (err == nil) && (policy != nil) && !bucket.IsDeleted {

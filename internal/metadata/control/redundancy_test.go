@@ -57,6 +57,16 @@ func TestChangeThatTheClusterCannotHoldIsRefused(t *testing.T) {
 	require.ErrorContains(t, f.changeSettings(observed, setCoding(4, 3)), "once every node runs v0.5.0")
 }
 
+func TestClusterThatHasLostMachinesTakesANarrowerCoding(t *testing.T) {
+	f := newCodingFixture(t)
+	f.changeDraft(func(d *draft) {
+		for _, disk := range d.Disks[:3] {
+			disk.State = stateLost
+		}
+	})
+	require.NoError(t, f.changeSettings(newObservation(), setCoding(3, 2)))
+}
+
 func TestChangeThatEndsTheZoneRuleIsRefused(t *testing.T) {
 	f := newCodingFixture(t)
 	f.changeDraft(func(d *draft) {
