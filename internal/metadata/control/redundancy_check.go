@@ -4,6 +4,7 @@ package control
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -103,15 +104,18 @@ func (d *draft) checkStripeWidths(previous *protocol.Settings) error {
 	settings := d.Settings
 	machineCount := d.countPlaceableFragments(d.listActiveDisks())
 	parityCount := settings.ParityFragmentCount
+	advice := "; add storage servers"
+	if settings.MaxFragmentsPerRack > 0 {
+		advice = fmt.Sprintf(", counting at most %d in each rack; add racks", settings.MaxFragmentsPerRack)
+	}
 	checkWidth := func(fragmentCount uint32, subject string) error {
 		if fragmentCount > protocol.MaxStripeFragments {
 			return newRefusal("%s would have %d fragments, the limit is %d",
 				subject, fragmentCount, protocol.MaxStripeFragments)
 		}
 		if fragmentCount > machineCount {
-			return newRefusal("%s needs %d storage machines, but the cluster has %d that max_fragments_per_rack = %d "+
-				"lets one stripe use; add storage servers or racks first",
-				subject, fragmentCount, machineCount, settings.MaxFragmentsPerRack)
+			return newRefusal("%s needs %d storage machines, but the cluster has %d%s first",
+				subject, fragmentCount, machineCount, advice)
 		}
 		return nil
 	}
