@@ -22,6 +22,19 @@ record changes, which adds it again. A recovery of the map may break that, so it
 
 Backing off from a shard that *defers* a comparison was tried and dropped. A deferral is how a disk waits for a repair, and the two processors already bound its cost.
 
+## Requests that outlived their senders
+
+At 1,000 servers, each metadata server grew to 2 GiB after a cold start, although a storage server has only one comparison open at each. But a handler's context ends only with its connection.
+A sender gives up after 2 to 10 s and asks again, and its earlier request stayed in the queue, to be computed for nobody. Comparisons and verdicts now leave their queues at the sender's deadline.
+
+| Mean memory of six metadata servers, on 8 reserved cores of a loaded machine | Before | After |
+|---|---|---|
+| 80 servers × 24 disks, 2,048 shards: first start, which saturated the cores; one run each | 554 MiB | 110 MiB, but not healthy within 60 s: Raft peers timed out for lack of CPU |
+| 50 servers × 24 disks, 1,024 shards: cold start, in three alternating runs | 204, 135, 129 MiB | 116, 112, 114 MiB |
+| Its time until every disk was audited | over 60, 36, 33 s | 36, 30, 37 s |
+
+"After" also has the idle ticks below. The queue grows only while the servers are overloaded, as in the first pair. The run of 1,000 servers was not repeated.
+
 ## Idle shards
 
 Six servers with 4,096 shards and one operation a second used 2.46 cores before these changes, and 1.93 after. The guess that ticks were most of it was wrong:
