@@ -20,7 +20,8 @@ func TestEachRuleOfASettingsChangeHasAFailingTest(t *testing.T) {
 			cluster, "TestToleranceRisesOnlyOnceEveryStripeIsRecoded"),
 		"rack-scan": makeRule("metadata/control/redundancy_change.go", "\t\td.relabelStorageServers()\n", "",
 			cluster, "TestStripesFollowATighterRackRule"),
-		"rebuild-priority": makeRule("metadata/repair/rebuild.go", "int(t.view.Settings().GetMinStoredParityCount()) - 1",
-			"priorityMove", cluster, "TestStripeWithMoreParityThanTheClusterIsRepaired"),
+		"rebuild-priority": makeRule("metadata/repair/rebuild.go",
+			"int(t.view.Settings().GetMinStoredParityCount()) - 1", "priorityMove",
+			cluster, "TestStripeWithMoreParityThanTheClusterIsRepaired"),
 	})
 }
