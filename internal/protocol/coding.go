@@ -7,7 +7,9 @@ const MaxRequiredDataCount = maxStripeBytes / MaxFragmentBytes
 
 // NewCodingBounds returns the bounds of one coding.
 func NewCodingBounds(dataCount, parityCount uint32) *CodingBounds {
-	return &CodingBounds{MinParityCount: parityCount, MaxDataCount: dataCount, MaxFragmentCount: dataCount + parityCount}
+	return &CodingBounds{
+		MinParityCount: parityCount, MaxDataCount: dataCount, MaxFragmentCount: dataCount + parityCount,
+	}
 }
 
 // MergeBounds widens b to include other, which may be nil.

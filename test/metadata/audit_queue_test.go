@@ -34,7 +34,9 @@ func TestAuditRequestsLeaveTheQueueAtTheirDeadline(t *testing.T) {
 			startTime := time.Now()
 			durations := make(chan time.Duration, 1)
 			request := rpc.Request{Method: method, Message: message, Deadline: startTime.Add(timeout)}
-			pool.Start(leader.Config.Address, request, func(*buffer.Buffer, error) { durations <- time.Since(startTime) })
+			pool.Start(leader.Config.Address, request, func(*buffer.Buffer, error) {
+				durations <- time.Since(startTime)
+			})
 			require.InDelta(t, timeout, <-durations, float64(timeout/2), "%s", method)
 		}
 	})

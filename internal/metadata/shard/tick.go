@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// MaxTickElapsedMs caps Tick.elapsed_ms. MaxIdleTickElapsedMs does if no command has followed the previous tick.
-	MaxTickElapsedMs     = 1000
+	// MaxTickElapsedMs caps Tick.elapsed_ms.
+	MaxTickElapsedMs = 1000
+	// MaxIdleTickElapsedMs replaces it while no command has followed a tick with allows_idling.
 	MaxIdleTickElapsedMs = 8 * MaxTickElapsedMs
 	// maxRowsPerQueue bounds the rows of each queue that one tick processes.
 	maxRowsPerQueue = 1024
