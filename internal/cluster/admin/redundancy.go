@@ -84,7 +84,7 @@ func (r Redundancy) DescribeCoding() []string {
 	return lines
 }
 
-// describeRelabeling names the nodes whose stripes have yet to be checked. After a change of the rack rule, that is all.
+// describeRelabeling names the nodes whose stripes have yet to be checked. A lower rack limit selects all of them.
 func describeRelabeling(view *clustermap.View) []string {
 	var names []string
 	for _, node := range view.Nodes() {
