@@ -19,6 +19,8 @@ const (
 	// A command on a run accepts runGarbageBytes at least. Its heap grows from the start, and each
 	// doubling would otherwise take a collection that frees little. See journal/run-speed.md.
 	runGarbageBytes = 64 << 20
+	// With commandGarbageBytes, a small get ends before the first collection. See journal/small-gets.md.
+	commandGarbageBytes = 16 << 20
 	// minHeapBytes is the heap size of Go's first collection, at defaultGarbagePercent.
 	minHeapBytes = 4 << 20
 )

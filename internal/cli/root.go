@@ -149,7 +149,7 @@ func (a *application) runWithClient(
 		if err != nil {
 			return err
 		}
-		limitClientGarbage(0)
+		limitClientGarbage(commandGarbageBytes)
 		options := append(a.tracing.getClientOptions(), client.WithLogger(a.logger))
 		cacheDirectory, err := os.UserCacheDir()
 		if err == nil {

@@ -1,6 +1,7 @@
 package multiraft
 
-// A client can replace a confirmation round by asking the followers for their terms itself. docs/reads.md has the proof.
+// A client can replace a confirmation round by asking the followers for their terms itself.
+// docs/reads.md has the proof.
 
 import (
 	"slices"
