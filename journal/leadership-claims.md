@@ -16,6 +16,26 @@ a large get and any get at a busy server paid for both. Leases are ruled out, be
 
 The leader's reply carries a *claim*: its term, the other voters with their stores, and the number of them that must agree.
 
+## Result: the target is missed
+
+The target was a get p99 of 0.8 of v0.4.0's at a round trip of 2 ms. `peak` with TLS on tmpfs at 2,500 ops/s from 32 clients, behind a TUN device that delays each packet by 1 ms;
+32 idle cores, three alternating runs of 5 s. The new build had 9 s of warm-up, to pass the 10 s after which claims begin, and v0.4.0 had 2 s.
+
+| | Get p50, ms | Get p99, ms | Put p99, ms |
+|---|---|---|---|
+| v0.4.0 | 5.9; 6.2; 6.0 | 9.2; 11.2; 9.7 | 11.6; 13.4; 11.8 |
+| New | 5.7; 5.8; 5.8 | 8.4; 9.5; 8.6 | 12.5; 14.5; 12.6 |
+
+The ratio is 0.89. The wrong guess was that v0.4.0 needs three round trips here. At this rate its provisional replies already make it two, which is the floor:
+a traced get spends 0.03 ms in the leader and 0.04 ms in a storage server, and nearly all the rest in transit. A run at 20,000 ops/s was void, since both builds delivered only 6,000 through the relay.
+
+Claims save their round trip where no provisional reply does. Medians in ms, on 7 cores of a loaded machine, whose p99 varied up to fivefold:
+
+| Get | v0.4.0 | New |
+|---|---|---|
+| Inline objects of 1 KiB, at 2 ms | 5.6; 5.5; 5.7 | 3.0; 3.2; 3.2 |
+| 8 KiB at 20 ms and 4,000 ops/s, so that over 16 reads wait at a leader | 68; 74; 71 | 45; 65; 47 |
+
 ## Safety
 
 [The read path](../docs/reads.md#why-every-path-is-linearizable) has the proof. Its lemmas never required that the leader collect the quorum, or that the
