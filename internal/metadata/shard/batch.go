@@ -60,7 +60,6 @@ func (t *transaction) detectNewKeys() {
 		return
 	}
 	t.hasOnlyNewKeys = true
-	t.hasNoRemovedKeys = !t.hasRemovedMember()
 }
 
 // makeVersionBounds returns the range of the rows from firstKey up to and including lastKey.

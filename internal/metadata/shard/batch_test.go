@@ -198,7 +198,6 @@ func TestLargePackFindsARemovedKeyAtEachPosition(t *testing.T) {
 		r.putObject(removedKey)
 		createdUnixMs := r.nowUnixMs
 		r.requireOutcome(kindCommitted, r.newDelete(removedKey))
-		// The rows of other keys lie between those of the members.
 		otherKeys := strings.Split("0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ", "")
 		r.requireSuccess(r.newInlinePack(otherKeys...))
 		r.requireSuccess(r.newDeleteBatch(otherKeys...))

@@ -1,11 +1,6 @@
 package shard
 
-import (
-	"bytes"
-	"slices"
-
-	"github.com/curlew-genomics/cpstore/internal/protocol"
-)
+import "github.com/curlew-genomics/cpstore/internal/protocol"
 
 // A read session can outlast the removal of its key. From Revision4, tableRemovals keeps what recordSuccession needs if
 // the key is written again in that time. Its rows are grouped by periods of shard time, so they expire without a queue.
@@ -47,9 +42,6 @@ func (t *transaction) getFirstRemovalPeriod() uint64 {
 
 // findRemoval returns the latest record of the command's key, or nil. It reads nothing in a shard without removals.
 func (t *transaction) findRemoval() *protocol.Object {
-	if t.hasNoRemovedKeys {
-		return nil
-	}
 	for endPeriod := t.state.RemovalEndPeriod; endPeriod > t.getFirstRemovalPeriod(); endPeriod-- {
 		key := t.makeRemovalKey(endPeriod - 1)
 		if !t.cache.removals.mayHaveRow(endPeriod-1, key) {
@@ -61,44 +53,6 @@ func (t *transaction) findRemoval() *protocol.Object {
 		}
 	}
 	return nil
-}
-
-// hasRemovedMember reports whether findRemoval has a result for any member of the entry's batch.
-// It seeks their rows in order with one iterator, which passes over all members between two rows at once.
-func (t *transaction) hasRemovedMember() bool {
-	for endPeriod := t.state.RemovalEndPeriod; endPeriod > t.getFirstRemovalPeriod(); endPeriod-- {
-		keys := make([]rowKey, 0, t.command.CountMembers())
-		for range t.command.SelectMembers() {
-			key := t.makeRemovalKey(endPeriod - 1)
-			if t.cache.removals.mayHaveRow(endPeriod-1, key) {
-				keys = append(keys, key)
-			}
-		}
-		slices.SortFunc(keys, func(a, b rowKey) int { return bytes.Compare(a, b) })
-		if (len(keys) > 0) && t.hasAnyRow(keys) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasAnyRow requires at least one key, and ascending ones.
-func (r *reader) hasAnyRow(keys []rowKey) bool {
-	iterator := r.openIterator(keys[0], keys[len(keys)-1].computeEnd())
-	if iterator == nil {
-		return false
-	}
-	defer func() { r.recordError(iterator.Close()) }()
-	for (len(keys) > 0) && iterator.SeekGE(keys[0]) {
-		index, isFound := slices.BinarySearchFunc(keys, iterator.Key(), func(key rowKey, stored []byte) int {
-			return bytes.Compare(key, stored)
-		})
-		if isFound {
-			return true
-		}
-		keys = keys[index:]
-	}
-	return false
 }
 
 // expireRemovals runs at each tick. Shard time already includes elapsedMs.

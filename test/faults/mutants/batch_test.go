@@ -19,10 +19,6 @@ func TestEachRuleOfBatchesHasAFailingTest(t *testing.T) {
 			substitution{"internal/metadata/shard/batch.go", "lastKey).addByte(0)", "lastKey)"},
 			shardPackage, "TestLargePackFindsAnExistingKeyAtEachPosition",
 		},
-		"removed-member": {
-			substitution{"internal/metadata/shard/removals.go", "keys[index:]", "keys[min(index+1, len(keys)):]"},
-			shardPackage, "TestLargePackFindsARemovedKeyAtEachPosition",
-		},
 		"pack-fence": {
 			substitution{packPath, "return t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)", "return nil"},
 			shardPackage, "TestFencedPackCommitsNoMember",
