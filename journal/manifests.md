@@ -28,7 +28,7 @@ temporary directory, which an instrument's PC may lack. The aim was 2 GB for eve
 
 - It adds a state, a path's header, a hash slot and a written version, 96 bytes in all.
 - A repeated `publish` holds the published entries beside the scanned ones. Decoding into the scan's list would save 1.3 GB, and was not built.
-- A staged publish (`--until`, a create-only key, a write-once bucket) also has the tracker's state and entry, and the cache of members, each in a map.
+- A staged publish (`--until`, a create-only key, a write-once bucket) also has the tracker's state and entry, and the cache of members.
   Each window holds back its own small files, so up to 40 times as many wait for the marker.
 - A failure lists every problem, and a write-once prefix with deleted keys copies the list once.
 

@@ -105,7 +105,7 @@ Packs published `Tiles` in 1.20 (1.48); 8.9 and `Chunks` in 1.28 (1.43); 9.0. De
 The profiles have the same shape. What remains is paid for each byte or each file, and delegation saves only what is paid for each pack.
 Joined reads had already removed most of that from packs per shard, because a window of 16,384 paths holds 64 neighbours of each pack.
 
-One cost is in both and in no benchmark. After any removal in the last hour or two, `findRemoval` reads one row for each new member, which was 40% of the time to apply a publish.
+One cost is in both and in no benchmark. After any removal in the last hour or two, `findRemoval` reads one row for each new member, which was 40% of the time to apply a publish. [A later entry](run-speed.md) follows up on this and on the limit.
 
 ## Verdict
 

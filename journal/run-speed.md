@@ -31,8 +31,8 @@ Its first 90 ms start the process, connect and decode the manifest, which is a q
 | A settled state is conclusive at once | Not by itself. It removes a sleep of 20 ms from each `publish` | | |
 | A prompt pack adds up to 8 times its weight to the window | Not by itself. The window is full after 2 or 3 rounds instead of 6 | | |
 | `publish`, `verify` and `download` accept 64 MiB of garbage from the start | The client's CPU seconds for 40 runs like `SmallRuns`, loaded, three alternating runs | 5.9, 5.0, 6.0 | 4.8, 4.3, 4.5 |
-| A pack seeks its members' removal records with one iterator | `BenchmarkCommitPackAfterRemoval`, µs for each member, loaded. Without removals it takes 8.2 to 8.7 | 13.7, 13.2, 12.8 | 10.2, 10.4, 7.9 |
-| The tracker shares the scan's index, and a member of a pack lacks the fields of an upload | The peak of `publish --until` for a million empty files with `GOGC=15`, GB, one run | 1.70 | 1.38 |
+| The tracker shares the scan's index, and a member of a pack lacks the fields of an upload | The peak of `publish --until` for a million empty files with `GOGC=15`, GB, one run | 1.74 | 1.41 |
+| | The same for 2.5 million, with the default settings | 3.1 | 2.6 |
 
 Those 40 small runs now take 1.72, 1.45 and 1.59 s, and v0.4.0 beside them 1.92, 1.69 and 1.87. A process of 10 MB had spent 15% of its time in the collections of a growing heap, in which everything was live.
 
@@ -41,10 +41,8 @@ Those 40 small runs now take 1.72, 1.45 and 1.59 s, and v0.4.0 beside them 1.92,
 1. **The read of a settled file.** [A settled state](packs.md#what-each-change-gained) means that every later write sets another change time, and Linux sets that before it changes a byte. The `fstat` follows the read, on the same
    descriptor. So an equal inode number, size and pair of times show that the bytes are those of the state. The general path accepted the same evidence. Any other result, and any error, repeats the read by that path.
 2. **No wait for a settled state.** The wait lets the clock pass the file's timestamp. A state is settled only if the local clock had passed it by more than the resolution and a tick.
-3. **Removal records.** The iterator seeks exactly the keys that `findRemoval` would read, in the same periods of the same indexed batch. If it finds any, every member reads as before. A commit writes no such record,
-   so the answer holds for the whole entry. It keeps no state between entries, unlike the Bloom filter that was planned, so a snapshot or a restart cannot make replicas differ.
 
-`stat-after-read` and `removed-member` are the mutants. None of the changes adds a request, so they cost the same at 1,000 servers.
+`stat-after-read` is the mutant. None of the changes adds a request, so they cost the same at 1,000 servers.
 
 A batched read was suspected to lack a timeout. It has that of every fragment read, and a test now hangs one disk and then all.
 
@@ -66,6 +64,9 @@ The quiet second round shows no difference, so none was kept. Direct I/O made th
 **Why [512 KiB](run-commit.md#without-two-confounders) had gained.** The development machine's balloon reports free blocks of 2 MiB to the hypervisor, which takes them back. A large write call asks for large folios, which split
 such blocks, and every page of them then faults in the host. Smaller folios fit into the fragments that deleted small files have left. In one profile, 46% of the storage servers' time was the zeroing of large folios.
 The idle machine keeps its memory. So the limit helps only on such a hypervisor, and only while fragments last; there a server with a backlog already switches to [direct I/O](large-transfers.md). That is the likely cause, and no experiment isolated it.
+
+**One iterator for the removal records of a pack** (commit `6b06ccc7`) cut `BenchmarkCommitPackAfterRemoval` from 13.7, 13.2 and 12.8 µs for each member to 10.2, 10.4 and 7.9, on a loaded machine.
+The shard then got a Bloom filter of removed keys, which also serves single puts. With that it took 7.6 to 9.9 µs without the iterator and 9.0 to 9.3 with it, so the iterator was removed.
 
 **`runbench` empties its files instead of deleting them,** since ext4's search for an inode that was not recently deleted had dominated its downloads, for every release.
 
