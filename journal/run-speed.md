@@ -46,6 +46,19 @@ Those 40 small runs now take 1.72, 1.45 and 1.59 s, and v0.4.0 beside them 1.92,
 
 A batched read was suspected to lack a timeout. It has that of every fragment read, and a test now hangs one disk and then all.
 
+### Together
+
+The client and the servers shared 8 vCPUs of a loaded machine. A cell has the seconds of three alternating runs, and the median CPU seconds of all processes. "After" includes [detached payloads](detached-payloads.md).
+
+| Step | v0.4.0 | Before | After |
+|---|---|---|---|
+| `publish` of `Tiles` | 4.55, 4.74, 4.80; 26.5 | 2.04, 2.21, 2.36; 11.9 | 1.90, 1.77, 2.49; 10.5 |
+| `verify` of `Tiles` | 1.31, 1.32, 1.23; 6.9 | 0.77, 0.66, 0.87; 3.9 | 0.61, 0.65, 0.75; 3.6 |
+| `publish` of `Uniform8KiB` | 12.4, 13.8, 12.9; 77.4 | 3.57, 3.48, 3.73; 19.6 | 3.17, 2.85, 3.21; 17.3 |
+| `verify` of `Uniform8KiB` | 3.11, 3.42, 3.44; 18.0 | 1.11, 1.15, 1.04; 5.7 | 0.89, 0.90, 0.97; 4.9 |
+
+So `publish` of `Tiles` is at about its target, with 2.5 times. That of `Uniform8KiB` misses it with 4.1, and `verify` of `Tiles` with 2.0.
+
 ## What gained nothing
 
 `publish` of `Tiles` in seconds, on an idle machine, with each setting by itself. The host was noisy in the third round, and during the first measurement of each round, which had no setting.
@@ -67,6 +80,9 @@ The idle machine keeps its memory. So the limit helps only on such a hypervisor,
 
 **One iterator for the removal records of a pack** (commit `6b06ccc7`) cut `BenchmarkCommitPackAfterRemoval` from 13.7, 13.2 and 12.8 µs for each member to 10.2, 10.4 and 7.9, on a loaded machine.
 The shard then got a Bloom filter of removed keys, which also serves single puts. With that it took 7.6 to 9.9 µs without the iterator and 9.0 to 9.3 with it, so the iterator was removed.
+
+**Rarer collections on the servers.** With `GOGC=300`, `publish` of `Uniform8KiB` took 2.81, 2.91 and 3.03 s instead of 2.95, 3.18 and 3.23, for 100 MB more on each metadata server. That would also multiply a large heap.
+A fixed reserve of 128 MiB saved 7% of the servers' CPU and no time, in one pair of runs, and was not kept.
 
 **`runbench` empties its files instead of deleting them,** since ext4's search for an inode that was not recently deleted had dominated its downloads, for every release.
 
