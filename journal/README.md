@@ -95,6 +95,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Batches, and publishing small files in packs](packs.md)
 - [A run in one shard, against packs per shard](run-commit.md)
 - [Reading and removing a run in batches](batched-reads.md)
+- [Following the bottleneck of a run](run-speed.md)
 - [Manifests of 10 million files](manifests.md)
 - [What success means for publish, download and get](runs-and-local-files.md)
 - [Ctrl-C against the end of the input](interrupted-input.md)

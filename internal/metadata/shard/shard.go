@@ -214,8 +214,6 @@ type transaction struct {
 	minEventUnixMs int64
 	// hasOnlyNewKeys is set if no member of the entry's batch has a current version.
 	hasOnlyNewKeys bool
-	// hasNoRemovedKeys is set if none of them has a record of its removal either.
-	hasNoRemovedKeys bool
 	// isInMember is set during applyMember. hasUnsavedBucket means that a member has changed its bucket's row.
 	isInMember, hasUnsavedBucket bool
 }
