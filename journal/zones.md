@@ -18,7 +18,7 @@ With a coding that does not fit, such as 8+3 in three zones, every stripe would 
 The picker's limit is m, raised until the usable zones hold the stripe: 5 for 6+3 in two zones. With a fixed limit, the last three fragments of each put during an outage would each search all disks.
 The lowest possible limit was rejected too: with five zones it is 2, which gives a tiny zone a fragment of every stripe.
 
-A hedge after 10 ms that left its zone would make a healthy cluster unable to survive that zone's loss. So it waits 0.3 s more, and only the puts of a silent zone's first seconds pay that.
+A hedge after 10 ms that left its zone would make a healthy cluster unable to survive that zone's loss. So it waits 0.3 s more, unless the client has just waited for that zone.
 On a machine at a load average above 200, where p99 was over 1 s without any fault, a few stripes were concentrated at every poll for a minute. The status said so, which is the intended failure.
 
 ## The witnesses
@@ -36,3 +36,5 @@ It ends the outage in which a rack failed just after another had returned or dur
 
 - The first measurement used objects of 64 KiB, which are 2+3 stripes. They fit in two zones, so no stripe was concentrated and the run showed nothing about puts. `manyservers` now has `--object-size`.
 - The first spreader searched all disks for each stripe of an earlier coding that no zones can hold, in every pass. It now compares the coding with the zones first.
+- At first every put waited those 0.3 s until the map had the zone as down. With 45 servers that took at most 1.1 s, because a client soon knows each silent server. With 999 on an idle machine, the longest operation took 5.1, 5.0 and 6.1 s,
+  and 44, 124 and 214 of 28,000 were refused as overloaded: the client's admission window takes a latency above 150 ms for congestion. A client now remembers the silent zone until it answers (`TestLargeSilentZoneFailsNoPut`).

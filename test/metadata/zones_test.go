@@ -1,6 +1,8 @@
 package metadata_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +12,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/curlew-genomics/cpstore/client"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
@@ -117,6 +121,35 @@ func TestBriefStallConcentratesNoStripe(t *testing.T) {
 				require.Equal(t, map[string]int{"zone-0": 2, "zone-1": 2, "zone-2": 2}, zoneCounts)
 			}
 		}
+	})
+}
+
+// The zone has too many servers for the client to learn the health of each. The timeout is in simulated time.
+func TestLargeSilentZoneFailsNoPut(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		useThreeZones(options)
+		options.StorageCount = 300
+		options.MetadataCount = 3
+		options.Settings.MinFragmentSize = 4096
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		putPeriodically := func(putCount int) {
+			var puts errgroup.Group
+			for index := range putCount {
+				puts.Go(func() error {
+					content := bytes.NewReader(make([]byte, 20_000))
+					ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+					defer cancel()
+					_, err := f.store.Put(ctx, bucketName, fmt.Sprint("key-", index), content, client.PutOptions{})
+					return err
+				})
+				time.Sleep(40 * time.Millisecond)
+			}
+			require.NoError(t, puts.Wait())
+		}
+		putPeriodically(300)
+		f.separateHosts([]string{"client"}, listHostNames(f.listZoneServers("zone-1")[1:]...))
+		putPeriodically(125)
 	})
 }
 

@@ -17,7 +17,41 @@ const (
 	// concentrationDelay is how long a hedge waits, beyond the hedge delay, for a disk within the zone limit.
 	// A concentrated stripe does not survive the loss of a zone, so a short stall must not cause one.
 	concentrationDelay = 300 * time.Millisecond
+	// zoneSilenceLifetime is how long after the latest stripe that a zone has left unanswered no other waits for it.
+	zoneSilenceLifetime = time.Second
 )
+
+// zoneSilence is a zone that has answered no write since one stripe waited concentrationDelay for it. A client cannot
+// learn the health of hundreds of servers one by one, and puts that all waited would fill its admission queue.
+type zoneSilence struct {
+	zone       string
+	observedAt time.Time
+}
+
+// isConcentrationDue reports whether this stripe has waited long enough, or an earlier one has for one of silentZones.
+func (s *staging) isConcentrationDue(silentZones []string) bool {
+	silence := s.tracker.zoneSilence.Load()
+	isKnown := (silence != nil) && slices.Contains(silentZones, silence.zone) &&
+		(time.Since(silence.observedAt) < zoneSilenceLifetime)
+	return isKnown || (time.Since(s.startedAt) >= s.hedgeDelay+concentrationDelay)
+}
+
+// recordSuccess reports the calls of a finished staging to the tracker, and whether a zone has answered none.
+func (s *staging) recordSuccess() {
+	s.batch.recordSuccess()
+	silence := s.tracker.zoneSilence.Load()
+	if (silence == nil) && (s.hedgeCount == 0) {
+		return
+	}
+	view := s.transfer.router.View()
+	if (silence != nil) && (placement.CountInZone(view, s.stripe.DiskIds, silence.zone) > 0) {
+		s.tracker.zoneSilence.CompareAndSwap(silence, nil)
+	}
+	silentZones := s.listSilentDomains(view, (*protocol.Node).GetZone)
+	if (len(silentZones) == 1) && s.isConcentrationDue(silentZones) {
+		s.tracker.zoneSilence.Store(&zoneSilence{zone: silentZones[0], observedAt: time.Now()})
+	}
+}
 
 // listSilentDomains returns the domains in which no server has answered for this stripe, and several are past the hedge
 // delay or unreachable. The picker would prefer them, since they hold no fragment, and a client cannot know all their
@@ -85,7 +119,7 @@ func (s *staging) listAvoidances(pickers *pickers, fragmentIndex int) (avoidance
 			return c.isInFlight && (c.fragmentIndex == fragmentIndex)
 		})
 		isSpread := pickers.primary.GetZoneLimit(len(s.fragments)) <= s.parityCount
-		if isHedge && isSpread && (time.Since(s.startedAt) < s.hedgeDelay+concentrationDelay) {
+		if isHedge && isSpread && !s.isConcentrationDue(silentZones) {
 			return avoidances
 		}
 	}
