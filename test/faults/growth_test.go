@@ -10,7 +10,7 @@ import (
 
 func TestSimulatedGrowth(t *testing.T) {
 	if testing.Short() {
-		t.Skip("TestSimulatedCluster runs the one seed of a short run")
+		t.Skip("it is too long for the race detector")
 	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -150,7 +150,7 @@ func (r *Router) tryOnce(ctx context.Context, address string, request rpc.Reques
 type randomPathKey struct{}
 
 // WithRandomLookupPaths sends the lookups of a context through any metadata server, makes half of them provisional,
-// and accepts a claim in a third. Fault tests use it, because their rates and network delays select none of these paths.
+// and accepts a claim in a third. Fault tests use it, because their rates and delays select none of these paths.
 func WithRandomLookupPaths(ctx context.Context) context.Context {
 	return context.WithValue(ctx, randomPathKey{}, true)
 }

@@ -19,7 +19,9 @@ import (
 // checkConflicts finds the mistakes that would make servers share a resource, or hide that they fail together.
 // Each server must be valid by itself.
 func (i Inventory) checkConflicts() error {
-	return errors.Join(i.checkLabels(), i.checkRacks(), i.checkZones(), i.checkNamesAndAddresses(), i.checkDirectories())
+	return errors.Join(
+		i.checkLabels(), i.checkRacks(), i.checkZones(), i.checkNamesAndAddresses(), i.checkDirectories(),
+	)
 }
 
 func (i Inventory) checkLabels() error {
@@ -104,7 +106,8 @@ func (i Inventory) checkZones() error {
 		other, isKnown := nodesByRack[node.Rack]
 		if isKnown && (other.Zone != node.Zone) {
 			return fmt.Errorf("nodes %q and %q are both in rack %q, but in zones %q and %q; "+
-				"racks in different zones need different names", other.Name, node.Name, node.Rack, other.Zone, node.Zone)
+				"racks in different zones need different names",
+				other.Name, node.Name, node.Rack, other.Zone, node.Zone)
 		}
 		nodesByRack[node.Rack] = node
 	}

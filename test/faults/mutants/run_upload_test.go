@@ -34,7 +34,7 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			shardPackage, "TestRunUploadsThatExpireInOneTick",
 		},
 		"recovery-voids-fence": {
-			substitution{"internal/metadata/run_check.go", "if isOutdated(condition.GetFenceMapEpoch()) {", "if false {"},
+			substitution{"internal/metadata/run_check.go", "isOutdated(condition.GetFenceMapEpoch())", "false"},
 			"./test/metadata", "TestRecoveryVoidsTheFenceOfEachMember",
 		},
 		"owner-of-abort": {
