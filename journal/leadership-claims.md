@@ -36,6 +36,10 @@ Claims save their round trip where no provisional reply does. Medians in ms, on 
 | Inline objects of 1 KiB, at 2 ms | 5.6; 5.5; 5.7 | 3.0; 3.2; 3.2 |
 | 8 KiB at 20 ms and 4,000 ops/s, so that over 16 reads wait at a leader | 68; 74; 71 | 45; 65; 47 |
 
+In the second row, two of the new build's p99 were worse than v0.4.0's, for puts too. It was repeated against the same build without claims, with equal warm-ups:
+the median was 82, 73 and 82 ms without them, and 42, 93 and 46 with them; the p99 95, 126 and 145 against 56, 165 and 62. In the worse run the machine was busiest
+and the put p99 doubled too, but its cause was not established. The effect on separate machines at the peak is not measured.
+
 ## Safety
 
 [The read path](../docs/reads.md#why-every-path-is-linearizable) has the proof. Its lemmas never required that the leader collect the quorum, or that the
