@@ -17,7 +17,7 @@ import (
 const (
 	blockCacheBytes = 16 << 20
 	// A checkpoint above half of memTableBytes bypasses the memtable, so a small one costs nothing.
-	memTableBytes = 256 << 10
+	memTableBytes = 32 << 10
 )
 
 type databaseMode int
