@@ -137,7 +137,7 @@ func (h *Host) makeDatabaseOptions() *pebble.Options {
 	options.Experimental.TombstoneDenseCompactionThreshold = maxTombstoneBlockRatio
 	// A flushable ingestion is durable only through the WAL.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	configureLevels(options, sizes.MemTableBytes)
+	h.configureLevels(options)
 	options.EnsureDefaults()
 	return options
 }
