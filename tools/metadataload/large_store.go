@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cli/devcluster"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -33,12 +34,14 @@ const (
 	// A stripe is 1+2, as in the cluster with 100 million objects.
 	fragmentCount      = 3
 	publishedFileCount = 20_000
+	replacementCount   = 3
 )
 
 var (
 	probeRate = pflag.Float64("probe-rate", 2000, "LargeStore: puts, and gets, a second while latencies are measured")
 	// Compactions that fall behind merge more flushes at once, so a saturated server writes less per put.
 	fillRate = pflag.Float64("fill-rate", 0, "LargeStore: puts a second while the keys are loaded; 0 saturates")
+	cgroup   = pflag.String("cgroup", "", "LargeStore: directory of an existing cgroup for the metadata servers")
 )
 
 // largeStore commits stripes whose fragments do not exist, since only the metadata servers are measured.
@@ -79,6 +82,13 @@ func (s *largeStore) makeCommit(key string) *protocol.Commit {
 		cryptorand.Read(commit.Span.LastTag)
 	}
 	return commit
+}
+
+// joinCgroup moves the node's process into --cgroup, which is then also charged for its page cache.
+func joinCgroup(b *testing.B, node *devcluster.Node) {
+	if *cgroup != "" {
+		require.NoError(b, os.WriteFile(filepath.Join(*cgroup, "cgroup.procs"), fmt.Append(nil, node.PID), 0o600))
+	}
 }
 
 func (s *largeStore) putNewKey(ctx context.Context, _ int) error {
@@ -182,6 +192,7 @@ func (s *largeStore) measureReplacement(b *testing.B) {
 	waitUntilReplicated(false)
 	startTime := time.Now()
 	require.NoError(b, s.cluster.StartNode(node))
+	joinCgroup(b, node)
 	var isDone atomic.Bool
 	var probes errgroup.Group
 	var putLatencies, getLatencies []time.Duration
@@ -226,6 +237,9 @@ func benchmarkLargeStore(b *testing.B) {
 	require.GreaterOrEqual(b, *keyCount, 2*instrumentCount*filesPerRun, "--keys")
 	cases := newCaseSelector(b)
 	s := &largeStore{load: startLoad(b)}
+	for _, node := range s.cluster.ListNodes(config.RoleMetadata) {
+		joinCgroup(b, node)
+	}
 	view := s.routers[0].View()
 	s.disks = view.Disks()
 	s.isEncrypted = view.Settings().GetEffectiveObjectLayout() >= protocol.ObjectLayout2
@@ -254,8 +268,10 @@ func benchmarkLargeStore(b *testing.B) {
 		cases.run(state+"-publish", func(b *testing.B) { s.measurePublish(b, directory) })
 	}
 	// The senders start without cached tables, but keep what they read ahead.
-	s.monitor.evictTables()
 	s.monitor.isEvicting.Store(false)
-	cases.run("replacement", s.measureReplacement)
+	for range replacementCount {
+		s.monitor.evictTables()
+		cases.run("replacement", s.measureReplacement)
+	}
 	cases.requireMatch()
 }
