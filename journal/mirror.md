@@ -28,8 +28,9 @@ The client looks up singly each key whose metadata did not fit.
 the source before T was read, and so before S. The source is linearizable, so S is at least as new. A recovery breaks that, so the stamp's version is compared too.
 
 **S3 has only ETags,** which return with their content. After A, B, A at the target, a paused writer of B would pass `If-Match`. So each replacement is a multipart upload:
-its writer creates it, confirms the stamp, aborts the key's other uploads, and completes it. Suppose that P has confirmed A, and B and A are committed before P completes.
-The writer of the second A has read B, so it lists the uploads after B's commit, which followed P's confirmation, which followed the creation of P's upload. So it aborts that upload.
+its writer P creates it, aborts the key's other uploads, confirms the stamp, and completes it. Suppose that another replacement Q commits between P's confirmation and P's commit.
+If Q's upload existed when P listed the uploads, P has aborted it. Otherwise Q listed them after P had created its own, and aborted that. So one of the two fails.
+[Confirming before the abort is not enough.](bugs/mirror-rewrite-keeps-etag.md) A delete cannot be fenced like this, so a sweep [compares each deleted key again](bugs/mirror-sweep-deletes-newer-copy.md).
 
 **An absent key has no version,** so `if_absent` cannot tell "never written" from "deleted". Only the delay of the deletes bounds that race. The manual states this boundary.
 

@@ -75,6 +75,10 @@ func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, o
 	case isOwnCopy:
 		err = m.verifyStamp(ctx, object)
 	case !isFromTarget:
+		isEqual, err = m.describeSameRun(ctx, source, object)
+		if isEqual || (err != nil) {
+			return keepObject, err
+		}
 		err = errForeignObject
 	}
 	if errors.Is(err, errForeignObject) && m.options.ReplacesConflicts && !object.IsImmutable {

@@ -35,7 +35,9 @@ type item struct {
 	committedAt time.Time
 	// isRunFile is set if a run that is being copied lists the key.
 	isRunFile bool
-	err       error
+	// lockSequence orders the tries of one key, whose results can be recorded in another order.
+	lockSequence uint64
+	err          error
 }
 
 // getSmallBytes returns the memory that a batch needs for the content.

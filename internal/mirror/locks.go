@@ -12,6 +12,8 @@ import (
 type keyLocks struct {
 	mutex   sync.Mutex
 	holders map[string]*keyHolder
+	// lastSequence is the highest item.lockSequence.
+	lastSequence uint64
 }
 
 // keyHolder is the lock of one key.
@@ -31,6 +33,8 @@ func (l *keyLocks) lockItems(items []*item) (locked, busy []*item) {
 	for _, it := range items {
 		if l.holders[it.key] == nil {
 			l.holders[it.key] = &keyHolder{item: it}
+			l.lastSequence++
+			it.lockSequence = l.lastSequence
 			locked = append(locked, it)
 		} else {
 			busy = append(busy, it)

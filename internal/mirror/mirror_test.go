@@ -319,6 +319,37 @@ func TestFailoverAndFailback(t *testing.T) {
 	})
 }
 
+func TestRunPublishedAtBothSitesIsNoConflict(t *testing.T) {
+	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
+		requireCatchUp(siteA, siteB, mirror.Options{})
+		for range 20 {
+			siteA.putText("42/a", "1") // The sites assign different versions.
+		}
+		directory := siteA.publishFiles("42", map[string]string{"a": "1"})
+		_, err := siteB.Publish(t.Context(), directory, bucket, "42", client.PublishOptions{})
+		require.NoError(t, err)
+		manifestA, errA := siteA.readText("42/manifest.json")
+		manifestB, errB := siteB.readText("42/manifest.json")
+		require.NoError(t, errA)
+		require.NoError(t, errB)
+		require.NotEqual(t, manifestA, manifestB)
+		requireCatchUp(siteB, siteA, mirror.Options{})
+		requireCatchUp(siteA, siteB, mirror.Options{AdoptsEqualObjects: true})
+
+		siteA.publishFiles("43", map[string]string{"a": "1"})
+		siteB.publishFiles("43", map[string]string{"b": "1"})
+		for version, s := range []*site{siteA, siteB} {
+			content := strings.NewReader(fmt.Sprintf(`{"name":"app","version":%d,"files":[]}`, version))
+			options := client.PutOptions{
+				IsImmutable: true, SystemMetadata: map[string]string{"Content-Type": "application/json"},
+			}
+			_, err := s.Put(t.Context(), bucket, "app/manifest.json", content, options)
+			require.NoError(t, err)
+		}
+		requireConflicts(siteB, siteA, mirror.Options{}, "43/manifest.json", "app/manifest.json")
+	})
+}
+
 func TestSharesCopyEachKeyOnce(t *testing.T) {
 	runWithSites(t, func(t *testing.T, source, target *site) {
 		files := map[string]string{}

@@ -76,15 +76,24 @@ func TestPausedProcessWritesNoOlderVersion(t *testing.T) {
 	})
 }
 
-// pausedConnection pauses before it sends the completion of an upload.
+// pausedConnection pauses before it sends a request that begins with a key of pauses.
 type pausedConnection struct {
 	net.Conn
-	pause *pause
+	pauses map[string]*pause
+}
+
+const completionRequest = "POST /runs/key?uploadId"
+
+// pauseRequests applies to the next mirror that writes to the site.
+func (s *site) pauseRequests(pauses map[string]*pause) {
+	s.wrapConnection = func(connection net.Conn) net.Conn { return pausedConnection{connection, pauses} }
 }
 
 func (c pausedConnection) Write(data []byte) (int, error) {
-	if bytes.HasPrefix(data, []byte("POST /runs/key?uploadId")) {
-		c.pause.wait()
+	for prefix, p := range c.pauses {
+		if bytes.HasPrefix(data, []byte(prefix)) {
+			p.wait()
+		}
 	}
 	return c.Conn.Write(data)
 }
@@ -100,7 +109,7 @@ func TestLateCompletionFailsAfterETagHasReturned(t *testing.T) {
 		writeAndMirror("c")
 		writeAndMirror("a")
 		p := newPause()
-		target.wrapConnection = func(connection net.Conn) net.Conn { return pausedConnection{connection, p} }
+		target.pauseRequests(map[string]*pause{completionRequest: p})
 		source.putText("key", "b")
 		status := runPausedMirror(source, target, mirror.Options{}, p, func() {
 			writeAndMirror("b")
@@ -108,6 +117,86 @@ func TestLateCompletionFailsAfterETagHasReturned(t *testing.T) {
 		})
 		require.Zero(t, status.CopiedObjectCount)
 		target.requireText("key", "a")
+	})
+}
+
+func TestLateCompletionFailsAfterRewriteOfEqualContent(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		for _, content := range []string{"c", "a"} {
+			source.putText("key", content)
+			requireCatchUp(source, target, mirror.Options{})
+		}
+		creation, listing, completion := newPause(), newPause(), newPause()
+		source.putText("key", "b")
+		target.pauseRequests(map[string]*pause{
+			"POST /runs/key?uploads": creation, "GET /runs?prefix=key&uploads": listing,
+		})
+		older, closeAll := newMirror("older", source, target, mirror.Options{})
+		defer closeAll()
+		result := make(chan error)
+		go func() { result <- older.CatchUp(t.Context()) }()
+		<-creation.reached
+
+		source.putText("key", "a")
+		target.pauseRequests(map[string]*pause{completionRequest: completion})
+		runPausedMirror(source, target, mirror.Options{}, completion, func() {
+			close(creation.released)
+			<-listing.reached
+		})
+		close(listing.released)
+		require.NoError(t, <-result)
+		target.requireText("key", "a")
+	})
+}
+
+// The gateway checks If-Match, so the newer copy has the same content. MinIO would delete any.
+func TestLateDeleteLeavesNewerCopy(t *testing.T) {
+	for name, isDeleteSent := range map[string]bool{"before the confirmation": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			runWithSites(t, func(t *testing.T, source, target *site) {
+				target.usesS3 = true
+				options := mirror.Options{DeleteDelay: time.Second, StateDirectory: t.TempDir()}
+				for _, content := range []string{"c", "a"} {
+					source.putText("key", content)
+					requireCatchUp(source, target, options)
+				}
+				source.deleteKey("key")
+				requireCatchUp(source, target, options)
+				time.Sleep(time.Second)
+				p := newPause()
+				if isDeleteSent {
+					target.pauseRequests(map[string]*pause{"DELETE /runs/key": p})
+				} else {
+					target.beforeWrite = p.waitAtKey("key")
+				}
+				status := runPausedMirror(source, target, options, p, func() {
+					source.putText("key", "a")
+					requireCatchUp(source, target, mirror.Options{})
+				})
+				require.Equal(t, isDeleteSent, status.DeletedObjectCount == 1)
+				target.requireText("key", "a")
+			})
+		})
+	}
+}
+
+func TestLateBatchKeepsConflictOfLaterTry(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		source.putText("key", "1")
+		source.putText("large", generateContent(5<<20))
+		p := newPause()
+		target.beforeWrite = p.waitAtKey("large")
+		m, _ := startFollower("mirror", source, target, mirror.Options{})
+		<-p.reached
+		target.putText("key", "other")
+		source.putText("key", "2")
+		time.Sleep(10 * time.Second)
+		close(p.released)
+		time.Sleep(10 * time.Second)
+		require.EqualValues(t, 1, m.GetStatus().ConflictCount)
+		target.deleteKey("key")
+		target.waitForText("key", "2")
 	})
 }
 

@@ -103,6 +103,9 @@ func (s *status) recordResults(items []*item) {
 	for _, it := range items {
 		p := s.problems[it.key]
 		switch {
+		case (p != nil) && (it.lockSequence < p.lockSequence):
+			// The item has waited for a large object of its batch, and a later try has failed meanwhile.
+			continue
 		case it.err == nil:
 			delete(s.problems, it.key)
 			continue
@@ -119,7 +122,7 @@ func (s *status) recordResults(items []*item) {
 		if (p.err == nil) || (isConflict(p.err) != isConflict(it.err)) {
 			s.logger.Warn("a key is not mirrored", "key", it.key, "error", it.err)
 		}
-		p.err = it.err
+		p.err, p.lockSequence = it.err, it.lockSequence
 		p.committedAt = selectEarlier(p.committedAt, it.committedAt)
 		p.retryAt = now.Add(min(max(now.Sub(p.firstFailedAt)/retryAgeDivisor, minRetryDelay), maxRetryDelay))
 	}

@@ -214,8 +214,9 @@ func (s *sweep) deleteDueCopies(ctx context.Context, keys []string) error {
 		return err
 	}
 	errorsByKey, err := s.target.deleteObjects(ctx, objects)
+	err = errors.Join(wrapSiteError("target", err), s.restoreCurrentKeys(ctx, objects))
 	if err != nil {
-		return wrapSiteError("target", err)
+		return err
 	}
 	for key, deleteErr := range errorsByKey {
 		switch {
@@ -226,6 +227,19 @@ func (s *sweep) deleteDueCopies(ctx context.Context, keys []string) error {
 		}
 	}
 	return err
+}
+
+// restoreCurrentKeys follows the deletes of objects in an S3 store, where a late one can remove a newer copy.
+// It compares their keys, and so copies those that the source holds now.
+func (s *sweep) restoreCurrentKeys(ctx context.Context, objects []targetObject) error {
+	if s.isTargetCluster() {
+		return nil
+	}
+	d := s.newDispatcher(ctx, s.isFollowing)
+	for _, object := range objects {
+		d.addItem(&item{key: object.Key})
+	}
+	return d.finishItems(ctx)
 }
 
 func (m *Mirror) getStatePath() string {

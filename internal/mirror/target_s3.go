@@ -183,6 +183,17 @@ func (t *s3Target) findListedKeys(ctx context.Context, keys []string) (isListed 
 	return isListed, nil
 }
 
+// deleteObject confirms object first, since MinIO ignores If-Match on a delete, and equal content keeps its ETag.
+func (t *s3Target) deleteObject(ctx context.Context, object targetObject) error {
+	err := t.confirmObject(ctx, object)
+	if err != nil {
+		return err
+	}
+	input := &s3.DeleteObjectInput{Bucket: &t.bucket, Key: &object.Key, IfMatch: &object.ETag}
+	_, err = t.client.DeleteObject(ctx, input)
+	return convertS3Error(err)
+}
+
 func (t *s3Target) deleteObjects(ctx context.Context, objects []targetObject) (map[string]error, error) {
 	keys := make([]string, len(objects))
 	for index, object := range objects {
@@ -196,9 +207,7 @@ func (t *s3Target) deleteObjects(ctx context.Context, objects []targetObject) (m
 	err = t.forEachRequest(ctx, len(objects), func(ctx context.Context, index int) error {
 		results[index] = runs.ErrFileIsListed
 		if !isListed[keys[index]] {
-			input := &s3.DeleteObjectInput{Bucket: &t.bucket, Key: &keys[index], IfMatch: &objects[index].ETag}
-			_, err := t.client.DeleteObject(ctx, input)
-			results[index] = convertS3Error(err)
+			results[index] = t.deleteObject(ctx, objects[index])
 		}
 		if errors.Is(results[index], objectio.ErrUnavailable) {
 			return results[index]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/url"
 	"slices"
 	"sync"
@@ -141,6 +142,15 @@ func (l *s3Lookup) decideKey(index int, listed map[string]types.Object) (isDecid
 		l.objects[index].ObjectInfo = info
 	}
 	return l.isDecided[index]
+}
+
+// confirmObject fails with ErrPreconditionFailed unless the key of expected still has its ETag and its stamp.
+func (t *s3Target) confirmObject(ctx context.Context, expected targetObject) error {
+	current, err := t.lookUpObject(ctx, expected.Key)
+	if (err == nil) && ((current.ETag != expected.ETag) || (current.stamp != expected.stamp)) {
+		return fmt.Errorf("%w: the object was replaced or deleted at the target", objectio.ErrPreconditionFailed)
+	}
+	return err
 }
 
 func (t *s3Target) lookUpObject(ctx context.Context, key string) (targetObject, error) {

@@ -167,14 +167,13 @@ func (t *s3Target) completeUpload(ctx context.Context, w *write, uploadID *strin
 	return convertS3Error(err)
 }
 
-// fenceReplacements confirms that the key has the state w.previous, and aborts its other uploads.
+// fenceReplacements aborts the key's other uploads, and then confirms that the key has the state w.previous.
+// In the opposite order, an upload with equal content, and so with the same ETag, could complete between the two.
 func (t *s3Target) fenceReplacements(ctx context.Context, w *write, ownUploadID *string) error {
-	current, err := t.lookUpObject(ctx, w.key)
+	// A writer that is already late does not abort the upload of a newer version.
+	err := t.confirmObject(ctx, w.previous)
 	if err != nil {
 		return err
-	}
-	if (current.ETag != w.previous.ETag) || (current.stamp != w.previous.stamp) {
-		return fmt.Errorf("%w: the object was replaced during the upload", objectio.ErrPreconditionFailed)
 	}
 	// The uploads of the key precede those of all longer keys.
 	input := &s3.ListMultipartUploadsInput{Bucket: &t.bucket, Prefix: &w.key}
@@ -190,7 +189,7 @@ func (t *s3Target) fenceReplacements(ctx context.Context, w *write, ownUploadID 
 			}
 		}
 	}
-	return nil
+	return t.confirmObject(ctx, w.previous)
 }
 
 func (t *s3Target) abortUpload(ctx context.Context, key string, uploadID *string) error {

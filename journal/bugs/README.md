@@ -454,6 +454,13 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A request timeout of 0 failed administrative commands](zero-request-timeout.md)
 - [A closed standard output advanced a cursor, and lost a secret](closed-output-loses-cursor-and-secret.md)
 
+## Mirroring
+
+- [A key of an S3 target went back to an older version](mirror-rewrite-keeps-etag.md)
+- [A sweep deleted a current copy in MinIO](mirror-sweep-deletes-newer-copy.md)
+- [A late batch erased the conflict or failure of a key](mirror-late-batch-erases-failure.md)
+- [The manual's failover left a permanent conflict](mirror-failover-leaves-conflict.md)
+
 ## Mixed releases
 
 - [The retry of a committed completion got 404 from a gateway of v0.3.0](completion-retry-across-releases.md)
