@@ -14,6 +14,9 @@ const (
 	maxReserveBytes = 1 << 30
 )
 
+// reserveContent is only read, so it never becomes resident.
+var reserveContent [reserveFileBytes]byte
+
 // releaseLegacyReserveFile frees the space of the file. Its name remains until recovery has checked the summaries.
 func (s *Store) releaseLegacyReserveFile() error {
 	file, err := s.options.FS.OpenDataFile(s.joinPath(legacyReserveName))
@@ -47,7 +50,7 @@ func (s *Store) adjustReserveFile() error {
 		return fmt.Errorf("the file system must support hole punching: %w", err)
 	}
 	if (err == nil) && (freeBytes > 0) {
-		err = file.WriteVectorAt([][]byte{make([]byte, reserveFileBytes)}, 0)
+		err = file.WriteVectorAt([][]byte{reserveContent[:]}, 0)
 	}
 	if err != nil {
 		return err
