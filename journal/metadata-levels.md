@@ -60,7 +60,7 @@ Sizes are in memtables. Each row adds to the previous one.
 
 Nothing collapsed without the page cache at the measured size. But a filter is read whole, and grows with its table. One read of a table with 100,000 rows
 loaded 174 KB of filter, index and data, and now loads under 16. By arithmetic, the filters of the second to last level of 1.8 TB would exceed the cache, so each put would load one.
-The last two levels therefore have no filter (`Get` never used that of the last), and index blocks have 4 KiB instead of 64.
+The last two levels therefore lost their filters (`Get` never used that of the last), and index blocks have 4 KiB instead of 64.
 
 **The cost is CPU in reads that miss the row cache.** With a block cache of 4% of the data:
 
@@ -69,12 +69,34 @@ The last two levels therefore have no filter (`Get` never used that of the last)
 | Before | 29 | 19 |
 | 12 sublevels, filters above the last level | 35 | 24 |
 | 16 sublevels | 36 | 26 |
-| No filter in the last two levels (kept; measured with index blocks of 16 KiB) | 41 | 30 |
+| No filter in the last two levels (kept for large stores; measured with index blocks of 16 KiB) | 41 | 30 |
 | Blocks of 16 KiB in the last level (rejected, although a snapshot took a quarter less CPU) | 48 | 29 |
 
 A paced put gains about as much in compactions as it loses in its read: 193 µs of a server's CPU against 191 with v0.4.0.
 `peak` at 3,000 ops/s took 77 to 80 s of the metadata servers' CPU with the new levels, and 76 to 83 with the old ones, in three alternating runs of 40 s.
 Its put p99 was 6.5 to 15.6 ms against 5.9 to 6.6, under a varying load of other processes. Those runs are too short to fill L0.
+
+### Filters while they fit
+
+The missing filter also cost stores whose filters would stay cached. The second to last level now has one while the database is at most 128 times `cache_size`.
+Pebble's policy of a level is fixed, so a larger database writes a filter of 69 bytes in which every bit is set. The cost does not depend on the number of servers.
+
+This replay has 800,000 synthetic puts of three rows, a memtable of 1 MiB and a cache of 8 MiB. Each row is one run on a loaded machine; repeated runs differed by 3%.
+
+| | Table bytes per put | Present key, µs | Absent key |
+|---|---|---|---|
+| About v0.4.0's options, with tables four times as large | 3,839 | 27 | 26 |
+| No filter in the last two levels | 1,844 | 52 | 54 |
+| A filter in the second to last (kept) | 1,903; 1,857 | 44; 43 | 43; 43 |
+| Also 24 sublevels, and a base level of 8 | 1,712 | 50 | 47 |
+| Instead a multiplier of 4 | 1,590 | 44 | 44 |
+| Instead tables of 1/8 in six levels | 1,741 | 47 | 44 |
+| Instead Snappy | 2,025 | 43 | 41 |
+| Instead twice the memtable | 1,563 | 40 | 41 |
+
+The filter returns a third of the loss. The rest is the price of the writes: a `Get` opens an iterator in each sorted run before it probes that run's filter, which was 31% of its profile.
+The lower multiplier probably gained because its new level was still filling; it lost in the first replay, and Pebble raises it in a large store anyway.
+Twice the memtable is better in both respects, but its allocation [blocks all commits](metadata-stalls.md), so it was not taken.
 
 ## Snapshots
 
@@ -97,9 +119,10 @@ that each group starts at its next heartbeat, within 500 ms; that was not verifi
 ## Safety
 
 - No format changes. v0.4.0 reads every table that these options produce: compression, block sizes and filters are recorded in each table. So nothing depends on the revision.
+- A filter can hide a row only by a false negative. The constant one has no clear bit, and a test reads it with Pebble's own policy, as v0.4.0 does. Each table chooses once, when its writer is created.
 - The disk's reserve assumes that L0 and the base level have under 64 memtables. They had 8 + 32, and now have 16 + 6.
 - A stream still reads from one iterator, has one chunk in flight, and checks its leadership before it sends each chunk.
   It returns only after the last reply, so Raft learns of a snapshot only once it is installed. Two buffers alternate, and none is reused after an error.
 - The receiver checks the order and range of every row, as before. The skipped checks match only keys with tag 0. Each table is synced before its ingestion.
 
-**Review.** A model that had not written the code read the levels and the pipelined stream against these points, and found no defect.
+**Review.** A model that had not written the code read the levels, without the optional filter, and the pipelined stream against these points, and found no defect.

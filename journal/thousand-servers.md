@@ -35,6 +35,21 @@ A sender gives up after 2 to 10 s and asks again, and its earlier request stayed
 
 "After" also has the idle ticks below. The queue grows only while the servers are overloaded, as in the first pair. The run of 1,000 servers was not repeated.
 
+## A storage server's memory
+
+The live heap of a server with 24 nearly empty disks was 15 MB, and the collector lets it double.
+
+| Part | KB for each disk | Change |
+|---|---|---|
+| The index's memtable | 270 | 32 KiB instead of 256. Each checkpoint is flushed at once, and a large one bypasses it |
+| Pebble's log writer, although the log is disabled | 110 | none; it has no option |
+| Its commit queue, manifest writer and empty cache | 100 | none |
+| Metrics | 18 | none |
+| Zeros for the reserve file, as garbage at each start | 512 | one static array |
+
+With both changes, 20 such servers had a mean of 22 MiB instead of 29 under a light load, and 27 instead of 33 after a cold start, in one run each.
+The map adds about 0.5 KB for each disk of the cluster. A storage server keeps all of it, since a recovery may ask for its copy.
+
 ## Idle shards
 
 Six servers with 4,096 shards and one operation a second used 2.46 cores before these changes, and 1.93 after. The guess that ticks were most of it was wrong:
