@@ -19,9 +19,9 @@ import (
 const (
 	// runBudgetBytes bounds the manifests in progress. Each weighs its size, within these bounds.
 	// A larger one is not kept in memory, but read again for each pass.
-	runBudgetBytes         = 256 << 20
+	runBudgetBytes         = 384 << 20
 	minManifestWeightBytes = 2 << 20
-	maxCachedManifestBytes = 32 << 20
+	maxCachedManifestBytes = 128 << 20
 	// runWindowCount bounds the files of a run that are in memory.
 	runWindowCount = 64 * 1024
 	// A manifest without any of its files may be the first object of a copy, for loneManifestDelay.
@@ -46,6 +46,10 @@ type runCopy struct {
 	// directoryFiles holds a file of each directory.
 	directoryFiles []runs.ManifestFile
 	fileCount      int
+	// windowVersions maps each path of the current window to the target's version that has its content.
+	// versions holds those of the earlier windows, in the order of the manifest.
+	windowVersions map[string]uint64
+	versions       []uint64
 	// lackingCount counts the files that neither site has. lackingPath is the first of them.
 	lackingCount int
 	lackingPath  string
@@ -80,7 +84,9 @@ func (r *runCopy) copyRun(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		r.content, err = io.ReadAll(reader)
+		content := bytes.NewBuffer(make([]byte, 0, r.manifest.source.Size+bytes.MinRead))
+		_, err = content.ReadFrom(reader)
+		r.content = content.Bytes()
 		_ = reader.Close()
 		if err != nil {
 			return err
@@ -157,29 +163,32 @@ func (r *runCopy) listKeys(files []runs.ManifestFile) []string {
 	return keys
 }
 
-// findMissingFiles returns the files whose content the target lacks, and the objects of all files.
+// findMissingFiles returns the files whose content the target lacks, and records the versions of the others.
 func (r *runCopy) findMissingFiles(
 	ctx context.Context, files []runs.ManifestFile,
-) (missing []runs.ManifestFile, _ []targetObject, _ error) {
+) (missing []runs.ManifestFile, _ error) {
 	objects, err := r.target.lookUpContents(ctx, r.listKeys(files))
 	if err != nil {
-		return nil, nil, lookupError{wrapSiteError("target", err)}
+		return nil, lookupError{wrapSiteError("target", err)}
 	}
 	for index, file := range files {
 		isStored, err := r.hasContent(ctx, objects[index], file.Size, file.Checksum)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if !isStored {
+		if isStored {
+			r.windowVersions[file.Path] = objects[index].Version
+		} else {
 			missing = append(missing, file)
 		}
 	}
-	return missing, objects, nil
+	return missing, nil
 }
 
 // storeFiles succeeds once the target has each of files, or after it has counted one that the source lacks.
 func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) error {
 	r.fileCount += len(files)
+	r.windowVersions = make(map[string]uint64, len(files))
 	files = slices.DeleteFunc(files, func(file runs.ManifestFile) bool {
 		isTooLong := len(r.directory)+len(file.Path) > objectio.MaxKeyBytes
 		if isTooLong {
@@ -193,7 +202,7 @@ func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) err
 		}
 		r.locks.waitForKey(ctx, r.directory+file.Path)
 	}
-	missing, _, err := r.findMissingFiles(ctx, files)
+	missing, err := r.findMissingFiles(ctx, files)
 	if err == nil {
 		err = r.countLackingFiles(ctx, missing)
 	}
@@ -209,6 +218,9 @@ func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) err
 	// The source's object is in parts, or has been replaced meanwhile.
 	for _, file := range missing {
 		r.recordLacking(file)
+	}
+	for _, file := range files {
+		r.versions = append(r.versions, r.windowVersions[file.Path])
 	}
 	return err
 }
@@ -250,7 +262,7 @@ func (r *runCopy) copyFiles(ctx context.Context, files []runs.ManifestFile) (mis
 			return nil, fmt.Errorf("its file %q: %w", it.key, it.err)
 		}
 	}
-	missing, _, err = r.findMissingFiles(ctx, files)
+	missing, err = r.findMissingFiles(ctx, files)
 	return missing, err
 }
 
@@ -261,7 +273,7 @@ func (r *runCopy) copyOwnShare(ctx context.Context, files []runs.ManifestFile) (
 	_, err := r.copyFiles(ctx, slices.DeleteFunc(slices.Clone(files), isOtherFile))
 	var deadline time.Time
 	for previousCount := len(files) + 1; err == nil; previousCount = len(files) {
-		files, _, err = r.findMissingFiles(ctx, files)
+		files, err = r.findMissingFiles(ctx, files)
 		if len(files) < previousCount {
 			var maxBytes int64
 			for _, file := range files {
@@ -280,15 +292,9 @@ func (r *runCopy) copyOwnShare(ctx context.Context, files []runs.ManifestFile) (
 // commitRun renews each file, if the target has intents, and then writes the manifest.
 func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, renew renewer) error {
 	renewFiles := func(ctx context.Context, files []runs.ManifestFile) error {
-		missing, objects, err := r.findMissingFiles(ctx, files)
-		if len(missing) > 0 {
-			return fmt.Errorf("%w: its file %q was replaced or deleted at the target",
-				objectio.ErrPreconditionFailed, missing[0].Path)
-		}
-		if err != nil {
-			return err
-		}
-		return renew(ctx, objects)
+		versions := r.versions[:len(files)]
+		r.versions = r.versions[len(files):]
+		return renew(ctx, r.listKeys(files), versions)
 	}
 	if renew != nil {
 		_, err := r.forEachWindow(ctx, renewFiles)

@@ -38,8 +38,9 @@ type Target interface {
 	deleteObjects(ctx context.Context, objects []targetObject) (errorsByKey map[string]error, _ error)
 }
 
-// renewer makes objects immutable, and fails the deletes that are in transit.
-type renewer func(ctx context.Context, objects []targetObject) error
+// renewer makes a version of each key immutable, and fails the deletes that are in transit.
+// It fails with ErrPreconditionFailed unless those versions are current.
+type renewer func(ctx context.Context, keys []string, versions []uint64) error
 
 // targetBucket describes the result of Target.openBucket.
 type targetBucket struct {

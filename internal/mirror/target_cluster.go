@@ -188,7 +188,7 @@ func (t *clusterTarget) putPlan(
 
 func (t *clusterTarget) updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error {
 	if source.IsImmutable && !object.IsImmutable {
-		err := t.renewObjects(ctx, []targetObject{object})
+		err := t.renewObjects(ctx, []string{object.Key}, []uint64{object.Version})
 		if err != nil {
 			return err
 		}
@@ -207,15 +207,15 @@ func (t *clusterTarget) runWithIntent(
 	})
 }
 
-func (t *clusterTarget) renewObjects(ctx context.Context, objects []targetObject) error {
-	members := make([]*protocol.RenewMember, len(objects))
-	for index, object := range objects {
-		members[index] = &protocol.RenewMember{Key: object.Key, Version: object.Version}
+func (t *clusterTarget) renewObjects(ctx context.Context, keys []string, versions []uint64) error {
+	members := make([]*protocol.RenewMember, len(keys))
+	for index, key := range keys {
+		members[index] = &protocol.RenewMember{Key: key, Version: versions[index]}
 	}
 	isRenewed, err := t.objects.RenewBatch(ctx, t.bucket.Name, members, true)
 	if (err == nil) && slices.Contains(isRenewed, false) {
 		return fmt.Errorf("%w: %q was replaced or deleted at the target",
-			objectio.ErrPreconditionFailed, objects[slices.Index(isRenewed, false)].Key)
+			objectio.ErrPreconditionFailed, keys[slices.Index(isRenewed, false)])
 	}
 	return err
 }
