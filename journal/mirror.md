@@ -34,7 +34,7 @@ If Q's upload existed when P listed the uploads, P has aborted it. Otherwise Q l
 
 **An absent key has no version,** so `if_absent` cannot tell "never written" from "deleted". Only the delay of the deletes bounds that race. The manual states this boundary.
 
-**Runs.** At a cluster, the mirror is a committer and a deleter of [the run protocol](../docs/formats/manifest.md#commit-and-removal): it finds a version with the content of each file, opens the intent, renews those versions,
+**Runs.** At a cluster, the mirror is a committer and a deleter of [the run protocol](../docs/formats/manifest.md#commit-and-removal): it opens the intent, finds a version with the content of each file, renews that,
 and commits on that intent. It deletes through `runfence.Deleter`, and ignores a manifest only after it has removed that manifest's files from the set.
 The manifest's bytes are kept, with the source's version numbers. A reader trusts those only for multipart objects, and the mirror writes none at a cluster.
 

@@ -23,7 +23,7 @@ const (
 	minManifestWeightBytes = 2 << 20
 	maxCachedManifestBytes = 128 << 20
 	// runWindowCount bounds the files of a run that are in memory.
-	runWindowCount = 64 * 1024
+	runWindowCount = 32 * 1024
 	// A manifest without any of its files may be the first object of a copy, for loneManifestDelay.
 	loneManifestDelay = time.Minute
 	// A run waits for the files of other shares until none has arrived for takeoverDelay,
@@ -47,7 +47,7 @@ type runCopy struct {
 	directoryFiles []runs.ManifestFile
 	fileCount      int
 	// windowVersions maps each path of the current window to the target's version that has its content.
-	// versions holds those of the earlier windows, in the order of the manifest.
+	// versions holds those that await their renewal, in the order of the manifest.
 	windowVersions map[string]uint64
 	versions       []uint64
 	// lackingCount counts the files that neither site has. lackingPath is the first of them.
@@ -92,19 +92,18 @@ func (r *runCopy) copyRun(ctx context.Context) error {
 			return err
 		}
 	}
-	isManifest, err := r.forEachWindow(ctx, r.storeFiles)
+	isManifest, err := r.forEachWindow(ctx, r.recordDirectories)
 	if err != nil {
 		return err
 	}
-	if !isManifest || (r.fileCount == 0) || ((r.lackingCount > 0) && r.isSavedManifest()) {
+	if !isManifest || (r.fileCount == 0) {
 		return r.putManifest(ctx)
-	}
-	if r.lackingCount > 0 {
-		return fmt.Errorf("%w: %d of its %d files are absent or differ, such as %q",
-			errRunIncomplete, r.lackingCount, r.fileCount, r.lackingPath)
 	}
 	err = r.target.runWithIntent(ctx, r.manifest.key, r.directoryFiles,
 		func(condition objectio.Condition, renew renewer) error { return r.commitRun(ctx, condition, renew) })
+	if errors.Is(err, errRunIncomplete) && (r.lackingCount > 0) && r.isSavedManifest() {
+		return r.putManifest(ctx)
+	}
 	if err == nil {
 		r.status.updateCounters(func(s *Status) { s.CopiedRunCount++ })
 		r.options.Logger.Info("copied a run", "key", r.manifest.key, "file_count", r.fileCount)
@@ -185,9 +184,18 @@ func (r *runCopy) findMissingFiles(
 	return missing, nil
 }
 
+func (r *runCopy) recordDirectories(_ context.Context, files []runs.ManifestFile) error {
+	r.fileCount += len(files)
+	for index, file := range files {
+		if (index == 0) || (path.Dir(file.Path) != path.Dir(files[index-1].Path)) {
+			r.directoryFiles = append(r.directoryFiles, runs.ManifestFile{Path: strings.Clone(file.Path)})
+		}
+	}
+	return nil
+}
+
 // storeFiles succeeds once the target has each of files, or after it has counted one that the source lacks.
 func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) error {
-	r.fileCount += len(files)
 	r.windowVersions = make(map[string]uint64, len(files))
 	files = slices.DeleteFunc(files, func(file runs.ManifestFile) bool {
 		isTooLong := len(r.directory)+len(file.Path) > objectio.MaxKeyBytes
@@ -196,10 +204,7 @@ func (r *runCopy) storeFiles(ctx context.Context, files []runs.ManifestFile) err
 		}
 		return isTooLong
 	})
-	for index, file := range files {
-		if (index == 0) || (path.Dir(file.Path) != path.Dir(files[index-1].Path)) {
-			r.directoryFiles = append(r.directoryFiles, runs.ManifestFile{Path: strings.Clone(file.Path)})
-		}
+	for _, file := range files {
 		r.locks.waitForKey(ctx, r.directory+file.Path)
 	}
 	missing, err := r.findMissingFiles(ctx, files)
@@ -289,18 +294,31 @@ func (r *runCopy) copyOwnShare(ctx context.Context, files []runs.ManifestFile) (
 	return files, err
 }
 
-// commitRun renews each file, if the target has intents, and then writes the manifest.
+// commitRun stores each file, renews it if the target has intents, and then writes the manifest.
 func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, renew renewer) error {
 	renewFiles := func(ctx context.Context, files []runs.ManifestFile) error {
 		versions := r.versions[:len(files)]
 		r.versions = r.versions[len(files):]
 		return renew(ctx, r.listKeys(files), versions)
 	}
-	if renew != nil {
-		_, err := r.forEachWindow(ctx, renewFiles)
-		if err != nil {
+	// A renewal makes a file immutable. Those of a published run are that already, and need not wait for the last one.
+	renewsEarly := (renew != nil) && r.manifest.source.IsImmutable && runs.MayBeRunManifest(r.manifest.source)
+	_, err := r.forEachWindow(ctx, func(ctx context.Context, files []runs.ManifestFile) error {
+		err := r.storeFiles(ctx, files)
+		if (err != nil) || !renewsEarly || (r.lackingCount > 0) {
 			return err
 		}
+		return renewFiles(ctx, files)
+	})
+	if (err == nil) && (r.lackingCount > 0) {
+		return fmt.Errorf("%w: %d of its %d files are absent or differ, such as %q",
+			errRunIncomplete, r.lackingCount, r.fileCount, r.lackingPath)
+	}
+	if (err == nil) && (renew != nil) && !renewsEarly {
+		_, err = r.forEachWindow(ctx, renewFiles)
+	}
+	if err != nil {
+		return err
 	}
 	// Hours may have passed, and a run that the source has removed would block its successor.
 	current, err := r.source.Stat(ctx, r.options.Bucket, r.manifest.key)
