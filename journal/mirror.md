@@ -48,3 +48,32 @@ Without that rule, `--overwrite` would have replaced the writes that were not ye
 
 A follower is one watcher, and lists one key every 10 s, which is one request to each metadata server. A comparison lists the prefix, and looks each key up in batches at both sites.
 A server that is down costs what it costs any client. While a shard of either site has no leader, each batch with one of its keys waits, so the mirror stops and its lag grows.
+
+## Speed
+
+The kernel had no netem, and a proxy that ends each TCP connection would hide the congestion windows. So `tools/wanlink` delays the packets of a TUN device. Its link has 125 MB/s
+and a round trip of 50 ms. One TCP connection reaches 54 MB/s there, bound by its send buffer, so the baseline is eight. The figures of this table are single runs on a busy machine, with about 1 GB,
+unless they are marked. Samples of the link's rate, twice a second, showed each cause.
+
+| Change | Before | After, MB/s | Cause |
+|---|---|---|---|
+| Read 128 MiB ahead instead of 32 | 65 to 74 | 80 to 83 | One large file: a loss on one connection stalls the whole window. |
+| List the source by shard | 68 | 60 | A merged page has 1,000 keys, which is about 100 MB/s of 8 KiB files. The link then was full, but all batches ended together, and it idled while they were written. |
+| Read three batches at a time (removed by the next commit) | 60 | 64 | Each batch waited for its slowest read, and the link was a quarter idle. |
+| Start the reads batch by batch, within 48 MiB | 64 | 73 | The link stays full. The rest is the start and the commit. |
+| Keep a manifest of 128 MiB; renew without a second lookup (2 GB) | 85 | 91 | The manifest had crossed the link three times. |
+| Renew during the copy (2 GB) | 91 | 89 | The idle 2 s at the end vanished, but that run had 14% more bytes on the link, probably hedges. |
+| The last two together, idle machine, three alternating runs | 87 (85–87) | 102 (101–102) | |
+| S3: listings instead of two of the three requests of a small file | 10 | 17 | |
+
+What remains:
+
+- **A cluster as the target, from the source's site,** cannot exceed 67% at 4+2, and reaches 64%. Coding at the target is what its gateway does, or a mirror that runs there.
+- **Small files to an S3 store** need 11,500 puts a second for the target, and reach 5,800. The mirror spends 0.5 ms of CPU time on each, and shared 12 cores with both clusters.
+  Whether those cores or the gateway's commits bound it was not separated. Archives of small files would be no run at the target.
+- **One large file** still loses about 2 s to slow start, and dips after losses.
+
+## Wrong guesses
+
+- `--adopt` skipped an object whose stamp named the target, as all others do, so a key that was written during a failover stayed a conflict for good. The test of the manual's procedure found that.
+- A batch held the locks of all its keys until its last large object was copied, which delayed unrelated runs.

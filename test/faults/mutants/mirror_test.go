@@ -25,7 +25,7 @@ func TestEachRuleOfTheMirrorHasAFailingTest(t *testing.T) {
 			"((sourceHash != targetHash) && false)", "TestRunPublishedAtBothSitesIsNoConflict"),
 		"commit-on-intent": newRule("mirror/run.go", "r.manifest.condition = condition", "",
 			"TestPausedCommitOfRunFailsAfterRemovalOfItsFiles"),
-		"run-needs-all-files": newRule("mirror/run.go", "(err == nil) && (r.lackingCount > 0) {", "false {",
+		"run-needs-all-files": newRule("mirror/run.go", "r.lackingCount++", "",
 			"TestIncompleteRunGetsNoManifest"),
 		"foreign-content-stays": newRule("mirror/decide.go", "case !isFromTarget:", "case false:",
 			"TestOtherContentIsReportedAndKept"),
