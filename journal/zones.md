@@ -38,3 +38,6 @@ It ends the outage in which a rack failed just after another had returned or dur
 - The first spreader searched all disks for each stripe of an earlier coding that no zones can hold, in every pass. It now compares the coding with the zones first.
 - At first every put waited those 0.3 s until the map had the zone as down. With 45 servers that took at most 1.1 s, because a client soon knows each silent server. With 999 on an idle machine, the longest operation took 5.1, 5.0 and 6.1 s,
   and 44, 124 and 214 of 28,000 were refused as overloaded: the client's admission window takes a latency above 150 ms for congestion. A client now remembers the silent zone until it answers (`TestLargeSilentZoneFailsNoPut`).
+- That fix ended the refusals, and p99 fell from 2.2, 2.1 and 2.4 s to 0.46, 1.56 and 0.41 s, in shorter runs on a host that was contended in the last two. The longest operation still took 5.2, 4.4 and 4.0 s.
+  That is about the time until the map has the zone as down, so some operation still waits for the map. It is not known whether it is a get or a put. A stripe's limit of k+m hedges and the hedge budget are the first suspects.
+  The figures for a killed zone, and those with 45 servers, are from before the fix. A run with 450 servers on 8 loaded cores failed two thirds of its operations; it was already slow without a fault, and was not analysed.
