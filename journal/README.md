@@ -88,6 +88,7 @@ Start with [the commit protocol](commit-protocol.md).
 ## The client
 
 - [The mount](mount.md)
+- [Mirroring to a second site](mirror.md)
 - [One extent reader](extent-reader.md)
 - [Client transfers: memory, pipelining and runs](client-transfers.md)
 - [Large transfers](large-transfers.md)
