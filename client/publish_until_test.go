@@ -14,7 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/testing/instrument"
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
@@ -379,5 +382,84 @@ func TestPublishUntilFailsIfItsMarkerIsRemovedDuringTheLastPass(t *testing.T) {
 		require.ErrorIs(t, p.err, client.ErrFileChanged)
 		require.ErrorContains(t, p.err, "marker")
 		require.Zero(t, f.countKeys(bucket))
+	})
+}
+
+// startPublisherThatLosesItsCommit returns once a try has failed, because the commit of the manifest got no reply.
+// With isCommitted, the request has arrived. The publisher stays disconnected until the network is healed.
+func (f *fixture) startPublisherThatLosesItsCommit(directory string, isCommitted bool) *publisher {
+	writeAt(f.t, filepath.Join(directory, "reads"), 0, 100)
+	writeMarker(f.t, directory)
+	store := f.newInterceptedClient(protocol.Method_PROPOSE, runs.ManifestContentType, func() {
+		for _, node := range f.ListNodes(config.RoleMetadata) {
+			f.Network.Block(node.Config.Name, "intercepted")
+			if !isCommitted {
+				f.Network.Block("intercepted", node.Config.Name)
+			}
+		}
+		time.AfterFunc(time.Second, func() { f.Network.ResetConnections("intercepted") })
+	})
+	p := f.startPublisher(store, bucket, directory, client.PublishOptions{})
+	time.Sleep(time.Minute)
+	_, err := f.store.Stat(f.ctx, bucket, "run/manifest.json")
+	require.Equal(f.t, isCommitted, err == nil)
+	return p
+}
+
+func TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit(t *testing.T) {
+	for name, endPublisher := range map[string]func(f *fixture, p *publisher, directory string){
+		"cancellation": func(_ *fixture, p *publisher, _ string) { p.cancel() },
+		"removed marker": func(f *fixture, _ *publisher, directory string) {
+			require.NoError(f.t, os.Remove(filepath.Join(directory, instrument.MarkerName)))
+			f.Network.Heal()
+		},
+		"changed file": func(f *fixture, _ *publisher, directory string) {
+			writeAt(f.t, filepath.Join(directory, "reads"), 0, 200)
+			f.Network.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				directory := t.TempDir()
+				p := f.startPublisherThatLosesItsCommit(directory, true)
+				endPublisher(f, p, directory)
+				p.done.Wait()
+				require.ErrorIs(t, p.err, client.ErrOutcomeUnknown)
+				for _, refusal := range []error{
+					client.ErrUnavailable, client.ErrFileChanged, client.ErrPreconditionFailed,
+				} {
+					require.NotErrorIs(t, p.err, refusal)
+				}
+				failure, _ := errors.AsType[*client.Error](p.err)
+				outcome, err := f.store.Resolve(f.ctx, failure.Bucket, failure.Key, failure.WriteID)
+				require.NoError(t, err)
+				require.Equal(t, client.OutcomeCommitted, outcome.Kind)
+			})
+		})
+	}
+}
+
+func TestPublishUntilSucceedsAfterAnUnansweredCommit(t *testing.T) {
+	for _, isCommitted := range []bool{true, false} {
+		t.Run(fmt.Sprint(isCommitted), func(t *testing.T) {
+			runInCluster(t, func(t *testing.T, f *fixture) {
+				directory := t.TempDir()
+				p := f.startPublisherThatLosesItsCommit(directory, isCommitted)
+				f.Network.Heal()
+				f.requirePublished(p, bucket, directory)
+			})
+		})
+	}
+}
+
+func TestPublishUntilReportsARefusalAfterACommitThatNeverArrived(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		directory := t.TempDir()
+		p := f.startPublisherThatLosesItsCommit(directory, false)
+		require.NoError(t, os.Remove(filepath.Join(directory, instrument.MarkerName)))
+		f.Network.Heal()
+		p.done.Wait()
+		require.ErrorIs(t, p.err, client.ErrFileChanged)
+		require.NotErrorIs(t, p.err, client.ErrOutcomeUnknown)
 	})
 }

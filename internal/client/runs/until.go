@@ -53,6 +53,8 @@ type follower struct {
 	nextWarningAt time.Time
 	// isRereadReported is set once errNoChangeTime has been reported.
 	isRereadReported bool
+	// unansweredCommit is the error of a try whose manifest may have been committed, or nil.
+	unansweredCommit *objectio.Error
 }
 
 // publishUntil stages the directory until its marker exists, and then publishes it. It outlasts outages and changes.
@@ -62,9 +64,22 @@ func (p *publication) publishUntil(ctx context.Context, directory string) (RunIn
 	if err != nil {
 		return RunInfo{}, err
 	}
+	run, err := f.repeatTries(ctx)
+	if (err != nil) && (f.unansweredCommit != nil) {
+		return RunInfo{}, f.explainUnansweredCommit(ctx, err)
+	}
+	return run, err
+}
+
+// repeatTries returns the result of the last try.
+func (f *follower) repeatTries(ctx context.Context) (run RunInfo, err error) {
 	for retryIndex := 0; ; retryIndex++ {
 		startTime := time.Now()
-		run, err := f.followAndPublish(ctx)
+		err = f.resolveCommit(ctx)
+		if err == nil {
+			run, err = f.followAndPublish(ctx)
+			f.recordUnansweredCommit(err)
+		}
 		if (ctx.Err() != nil) || !isRetriedByFollower(err) {
 			return run, err
 		}
@@ -72,14 +87,51 @@ func (p *publication) publishUntil(ctx context.Context, directory string) (RunIn
 		if time.Since(startTime) > warningInterval {
 			retryIndex = 0
 		}
-		if (p.stager != nil) && errors.Is(err, objectio.ErrFileChanged) {
-			p.stager.forgetEntries(func(state localfile.State) bool { return state.MayBeMapped })
+		if (f.stager != nil) && errors.Is(err, objectio.ErrFileChanged) {
+			f.stager.forgetEntries(func(state localfile.State) bool { return state.MayBeMapped })
 		}
 		err = async.Sleep(ctx, async.ComputeBackoff(retryIndex, markerPollInterval, maxRetryDelay))
 		if err != nil {
 			return RunInfo{}, objectio.ConvertLocalError(ctx, err)
 		}
 	}
+}
+
+// recordUnansweredCommit keeps err if it leaves the outcome of a write of the manifest unknown.
+func (f *follower) recordUnansweredCommit(err error) {
+	failure, isWrapped := errors.AsType[*objectio.Error](err)
+	isManifestWrite := isWrapped && (failure.Key == joinKey(f.prefix, ManifestName)) && !failure.WriteID.IsZero()
+	isUnknown := errors.Is(err, objectio.ErrOutcomeUnknown) || errors.Is(err, objectio.ErrWriteIDExpired)
+	if isManifestWrite && isUnknown && (f.unansweredCommit == nil) {
+		f.unansweredCommit = failure
+	}
+}
+
+// resolveCommit clears f.unansweredCommit if that write can no longer take effect. It fails only in an outage.
+func (f *follower) resolveCommit(ctx context.Context) error {
+	commit := f.unansweredCommit
+	if commit == nil {
+		return nil
+	}
+	outcome, err := f.client.objects.Resolve(ctx, commit.Bucket, commit.Key, commit.WriteID)
+	if errors.Is(err, objectio.ErrOutcomeUnknown) && !errors.Is(err, objectio.ErrClosed) {
+		return err
+	}
+	if (err == nil) && (outcome.Kind != objectio.OutcomeCommitted) {
+		f.unansweredCommit = nil
+	}
+	return nil
+}
+
+// explainUnansweredCommit does not wrap lastErr, whose sentinel may mean that the call has committed nothing.
+func (f *follower) explainUnansweredCommit(ctx context.Context, lastErr error) error {
+	failure := *f.unansweredCommit
+	failure.Err = fmt.Errorf("%w: an earlier try may have committed the manifest, and the last one failed: %s",
+		objectio.ErrOutcomeUnknown, lastErr.Error())
+	if ctx.Err() != nil {
+		failure.Err = errors.Join(failure.Err, ctx.Err())
+	}
+	return &failure
 }
 
 func (f *follower) parseArguments(directory string) (err error) {

@@ -76,6 +76,10 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			substitution{untilPath, `if !f.marker.findMarker(ctx, "", true) {`, "if false {"},
 			"./client", "TestPublishUntilFailsIfItsMarkerIsRemoved",
 		},
+		"unanswered-commit": {
+			substitution{untilPath, "if (err != nil) && (f.unansweredCommit != nil) {", "if false {"},
+			"./client", "TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit",
+		},
 		"staging-without-deletes": {
 			substitution{stagedPath, "(!mayDelete || p.isWriteOnce())", "mayDelete && false"},
 			"./client", "TestGrowingFileDoesNotBlockAPrefixWithoutDeletes",

@@ -105,8 +105,7 @@ func (c runCaller) publishRun(source runSource, options client.PublishOptions) e
 			// Before the marker, any manifest is a conflict.
 			operation.StoredContents = append(operation.StoredContents, source.name)
 		}
-	case errors.Is(err, client.ErrUnavailable) && (options.Until == ""):
-		// With Until, an earlier try of the call may have had an unknown outcome.
+	case errors.Is(err, client.ErrUnavailable):
 		operation.Result = history.Refused
 	}
 	c.checkRunWriteError(operation, err)
