@@ -39,7 +39,7 @@ within the same leadership. A candidate that turns out to be no first open conti
 **The reply** waits for the round and for a majority's copy, as before.
 
 **The decision** equals that of `CheckLookups`. The row has neither `first_version_unix_ms` nor `content_changed_unix_ms`, so the key has had no other
-version for longer than a session lasts, also before a delete. The shard has had no recovery for as long. So no replica holds or has lost a session with other
+version for longer than a session lasts, also before a delete. The shard has recorded its deletes, and has had no recovery, for as long. So no replica holds or has lost a session with other
 content or parts, and no query can lead to a refusal or a deferred reopen. One query would change the stored flags: a whole GET of `aws s3` continues a
 large object's session. That case is no first open. The insertion is atomic, and fails if another request has started the session.
 
@@ -50,4 +50,7 @@ rules hold under it. In particular, V is the key's first version, so it replaces
 
 **Cost at 1,000 servers with one down.** The messages are the same or fewer, and involve only one shard's replicas. A whole GET of `aws s3` that is no first open reads its row twice.
 
-**Tests.** `internal/gateway/first_open_test.go`. Three mutants drop the wait for the copy, the round's result and the condition of one version.
+**Tests.** `internal/gateway/first_open_test.go`. Four mutants drop the wait for the copy, the round's result, the condition of one version and that of recorded deletes.
+
+**Review.** A model that had not written the code found that "also before a delete" holds only from revision 4, which gave [a wrong answer during an upgrade](bugs/first-open-misses-unrecorded-delete.md). That is fixed.
+It found no other defect in the order of the row, the copy and the round. It ran no real tool.

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 const metadataRoundTrip = 20 * time.Millisecond
@@ -97,4 +98,28 @@ func TestWholeGetThatIsNoFirstOpenReadsItsRowAgain(t *testing.T) {
 			require.Equal(t, fill, newReader.send("GET /runs/key", nil).requireOK().body[999])
 		}
 	})
+}
+
+// Before Revision4, the row of a key that is written again does not show its deleted version.
+func TestRepeatedGetOfRecreatedKeyIsRefusedDuringAnUpgrade(t *testing.T) {
+	for isolatedIndex := range 3 {
+		t.Run(fmt.Sprint(isolatedIndex), func(t *testing.T) {
+			runWithOptions(t, "http", simcluster.UseMinRevision, func(f *fixture) {
+				f.overwriteKey()
+				f.send("HEAD /runs/key", nil).requireOK()
+				time.Sleep(10 * time.Second)
+				leader := f.getLeader("key")
+				// The follower that misses the session may be the next leader.
+				isolated := f.cluster.ListNodes(config.RoleMetadata)[isolatedIndex]
+				if isolated != leader {
+					f.cluster.Network.Block(leader.Config.Name, isolated.Config.Name)
+				}
+				reader := f.withUserAgent(awsCopyAgent)
+				reader.send("HEAD /runs/key", nil).requireOK()
+				leader.PowerOff()
+				f.recreateSmallKey(1)
+				reader.requireRefusal()
+			})
+		})
+	}
 }

@@ -21,6 +21,10 @@ func (c *lookupCall) mayBeFirstOpen() bool {
 
 // startFirstOpen follows the read of the row. If it returns false, it has done nothing.
 func (c *lookupCall) startFirstOpen() (isStarted bool) {
+	// The row may then show one version although a session holds a deleted one.
+	if c.provisionalRead.machine.GetStats().MayLackRemovals {
+		return false
+	}
 	l := &c.lookups[0]
 	open := &firstOpen{call: c}
 	guarded := rangeguard.Lookup{Request: l.request, Response: l.response, Err: l.err}

@@ -111,6 +111,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [`publish` still timed out at 6 MB/s, and with a high concurrency](run-window-never-shrinks.md)
 - [Publishers of different directories at one path left a write-once prefix unusable](same-path-publishers-block-prefix.md)
 - [A second publisher of a nested directory released the first one's claim](second-publisher-releases-live-claim.md)
+- [`Publish` with `Until` reported a refusal after it had committed](until-forgets-unanswered-commit.md)
 
 ## The run check and removal of runs
 
@@ -362,6 +363,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [An abandoned request reopened a key in mid-read](abandoned-open-reopens-key.md)
 - [New pyarrow scans got 412 long after an overwrite](dataset-scan-refused-after-overwrite.md)
 - [A delete during an opening request let a reader mix two contents](delete-during-reopen-mixes-ranges.md)
+- [During an upgrade, a repeated GET continued in a recreated key](first-open-misses-unrecorded-delete.md)
 - [An ignored open let a download mix two versions](ignored-open-mixes-versions.md)
 - [A leader's crash lost the reopen by a reader's own put](leader-crash-loses-own-reopen.md)
 - [A leader's crash let downloads mix versions](leader-crash-mixes-ranges.md)

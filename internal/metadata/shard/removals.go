@@ -13,6 +13,18 @@ func (t *transaction) makeRemovalKey(period uint64) rowKey {
 	return t.makeKey(tableRemovals).addUint64(period).addBucketID(t.command.BucketId).addKeyDigest(t.command.Key)
 }
 
+// beginRemovalRecords precedes an increase of the shard's revision to that of the command.
+func (t *transaction) beginRemovalRecords() {
+	reachesRevision4 := (t.getRevision() < protocol.Revision4) && (t.command.Revision >= protocol.Revision4)
+	if reachesRevision4 && (t.state.MaxRemovedUnixMs != 0) {
+		t.state.UnrecordedRemovalEndMs = t.state.ShardTimeMs + maxSessionAgeMs
+	}
+}
+
+func (s *Shard) mayLackRemovals() bool {
+	return (s.getRevision() < protocol.Revision4) || (s.state.ShardTimeMs < s.state.UnrecordedRemovalEndMs)
+}
+
 // recordRemoval follows the removal of the current version of the command's key.
 func (t *transaction) recordRemoval(removed *protocol.Object) {
 	if t.getRevision() < protocol.Revision4 {

@@ -68,6 +68,8 @@ type Stats struct {
 	IsFollowedByBackup bool
 	// ConcentratedStripeCount counts the marked stripes. They include all that are concentrated under ScannedZoneEpoch.
 	ConcentratedStripeCount, ScannedZoneEpoch uint64
+	// MayLackRemovals reports that a read session may hold a deleted version, of which its key's row has no trace.
+	MayLackRemovals bool
 	// IsIdle reports that the next tick may claim MaxIdleTickElapsedMs, unless another command precedes it.
 	IsIdle bool
 	// HasMoreWork reports that the last tick reached its work limit, so the next one should not wait.
@@ -183,6 +185,7 @@ func (s *Shard) Publish() {
 	stats.ScannedZoneEpoch = s.state.ScannedZoneEpoch
 	stats.HasMoreWork = s.state.HasMoreWork
 	stats.IsIdle = s.state.IsIdle
+	stats.MayLackRemovals = s.mayLackRemovals()
 	s.published.Store(&stats)
 	s.publishCachedRows()
 	if len(s.changedKeys) > 0 && s.onKeysChanged != nil {
@@ -273,6 +276,7 @@ func (t *transaction) finishCommand(memberIndex int) {
 func (t *transaction) raiseRevision() {
 	version := t.command.Revision + 1
 	if version > t.state.FormatVersion {
+		t.beginRemovalRecords()
 		t.state.FormatVersion = version
 		t.saveState()
 	}

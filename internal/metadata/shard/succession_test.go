@@ -85,3 +85,20 @@ func TestRemovalIsNotRecordedBelowRevision4(t *testing.T) {
 	require.Zero(t, r.countRemovals())
 	require.Zero(t, r.shard.state.RemovalEndPeriod)
 }
+
+func TestUnrecordedRemovalIsReportedUntilItsReadSessionsHaveExpired(t *testing.T) {
+	for _, hasRemoval := range []bool{true, false} {
+		r := newReplicaAtRevision(t, protocol.Revision3)
+		r.putObject("key")
+		if hasRemoval {
+			r.requireOutcome(kindCommitted, r.newDelete("key"))
+		}
+		require.True(t, r.shard.GetStats().MayLackRemovals)
+		r.revision = protocol.Revision4
+		r.advanceTime(maxSessionAgeMs - 1)
+		r.reload()
+		require.Equal(t, hasRemoval, r.shard.GetStats().MayLackRemovals)
+		r.advanceTime(1)
+		require.False(t, r.shard.GetStats().MayLackRemovals)
+	}
+}

@@ -71,6 +71,10 @@ func TestEachRuleOfFirstOpensHasAFailingTest(t *testing.T) {
 			substitution{callFile, "err = o.call.checkProvisionalRound(err)", "err = nil"},
 			gatewayPackage, "TestDeposedLeaderAnswersNoFirstOpen",
 		},
+		"unrecorded-removal": {
+			substitution{callFile, "if c.provisionalRead.machine.GetStats().MayLackRemovals {", "if false {"},
+			gatewayPackage, "TestRepeatedGetOfRecreatedKeyIsRefusedDuringAnUpgrade",
+		},
 		"one-version": {
 			substitution{guardDirectory + "first_open.go", " || !hasHadOneVersion(l.Response.Object)", ""},
 			gatewayPackage, "TestOpenAfterLostSessionIsDeferredLikeReopen",

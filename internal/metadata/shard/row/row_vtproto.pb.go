@@ -49,6 +49,7 @@ func (m *State) CloneVT() *State {
 	r.LastCommitMs = m.LastCommitMs
 	r.CommitMarginMs = m.CommitMarginMs
 	r.RemovalEndPeriod = m.RemovalEndPeriod
+	r.UnrecordedRemovalEndMs = m.UnrecordedRemovalEndMs
 	r.ConcentratedStripeCount = m.ConcentratedStripeCount
 	r.ScannedZoneEpoch = m.ScannedZoneEpoch
 	r.IsIdle = m.IsIdle
@@ -790,6 +791,9 @@ func (this *State) EqualVT(that *State) bool {
 		return false
 	}
 	if this.RemovalEndPeriod != that.RemovalEndPeriod {
+		return false
+	}
+	if this.UnrecordedRemovalEndMs != that.UnrecordedRemovalEndMs {
 		return false
 	}
 	if this.ConcentratedStripeCount != that.ConcentratedStripeCount {
@@ -1574,6 +1578,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.UnrecordedRemovalEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedRemovalEndMs))
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.RemovalEndPeriod != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalEndPeriod))
@@ -3372,6 +3383,9 @@ func (m *State) SizeVT() (n int) {
 	if m.RemovalEndPeriod != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalEndPeriod))
 	}
+	if m.UnrecordedRemovalEndMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnrecordedRemovalEndMs))
+	}
 	if m.ConcentratedStripeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConcentratedStripeCount))
 	}
@@ -4651,6 +4665,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RemovalEndPeriod |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 311:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedRemovalEndMs", wireType)
+			}
+			m.UnrecordedRemovalEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedRemovalEndMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
