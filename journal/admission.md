@@ -169,3 +169,5 @@ It now has 15 again, and counts only the lease polls apart. A trace showed the c
 Less traffic only made the failure rarer. The chosen rule detects an overload up to 0.7 s later while steps are slow. The model's overload tests pass with it; the overload benchmark was not repeated.
 
 **Review.** A model that had not written the code read the rule of one more latency, and found no defect.
+
+**Review.** Another model found the tests at least as strict as before: one poll a second was added to the rate, and is now exempt only if it is sent. It did not repeat the runs.

@@ -56,3 +56,6 @@ only for the message about a leaked iterator.
 
 The race detector now sees 15 minutes of faults in place of 11, on several topologies, with TLS, flash, zones and a recovery, which it did not see before.
 The long faults still outlast the lease and the repair delay. The simulation with default timers is unchanged in `make test`.
+
+**Review.** A model that had not made the change found every check and limit unchanged, and Pebble's copy different only in that trace. One thing is lost: the race detector no longer sees the default timers.
+It did not run the race simulations.

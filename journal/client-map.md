@@ -44,6 +44,8 @@ They rose to 50,000 disks and 32,000 keys. The old byte limit existed so that a 
 A larger entry would have touched the log, the transport and their memory bounds. Instead, a plan changes at most 1 MiB of disks, and a batch has at most 128 changes.
 Only the three requests with which a recovery installs a map may exceed 4 MiB.
 
+**Review.** A model that had not written the code read the bound of 0.5 MiB on each of the three later steps of a plan. Each step deselects its disks, so the next plans finish it. It did not measure the largest plan.
+
 ## What a change costs
 
 - Space updates that are not urgent were unbounded. In a young cluster nearly every disk changes by 2% in 10 s, which sent the map to every process. Now 512 disks take turns.

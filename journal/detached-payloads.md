@@ -87,6 +87,9 @@ Three things differ from TLS, and none gives an attacker content or influence.
 A proxy in `payload_cipher_test.go` records, changes, reorders, repeats, truncates, replays, reflects and transplants segments in both directions. Four mutants remove the tag check, the counter,
 the separate labels and the change of keys.
 
+**Review.** A model that had not written the code checked the key derivation, the nonces, the limits, the binding of lengths, cancelled and discarded frames, and that a failed read of a file stages no plaintext.
+It found no weakness. The tag can move a receive buffer into the next size class, which is up to a quarter larger. This was a reading, without a formal analysis, fuzzing or a human cryptographer.
+
 ### Why a MAC alone is weaker
 
 A GMAC under an exported key stops forgery by another reader. But the recorded ciphertext is then protected by the span's key alone, which lasts as long as the object and is in every backup.

@@ -67,6 +67,9 @@ A model that wrote neither the store nor the harness read every commit to it up 
 | Only impairments of the last 10 s excuse `ErrUnreadable` (`85853b8`) | No failure | Stricter |
 | Accept `ErrWriteIDExpired` when a settled write is resolved again (`85853b8`) | Only with the 48 s retention | **No:** it applied to every run. It is now limited to runs with a short retention |
 | Accept `ErrWriteIDExpired` through S3 (`85853b8`) | Yes: status 500 is its mapping, and native calls already accepted it | As strict as for native calls: the outcome is unknown and must be resolved |
+| Count `ErrUnavailable` of a publish with `Until` as an unknown outcome (`7495d25`) | No: it hid [a bug](bugs/until-forgets-unanswered-commit.md) | **No.** It is a refusal again |
+| Change the prefix at the listing after all renewals (`cd92d75`) | Yes: the renewals had become concurrent | Yes: the assertions are unchanged, and fail if the change is never made |
+| Three metadata servers for two scenarios of slow copies (`47dec12`) | Yes: they stalled before the code that they cover | Yes: the assertions are unchanged |
 
 No check compares that error with the age of the ID, so a premature expiry shows only if it leaves a write undecided.
 

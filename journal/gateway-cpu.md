@@ -46,6 +46,8 @@ with its own reader and lease. The handover precedes the owner's write to its so
 
 **Gain.** 6% in this closed loop. With uniform keys or a light load, few GETs overlap and it gains nothing. A cache would gain more, but the [method](../docs/benchmarking.md#method) allows none in a client of the storage servers.
 
+**Review.** A model that had not written the code read the key of a shared fetch, the buffer's lifetime and the paths after a failure or a timeout, and found no defect. It added no test.
+
 ## What lost
 
 | Idea | Result |

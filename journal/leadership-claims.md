@@ -60,3 +60,7 @@ The read lease already counted from that moment. The term-start barrier is untou
 At 1,000 servers a claim costs what it costs at three: one request to a follower. With a metadata server down, clients skip it as soon as it is
 unresponsive, and until then pay one hedge for each shard. Claimed lookups do not count as waiting reads, so they start the forwarding of a hot shard
 only by its higher threshold.
+
+**Review.** A model that had not written the code compared each check of a round with the claimed path, and traced joint configurations, changes of the replica count, transfers, old disks, the term-start barrier,
+recoveries, forwarding and servers of v0.4.0. It found no wrong answer. One check has no counterpart: a follower no longer requires that its map lists the leader's store. A store is replaced in a group
+only after an election or a recovery, which the terms and the generation lease reveal. It read the code only, and ran no model checker.

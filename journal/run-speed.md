@@ -46,6 +46,8 @@ Those 40 small runs now take 1.72, 1.45 and 1.59 s, and v0.4.0 beside them 1.92,
 
 A batched read was suspected to lack a timeout. It has that of every fragment read, and a test now hangs one disk and then all.
 
+**Review.** A model that had not written the code read both, and found no write that the general path would detect and these miss. It did not check the order of the change time and the write against the kernel's source.
+
 ### Together
 
 The client and the servers shared 8 vCPUs of a loaded machine. A cell has the seconds of three alternating runs, and the median CPU seconds of all processes. "After" includes [detached payloads](detached-payloads.md).

@@ -69,6 +69,9 @@ was never freed. A server now divides it among its replicas once per tick, and f
 - `recordRemoval` is the only writer of its table, and adds each row to the filter. A filter that is created later excludes all periods below `removal_end_period`,
   and one that reuses its memory excludes the period that had it. A wrong "maybe" costs a read, so replicas may differ in their filters.
 
+**Review.** A model that had not written the code traced a change of the cache against transactions, queries, snapshots and `Load`, and the filter against expiry and restarts. It found no stale row and no result that
+differs between replicas, also for the seek of a pack's removals. The wait for a late voter changes only a timer. It added no test.
+
 ## Result: the target is missed
 
 `21642f89` also has the other changes to the transport and the client's reads until then. Four alternating runs on 8 saturated cores of a loaded machine:

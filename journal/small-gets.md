@@ -40,6 +40,8 @@ The client's side of a put has the same flat profile, and was left alone.
 
 The gain is 1 to 5%, so the client's own code is not where a third of the CPU can be found. What remains is mostly per message: system calls, wake-ups, and the cache misses on a connection's state.
 
+**Review.** A model that had not written the code read the choice of the data fragments, the hash of one piece and the count of provisional fetches, and found no defect. It did not check the effect on latency.
+
 ## A single get from the command line
 
 `cpstore get` of a packed file was 4 to 24% slower than v0.4.0's. Packs were not the cause. In 300 alternating runs on a loaded machine, the medians were 52.8 and 49.7 ms,

@@ -69,6 +69,9 @@ and any other command clears that flag. A longer tick's interval starts when its
 
 An earlier design had the tick name the index of its predecessor. The entries of state comparisons would have voided that every 10 s.
 
+**Review.** A model that had not written the code followed each use of shard time, and found none that a long tick makes early. v0.4.0 caps the tick itself, so the proposer need not.
+A recovery stamps rows without ending the idling. Its own wait of 5.5 s and the lease's margin cover the 8 s. It added no test.
+
 ## Left as they are
 
 | Cost | Measured | At 24,000 disks and 256 shards |

@@ -16,3 +16,5 @@ The retry is for that file alone, so it also covers an abort, an expiry and a re
 **Rejected.** Letting the shard keep the first upload and return its ID needs a new field in the result, and the commit and the abort of the other process would still need the retry.
 
 **Test.** `TestConcurrentPublishersShareARunUpload` failed 9 of 10 times without the fix.
+
+**Review.** A model that had not written the code read the reload and the retry, and found no defect: each try compares the parts and computes its digests again. It did not test publishers with different content.

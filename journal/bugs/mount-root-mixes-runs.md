@@ -35,3 +35,5 @@ The speed was not measured again.
 Relying on the kernel's retry after `ESTALE`: `chdir` into a cached directory sends no request. Looking up a manifest for every directory of every run: most have none.
 
 **Tests.** `TestRootShowsNoReplacementOfItsRun`, `TestRootShowsItsRunAgainAfterAnUndelete`, `TestDirectoryShowsNoReplacementOfAnotherRun`, `TestReplacedRunShowsNoLaterKeys`, `TestMount/nested-run`.
+
+**Review.** A model that had not written the code traced the pins and views through replacements of a directory's own, enclosing and nested runs, and found no mixture. It used no real mount, and did not check the kernel's caching.

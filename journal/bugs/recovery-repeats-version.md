@@ -47,3 +47,5 @@ that hands the shards over, by leaving out an election that the test did not nee
 
 The inode that is overwritten is never the current file, also after a crash: it gets the spare's name only after the directory's sync that made its successor current,
 and a link that an interrupted call has left is removed, never reused. A save writes 80 KiB more than before, on eight servers whatever the cluster's size.
+
+**Review.** A model that had not written the spare file traced a crash and an error after each step, and found no state in which the current file is overwritten. It tested no real power loss.

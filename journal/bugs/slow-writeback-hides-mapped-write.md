@@ -13,3 +13,5 @@ The fingerprint and the tracker of `--until` rely on that for much longer than o
 **Limit.** The settings are read once, and are those of the publisher's host, not of another client of a network file system.
 
 **Test.** `TestWritebackDelayFollowsTheKernelSettings`. The whole scenario needs two users and over a minute, and has no test.
+
+**Review.** A model that had not written the code found no defect. The margin of 25 s remains an assumption about a busy disk, which it did not test.

@@ -14,3 +14,6 @@ Comparing the directory's inode number: it misses a directory that is emptied an
 **Limit.** A directory that is replaced before any search has seen its marker is followed like any other change.
 
 **Tests.** `TestPublishUntilFailsIfItsMarkerIsRemoved`, `TestPublishUntilFailsIfItsMarkerIsRemovedDuringTheLastPass`.
+
+**Review.** A model that had not written the code found no replacement of the directory that passes both the search and the last scan, beyond that limit. It found that the error could [follow a commit](until-forgets-unanswered-commit.md), which is fixed.
+It tested no network file system.
