@@ -70,15 +70,16 @@ func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, o
 		return rewriteObject, nil
 	case isEqual || isTargetCurrent:
 		return keepObject, nil
+	}
+	isSameRun, err := m.describeSameRun(ctx, source, object)
+	switch {
+	case isSameRun || (err != nil):
+		return keepObject, err
 	case isOwnCopy && !isOlderCopy:
 		return keepObject, errSourceIsOlder
 	case isOwnCopy:
 		err = m.verifyStamp(ctx, object)
 	case !isFromTarget:
-		isEqual, err = m.describeSameRun(ctx, source, object)
-		if isEqual || (err != nil) {
-			return keepObject, err
-		}
 		err = errForeignObject
 	}
 	if errors.Is(err, errForeignObject) && m.options.ReplacesConflicts && !object.IsImmutable {

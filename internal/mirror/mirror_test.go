@@ -350,6 +350,23 @@ func TestRunPublishedAtBothSitesIsNoConflict(t *testing.T) {
 	})
 }
 
+func TestRunPublishedAgainUnchangedStaysAtTarget(t *testing.T) {
+	runWithEachTarget(t, func(t *testing.T, source, target *site) {
+		options := mirror.Options{DeleteDelay: time.Second, StateDirectory: t.TempDir()}
+		directory := source.publishFiles("42", map[string]string{"a": "1"})
+		requireCatchUp(source, target, options)
+		source.removeRun("42")
+		_, err := source.Publish(t.Context(), directory, bucket, "42", client.PublishOptions{})
+		require.NoError(t, err)
+		source.deleteKey("42/a")
+		for range 2 {
+			requireCatchUp(source, target, options)
+			time.Sleep(time.Second)
+		}
+		target.requireRun("42", directory)
+	})
+}
+
 func TestSharesCopyEachKeyOnce(t *testing.T) {
 	runWithSites(t, func(t *testing.T, source, target *site) {
 		files := map[string]string{}

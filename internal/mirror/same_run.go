@@ -18,9 +18,9 @@ import (
 var versionFieldPattern = regexp.MustCompile(`^"version":\d+,$`)
 
 // describeSameRun reports whether source and an immutable object are manifests that differ only in the versions of
-// their files, as after one directory was published at both sites.
+// their files, as after one directory was published twice.
 func (m *Mirror) describeSameRun(ctx context.Context, source objectio.ObjectInfo, object targetObject) (bool, error) {
-	if !runfence.IsManifestKey(source.Key) || !object.IsImmutable || !runs.MayBeRunManifest(object.ObjectInfo) {
+	if !runfence.IsManifestKey(source.Key) || !object.IsImmutable || !runs.MayBeRunManifest(source) {
 		return false, nil
 	}
 	targetReader, err := m.target.openObject(ctx, object)
