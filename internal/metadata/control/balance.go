@@ -82,11 +82,7 @@ func (b *balancer) balance(reports map[protocol.ShardID]*protocol.GroupReport, l
 				return replica.IsLeaving && !slices.Contains(report.ReplicaIds, replica.Id)
 			})
 		}
-		if len(listMembers(group)) > int(b.Settings.ReplicaCount) {
-			b.removeSurplus(group, report)
-		} else {
-			b.repair(group, report)
-		}
+		b.changeMembers(group, report)
 		isUnready := func(replica *protocol.Replica) bool {
 			return replica.IsLeaving || b.isBroken(replica) || !b.isHealthy(replica, report)
 		}
@@ -104,6 +100,23 @@ func (b *balancer) balance(reports map[protocol.ShardID]*protocol.GroupReport, l
 	for _, group := range stableGroups {
 		if unfinishedCount < maxOptionalMoves && b.startMove(group, isPaused) {
 			unfinishedCount++
+		}
+	}
+}
+
+// changeMembers takes all possible steps toward replica_count in one epoch, and so in one joint change. With four
+// voters between three and five, the loss of one of three zones would cost the group its quorum.
+func (b *balancer) changeMembers(group *protocol.Group, report *protocol.GroupReport) {
+	for {
+		previousCount := len(listMembers(group))
+		if previousCount > int(b.Settings.ReplicaCount) {
+			b.removeSurplus(group, report)
+		} else {
+			b.repair(group, report)
+		}
+		memberCount := len(listMembers(group))
+		if (memberCount == previousCount) || (memberCount == int(b.Settings.ReplicaCount)) {
+			return
 		}
 	}
 }
@@ -165,8 +178,8 @@ func (b *balancer) hasQuorum(members []*protocol.Replica, addedCount int, report
 	return 2*healthyCount > len(members)+addedCount
 }
 
-// removeSurplus ends a move that v0.1.0 began by adding a member. It abandons a failed member or, once all are
-// healthy, removes the worst placed.
+// removeSurplus follows a lower replica_count, or a move that v0.1.0 began by adding a member. It abandons a failed
+// member or, once all are healthy, removes the worst placed.
 func (b *balancer) removeSurplus(group *protocol.Group, report *protocol.GroupReport) {
 	members := listMembers(group)
 	surplus := findRecord(members, func(replica *protocol.Replica) bool {

@@ -114,6 +114,9 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 	group.Replicas = []*protocol.Replica{{Id: protocol.NewReplicaID(node.Id, replicaSequence), StoreId: node.StoreId}}
 	group.PreferredLeaderNodeId = node.Id
 	d.recountCodings(group.Id)
+	if group.Id != protocol.ControlGroupID {
+		d.repeatRelabeling()
+	}
 }
 
 // hasGroupChangedAfter reports whether a survey that began at epoch may be outdated for the group: it has been

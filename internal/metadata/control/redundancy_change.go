@@ -64,6 +64,16 @@ func (d *draft) relabelStorageServers() {
 	}
 }
 
+// repeatRelabeling follows the recovery of a shard, whose copy may predate the moves for a label or a lower rack limit.
+func (d *draft) repeatRelabeling() {
+	for _, node := range d.Nodes {
+		if (node.RelabelEpoch != 0) && (node.State != stateRemoved) {
+			node.RelabelEpoch = d.Epoch
+			node.IsRelabeling = true
+		}
+	}
+}
+
 // recountCodings follows the recovery of a group. A shard's copy may have stripes that were re-coded since, and the
 // map may have lost a change of the coding.
 func (d *draft) recountCodings(groupID protocol.GroupID) {

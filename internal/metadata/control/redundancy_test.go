@@ -113,3 +113,52 @@ func TestStoredBoundsNarrowOnlyAfterEveryCensusBehindTheFence(t *testing.T) {
 	reportCensuses(shardCount, fenceEpoch)
 	require.EqualValues(t, 2, f.Settings().GetMinStoredParityCount(), "a recovered shard may have earlier stripes")
 }
+
+func TestReplicaCountChangeKeepsAMajorityWithoutAnyRack(t *testing.T) {
+	m := newRaftModel(t, newTestSettings(16), "a", "a", "b", "b", "c", "c")
+	for _, replicaCount := range []uint32{5, 3} {
+		m.changeDraft(func(d *draft) { d.Settings.ReplicaCount = replicaCount })
+		for range 10 {
+			m.runRounds(1)
+			for _, group := range m.Groups() {
+				members := listMembers(group)
+				memberCounts := map[string]int{}
+				for _, replica := range members {
+					rack := m.Node(replica.NodeID()).Rack
+					memberCounts[rack]++
+					require.Less(t, 2*memberCounts[rack], len(members), "rack %s of group %d", rack, group.Id)
+				}
+			}
+		}
+		m.runUntilStable()
+		m.requireFullyReplicated()
+	}
+}
+
+func TestRecoveryOfAShardRepeatsTheCheckOfTheRackRule(t *testing.T) {
+	f := newCodingFixture(t)
+	recoverShard := func() {
+		assignment := &protocol.GroupAssignment{StoreId: f.Node(1).StoreId}
+		f.changeDraft(func(d *draft) { d.startGeneration(assignment, d.getReplicaSequence(), changeTime) })
+	}
+	reportCounts := func(placementEpoch uint64) {
+		reports := map[protocol.ShardID]*protocol.GroupReport{}
+		for shardID := range protocol.ShardID(f.Settings().ShardCount) {
+			reports[shardID] = &protocol.GroupReport{Repair: &protocol.RepairReport{PlacementEpoch: placementEpoch}}
+		}
+		f.changeDraft(func(d *draft) { d.finishRelabeling(reports) })
+	}
+	recoverShard()
+	require.False(t, f.Node(testStorageNodeID).IsRelabeling, "the rule has never changed")
+
+	require.NoError(t, f.changeSettings(newObservation(), func(s *protocol.Settings) { s.MaxFragmentsPerRack = 6 }))
+	changeEpoch := f.Epoch()
+	reportCounts(changeEpoch)
+	require.False(t, f.Node(testStorageNodeID).IsRelabeling)
+
+	recoverShard()
+	reportCounts(changeEpoch)
+	require.True(t, f.Node(testStorageNodeID).IsRelabeling, "the recovered copy may predate the moves")
+	reportCounts(f.Epoch())
+	require.False(t, f.Node(testStorageNodeID).IsRelabeling)
+}
