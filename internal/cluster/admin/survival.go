@@ -122,7 +122,7 @@ func PredictSurvival(genesis *protocol.ClusterMap, storageNodes []*protocol.Node
 
 // addGroup adds the voters that isWorking accepts, which needs the majority of the group's size after any move.
 func (b *survivalBasis) addGroup(view *clustermap.View, group *protocol.Group, isWorking func(*protocol.Replica) bool) {
-	var nodes []*protocol.Node
+	var nodes, memberNodes []*protocol.Node
 	memberCount := 0
 	for _, replica := range group.GetReplicas() {
 		if !replica.IsLeaving {
@@ -131,8 +131,15 @@ func (b *survivalBasis) addGroup(view *clustermap.View, group *protocol.Group, i
 		if isWorking(replica) {
 			nodes = append(nodes, view.Node(replica.NodeID()))
 		}
+		if isWorking(replica) && !replica.IsLeaving {
+			memberNodes = append(memberNodes, view.Node(replica.NodeID()))
+		}
 	}
 	b.groups = append(b.groups, quorum{nodes: nodes, size: max(memberCount, len(nodes))/2 + 1})
+	// Once all members are voters, the leaving replicas may have left since the report.
+	if (len(memberNodes) == memberCount) && (len(nodes) > memberCount) {
+		b.groups = append(b.groups, quorum{nodes: memberNodes, size: memberCount/2 + 1})
+	}
 }
 
 // addWitnessSet adds the members for which getWorkingNode is not nil.
@@ -269,7 +276,7 @@ func (b *survivalBasis) assessDomains(kind string, getDomain func(*protocol.Node
 	return &DomainSurvival{KeepsReads: true, KeepsWrites: true}
 }
 
-// findStripeObstacle returns why a stripe may be unreadable without one domain, or "". A rack lies within a zone.
+// findStripeObstacle returns why a stripe may be unreadable without one domain, or "".
 func (b *survivalBasis) findStripeObstacle(kind string, getDomain func(*protocol.Node) string) string {
 	maxCount := b.countMaxFragments(getDomain)
 	switch {
@@ -279,6 +286,18 @@ func (b *survivalBasis) findStripeObstacle(kind string, getDomain func(*protocol
 		return "stripes may already lack a fragment"
 	case !b.IsZoneRuleInForce:
 		return fmt.Sprintf("one %s may hold more than %d fragments of a stripe", kind, b.countSpareFragments())
+	}
+	// The limit of a zone bounds only a domain within it. A rack is in two while its servers change their label.
+	zonesByDomain := map[string]string{}
+	for _, node := range b.servers {
+		if node.Role != protocol.Role_ROLE_STORAGE {
+			continue
+		}
+		zone, isKnown := zonesByDomain[getDomain(node)]
+		if isKnown && (zone != node.Zone) {
+			return fmt.Sprintf("%s %q has storage servers in zones %q and %q", kind, getDomain(node), zone, node.Zone)
+		}
+		zonesByDomain[getDomain(node)] = node.Zone
 	}
 	return b.describeUnspreadStripes()
 }
