@@ -116,6 +116,9 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 	d.recountCodings(group.Id)
 	if group.Id != protocol.ControlGroupID {
 		d.repeatRelabeling()
+	} else if d.Settings.ZoneEpoch != 0 {
+		// A lost map may have ended the zone rule, and the shards mark no stripes without it.
+		d.Settings.ZoneEpoch = d.Epoch
 	}
 }
 

@@ -162,3 +162,12 @@ func TestRecoveryOfAShardRepeatsTheCheckOfTheRackRule(t *testing.T) {
 	reportCounts(f.Epoch())
 	require.False(t, f.Node(testStorageNodeID).IsRelabeling)
 }
+
+func TestRecoveryOfTheControlGroupRenewsTheZoneEpoch(t *testing.T) {
+	f := newCodingFixture(t)
+	f.changeDraft(func(d *draft) { d.Settings.ZoneEpoch = d.Epoch })
+	assignment := &protocol.GroupAssignment{GroupId: protocol.ControlGroupID, StoreId: f.Node(1).StoreId}
+	recovered, err := NewRecoveredMap(f.Delta(0), f.Node(1), assignment, changeTime)
+	require.NoError(t, err)
+	require.Equal(t, recovered.Epoch, recovered.Settings.ZoneEpoch)
+}
