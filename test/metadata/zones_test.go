@@ -124,6 +124,30 @@ func TestBriefStallConcentratesNoStripe(t *testing.T) {
 	})
 }
 
+func TestDistantZoneIsUsedAgainAfterAStall(t *testing.T) {
+	runSimulation(t, useThreeZones, func(t *testing.T, f *fixture) {
+		f.putFullStripes("warm-up-", 20)
+		putWithDelay := func(delay time.Duration, putCount int) (lastKey string) {
+			for _, name := range listHostNames(f.listZoneServers("zone-1")[2:]...) {
+				f.Network.SetDelay(name, "client", delay)
+			}
+			for index := range putCount {
+				lastKey = fmt.Sprint("key-", delay, "-", index)
+				f.putObject(lastKey, 200_000)
+				time.Sleep(100 * time.Millisecond)
+			}
+			return lastKey
+		}
+		countZoneFragments := func(key string) int {
+			return len(slices.DeleteFunc(f.listStripeNodes(key), func(name string) bool {
+				return getZone(name) != "zone-1"
+			}))
+		}
+		require.Zero(t, countZoneFragments(putWithDelay(600*time.Millisecond, 2)))
+		require.Equal(t, 2, countZoneFragments(putWithDelay(100*time.Millisecond, 20)))
+	})
+}
+
 // The zone has too many servers for the client to learn the health of each. The timeout is in simulated time.
 func TestLargeSilentZoneFailsNoPut(t *testing.T) {
 	configure := func(options *simcluster.Options) {

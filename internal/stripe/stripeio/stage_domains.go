@@ -4,6 +4,7 @@ package stripeio
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -17,8 +18,10 @@ const (
 	// concentrationDelay is how long a hedge waits, beyond the hedge delay, for a disk within the zone limit.
 	// A concentrated stripe does not survive the loss of a zone, so a short stall must not cause one.
 	concentrationDelay = 300 * time.Millisecond
-	// zoneSilenceLifetime is how long after the latest stripe that a zone has left unanswered no other waits for it.
-	zoneSilenceLifetime = time.Second
+	// zoneSilenceLifetime is how long after one stripe has waited concentrationDelay for a zone the others need not.
+	zoneSilenceLifetime = 2 * time.Second
+	// zoneProbeAge is the age of a zoneSilence at which one stripe waits again.
+	zoneProbeAge = 500 * time.Millisecond
 )
 
 // zoneSilence is a zone that has answered no write since one stripe waited concentrationDelay for it. A client cannot
@@ -26,14 +29,28 @@ const (
 type zoneSilence struct {
 	zone       string
 	observedAt time.Time
+	// probe is the stripe that waits again. The others end before a distant zone can answer, so they prove nothing.
+	probe atomic.Pointer[protocol.Stripe]
+}
+
+func (s *staging) hasWaitedForZone() bool {
+	return time.Since(s.startedAt) >= s.hedgeDelay+concentrationDelay
 }
 
 // isConcentrationDue reports whether this stripe has waited long enough, or an earlier one has for one of silentZones.
 func (s *staging) isConcentrationDue(silentZones []string) bool {
+	if s.hasWaitedForZone() {
+		return true
+	}
 	silence := s.tracker.zoneSilence.Load()
-	isKnown := (silence != nil) && slices.Contains(silentZones, silence.zone) &&
-		(time.Since(silence.observedAt) < zoneSilenceLifetime)
-	return isKnown || (time.Since(s.startedAt) >= s.hedgeDelay+concentrationDelay)
+	if (silence == nil) || !slices.Contains(silentZones, silence.zone) {
+		return false
+	}
+	age := time.Since(silence.observedAt)
+	if age >= zoneProbeAge {
+		silence.probe.CompareAndSwap(nil, s.stripe)
+	}
+	return (age < zoneSilenceLifetime) && (silence.probe.Load() != s.stripe)
 }
 
 // recordSuccess reports the calls of a finished staging to the tracker, and whether a zone has answered none.
@@ -48,7 +65,7 @@ func (s *staging) recordSuccess() {
 		s.tracker.zoneSilence.CompareAndSwap(silence, nil)
 	}
 	silentZones := s.listSilentDomains(view, (*protocol.Node).GetZone)
-	if (len(silentZones) == 1) && s.isConcentrationDue(silentZones) {
+	if (len(silentZones) == 1) && s.hasWaitedForZone() {
 		s.tracker.zoneSilence.Store(&zoneSilence{zone: silentZones[0], observedAt: time.Now()})
 	}
 }
