@@ -60,3 +60,5 @@ Only the three requests with which a recovery installs a map may exceed 4 MiB.
 | A maintenance that reactivates about 34,000 lost disks | It changes a bounded part, and the plans do the rest. With this fourth such step, each has 384 KiB |
 | A batch of drains of as many | A batch whose entry is too large is halved, whatever its requests. An estimate for each kind of request would have needed upkeep |
 | A plan that changes 4,096 nodes with labels of 1 KB each | All nodes' records may have 1 MiB, which a registration checks. A budget in the plan would not have covered a maintenance or a new rack rule |
+
+**Review.** Another model read these three bounds and found no defect: a batch is halved before anything is proposed, and each half is applied to a new draft. It ran no map of that size, and did not check that every request's function can run twice.

@@ -32,3 +32,11 @@ What remained was each place that read the setting as a fact about stored data. 
 A change of the coding is one record of the map, and 40 bytes in each shard's report while it lasts. A lower rack limit changes every node's record twice.
 A storage server that is down delays neither a scan nor the bound. A metadata server that is down keeps `replica_count` marked as changing until it returns or is replaced.
 These follow from the code, and were not measured at that size.
+
+## Review
+
+A model that had not written the code read it with the manual's argument, and tested it on processes. It found no defect in the bound, its fence, the retry of a commit or the witnesses' recorded m.
+In 182 changes of all three settings under runs, S3 parts, slow pipes and a client of v0.4.0, no write failed and no read was wrong. A restore from before a re-coding lost nothing.
+The argument for replicas held for machines, [but not for zones](bugs/replica-count-passes-through-four.md), and that for the rack rule [omitted restores](bugs/restore-undoes-rack-rule.md). Both are fixed.
+The manual's advice to raise M was incomplete for stripes of layout 1, and no check refuses the coding that is too small for them.
+It did not check old disks during a change of the replica count, the witnesses' model with two values of m, the estimates of space, or any cluster above 22 nodes.

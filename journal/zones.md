@@ -41,3 +41,11 @@ It ends the outage in which a rack failed just after another had returned or dur
 - That fix ended the refusals, and p99 fell from 2.2, 2.1 and 2.4 s to 0.46, 1.56 and 0.41 s, in shorter runs on a host that was contended in the last two. The longest operation still took 5.2, 4.4 and 4.0 s.
   That is about the time until the map has the zone as down, so some operation still waits for the map. It is not known whether it is a get or a put. A stripe's limit of k+m hedges and the hedge budget are the first suspects.
   The figures for a killed zone, and those with 45 servers, are from before the fix. A run with 450 servers on 8 loaded cores failed two thirds of its operations; it was already slow without a fault, and was not analysed.
+
+## Review
+
+A model that had not written the code read it with the manual's argument, and tested it on processes. The argument for the marks holds: every entry that changes a stripe's disks has a verdict and passes the fence.
+The marks are rows of the shard, and a restore of all groups kept its 33. A recovery of the control group could lose a map that had ended the rule, and so skip the next scan; it now renews `zone_epoch`. That was found by reading, and has only a unit test.
+Under random faults and changes of the settings, the tester caused the loss that `status` called survivable 92 times, and every object stayed readable. An upgrade from v0.4.0 spread its stripes, as did a third zone; maintenance and drains behaved as described.
+Directed tests found `status` wrong for [a rack in two zones](bugs/rack-in-two-zones.md), and a client that [never returned to a distant zone](bugs/distant-zone-stays-silent.md). Both are fixed.
+It found no defect in the choice of witnesses. It did not check full disks, disk classes, partial partitions, or any cluster above 22 nodes.

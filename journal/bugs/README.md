@@ -342,6 +342,13 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A reader lost its fragments while a deletion of its bucket was undecided](sealed-bucket-expires-reader.md)
 - [The retry of a settings change undid a later change](settings-retry-undoes-later-change.md)
 
+## Zones and racks
+
+- [One stall of a distant zone concentrated all later stripes](distant-zone-stays-silent.md)
+- [Status overstated the survival of a rack that was changing its zone](rack-in-two-zones.md)
+- [A change of the replica count did not survive the loss of a zone](replica-count-passes-through-four.md)
+- [A restore undid a rack rule, and status did not notice](restore-undoes-rack-rule.md)
+
 ## Keys, grants and the audit log
 
 - [A crash lost the audit records of acknowledged deletes](audit-log-loses-deletes.md)
