@@ -141,6 +141,7 @@ func TrackAbandonedWrites(ctx context.Context) context.Context {
 //		Name                 string
 //		IsWriteOnce          bool
 //		IsRangeGuardDisabled bool
+//		AuditsReads          bool
 //		CORSRules            []CORSRule
 //		LifecycleRules       []LifecycleRule
 //		CreatedAt            time.Time
@@ -164,6 +165,8 @@ type BucketInfo = objectio.BucketInfo
 //		// Until then it can be read and undeleted, and only an administrator can remove it.
 //		Retention  time.Duration
 //		Versioning Versioning
+//		// AuditsReads adds the bucket's reads, creates and refusals to the audit log.
+//		AuditsReads bool
 //	}
 type BucketOptions = objectio.BucketOptions
 
@@ -187,6 +190,8 @@ type BucketOptions = objectio.BucketOptions
 //		Coding        *Coding
 //		RecodeAfter   *time.Duration
 //		StopsRecoding bool
+//		// AuditsReads is as in BucketOptions. It needs an administrator key.
+//		AuditsReads *bool
 //	}
 type BucketUpdate = objectio.BucketUpdate
 

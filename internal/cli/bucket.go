@@ -11,6 +11,8 @@ import (
 	"github.com/xhit/go-str2duration/v2"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/cluster/admin"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 )
 
 var versioningNames = []string{
@@ -20,6 +22,8 @@ var versioningNames = []string{
 const (
 	retainFlag      = "retain"
 	versioningFlag  = "versioning"
+	auditReadsFlag  = "audit-reads"
+	auditReadsUsage = "record the bucket's reads, creates and refusals in the audit log"
 	rangeGuardFlag  = "range-guard"
 	rangeGuardUsage = "refuse an S3 range request if the key was overwritten since its reader opened it; " +
 		"--range-guard=false serves it"
@@ -40,7 +44,7 @@ func (a *application) newBucketCommand() *cobra.Command {
 			}
 			result := map[string]any{
 				"name": arguments[0], "write_once": options.IsWriteOnce, "range_guard": hasRangeGuard,
-				"retain_seconds": options.Retention.Seconds(),
+				"retain_seconds": options.Retention.Seconds(), "audit_reads": options.AuditsReads,
 			}
 			return a.printResult(result, "created bucket %s", arguments[0])
 		}),
@@ -49,6 +53,7 @@ func (a *application) newBucketCommand() *cobra.Command {
 		&options.IsWriteOnce, "write-once", false, "never let a key hold a second content, even after a delete",
 	)
 	create.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, true, rangeGuardUsage)
+	create.Flags().BoolVar(&options.AuditsReads, auditReadsFlag, false, auditReadsUsage)
 	addRetainFlag(create, func(retention time.Duration) { options.Retention = retention })
 	list := &cobra.Command{
 		Use:   "list",
@@ -93,7 +98,7 @@ func formatRetention(retention time.Duration) string {
 }
 
 func (a *application) newBucketUpdateCommand() *cobra.Command {
-	var hasRangeGuard, isForced bool
+	var hasRangeGuard, auditsReads, isForced bool
 	update := client.BucketUpdate{MayShortenRetention: true}
 	command := &cobra.Command{
 		Use:   "update NAME",
@@ -106,10 +111,16 @@ func (a *application) newBucketUpdateCommand() *cobra.Command {
 		if command.Flags().Changed(rangeGuardFlag) {
 			update.IsRangeGuardDisabled = new(!hasRangeGuard)
 		}
+		if command.Flags().Changed(auditReadsFlag) {
+			update.AuditsReads = &auditsReads
+		}
 		update.ProtectsRetainedVersions = !isForced
 		err := store.UpdateBucket(ctx, arguments[0], update)
 		if errors.Is(err, client.ErrVersionsRetained) {
 			return fmt.Errorf("%w; to accept that, pass --force", err)
+		}
+		if (err == nil) && auditsReads {
+			err = a.runAdminRequest(waitForReadAudit)(command, arguments)
 		}
 		if err != nil {
 			return err
@@ -123,6 +134,7 @@ func (a *application) newBucketUpdateCommand() *cobra.Command {
 		return a.printBucket("updated bucket ", bucket)
 	})
 	command.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, false, rangeGuardUsage)
+	command.Flags().BoolVar(&auditsReads, auditReadsFlag, false, auditReadsUsage+"; --audit-reads=false ends that")
 	command.Flags().BoolVar(&isForced, "force", false, "accept that versions which are already retained expire earlier")
 	addRetainFlag(command, func(retention time.Duration) { update.Retention = &retention })
 	usage := "without --retain, keep versions until they are deleted: `STATE` is enabled, suspended or disabled"
@@ -135,8 +147,13 @@ func (a *application) newBucketUpdateCommand() *cobra.Command {
 		return nil
 	})
 	addRecodingFlags(command, &update)
-	command.MarkFlagsOneRequired(rangeGuardFlag, retainFlag, versioningFlag, codingFlag, recodeAfterFlag)
+	command.MarkFlagsOneRequired(rangeGuardFlag, retainFlag, versioningFlag, codingFlag, recodeAfterFlag,
+		auditReadsFlag)
 	return command
+}
+
+func waitForReadAudit(ctx context.Context, router *routing.Router, arguments []string) error {
+	return admin.WaitForReadAudit(ctx, router, arguments[0])
 }
 
 func (a *application) listBuckets(ctx context.Context, store *client.Client, _ []string) error {
@@ -161,6 +178,9 @@ func (a *application) printBucket(linePrefix string, bucket client.BucketInfo) e
 	if bucket.IsRangeGuardDisabled {
 		suffix += "  (no range guard)"
 	}
+	if bucket.AuditsReads {
+		suffix += "  (audits reads)"
+	}
 	if bucket.Retention > 0 {
 		suffix += "  (retains versions for " + formatRetention(bucket.Retention) + ")"
 	} else if bucket.Versioning != client.VersioningDisabled {
@@ -170,6 +190,7 @@ func (a *application) printBucket(linePrefix string, bucket client.BucketInfo) e
 		"name": bucket.Name, "created_at": bucket.CreatedAt.UTC(),
 		"write_once": bucket.IsWriteOnce, "range_guard": !bucket.IsRangeGuardDisabled,
 		"retain_seconds": bucket.Retention.Seconds(), "versioning": versioningNames[bucket.Versioning],
+		"audit_reads": bucket.AuditsReads,
 	}
 	suffix += describeRecoding(bucket.Recoding, result)
 	return a.printResult(result, "%s%s%s", linePrefix, bucket.Name, suffix)

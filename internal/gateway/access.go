@@ -115,5 +115,15 @@ func (r *s3Request) newCaller() *protocol.Caller {
 	const maxAddressBytes = 64
 	host := r.getClientHost()
 	address := strings.ToValidUTF8(host[:min(len(host), maxAddressBytes)], "?")
-	return &protocol.Caller{KeyId: r.authorization.AccessKey, Address: address}
+	caller := &protocol.Caller{Address: address, Interface: protocol.Interface_INTERFACE_S3}
+	if r.authorization == nil {
+		return caller
+	}
+	caller.KeyId = r.authorization.AccessKey
+	if r.form != nil {
+		caller.Interface = protocol.Interface_INTERFACE_S3_FORM
+	} else if r.authorization.IsPresigned {
+		caller.Interface = protocol.Interface_INTERFACE_S3_PRESIGNED
+	}
+	return caller
 }

@@ -55,7 +55,9 @@ func (c *call) parseCopySource() (copySource, error) {
 		return copySource{}, err
 	}
 	source := copySource{bucket: bucket, key: key, versionID: versionID}
-	return source, c.grants.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
+	err = c.grants.authorize(bucket, clustermap.Read, clustermap.RequireKey(key))
+	c.hasReportedRefusal = c.reportRefusal(bucket, key, err)
+	return source, err
 }
 
 // openCopySource opens the source, if it satisfies the x-amz-copy-source-if-* headers.

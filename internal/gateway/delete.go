@@ -266,6 +266,7 @@ func (c *call) deleteTarget(target deleteTarget, identity objectio.Identity) (ob
 	err := cmp.Or(versionErr, etagErr, c.grants.checkRevocation(),
 		c.grants.authorize(c.bucket, clustermap.Write, clustermap.RequireKey(target.Key)))
 	if err != nil {
+		c.reportRefusal(c.bucket, target.Key, err)
 		return objectio.Outcome{}, err
 	}
 	return c.deleteKey(deletion{options, target.Key, versionID, target.attributeCondition})

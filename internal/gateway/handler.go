@@ -56,6 +56,7 @@ type gateway struct {
 	verifier        *sigv4.Verifier
 	limits          *loadLimits
 	pipelineSlots   chan struct{}
+	refusals        *refusalReporter
 	smallReads      sharedread.Group[contentRange]
 	requestCount    *prometheus.CounterVec
 	requestDuration *prometheus.HistogramVec
@@ -78,6 +79,7 @@ func NewHandler(options Options) http.Handler {
 		Options:       options,
 		verifier:      sigv4.NewVerifier(),
 		limits:        newLoadLimits(),
+		refusals:      newRefusalReporter(options),
 		pipelineSlots: make(chan struct{}, maxPipelinedUploads),
 		requestCount: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "cpstore_gateway_requests_total",
@@ -102,6 +104,8 @@ type call struct {
 	// ticket and grants are set once the request is authenticated.
 	ticket admissionTicket
 	grants keyGrants
+	// hasReportedRefusal means that the audit log has the request's refusal, under the name of its copy source.
+	hasReportedRefusal bool
 }
 
 func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -114,6 +118,7 @@ func (g *gateway) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	defer c.logPanic()
 	c.response.setHeader(requestIDHeader, c.id)
 	err := c.serve()
+	c.reportRequestRefusal(err)
 	if c.response.hasBodyTimedOut {
 		c.reportError(errBodyTimeout)
 	} else if err != nil {

@@ -16,7 +16,7 @@ import (
 func openAuditLog(options Options) (*auditlog.Log, error) {
 	directory := cmp.Or(options.AuditLogDirectory, options.FS.PathJoin(options.Directory, "audit"))
 	log, err := auditlog.Open(auditlog.Options{
-		FS: options.FS, Directory: directory, MaxStreamBytes: options.AuditLogBytes,
+		FS: options.FS, Directory: directory, ServerName: options.Node.Name, MaxStreamBytes: options.AuditLogBytes,
 		Logger: options.Logger, Registerer: options.Registerer,
 	})
 	if err != nil {
@@ -25,7 +25,7 @@ func openAuditLog(options Options) (*auditlog.Log, error) {
 	return log, nil
 }
 
-// selectAuditAction classifies a committed write. action is empty if the write replaced or removed no version.
+// selectAuditAction classifies a committed write. action is empty if it has no record.
 func selectAuditAction(command *protocol.Command, result *protocol.CommandResult) (_ auditlog.Stream, action string) {
 	switch {
 	case result.Outcome.IsVersionMissing, command.GetSetTags() != nil:
@@ -35,6 +35,9 @@ func selectAuditAction(command *protocol.Command, result *protocol.CommandResult
 	case command.GetDeleteVersion() != nil:
 		return auditlog.Deletes, "delete_version"
 	case (result.Outcome.PreviousVersion == 0) && (result.ReplacedNullVersion == 0):
+		if command.AuditsCreates && (command.GetCommit() != nil) {
+			return auditlog.Creates, "create"
+		}
 		return "", ""
 	case command.GetDelete() != nil:
 		return auditlog.Deletes, "delete"
@@ -47,6 +50,15 @@ func (s *Server) logAppliedCommand(
 	shardID protocol.ShardID, index uint64, memberIndex int, command *protocol.Command, result *protocol.CommandResult,
 ) {
 	outcome := result.Outcome
+	if command.AuditsCreates && outcome.GetLacksWriteGrant() && !result.IsReplayed {
+		record := &auditlog.Record{
+			GroupID: shardID, LogIndex: index, ChangeIndex: memberIndex, UnixMs: command.LeaderUnixMs,
+			Action: refusalAction, Operation: clustermap.Write.String(), Reason: missingGrantReason,
+			BucketID: command.BucketId, Key: command.Key,
+		}
+		setCaller(record, command.Caller)
+		s.appendAuditRecord(auditlog.Refusals, record, s.options.Router.View())
+	}
 	// A refused write has no version, and a retry has that of an earlier entry.
 	if outcome.GetVersion() != index {
 		return
@@ -63,8 +75,7 @@ func (s *Server) logAppliedCommand(
 	}
 	// A leader of v0.2.0 replicates whatever caller the client has set.
 	if command.Revision >= protocol.Revision2 {
-		record.AccessKey = command.Caller.GetKeyId()
-		record.ClientAddress = command.Caller.GetAddress()
+		setCaller(record, command.Caller)
 	}
 	if outcome.SourceVersionId != protocol.NullVersionID {
 		record.SourceVersionID = outcome.SourceVersionId
@@ -77,18 +88,36 @@ func (s *Server) logMapChanges(index uint64, changes []*protocol.AuditedChange, 
 	for changeIndex, change := range changes {
 		record := &auditlog.Record{
 			GroupID: protocol.ControlGroupID, LogIndex: index, ChangeIndex: changeIndex, UnixMs: change.UnixMs,
-			Action: change.Action, AccessKey: change.Caller.GetKeyId(), ClientAddress: change.Caller.GetAddress(),
-			BucketID: change.BucketId, Bucket: change.BucketName, Request: change.RequestJson,
+			Action: change.Action, BucketID: change.BucketId, Bucket: change.BucketName, Request: change.RequestJson,
 		}
+		setCaller(record, change.Caller)
 		s.appendAuditRecord(auditlog.Administration, record, view)
 	}
 }
 
-// appendAuditRecord adds the names that view has for the record's IDs. view may be nil.
 func (s *Server) appendAuditRecord(stream auditlog.Stream, record *auditlog.Record, view *clustermap.View) {
+	setNames(record, view)
+	s.auditLog.AppendRecord(stream, record)
+}
+
+// interfaceNames omits the native protocol, since a gateway of v0.4.0 names no interface either.
+var interfaceNames = map[protocol.Interface]string{
+	protocol.Interface_INTERFACE_S3:           "s3",
+	protocol.Interface_INTERFACE_S3_PRESIGNED: "s3_presigned",
+	protocol.Interface_INTERFACE_S3_FORM:      "s3_form",
+}
+
+// setCaller accepts a nil caller.
+func setCaller(record *auditlog.Record, caller *protocol.Caller) {
+	record.AccessKey = caller.GetKeyId()
+	record.ClientAddress = caller.GetAddress()
+	record.Interface = interfaceNames[caller.GetInterface()]
+}
+
+// setNames adds the names that view has for the record's IDs. view may be nil.
+func setNames(record *auditlog.Record, view *clustermap.View) {
 	if view != nil {
 		record.Bucket = cmp.Or(record.Bucket, view.Bucket(record.BucketID).GetName())
 		record.AccessKeyName = view.Key(record.AccessKey).GetName()
 	}
-	s.auditLog.AppendRecord(stream, record)
 }

@@ -106,7 +106,7 @@ func (s *Server) confirmBackupPoint(
 }
 
 func (s *Server) handleReadBackupLog(
-	ctx context.Context, _ *rpc.Call, request *protocol.ReadBackupLogRequest,
+	ctx context.Context, call *rpc.Call, request *protocol.ReadBackupLogRequest,
 ) (rpc.Message, error) {
 	latest, err := s.confirmBackupPoint(ctx, request.GenesisId, request.GroupId)
 	if err != nil {
@@ -120,6 +120,9 @@ func (s *Server) handleReadBackupLog(
 	if errors.Is(err, multiraft.ErrLogTruncated) {
 		previousEntry := response.PreviousEntry
 		return &protocol.ReadBackupLogResponse{Latest: latest, NeedsSnapshot: true, PreviousEntry: previousEntry}, nil
+	}
+	if (err == nil) && (len(response.Entries) > 0) {
+		err = s.recordBackup(call, request.GroupId)
 	}
 	return response, err
 }
@@ -160,6 +163,9 @@ func (s *Server) handleReadBackupSnapshot(
 	transferID := request.TransferId
 	if transferID == 0 {
 		transferID, err = s.startBackupTransfer(ctx, call.Context(), request)
+	}
+	if err == nil {
+		err = s.recordBackup(call, request.GroupId)
 	}
 	if err != nil {
 		return nil, err

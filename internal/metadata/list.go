@@ -29,12 +29,11 @@ type listingRequest interface {
 func (s *Server) authorizeListing(
 	call *rpc.Call, request listingRequest, permission clustermap.Permission, requiresAllKeys bool,
 ) (clustermap.Scope, error) {
-	keyID := call.GetCaller(request.GetCaller()).KeyId
 	target := clustermap.RequireAnyKey(request.GetPrefix())
 	if requiresAllKeys {
 		target = clustermap.RequireAllKeys(request.GetPrefix())
 	}
-	scope, err := s.authorizeBucket(s.options.Router.View(), keyID, request.GetBucketId(), permission, target)
+	scope, err := s.requireGrant(call.GetCaller(request.GetCaller()), request.GetBucketId(), permission, target)
 	return scope, convertCallerError(call, err)
 }
 
@@ -109,6 +108,9 @@ func (s *Server) serveListing(
 	}
 	if err == nil {
 		err = s.rangeGuard.RecordListing(ctx, request.BucketId, request.Guard, response.Entries)
+	}
+	if err == nil {
+		err = s.recordRead(call.GetCaller(request.Caller), "list", request.BucketId, request.Prefix, nil)
 	}
 	return response, err
 }
@@ -220,6 +222,9 @@ func (s *Server) handleListUploads(
 	err = s.listings.RunRequest(ctx, call, func(slot *admission.Slot) error {
 		return s.listUploads(reads, scope, request, response, func() error { return slot.YieldIfDue(ctx) })
 	})
+	if (err == nil) && (len(response.Uploads) > 0) {
+		err = s.recordRead(call.GetCaller(request.Caller), listUploadsAction, request.BucketId, request.Prefix, nil)
+	}
 	return response, err
 }
 

@@ -59,5 +59,8 @@ func (s *Server) handleLookupBatch(
 			err = checkManifestAccess(view, keys[index])
 		}
 	}
+	if err == nil {
+		err = s.recordLookupBatch(call, request, reads, lookups)
+	}
 	return response, err
 }

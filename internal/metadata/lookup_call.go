@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -241,7 +242,8 @@ func (c *lookupCall) sendProvisionalStripes() {
 // selectProvisionalSpan returns a span without its key, which only a confirmed reply may carry.
 // If there is nothing to prefetch, the result has only an empty stripe.
 func (l *lookup) selectProvisionalSpan() *protocol.LocatedSpan {
-	if (l.err != nil) || !l.request.AllowsPrefetch(l.response) {
+	// A location must not precede the record of its read.
+	if (l.err != nil) || !l.request.AllowsPrefetch(l.response) || l.server.auditsReads(l.request.BucketId) {
 		return &protocol.LocatedSpan{Stripe: &protocol.Stripe{}}
 	}
 	provisional := protocol.DecodeLocations(l.response)[0].CloneVT()
@@ -291,7 +293,10 @@ func (l *lookup) buildResult() (*protocol.LookupResponse, *protocol.Error) {
 	if (err == nil) && !l.request.IsRunCheck {
 		err = checkManifestAccess(l.server.options.Router.View(), l.request.Key)
 	}
-	// The server that received a lookup from its client counts it.
+	// The server that received a lookup from its client records and counts it.
+	if !l.isForwarded {
+		err = cmp.Or(l.server.recordLookup(l.call.GetCaller(l.request.Caller), l.request, l.response, err), err)
+	}
 	if l.request.WaitMs == 0 && !l.isForwarded {
 		l.server.metrics.lookupLatency.Observe(time.Since(l.startTime).Seconds())
 	}

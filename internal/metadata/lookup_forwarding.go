@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -86,6 +87,7 @@ type lookupBatch struct {
 
 type forwardedCall struct {
 	call        *rpc.Call
+	caller      *protocol.Caller
 	lookupIndex int
 	startTime   time.Time
 }
@@ -121,6 +123,8 @@ func (f *lookupForwarder) addCall(call *rpc.Call, request *protocol.LookupReques
 
 // addCall merges identical requests of one access key.
 func (b *lookupBatch) addCall(call *rpc.Call, request *protocol.LookupRequest) {
+	caller := call.GetCaller(request.Caller)
+	request.Caller = nil
 	index := slices.IndexFunc(b.lookups, func(other *protocol.ForwardedLookup) bool {
 		return other.Request.EqualVT(request) && other.KeyId == call.KeyID()
 	})
@@ -129,7 +133,7 @@ func (b *lookupBatch) addCall(call *rpc.Call, request *protocol.LookupRequest) {
 		b.lookups = append(b.lookups, &protocol.ForwardedLookup{Request: request, KeyId: call.KeyID()})
 	}
 	b.lookups[index].CallCount++
-	b.calls = append(b.calls, forwardedCall{call: call, lookupIndex: index, startTime: time.Now()})
+	b.calls = append(b.calls, forwardedCall{call: call, caller: caller, lookupIndex: index, startTime: time.Now()})
 }
 
 // startBatchLocked closes the open batch and sends it.
@@ -204,10 +208,12 @@ func (f *lookupForwarder) answerCalls(batch *lookupBatch, results []*protocol.Lo
 		}
 		f.server.metrics.lookupLatency.Observe(time.Since(forwarded.startTime).Seconds())
 		result := results[forwarded.lookupIndex]
+		var refusal error
 		if result.Error != nil {
-			forwarded.call.Fail(result.Error)
-		} else {
-			forwarded.call.Reply(result.Response)
+			refusal = result.Error
 		}
+		request := batch.lookups[forwarded.lookupIndex].Request
+		auditErr := f.server.recordLookup(forwarded.caller, request, result.Response, refusal)
+		sendReply(forwarded.call, result.Response, cmp.Or(auditErr, refusal))
 	}
 }

@@ -46,7 +46,7 @@ func convertCallerError(call *rpc.Call, err error) error {
 func (s *Server) admitKey(
 	call *rpc.Call, bucketID protocol.BucketID, key string, permission clustermap.Permission,
 ) (*shardState, error) {
-	_, err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), bucketID, permission, clustermap.RequireKey(key))
+	_, err := s.requireGrant(call.GetCaller(nil), bucketID, permission, clustermap.RequireKey(key))
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +101,11 @@ func (s *Server) handleListParts(
 			// A located span gives access to its plaintext.
 			_, err = s.admitKey(call, request.BucketId, request.Key, clustermap.Read)
 		}
-		return response, cmp.Or(err, protocol.CheckAcceptsSpans(request.AcceptsSpans, response))
+		err = cmp.Or(err, protocol.CheckAcceptsSpans(request.AcceptsSpans, response))
+		if (err == nil) && (len(request.PartId) > 0) {
+			err = s.recordRead(call.GetCaller(nil), "read_upload", request.BucketId, request.Key, nil)
+		}
+		return response, err
 	})
 }
 

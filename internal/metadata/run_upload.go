@@ -67,6 +67,9 @@ func (s *Server) handleListMembers(
 			response.MayDelete = s.authorizePrefixDeletion(s.options.Router.View(), call.KeyID(), request.BucketId,
 				request.Prefix) == nil
 		}
+		if (err == nil) && (len(response.Members) > 0) {
+			err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
+		}
 		return response, err
 	})
 }
@@ -75,12 +78,16 @@ func (s *Server) handleListRunUploads(
 	ctx context.Context, call *rpc.Call, request *protocol.ListRunUploadsRequest,
 ) (rpc.Message, error) {
 	target := clustermap.RequireAnyKey(request.Prefix)
-	scope, err := s.authorizeBucket(s.options.Router.View(), call.KeyID(), request.BucketId, clustermap.Create, target)
+	scope, err := s.requireGrant(call.GetCaller(nil), request.BucketId, clustermap.Create, target)
 	err = cmp.Or(err, protocol.ValidateKey(cmp.Or(request.Prefix, "/")))
 	if err != nil {
 		return nil, err
 	}
 	return s.runShardListing(ctx, call, request.ShardId, func(machine *shard.Shard) (rpc.Message, error) {
-		return machine.ListRunUploads(s.host.DB(), request, scope)
+		response, err := machine.ListRunUploads(s.host.DB(), request, scope)
+		if (err == nil) && (response.SizeVT() > 0) {
+			err = s.recordRead(call.GetCaller(nil), listUploadsAction, request.BucketId, request.Prefix, nil)
+		}
+		return response, err
 	})
 }

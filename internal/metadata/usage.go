@@ -17,9 +17,8 @@ func (s *Server) handleGetBucketUsage(
 		return nil, protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 			"bucket_ids has %d elements, expected 1 to %d", bucketCount, protocol.MaxListEntries)
 	}
-	view := s.options.Router.View()
 	for _, bucketID := range request.BucketIds {
-		_, err := s.authorizeBucket(view, call.KeyID(), bucketID, clustermap.Read, clustermap.RequireAllKeys(""))
+		_, err := s.requireGrant(call.GetCaller(nil), bucketID, clustermap.Read, clustermap.RequireAllKeys(""))
 		if err != nil {
 			return nil, err
 		}

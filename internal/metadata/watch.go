@@ -70,7 +70,11 @@ func (q *watchQuery) checkResponse() error {
 		return err
 	}
 	// The key may have been revoked, or the bucket replaced, while the request waited.
-	return q.checkAccess()
+	err = q.checkAccess()
+	if (err != nil) || (len(q.response.Events) == 0) {
+		return err
+	}
+	return q.server.recordRead(q.call.GetCaller(nil), "watch", q.request.BucketId, q.request.Prefix, nil)
 }
 
 // checkAccess checks the grant, and that the positions belong to the present bucket and the present logs.
@@ -78,7 +82,7 @@ func (q *watchQuery) checkAccess() error {
 	view := q.server.options.Router.View()
 	request := q.request
 	target := clustermap.RequireAnyKey(request.Prefix)
-	scope, err := q.server.authorizeBucket(view, q.call.KeyID(), request.BucketId, clustermap.Read, target)
+	scope, err := q.server.requireGrant(q.call.GetCaller(nil), request.BucketId, clustermap.Read, target)
 	if err != nil {
 		return err
 	}

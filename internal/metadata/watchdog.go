@@ -53,7 +53,7 @@ func refuseGroupMethod(method protocol.Method) error {
 	switch method {
 	case protocol.Method_RAFT_MESSAGES, protocol.Method_RAFT_SNAPSHOT, protocol.Method_WATCH_MAP,
 		protocol.Method_GET_GENESIS, protocol.Method_GET_WITNESS, protocol.Method_GET_HEARTBEAT,
-		protocol.Method_GET_TERM,
+		protocol.Method_GET_TERM, protocol.Method_REPORT_REFUSAL,
 		protocol.Method_GET_REPLICAS, protocol.Method_IMPORT_ENTRIES, protocol.Method_ACTIVATE_REPLICA,
 		protocol.Method_COPY_READ_SESSIONS, protocol.Method_FETCH_READ_SESSIONS, protocol.Method_MERGE_TERM_STARTS,
 		protocol.Method_GET_CACHED_MAP, protocol.Method_INSTALL_MAP, protocol.Method_SAVE_MAP,

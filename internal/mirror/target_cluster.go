@@ -47,7 +47,7 @@ func (t *clusterTarget) openBucket(
 	if errors.Is(err, objectio.ErrBucketNotFound) {
 		err = t.objects.CreateBucket(ctx, source.Name, objectio.BucketOptions{
 			IsWriteOnce: source.IsWriteOnce, IsRangeGuardDisabled: source.IsRangeGuardDisabled,
-			Retention: source.Retention, Versioning: source.Versioning,
+			Retention: source.Retention, Versioning: source.Versioning, AuditsReads: source.AuditsReads,
 		})
 		if (err == nil) || errors.Is(err, objectio.ErrBucketExists) {
 			t.bucket, err = t.objects.GetBucket(ctx, source.Name)

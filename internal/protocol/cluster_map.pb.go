@@ -1636,7 +1636,9 @@ type Bucket struct {
 	// The latest updates and deletions of the name that had a change ID, oldest first. Needs Revision3.
 	RecentChanges []*BucketChange `protobuf:"bytes,190,rep,name=recent_changes,json=recentChanges,proto3" json:"recent_changes,omitempty"`
 	// Unset if the bucket's packs keep their coding. Needs ObjectLayout2.
-	RecodePolicy  *RecodePolicy `protobuf:"bytes,500,opt,name=recode_policy,json=recodePolicy,proto3" json:"recode_policy,omitempty"`
+	RecodePolicy *RecodePolicy `protobuf:"bytes,500,opt,name=recode_policy,json=recodePolicy,proto3" json:"recode_policy,omitempty"`
+	// The audit log also records reads, creates and refusals. Needs Revision4 on every node.
+	AuditsReads   bool `protobuf:"varint,720,opt,name=audits_reads,json=auditsReads,proto3" json:"audits_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1802,6 +1804,13 @@ func (x *Bucket) GetRecodePolicy() *RecodePolicy {
 		return x.RecodePolicy
 	}
 	return nil
+}
+
+func (x *Bucket) GetAuditsReads() bool {
+	if x != nil {
+		return x.AuditsReads
+	}
+	return false
 }
 
 // BucketChange identifies a request, so that its retry is not applied again.
@@ -2715,7 +2724,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\x8e\x06\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xb2\x06\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2739,7 +2748,8 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x10retention_policy\x18\x19 \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12=\n" +
 	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x12=\n" +
 	"\x0erecent_changes\x18\xbe\x01 \x03(\v2\x15.cpstore.BucketChangeR\rrecentChanges\x12;\n" +
-	"\rrecode_policy\x18\xf4\x03 \x01(\v2\x15.cpstore.RecodePolicyR\frecodePolicy\"?\n" +
+	"\rrecode_policy\x18\xf4\x03 \x01(\v2\x15.cpstore.RecodePolicyR\frecodePolicy\x12\"\n" +
+	"\faudits_reads\x18\xd0\x05 \x01(\bR\vauditsReads\"?\n" +
 	"\fBucketChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +

@@ -395,6 +395,7 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.RetentionPolicy = m.RetentionPolicy.CloneVT()
 	r.Lifecycle = m.Lifecycle.CloneVT()
 	r.RecodePolicy = m.RecodePolicy.CloneVT()
+	r.AuditsReads = m.AuditsReads
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1398,6 +1399,9 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		}
 	}
 	if !this.RecodePolicy.EqualVT(that.RecodePolicy) {
+		return false
+	}
+	if this.AuditsReads != that.AuditsReads {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3066,6 +3070,18 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditsReads {
+		i--
+		if m.AuditsReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.RecodePolicy != nil {
 		size, err := m.RecodePolicy.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4526,6 +4542,9 @@ func (m *Bucket) SizeVT() (n int) {
 	if m.RecodePolicy != nil {
 		l = m.RecodePolicy.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AuditsReads {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8644,6 +8663,26 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditsReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AuditsReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -373,6 +373,7 @@ func (m *CreateBucketRequest) CloneVT() *CreateBucketRequest {
 	r.IsRangeGuardDisabled = m.IsRangeGuardDisabled
 	r.RetentionMs = m.RetentionMs
 	r.Versioning = m.Versioning
+	r.AuditsReads = m.AuditsReads
 	r.Caller = m.Caller.CloneVT()
 	r.Deadline = m.Deadline.CloneVT()
 	if rhs := m.RequestId; rhs != nil {
@@ -416,6 +417,10 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	if rhs := m.Versioning; rhs != nil {
 		tmpVal := *rhs
 		r.Versioning = &tmpVal
+	}
+	if rhs := m.AuditsReads; rhs != nil {
+		tmpVal := *rhs
+		r.AuditsReads = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1434,6 +1439,9 @@ func (this *CreateBucketRequest) EqualVT(that *CreateBucketRequest) bool {
 	if !this.Deadline.EqualVT(that.Deadline) {
 		return false
 	}
+	if this.AuditsReads != that.AuditsReads {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1484,6 +1492,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if !this.Recoding.EqualVT(that.Recoding) {
+		return false
+	}
+	if p, q := this.AuditsReads, that.AuditsReads; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3176,6 +3187,18 @@ func (m *CreateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditsReads {
+		i--
+		if m.AuditsReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Deadline != nil {
 		size, err := m.Deadline.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3285,6 +3308,18 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AuditsReads != nil {
+		i--
+		if *m.AuditsReads {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Recoding != nil {
 		size, err := m.Recoding.MarshalToSizedBufferVT(dAtA[:i])
@@ -5092,6 +5127,9 @@ func (m *CreateBucketRequest) SizeVT() (n int) {
 		l = m.Deadline.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AuditsReads {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5142,6 +5180,9 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	if m.Recoding != nil {
 		l = m.Recoding.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AuditsReads != nil {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8669,6 +8710,26 @@ func (m *CreateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditsReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AuditsReads = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9029,6 +9090,27 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditsReads", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.AuditsReads = &b
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

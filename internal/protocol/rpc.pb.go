@@ -71,6 +71,7 @@ const (
 	Method_GET_REQUEST_RATE    Method = 48
 	Method_PROBE_SERVER        Method = 49  // From v0.5.0.
 	Method_GET_TERM            Method = 185 // From v0.5.0. Returns ReplicaTerm.
+	Method_REPORT_REFUSAL      Method = 200 // From v0.5.0.
 	// The leader of a shard or of the control group.
 	Method_READ_BACKUP_LOG      Method = 140
 	Method_READ_BACKUP_SNAPSHOT Method = 141
@@ -157,6 +158,7 @@ var (
 		48:  "GET_REQUEST_RATE",
 		49:  "PROBE_SERVER",
 		185: "GET_TERM",
+		200: "REPORT_REFUSAL",
 		140: "READ_BACKUP_LOG",
 		141: "READ_BACKUP_SNAPSHOT",
 		142: "REPORT_BACKUP",
@@ -235,6 +237,7 @@ var (
 		"GET_REQUEST_RATE":      48,
 		"PROBE_SERVER":          49,
 		"GET_TERM":              185,
+		"REPORT_REFUSAL":        200,
 		"READ_BACKUP_LOG":       140,
 		"READ_BACKUP_SNAPSHOT":  141,
 		"REPORT_BACKUP":         142,
@@ -420,6 +423,59 @@ func (x Code) Number() protoreflect.EnumNumber {
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
 	return file_rpc_proto_rawDescGZIP(), []int{1}
+}
+
+// Interface is the way in which a Caller has authenticated.
+type Interface int32
+
+const (
+	Interface_INTERFACE_NATIVE       Interface = 0
+	Interface_INTERFACE_S3           Interface = 1
+	Interface_INTERFACE_S3_PRESIGNED Interface = 2
+	Interface_INTERFACE_S3_FORM      Interface = 3
+)
+
+// Enum value maps for Interface.
+var (
+	Interface_name = map[int32]string{
+		0: "INTERFACE_NATIVE",
+		1: "INTERFACE_S3",
+		2: "INTERFACE_S3_PRESIGNED",
+		3: "INTERFACE_S3_FORM",
+	}
+	Interface_value = map[string]int32{
+		"INTERFACE_NATIVE":       0,
+		"INTERFACE_S3":           1,
+		"INTERFACE_S3_PRESIGNED": 2,
+		"INTERFACE_S3_FORM":      3,
+	}
+)
+
+func (x Interface) Enum() *Interface {
+	p := new(Interface)
+	*p = x
+	return p
+}
+
+func (x Interface) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Interface) Descriptor() protoreflect.EnumDescriptor {
+	return file_rpc_proto_enumTypes[2].Descriptor()
+}
+
+func (Interface) Type() protoreflect.EnumType {
+	return &file_rpc_proto_enumTypes[2]
+}
+
+func (x Interface) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Interface.Descriptor instead.
+func (Interface) EnumDescriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{2}
 }
 
 // Error is the failure reply of every RPC. It implements Go's error interface.
@@ -1084,7 +1140,8 @@ type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	KeyId string                 `protobuf:"bytes,1,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
 	// Without a port.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address       string    `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Interface     Interface `protobuf:"varint,3,opt,name=interface,proto3,enum=cpstore.Interface" json:"interface,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1186,93 @@ func (x *Caller) GetKeyId() string {
 func (x *Caller) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *Caller) GetInterface() Interface {
+	if x != nil {
+		return x.Interface
+	}
+	return Interface_INTERFACE_NATIVE
+}
+
+// ReportRefusalRequest adds a refusal that no metadata server has decided to the audit log of a bucket with
+// audits_reads. A gateway reports its own. A native client reports a bucket that its map lacks.
+type ReportRefusalRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Caller     *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	BucketName string                 `protobuf:"bytes,2,opt,name=bucket_name,json=bucketName,proto3" json:"bucket_name,omitempty"`
+	// An object key or a prefix. Not necessarily UTF-8.
+	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// The S3 operation and error code. They are ignored unless the sender is a node.
+	Operation     string `protobuf:"bytes,4,opt,name=operation,proto3" json:"operation,omitempty"`
+	Reason        string `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRefusalRequest) Reset() {
+	*x = ReportRefusalRequest{}
+	mi := &file_rpc_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRefusalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRefusalRequest) ProtoMessage() {}
+
+func (x *ReportRefusalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_rpc_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRefusalRequest.ProtoReflect.Descriptor instead.
+func (*ReportRefusalRequest) Descriptor() ([]byte, []int) {
+	return file_rpc_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReportRefusalRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
+func (x *ReportRefusalRequest) GetBucketName() string {
+	if x != nil {
+		return x.BucketName
+	}
+	return ""
+}
+
+func (x *ReportRefusalRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ReportRefusalRequest) GetOperation() string {
+	if x != nil {
+		return x.Operation
+	}
+	return ""
+}
+
+func (x *ReportRefusalRequest) GetReason() string {
+	if x != nil {
+		return x.Reason
 	}
 	return ""
 }
@@ -1190,10 +1334,18 @@ const file_rpc_proto_rawDesc = "" +
 	"\rtunnel_origin\x18\v \x01(\tR\ftunnelOrigin\x12,\n" +
 	"\x12is_tunnel_accepted\x18\f \x01(\bR\x10isTunnelAccepted\x12!\n" +
 	"\fcall_message\x18< \x01(\fR\vcallMessageB\r\n" +
-	"\v_genesis_id\"9\n" +
+	"\v_genesis_id\"k\n" +
 	"\x06Caller\x12\x15\n" +
 	"\x06key_id\x18\x01 \x01(\tR\x05keyId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress*\xd0\v\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x120\n" +
+	"\tinterface\x18\x03 \x01(\x0e2\x12.cpstore.InterfaceR\tinterface\"\xa8\x01\n" +
+	"\x14ReportRefusalRequest\x12'\n" +
+	"\x06caller\x18\x01 \x01(\v2\x0f.cpstore.CallerR\x06caller\x12\x1f\n" +
+	"\vbucket_name\x18\x02 \x01(\tR\n" +
+	"bucketName\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
+	"\toperation\x18\x04 \x01(\tR\toperation\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reason*\xe5\v\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eWRITE_FRAGMENT\x10\x01\x12\x11\n" +
@@ -1238,7 +1390,8 @@ const file_rpc_proto_rawDesc = "" +
 	"\x13FETCH_READ_SESSIONS\x10\xe6\x01\x12\x14\n" +
 	"\x10GET_REQUEST_RATE\x100\x12\x10\n" +
 	"\fPROBE_SERVER\x101\x12\r\n" +
-	"\bGET_TERM\x10\xb9\x01\x12\x14\n" +
+	"\bGET_TERM\x10\xb9\x01\x12\x13\n" +
+	"\x0eREPORT_REFUSAL\x10\xc8\x01\x12\x14\n" +
 	"\x0fREAD_BACKUP_LOG\x10\x8c\x01\x12\x19\n" +
 	"\x14READ_BACKUP_SNAPSHOT\x10\x8d\x01\x12\x12\n" +
 	"\rREPORT_BACKUP\x10\x8e\x01\x12\x0f\n" +
@@ -1306,7 +1459,12 @@ const file_rpc_proto_rawDesc = "" +
 	"\x0eALREADY_EXISTS\x10#\x12\v\n" +
 	"\aCORRUPT\x10(\x12\r\n" +
 	"\tDISK_FULL\x10)\x12\x10\n" +
-	"\fDISK_OFFLINE\x10*\"\x04\b\x1d\x10\x1dB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fDISK_OFFLINE\x10*\"\x04\b\x1d\x10\x1d*f\n" +
+	"\tInterface\x12\x14\n" +
+	"\x10INTERFACE_NATIVE\x10\x00\x12\x10\n" +
+	"\fINTERFACE_S3\x10\x01\x12\x1a\n" +
+	"\x16INTERFACE_S3_PRESIGNED\x10\x02\x12\x15\n" +
+	"\x11INTERFACE_S3_FORM\x10\x03B6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_rpc_proto_rawDescOnce sync.Once
@@ -1320,34 +1478,38 @@ func file_rpc_proto_rawDescGZIP() []byte {
 	return file_rpc_proto_rawDescData
 }
 
-var file_rpc_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_rpc_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_rpc_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_rpc_proto_goTypes = []any{
-	(Method)(0),             // 0: cpstore.Method
-	(Code)(0),               // 1: cpstore.Code
-	(*Error)(nil),           // 2: cpstore.Error
-	(*ClockReading)(nil),    // 3: cpstore.ClockReading
-	(*LookupRoute)(nil),     // 4: cpstore.LookupRoute
-	(*LeadershipClaim)(nil), // 5: cpstore.LeadershipClaim
-	(*GetTermRequest)(nil),  // 6: cpstore.GetTermRequest
-	(*ReplicaTerm)(nil),     // 7: cpstore.ReplicaTerm
-	(*Announcement)(nil),    // 8: cpstore.Announcement
-	(*Empty)(nil),           // 9: cpstore.Empty
-	(*Handshake)(nil),       // 10: cpstore.Handshake
-	(*Caller)(nil),          // 11: cpstore.Caller
+	(Method)(0),                  // 0: cpstore.Method
+	(Code)(0),                    // 1: cpstore.Code
+	(Interface)(0),               // 2: cpstore.Interface
+	(*Error)(nil),                // 3: cpstore.Error
+	(*ClockReading)(nil),         // 4: cpstore.ClockReading
+	(*LookupRoute)(nil),          // 5: cpstore.LookupRoute
+	(*LeadershipClaim)(nil),      // 6: cpstore.LeadershipClaim
+	(*GetTermRequest)(nil),       // 7: cpstore.GetTermRequest
+	(*ReplicaTerm)(nil),          // 8: cpstore.ReplicaTerm
+	(*Announcement)(nil),         // 9: cpstore.Announcement
+	(*Empty)(nil),                // 10: cpstore.Empty
+	(*Handshake)(nil),            // 11: cpstore.Handshake
+	(*Caller)(nil),               // 12: cpstore.Caller
+	(*ReportRefusalRequest)(nil), // 13: cpstore.ReportRefusalRequest
 }
 var file_rpc_proto_depIdxs = []int32{
-	1, // 0: cpstore.Error.code:type_name -> cpstore.Code
-	4, // 1: cpstore.Error.route:type_name -> cpstore.LookupRoute
-	5, // 2: cpstore.Error.leadership_claim:type_name -> cpstore.LeadershipClaim
-	3, // 3: cpstore.Error.clock_reading:type_name -> cpstore.ClockReading
-	2, // 4: cpstore.Handshake.error:type_name -> cpstore.Error
-	0, // 5: cpstore.Handshake.method:type_name -> cpstore.Method
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: cpstore.Error.code:type_name -> cpstore.Code
+	5,  // 1: cpstore.Error.route:type_name -> cpstore.LookupRoute
+	6,  // 2: cpstore.Error.leadership_claim:type_name -> cpstore.LeadershipClaim
+	4,  // 3: cpstore.Error.clock_reading:type_name -> cpstore.ClockReading
+	3,  // 4: cpstore.Handshake.error:type_name -> cpstore.Error
+	0,  // 5: cpstore.Handshake.method:type_name -> cpstore.Method
+	2,  // 6: cpstore.Caller.interface:type_name -> cpstore.Interface
+	12, // 7: cpstore.ReportRefusalRequest.caller:type_name -> cpstore.Caller
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_rpc_proto_init() }
@@ -1361,8 +1523,8 @@ func file_rpc_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_rpc_proto_rawDesc), len(file_rpc_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   10,
+			NumEnums:      3,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -44,6 +44,8 @@ type Command struct {
 	RetentionPolicy *RetentionPolicy `protobuf:"bytes,60,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`
 	// For the audit log; it affects no result. Set for the operations that can replace or remove a version.
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
+	// Bucket.audits_reads in the leader's map; it affects no result. With it, every commit has a caller.
+	AuditsCreates bool `protobuf:"varint,720,opt,name=audits_creates,json=auditsCreates,proto3" json:"audits_creates,omitempty"`
 	// The caller has no write grant on the key. From Revision2, a commit then fails if the key has a version.
 	IsCreateOnly bool `protobuf:"varint,81,opt,name=is_create_only,json=isCreateOnly,proto3" json:"is_create_only,omitempty"`
 	// Set by a pass over lifecycle rules: the epoch of a map that has those rules. From Revision3,
@@ -209,6 +211,13 @@ func (x *Command) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *Command) GetAuditsCreates() bool {
+	if x != nil {
+		return x.AuditsCreates
+	}
+	return false
 }
 
 func (x *Command) GetIsCreateOnly() bool {
@@ -2719,7 +2728,9 @@ type LookupRequest struct {
 	// The client reads LookupResponse.spans. Otherwise it gets an error in place of a reply with that field.
 	AcceptsSpans bool `protobuf:"varint,15,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
 	// The client asks followers for their terms, so the leader may answer at once, with a LeadershipClaim.
-	AcceptsClaim  bool `protobuf:"varint,30,opt,name=accepts_claim,json=acceptsClaim,proto3" json:"accepts_claim,omitempty"`
+	AcceptsClaim bool `protobuf:"varint,30,opt,name=accepts_claim,json=acceptsClaim,proto3" json:"accepts_claim,omitempty"`
+	// For the audit log of a bucket with audits_reads. The gateway has checked the grant.
+	Caller        *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2873,6 +2884,13 @@ func (x *LookupRequest) GetAcceptsClaim() bool {
 	return false
 }
 
+func (x *LookupRequest) GetCaller() *Caller {
+	if x != nil {
+		return x.Caller
+	}
+	return nil
+}
+
 // LookupResponse grants a read lease, counted from when the request was sent.
 // An absent key is a NOT_FOUND error.
 type LookupResponse struct {
@@ -3002,7 +3020,7 @@ var File_shard_proto protoreflect.FileDescriptor
 const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\x1a\vzones.proto\"\xaf\x17\n" +
+	"span.proto\x1a\vzones.proto\"\xd7\x17\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -3014,7 +3032,8 @@ const file_shard_proto_rawDesc = "" +
 	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\x12(\n" +
 	"\x0fis_concentrated\x18\xbc\x05 \x01(\bR\x0eisConcentrated\x12C\n" +
 	"\x10retention_policy\x18< \x01(\v2\x18.cpstore.RetentionPolicyR\x0fretentionPolicy\x12'\n" +
-	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12$\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x12&\n" +
+	"\x0eaudits_creates\x18\xd0\x05 \x01(\bR\rauditsCreates\x12$\n" +
 	"\x0eis_create_only\x18Q \x01(\bR\fisCreateOnly\x12\"\n" +
 	"\fexpiry_epoch\x18\x96\x01 \x01(\x04R\vexpiryEpoch\x12\x1d\n" +
 	"\n" +
@@ -3216,7 +3235,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\x8f\x05\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xb8\x05\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3237,7 +3256,8 @@ const file_shard_proto_rawDesc = "" +
 	"\n" +
 	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewal\x12#\n" +
 	"\raccepts_spans\x18\x0f \x01(\bR\facceptsSpans\x12#\n" +
-	"\raccepts_claim\x18\x1e \x01(\bR\facceptsClaimJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\raccepts_claim\x18\x1e \x01(\bR\facceptsClaim\x12'\n" +
+	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06callerJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"J\x04\b\n" +
 	"\x10\vJ\x04\b\x14\x10\x15J\x06\b\xd2\x01\x10\xd8\x01J\x06\b\xe6\x01\x10\xe7\x01J\x06\b\xe7\x01\x10\xe8\x01\"\xb9\x03\n" +
 	"\x0eLookupResponse\x12'\n" +
@@ -3399,17 +3419,18 @@ var file_shard_proto_depIdxs = []int32{
 	56, // 63: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
 	28, // 64: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
 	60, // 65: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	55, // 66: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	56, // 67: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	61, // 68: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	57, // 69: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	62, // 70: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	63, // 71: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
-	72, // [72:72] is the sub-list for method output_type
-	72, // [72:72] is the sub-list for method input_type
-	72, // [72:72] is the sub-list for extension type_name
-	72, // [72:72] is the sub-list for extension extendee
-	0,  // [0:72] is the sub-list for field type_name
+	32, // 66: cpstore.LookupRequest.caller:type_name -> cpstore.Caller
+	55, // 67: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	56, // 68: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	61, // 69: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	57, // 70: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	62, // 71: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	63, // 72: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

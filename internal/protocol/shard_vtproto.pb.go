@@ -36,6 +36,7 @@ func (m *Command) CloneVT() *Command {
 	r.IsConcentrated = m.IsConcentrated
 	r.RetentionPolicy = m.RetentionPolicy.CloneVT()
 	r.Caller = m.Caller.CloneVT()
+	r.AuditsCreates = m.AuditsCreates
 	r.IsCreateOnly = m.IsCreateOnly
 	r.ExpiryEpoch = m.ExpiryEpoch
 	r.MinAgeMs = m.MinAgeMs
@@ -1077,6 +1078,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.IsRenewal = m.IsRenewal
 	r.AcceptsSpans = m.AcceptsSpans
 	r.AcceptsClaim = m.AcceptsClaim
+	r.Caller = m.Caller.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1203,6 +1205,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.IsConcentrated != that.IsConcentrated {
+		return false
+	}
+	if this.AuditsCreates != that.AuditsCreates {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3048,6 +3053,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 	if this.AcceptsClaim != that.AcceptsClaim {
 		return false
 	}
+	if !this.Caller.EqualVT(that.Caller) {
+		return false
+	}
 	if this.DetectsTombstone != that.DetectsTombstone {
 		return false
 	}
@@ -3193,6 +3201,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.AuditsCreates {
+		i--
+		if m.AuditsCreates {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.IsConcentrated {
 		i--
@@ -5967,6 +5987,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Caller != nil {
+		size, err := m.Caller.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.AcceptsClaim {
 		i--
 		if m.AcceptsClaim {
@@ -6277,6 +6309,9 @@ func (m *Command) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsConcentrated {
+		n += 3
+	}
+	if m.AuditsCreates {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -7434,6 +7469,10 @@ func (m *LookupRequest) SizeVT() (n int) {
 	}
 	if m.AcceptsClaim {
 		n += 3
+	}
+	if m.Caller != nil {
+		l = m.Caller.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DetectsTombstone {
 		n += 3
@@ -9509,6 +9548,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Operation = &Command_MarkStripes{MarkStripes: v}
 			}
 			iNdEx = postIndex
+		case 720:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditsCreates", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AuditsCreates = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14194,6 +14253,42 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsClaim = bool(v != 0)
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Caller == nil {
+				m.Caller = &Caller{}
+			}
+			if err := m.Caller.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 130:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DetectsTombstone", wireType)

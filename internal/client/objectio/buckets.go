@@ -22,6 +22,7 @@ type BucketInfo struct {
 	Name                 string
 	IsWriteOnce          bool
 	IsRangeGuardDisabled bool
+	AuditsReads          bool
 	CORSRules            []CORSRule
 	LifecycleRules       []LifecycleRule
 	CreatedAt            time.Time
@@ -43,6 +44,8 @@ type BucketOptions struct {
 	// Until then it can be read and undeleted, and only an administrator can remove it.
 	Retention  time.Duration
 	Versioning Versioning
+	// AuditsReads adds the bucket's reads, creates and refusals to the audit log.
+	AuditsReads bool
 }
 
 // BucketUpdate holds the settings that can change. A nil field keeps its value.
@@ -64,6 +67,8 @@ type BucketUpdate struct {
 	Coding        *Coding
 	RecodeAfter   *time.Duration
 	StopsRecoding bool
+	// AuditsReads is as in BucketOptions. It needs an administrator key.
+	AuditsReads *bool
 }
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
@@ -78,8 +83,9 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 				Name: name, RequestId: c.newBucketRequestID(ctx), KnownEpoch: view.Epoch(),
 				IsWriteOnce: options.IsWriteOnce, IsRangeGuardDisabled: options.IsRangeGuardDisabled,
 				RetentionMs: retentionMs, Versioning: protocol.Versioning(options.Versioning),
+				AuditsReads: options.AuditsReads,
 			}
-			return request, nil
+			return request, checkReadAuditRevision(view, request.AuditsReads)
 		})
 		err = c.convertCreationError(ctx, err, name, knownEpoch)
 	}
@@ -163,13 +169,13 @@ func (c *Client) tryBucketUpdate(
 		knownView = view
 		request := &protocol.UpdateBucketRequest{
 			BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), IsRangeGuardDisabled: update.IsRangeGuardDisabled,
-			ChangeId: protocol.GetBucketChangeID(ctx),
+			ChangeId: protocol.GetBucketChangeID(ctx), AuditsReads: update.AuditsReads,
 		}
 		if update.CORSRules != nil {
 			request.Cors = encodeCORSRules(*update.CORSRules)
 		}
 		err = cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
-			update.encodeRecoding(request))
+			update.encodeRecoding(request), checkReadAuditRevision(view, request.GetAuditsReads()))
 		if (err == nil) && (update.ProtectsRetainedVersions || !update.MayShortenRetention) {
 			err = c.checkRetainedVersionsAreKept(ctx, view, bucket, request)
 		}
@@ -283,6 +289,7 @@ func newBucketInfo(bucket *protocol.Bucket) BucketInfo {
 		Name:                 bucket.Name,
 		IsWriteOnce:          bucket.IsWriteOnce,
 		IsRangeGuardDisabled: bucket.IsRangeGuardDisabled,
+		AuditsReads:          bucket.AuditsReads,
 		CreatedAt:            convertTime(bucket.CreatedUnixMs),
 		Retention:            time.Duration(bucket.RetentionPolicy.GetRetentionMs()) * time.Millisecond,
 		Versioning:           Versioning(bucket.RetentionPolicy.GetEffectiveVersioning()),

@@ -91,6 +91,11 @@ func (c *Client) WaitForView(ctx context.Context) (*clustermap.View, error) {
 
 // ResolveBucket returns a name's incarnation. It refreshes the map if that has none, or has stale.
 func (c *Client) ResolveBucket(ctx context.Context, name string, stale Incarnation) (Incarnation, error) {
+	return c.resolveBucketOfKey(ctx, name, "", stale)
+}
+
+// resolveBucketOfKey is ResolveBucket for a request about key, which the report of a refusal names.
+func (c *Client) resolveBucketOfKey(ctx context.Context, name, key string, stale Incarnation) (Incarnation, error) {
 	view, err := c.WaitForView(ctx)
 	if err != nil {
 		return Incarnation{}, err
@@ -104,6 +109,9 @@ func (c *Client) ResolveBucket(ctx context.Context, name string, stale Incarnati
 		return Incarnation{}, err
 	}
 	bucket, err = FindBucket(view, name)
+	if err != nil {
+		c.reportMissingBucket(ctx, view, name, key)
+	}
 	return newIncarnation(bucket), err
 }
 
@@ -121,16 +129,20 @@ func (c *Client) resolveTarget(ctx context.Context, bucket, key string) (Target,
 	if err != nil {
 		return Target{}, ConvertInvalid(err)
 	}
-	current, err := c.ResolveBucket(ctx, bucket, Incarnation{})
+	current, err := c.resolveBucketOfKey(ctx, bucket, key, Incarnation{})
 	return Target{bucket: bucket, Key: key, Incarnation: current}, err
 }
 
 // runWithBucket calls use with the name's incarnation, and again if the bucket was deleted and created again.
 func (c *Client) runWithBucket(ctx context.Context, name string, use func(Incarnation) error) error {
+	return c.runWithBucketOfKey(ctx, name, "", use)
+}
+
+func (c *Client) runWithBucketOfKey(ctx context.Context, name, key string, use func(Incarnation) error) error {
 	var stale Incarnation
 	var useErr error
 	for {
-		current, err := c.ResolveBucket(ctx, name, stale)
+		current, err := c.resolveBucketOfKey(ctx, name, key, stale)
 		if err != nil {
 			return err
 		}
@@ -149,7 +161,7 @@ func (c *Client) runWithBucket(ctx context.Context, name string, use func(Incarn
 func (c *Client) RunWithKey(ctx context.Context, operation, bucket, key string, use func(Target) error) error {
 	err := ConvertInvalid(protocol.ValidateKey(key))
 	if err == nil {
-		err = c.runWithBucket(ctx, bucket, func(current Incarnation) error {
+		err = c.runWithBucketOfKey(ctx, bucket, key, func(current Incarnation) error {
 			return use(Target{bucket: bucket, Key: key, Incarnation: current})
 		})
 	}

@@ -32,6 +32,7 @@ func (c *Client) LookUpKey(
 	request.BucketId = t.bucketID
 	request.Key = t.Key
 	request.AcceptsSpans = true
+	request.Caller = c.getAuditedCaller(ctx, t.bucketID)
 	err = c.RunStep(ctx, ErrUnavailable, func(ctx context.Context) error {
 		response, err = c.router.CallLookup(ctx, c.GetShardID(t), request, onProvisional)
 		return err

@@ -49,6 +49,15 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 	if key.GetIsRevoked() {
 		epoch = key.Epoch
 	}
+	fetchEpoch := func() (uint64, error) { return fetchRevocationEpoch(ctx, router, id) }
+	return pollEnforcement(ctx, router, epoch, fetchEpoch, func(*protocol.Node) bool { return true })
+}
+
+// pollEnforcement waits until each required node enforces the map of epoch, or the higher one that fetchEpoch returns.
+func pollEnforcement(
+	ctx context.Context, router *routing.Router, epoch uint64,
+	fetchEpoch func() (uint64, error), isRequired func(*protocol.Node) bool,
+) (pendingNames []string, _ error) {
 	hasConfirmed := map[protocol.NodeID]bool{}
 	for {
 		status := new(protocol.ClusterStatus)
@@ -57,7 +66,7 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 		if err != nil {
 			return pendingNames, err
 		}
-		currentEpoch, err := fetchRevocationEpoch(ctx, router, id)
+		currentEpoch, err := fetchEpoch()
 		if err != nil {
 			return pendingNames, err
 		}
@@ -70,7 +79,7 @@ func pollRevocation(ctx context.Context, router *routing.Router, id string) (pen
 				hasConfirmed[node.NodeId] = true
 			}
 		}
-		pendingNames = listUnconfirmedNodes(clustermap.New(status.Map), hasConfirmed)
+		pendingNames = listUnconfirmedNodes(clustermap.New(status.Map), hasConfirmed, isRequired)
 		if len(pendingNames) == 0 {
 			return nil, nil
 		}
@@ -95,9 +104,11 @@ func fetchRevocationEpoch(ctx context.Context, router *routing.Router, id string
 	return key.GetEpoch(), nil
 }
 
-func listUnconfirmedNodes(view *clustermap.View, hasConfirmed map[protocol.NodeID]bool) (names []string) {
+func listUnconfirmedNodes(
+	view *clustermap.View, hasConfirmed map[protocol.NodeID]bool, isRequired func(*protocol.Node) bool,
+) (names []string) {
 	for _, node := range view.Nodes() {
-		if (node.State == protocol.State_STATE_REMOVED) || hasConfirmed[node.Id] {
+		if (node.State == protocol.State_STATE_REMOVED) || hasConfirmed[node.Id] || !isRequired(node) {
 			continue
 		}
 		names = append(names, node.Name)

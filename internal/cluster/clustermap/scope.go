@@ -37,6 +37,9 @@ func RequireAnyKey(prefix string) Target {
 	return Target{pattern: keyPattern{text: prefix}, acceptsSubset: true}
 }
 
+// GetKey returns the key or the prefix of the target.
+func (t Target) GetKey() string { return t.pattern.text }
+
 func (t Target) formatName(bucketName string) string {
 	switch {
 	case t.pattern.isExact:

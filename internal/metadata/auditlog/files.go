@@ -35,6 +35,8 @@ type fileSeries struct {
 	file       vfs.File
 	fileNumber int64
 	fileBytes  int64
+	// createdPaths lists the files that the latest batch has started.
+	createdPaths []string
 }
 
 func (s *fileSeries) formatPath(fileNumber int64) string {
@@ -97,6 +99,7 @@ func (s *fileSeries) rotateFile() error {
 	}
 	s.file = file
 	s.fileBytes = 0
+	s.createdPaths = append(s.createdPaths, s.formatPath(s.fileNumber))
 	return filesystem.SyncDirectory(s.fs, s.directory)
 }
 

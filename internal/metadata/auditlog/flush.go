@@ -35,8 +35,11 @@ type flushGuard struct {
 
 func (g flushGuard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == flushCategory {
-		for _, writer := range g.log.writers {
-			writer.waitForSync()
+		for stream, writer := range g.log.writers {
+			// No entry has a record of a read.
+			if stream != Reads {
+				writer.waitForSync()
+			}
 		}
 	}
 	return g.FS.Create(name, category)

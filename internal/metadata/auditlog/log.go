@@ -1,5 +1,6 @@
 // Package auditlog writes a metadata server's audit records to rotating files of JSON lines.
 // Appending never waits for I/O: a record that cannot be queued or written is dropped and counted.
+// The stream Reads drops nothing. It retries a failed write, and refuses further records meanwhile; see reads.go.
 //
 // Each Stream has a bounded queue and one goroutine, which owns the stream's files. It takes the whole queue, encodes
 // it, and syncs once. Appenders share only the queue's mutex with it, and that is never held during I/O.
@@ -12,7 +13,9 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -46,12 +49,17 @@ const (
 	Overwrites     Stream = "overwrites"
 	Deletes        Stream = "deletes"
 	Administration Stream = "admin"
+	Creates        Stream = "creates"
+	Reads          Stream = "reads"
+	Refusals       Stream = "refusals"
 )
 
 // Options configures a Log.
 type Options struct {
 	FS        vfs.FS
 	Directory string
+	// ServerName begins the IDs of the records that no log entry identifies.
+	ServerName string
 	// MaxStreamBytes bounds the files of each stream. 0 selects the default.
 	MaxStreamBytes int64
 	Logger         *slog.Logger
@@ -62,6 +70,16 @@ type Options struct {
 type Log struct {
 	writers map[Stream]*streamWriter
 	cancel  context.CancelFunc
+	// refusedReadCount counts the failures of AppendReads.
+	refusedReadCount prometheus.Counter
+}
+
+// NewDroppedCounts registers the counters of lost records, by stream.
+func NewDroppedCounts(registerer prometheus.Registerer) *prometheus.CounterVec {
+	return promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "cpstore_audit_log_dropped_records_total",
+		Help: "Audit records that this server did not write, because its log was blocked or failed.",
+	}, []string{"stream"})
 }
 
 // Open creates the directory and starts the writers.
@@ -75,14 +93,16 @@ func Open(options Options) (*Log, error) {
 		return nil, err
 	}
 	maxBytes := cmp.Or(options.MaxStreamBytes, int64(min(usage.TotalBytes/100, maxDefaultStreamBytes)))
-	droppedCounts := promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
-		Name: "cpstore_audit_log_dropped_records_total",
-		Help: "Audit records that this server did not write, because its log was blocked or failed.",
-	}, []string{"stream"})
+	droppedCounts := NewDroppedCounts(options.Registerer)
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Log{writers: map[Stream]*streamWriter{}, cancel: cancel}
-	for _, stream := range []Stream{Overwrites, Deletes, Administration} {
+	l.refusedReadCount = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+		Name: "cpstore_audit_log_refused_reads_total",
+		Help: "Requests that this server refused because it could not record their reads.",
+	})
+	for _, stream := range []Stream{Overwrites, Deletes, Administration, Creates, Reads, Refusals} {
 		l.writers[stream] = &streamWriter{
+			idPrefix:      fmt.Sprintf("%s-%016x-", options.ServerName, rand.Uint64()),
 			files:         fileSeries{fs: options.FS, directory: options.Directory, stream: stream, maxBytes: maxBytes},
 			stream:        stream,
 			logger:        options.Logger,
@@ -114,7 +134,9 @@ func (l *Log) Close() {
 }
 
 type streamWriter struct {
-	stream       Stream
+	stream Stream
+	// idPrefix and Record.sequence identify a record without a log index.
+	idPrefix     string
 	logger       *slog.Logger
 	droppedCount prometheus.Counter
 	wakeUp       chan struct{}
@@ -127,9 +149,12 @@ type streamWriter struct {
 	buffer     bytes.Buffer
 	failureLog rate.Sometimes
 
-	mutex       sync.Mutex
-	queue       []*Record
-	queuedBytes int
+	mutex        sync.Mutex
+	queue        []*Record
+	queuedBytes  int
+	lastSequence uint64
+	// isRetrying is set while the stream Reads repeats a failed write.
+	isRetrying bool
 	// queuedBatch is nil while queue is empty. writtenBatch is its predecessor, which may be done.
 	// Only runWrites assigns writtenBatch, and reads it without mutex.
 	queuedBatch, writtenBatch *batch
@@ -142,6 +167,12 @@ func (w *streamWriter) enqueueRecord(record *Record) {
 		w.droppedCount.Inc()
 		return
 	}
+	w.enqueueLocked(record)
+}
+
+func (w *streamWriter) enqueueLocked(record *Record) {
+	w.lastSequence++
+	record.sequence = w.lastSequence
 	if w.queuedBatch == nil {
 		w.queuedBatch = &batch{startTime: time.Now(), done: make(chan struct{})}
 	}
@@ -171,33 +202,44 @@ func (w *streamWriter) runWrites(ctx context.Context) {
 	for {
 		select {
 		case <-w.wakeUp:
-			w.flushQueue()
+			w.flushQueue(ctx)
 			select {
 			case <-time.After(syncInterval):
 			case <-w.syncRequested:
 			case <-ctx.Done(): // The next iteration handles it.
 			}
 		case <-ctx.Done():
-			w.flushQueue()
+			w.flushQueue(ctx)
 			return
 		}
 	}
 }
 
 // flushQueue counts a failed batch as dropped, although a part of it may be on disk.
-func (w *streamWriter) flushQueue() {
+func (w *streamWriter) flushQueue(ctx context.Context) {
 	records := w.takeRecords()
 	if len(records) == 0 {
 		return
 	}
 	defer close(w.writtenBatch.done)
+	err := w.tryWrite(records)
+	if (err != nil) && (w.stream == Reads) {
+		err = w.retryWrite(ctx, records)
+	}
+	if err != nil {
+		w.droppedCount.Add(float64(len(records)))
+	}
+}
+
+func (w *streamWriter) tryWrite(records []*Record) error {
+	w.files.createdPaths = nil
 	err := w.writeRecords(records)
 	if err != nil {
 		// The file may end within a line.
 		w.files.closeFile()
-		w.droppedCount.Add(float64(len(records)))
-		w.failureLog.Do(func() { w.logger.Error("cannot write the audit log", "error", err) })
+		w.failureLog.Do(func() { w.logger.Error("cannot write the audit log", "stream", w.stream, "error", err) })
 	}
+	return err
 }
 
 func (w *streamWriter) writeRecords(records []*Record) error {
@@ -206,7 +248,7 @@ func (w *streamWriter) writeRecords(records []*Record) error {
 	encoder := json.NewEncoder(&w.buffer)
 	encoder.SetEscapeHTML(false)
 	for index, record := range records {
-		err := encoder.Encode(newLine(record))
+		err := encoder.Encode(newLine(record, w.idPrefix))
 		if (err == nil) && ((w.buffer.Len() >= maxWriteBytes) || (index == len(records)-1)) {
 			err = w.files.writeLines(w.buffer.Bytes())
 			w.buffer.Reset()

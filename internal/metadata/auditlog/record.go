@@ -3,6 +3,7 @@ package auditlog
 import (
 	"encoding/json"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/google/uuid"
@@ -16,18 +17,21 @@ const (
 	timeLayout = "2006-01-02T15:04:05.000Z"
 )
 
-// Record describes one committed change. docs/access.md defines the fields.
+// Record describes one committed change, read or refusal. docs/access.md defines the fields.
 type Record struct {
 	// GroupID, LogIndex and ChangeIndex, the position within the log entry, identify the change on every replica.
+	// A record that only one server writes has no LogIndex, and gets a sequence.
 	GroupID     protocol.GroupID `json:"-"`
 	LogIndex    uint64           `json:"-"`
 	ChangeIndex int              `json:"-"`
 	UnixMs      int64            `json:"-"`
+	sequence    uint64
 
 	Action          string            `json:"action"`
 	AccessKey       string            `json:"access_key,omitempty"`
 	AccessKeyName   string            `json:"access_key_name,omitempty"`
 	ClientAddress   string            `json:"client_address,omitempty"`
+	Interface       string            `json:"interface,omitempty"`
 	Bucket          string            `json:"bucket,omitempty"`
 	BucketID        protocol.BucketID `json:"bucket_id,omitempty"`
 	Key             string            `json:"key,omitempty"`
@@ -36,6 +40,8 @@ type Record struct {
 	VersionID       uint64            `json:"version_id,omitempty"`
 	SourceVersionID uint64            `json:"source_version_id,omitempty"`
 	WriteID         uuid.UUID         `json:"write_id,omitzero"`
+	Operation       string            `json:"operation,omitempty"`
+	Reason          string            `json:"reason,omitempty"`
 	Request         json.RawMessage   `json:"request,omitempty"`
 }
 
@@ -47,13 +53,19 @@ type line struct {
 	FormatVersion int `json:"format_version"`
 }
 
-func newLine(record *Record) line {
-	id := fmt.Sprintf("%d-%d", record.GroupID, record.LogIndex)
-	if record.GroupID == protocol.ControlGroupID {
-		id = fmt.Sprintf("control-%d-%d", record.LogIndex, record.ChangeIndex)
-	} else if record.ChangeIndex > 0 {
-		id = fmt.Sprintf("%s-%d", id, record.ChangeIndex)
+func (r *Record) formatID(localPrefix string) string {
+	switch {
+	case r.LogIndex == 0:
+		return localPrefix + strconv.FormatUint(r.sequence, 10)
+	case r.GroupID == protocol.ControlGroupID:
+		return fmt.Sprintf("control-%d-%d", r.LogIndex, r.ChangeIndex)
+	case r.ChangeIndex > 0:
+		return fmt.Sprintf("%d-%d-%d", r.GroupID, r.LogIndex, r.ChangeIndex)
 	}
+	return fmt.Sprintf("%d-%d", r.GroupID, r.LogIndex)
+}
+
+func newLine(record *Record, localPrefix string) line {
 	timestamp := time.UnixMilli(record.UnixMs).UTC().Format(timeLayout)
-	return line{Time: timestamp, ID: id, Record: record, FormatVersion: formatVersion}
+	return line{Time: timestamp, ID: record.formatID(localPrefix), Record: record, FormatVersion: formatVersion}
 }

@@ -168,7 +168,8 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 		bucket.RecentChanges = findBucket(d.Buckets, latest.Id).GetRecentChanges()
 	}
 	retention := &protocol.UpdateBucketRequest{RetentionMs: &request.RetentionMs, Versioning: &request.Versioning}
-	err = d.changeRetentionPolicy(bucket, retention)
+	bucket.AuditsReads = request.AuditsReads
+	err = cmp.Or(d.changeRetentionPolicy(bucket, retention), d.checkReadAuditSupport(request.AuditsReads))
 	if err != nil {
 		return err
 	}
@@ -195,7 +196,7 @@ func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
 }
 
 func (d *draft) changeBucketSettings(request *protocol.UpdateBucketRequest) error {
-	err := request.Cors.Validate()
+	err := cmp.Or(request.Cors.Validate(), d.checkReadAuditSupport(request.GetAuditsReads()))
 	if err != nil {
 		return err
 	}
@@ -243,6 +244,9 @@ func applyBucketUpdate(bucket *protocol.Bucket, request *protocol.UpdateBucketRe
 	updated := bucket.CloneVT()
 	if request.IsRangeGuardDisabled != nil {
 		updated.IsRangeGuardDisabled = *request.IsRangeGuardDisabled
+	}
+	if request.AuditsReads != nil {
+		updated.AuditsReads = *request.AuditsReads
 	}
 	if request.Cors != nil {
 		updated.Cors = request.Cors

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -77,7 +78,7 @@ func handleChange[Request any, Pointer interface {
 			if err != nil {
 				return nil, err
 			}
-			err = s.authorizeRecoding(call, request)
+			err = cmp.Or(s.authorizeRecoding(call, request), s.authorizeReadAuditChange(call, request))
 			if err != nil {
 				return nil, err
 			}

@@ -1,6 +1,10 @@
 package control
 
-import "github.com/curlew-genomics/cpstore/internal/protocol"
+import (
+	"cmp"
+
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
 
 // raiseRevision sets the cluster's revision to the lowest one among the metadata servers. A server that
 // is down counts until it is removed, since it may return with its earlier release.
@@ -22,5 +26,5 @@ func (d *draft) checkRevision(node *protocol.Node) error {
 			"metadata server %q supports revision %d, but the cluster is at revision %d; install a newer release",
 			node.Name, node.Revision, d.Settings.Revision)
 	}
-	return d.checkObjectLayout(node)
+	return cmp.Or(d.checkObjectLayout(node), d.checkAuditingGateway(node))
 }

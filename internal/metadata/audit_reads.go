@@ -1,0 +1,107 @@
+package metadata
+
+import (
+	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/metadata/auditlog"
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+// In a bucket with audits_reads, the server that answers a client queues the record of a read before the reply.
+// If a function of this file fails, its error must replace that reply. See docs/audit-reads.md.
+
+const (
+	readAction        = "read"
+	statAction        = "stat"
+	listUploadsAction = "list_uploads"
+)
+
+func (s *Server) auditsReads(bucketID protocol.BucketID) bool {
+	return s.options.Router.View().Bucket(bucketID).GetAuditsReads()
+}
+
+// newLocalRecord returns the record of a request that has no log entry.
+func (s *Server) newLocalRecord(
+	caller *protocol.Caller, action string, bucketID protocol.BucketID, key string,
+) *auditlog.Record {
+	record := &auditlog.Record{
+		UnixMs: s.options.Clock.ReadTime().UnixMilli(), Action: action, BucketID: bucketID, Key: key,
+	}
+	setCaller(record, caller)
+	setNames(record, s.options.Router.View())
+	return record
+}
+
+// recordRead accepts a prefix as key, and a nil object.
+func (s *Server) recordRead(
+	caller *protocol.Caller, action string, bucketID protocol.BucketID, key string, object *protocol.Object,
+) error {
+	if !s.auditsReads(bucketID) {
+		return nil
+	}
+	record := s.newLocalRecord(caller, action, bucketID, key)
+	record.Version = object.GetVersion()
+	record.VersionID = object.GetVersionId()
+	return s.auditLog.AppendReads(record)
+}
+
+// recordLookup records a lookup whose result is lookupErr or, if that is nil, response.
+func (s *Server) recordLookup(
+	caller *protocol.Caller, request *protocol.LookupRequest, response *protocol.LookupResponse, lookupErr error,
+) error {
+	if lookupErr == nil {
+		action := statAction
+		if (request.Length > 0) || (len(response.InlineData)+len(response.Stripes)+len(response.Spans) > 0) {
+			action = readAction
+		}
+		return s.recordRead(caller, action, request.BucketId, request.Key, response.GetObject())
+	}
+	switch protocol.GetCode(lookupErr) {
+	case protocol.Code_NOT_FOUND, protocol.Code_INVALID_RANGE, protocol.Code_PRECONDITION_FAILED:
+		// These errors describe the key.
+		return s.recordRead(caller, statAction, request.BucketId, request.Key, nil)
+	default:
+		s.recordMissingGrant(caller, request.BucketId, clustermap.Read, request.Key, lookupErr)
+		return nil
+	}
+}
+
+// recordLookupBatch records each key of the shards that the server has read.
+func (s *Server) recordLookupBatch(
+	call *rpc.Call, request *protocol.LookupBatchRequest,
+	reads []shardRead, lookups map[protocol.ShardID][]shard.BatchedLookup,
+) error {
+	if !s.auditsReads(request.BucketId) {
+		return nil
+	}
+	template := s.newLocalRecord(call.GetCaller(nil), statAction, request.BucketId, "")
+	var records []*auditlog.Record
+	for _, read := range reads {
+		for _, batched := range lookups[read.shard.id] {
+			record := *template
+			object := batched.Result.Object
+			record.Key = batched.Key
+			record.Version = object.GetVersion()
+			record.VersionID = object.GetVersionId()
+			if request.LocatesContent && (object != nil) {
+				record.Action = readAction
+			}
+			records = append(records, &record)
+		}
+	}
+	return s.auditLog.AppendReads(records...)
+}
+
+// recordBackup records a reply with a shard's rows or entries, which may belong to any bucket.
+func (s *Server) recordBackup(call *rpc.Call, groupID protocol.GroupID) error {
+	if groupID == protocol.ControlGroupID {
+		return nil
+	}
+	for _, bucket := range s.options.Router.View().Buckets() {
+		if bucket.AuditsReads && !bucket.IsDeleted {
+			return s.auditLog.AppendReads(s.newLocalRecord(call.GetCaller(nil), "backup", 0, ""))
+		}
+	}
+	return nil
+}
