@@ -156,7 +156,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has dropped audit records of the stream {{ $labels.stream }}."
-          description: "Its audit_log_directory is blocked, full or not writable. The other metadata servers hold copies."
+          description: "Its audit_log_directory is blocked, full or not writable. The other metadata servers hold copies, except of reads and refusals. A gateway drops the refusals that it cannot report."
+      - alert: CpstoreAuditLogRefusingReads
+        expr: increase(cpstore_audit_log_refused_reads_total[5m]) > 0
+        for: 6m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses the reads of audited buckets, because it cannot record them."
+          description: "Repair its audit_log_directory, or stop the server. See docs/audit-reads.md."
       - alert: CpstoreAbortedWriteNotReclaimed
         expr: max(cpstore_cluster_oldest_unconfirmed_fragment_age_seconds) > 15 * 60
         for: 1m

@@ -137,7 +137,7 @@ func (g *generator) pickStore() store {
 func (o *Options) newStore(clientIndex int) (store, error) {
 	if len(o.S3.Endpoints) == 0 {
 		native, err := client.New(o.Config, o.getTraceOptions()...)
-		return nativeStore{client: native, bucket: o.Bucket}, err
+		return nativeStore{client: native, bucket: o.Bucket, auditsReads: o.AuditsReads}, err
 	}
 	tlsConfig, err := config.Client(o.Config).NewTLSConfig()
 	if err != nil {

@@ -59,6 +59,8 @@ type Options struct {
 	StreamSize config.ByteCount
 	// KeepsObjects skips the final deletion of the objects and the bucket.
 	KeepsObjects bool
+	// AuditsReads is a setting of the new bucket, which S3 cannot request.
+	AuditsReads bool
 
 	// Generators that share a Bucket and a GeneratorCount form one run.
 	Bucket         string
@@ -129,6 +131,8 @@ func (o *Options) Complete() error {
 	}
 	o.applyDefaults(selected)
 	switch {
+	case o.AuditsReads && (len(o.S3.Endpoints) > 0):
+		return errors.New("audit-reads cannot be combined with s3-endpoints")
 	case (o.Rate != 0) && !isValidRate(o.Rate):
 		return fmt.Errorf("rate is %g, expected 0 to %.0f", o.Rate, maxRate)
 	case (len(o.Schedule) > 0) && (o.Workload == "large"):

@@ -28,12 +28,13 @@ type store interface {
 type revision = client.Condition
 
 type nativeStore struct {
-	client *client.Client
-	bucket string
+	client      *client.Client
+	bucket      string
+	auditsReads bool
 }
 
 func (s nativeStore) createBucket(ctx context.Context) error {
-	return s.client.CreateBucket(ctx, s.bucket, client.BucketOptions{})
+	return s.client.CreateBucket(ctx, s.bucket, client.BucketOptions{AuditsReads: s.auditsReads})
 }
 
 func (s nativeStore) deleteBucket(ctx context.Context) error {

@@ -82,6 +82,7 @@ func (b *benchCommand) addFlags(flags *pflag.FlagSet) {
 	)
 	flags.DurationVar(&options.ReaderPause, "reader-pause", 0, "contention: how long each reader stops in mid-read")
 	flags.Var(&options.StreamSize, "stream-size", "large: also put and get one object of this size, such as 20GB")
+	flags.BoolVar(&options.AuditsReads, auditReadsFlag, false, auditReadsUsage)
 	flags.BoolVar(&options.KeepsObjects, "keep", false, "keep the bucket and its objects")
 	flags.StringSliceVar(&options.S3.Endpoints, "s3-endpoints", nil, "use S3 at these URLs or HOST:PORT addresses")
 	flags.StringVar(&options.S3.Region, "s3-region", "us-east-1", "region of the S3 signatures")

@@ -78,3 +78,15 @@ func TestShorterRetentionNeedsForceWhileVersionsAreRetained(t *testing.T) {
 		})
 	}
 }
+
+func TestBucketReadAuditSetting(t *testing.T) {
+	runInCluster(t, func(t *testing.T, f *fixture) {
+		f.runCommand(exitSuccess, "bucket", "create", "audited", "--audit-reads")
+		require.Contains(t, f.runCommand(exitSuccess, "bucket", "list").stdout, "audited  (audits reads)\n")
+		f.runCommand(exitSuccess, "bucket", "update", "audited", "--audit-reads=false")
+		f.runCommand(exitSuccess, "bucket", "update", "runs", "--audit-reads")
+		listing := f.runCommand(exitSuccess, "bucket", "list").stdout
+		require.Contains(t, listing, "runs  (audits reads)\n")
+		require.Contains(t, listing, "audited\n")
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -67,10 +68,15 @@ func TestAuditedBucketRecordsNativeRequests(t *testing.T) {
 		outsider := f.newClient(f.createKey("outsider", false, admin.Grant{Bucket: "other", CanRead: true}))
 		time.Sleep(revocationDelay)
 		sendRequests := func(key string) {
-			require.NoError(f, getError(f.putObject(store, key, client.PutOptions{Condition: client.Condition{IfAbsent: true}})))
+			ifAbsent := client.PutOptions{Condition: client.Condition{IfAbsent: true}}
+			require.NoError(f, getError(f.putObject(store, key, ifAbsent)))
 			require.NoError(f, f.readObject(store, key))
 			require.ErrorIs(f, getError(store.Stat(f.Context(), "runs", "absent")), client.ErrNotFound)
 			require.NoError(f, f.listPrefix(store, "seq1/"))
+			watcher, err := store.Watch(f.Context(), "runs", client.WatchOptions{Prefix: "seq"})
+			require.NoError(f, err)
+			require.Contains(f, f.readWatchedKeys(watcher), key)
+			watcher.Close()
 			f.requireAccess(false, getError(f.putObject(creator, key, client.PutOptions{})))
 			f.requireAccess(false, f.readObject(creator, "seq2/a"))
 			f.requireAccess(false, f.listPrefix(creator, "seq3/"))
@@ -85,7 +91,7 @@ func TestAuditedBucketRecordsNativeRequests(t *testing.T) {
 		sendRequests("seq1/\"}\n{")
 		require.ElementsMatch(f, []string{
 			"update_bucket operator@user", `create user@user seq1/"} {`, `read user@user seq1/"} {`,
-			"stat user@user absent", "list user@user seq1/",
+			"stat user@user absent", "list user@user seq1/", "watch user@user seq",
 			`refuse restricted@user seq1/"} { write AccessDenied`, "refuse restricted@user seq2/a read AccessDenied",
 			"refuse restricted@user seq3/ read AccessDenied", "refuse restricted@user seq1/x write AccessDenied",
 			`refuse outsider@user seq1/"} { AccessDenied`,
@@ -157,7 +163,8 @@ func TestEveryLookupPathRecordsItsCaller(t *testing.T) {
 		requireRecord := func(node *simcluster.Node, method protocol.Method, message rpc.Message) {
 			f.Helper()
 			_, err := pool.Call(f.Context(), node.Config.Address, rpc.Request{
-				Method: method, Message: message, OnProvisional: func([]byte) { f.Error("a location preceded its record") },
+				Method: method, Message: message,
+				OnProvisional: func([]byte) { f.Error("a location preceded its record") },
 			})
 			require.NoError(f, err)
 			require.Equal(f, []string{"read user@user key"}, readNewRecords())
@@ -220,5 +227,42 @@ func TestReadsAreRefusedWhileTheirLogFails(t *testing.T) {
 		setLogError(nil)
 		require.Equal(f, []string{"read user@user key"}, readNewRecords())
 		require.NoError(f, getError(store.Stat(f.Context(), "runs", "key")))
+	})
+}
+
+func TestReadAuditNeedsEveryServerAndGateway(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := simcluster.Start(t, func(options *simcluster.Options) {
+			options.GatewayCount = 1
+			simcluster.UseMinRevision(options)
+		})
+		store := cluster.NewClient("admin")
+		require.NoError(t, store.CreateBucket(t.Context(), "runs", client.BucketOptions{}))
+		update := client.BucketUpdate{AuditsReads: new(true)}
+		cluster.UseLatestRevision()
+		for _, role := range []string{config.RoleMetadata, config.RoleGateway} {
+			require.ErrorContains(t, store.UpdateBucket(t.Context(), "runs", update), "v0.5.0")
+			err := store.CreateBucket(t.Context(), "audited", client.BucketOptions{AuditsReads: true})
+			require.ErrorContains(t, err, "v0.5.0")
+			for _, node := range cluster.ListNodes(role) {
+				require.NoError(t, node.Shutdown())
+				require.NoError(t, node.Start())
+				cluster.WaitUntilReady()
+			}
+			time.Sleep(10 * time.Second)
+		}
+
+		gateway := cluster.ListNodes(config.RoleGateway)[0]
+		require.NoError(t, gateway.Shutdown())
+		require.NoError(t, store.UpdateBucket(t.Context(), "runs", update))
+		waitForReadAudit := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			return admin.WaitForReadAudit(ctx, cluster.NewRouter("admin"), "runs")
+		}
+		require.ErrorContains(t, waitForReadAudit(), gateway.Config.Name)
+		require.NoError(t, gateway.Start())
+		require.NoError(t, waitForReadAudit())
 	})
 }
