@@ -74,7 +74,7 @@ func (c *Client) ListPage(ctx context.Context, bucket string, options ListOption
 func (c *Client) ListGuardedPage(
 	ctx context.Context, bucket string, options ListOptions, guard ListingGuard,
 ) (page Page, err error) {
-	err = c.runWithBucket(ctx, bucket, func(current Incarnation) error {
+	err = c.runWithBucketOfKey(ctx, bucket, options.Prefix, func(current Incarnation) error {
 		request, err := newListRequest(ctx, current, options)
 		if err != nil {
 			return err
