@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/metadata/auditlog"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -38,7 +38,10 @@ func newRefusalReporter(options Options) *refusalReporter {
 		router:               options.Router,
 		pendingReports:       semaphore.NewWeighted(maxPendingRefusalReports),
 		unauthenticatedLimit: rate.NewLimiter(unauthenticatedReportsPerSecond, unauthenticatedReportBurst),
-		droppedCount:         auditlog.NewDroppedCounts(options.Registerer).WithLabelValues(string(auditlog.Refusals)),
+		droppedCount: promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "cpstore_audit_log_dropped_records_total", ConstLabels: prometheus.Labels{"stream": "refusals"},
+			Help: "Refusals that this gateway did not report to the audit log.",
+		}),
 	}
 }
 

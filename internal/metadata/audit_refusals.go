@@ -39,7 +39,8 @@ func (s *Server) recordRefusal(caller *protocol.Caller, bucketID protocol.Bucket
 		return
 	}
 	// The copy keeps the queue from retaining a whole request.
-	record := s.newLocalRecord(caller, refusalAction, bucketID, strings.Clone(key[:min(len(key), protocol.MaxKeyBytes)]))
+	key = strings.Clone(key[:min(len(key), protocol.MaxKeyBytes)])
+	record := s.newLocalRecord(caller, refusalAction, bucketID, key)
 	record.Operation = operation
 	record.Reason = reason
 	s.auditLog.AppendRecord(auditlog.Refusals, record)

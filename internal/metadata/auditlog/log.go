@@ -74,14 +74,6 @@ type Log struct {
 	refusedReadCount prometheus.Counter
 }
 
-// NewDroppedCounts registers the counters of lost records, by stream.
-func NewDroppedCounts(registerer prometheus.Registerer) *prometheus.CounterVec {
-	return promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{
-		Name: "cpstore_audit_log_dropped_records_total",
-		Help: "Audit records that this server did not write, because its log was blocked or failed.",
-	}, []string{"stream"})
-}
-
 // Open creates the directory and starts the writers.
 func Open(options Options) (*Log, error) {
 	err := filesystem.CreateDirectory(options.FS, options.Directory)
@@ -93,7 +85,10 @@ func Open(options Options) (*Log, error) {
 		return nil, err
 	}
 	maxBytes := cmp.Or(options.MaxStreamBytes, int64(min(usage.TotalBytes/100, maxDefaultStreamBytes)))
-	droppedCounts := NewDroppedCounts(options.Registerer)
+	droppedCounts := promauto.With(options.Registerer).NewCounterVec(prometheus.CounterOpts{
+		Name: "cpstore_audit_log_dropped_records_total",
+		Help: "Audit records that this server did not write, because its log was blocked or failed.",
+	}, []string{"stream"})
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Log{writers: map[Stream]*streamWriter{}, cancel: cancel}
 	l.refusedReadCount = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{

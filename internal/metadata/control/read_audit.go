@@ -40,10 +40,12 @@ func (d *draft) checkAuditingGateway(node *protocol.Node) error {
 	if !cannotAuditReads(node) {
 		return nil
 	}
-	audited := findRecord(d.Buckets, func(bucket *protocol.Bucket) bool { return bucket.AuditsReads && !bucket.IsDeleted })
+	isAudited := func(bucket *protocol.Bucket) bool { return bucket.AuditsReads && !bucket.IsDeleted }
+	audited := findRecord(d.Buckets, isAudited)
 	if audited != nil {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
-			"bucket %q audits its reads, which node %q does not support; install a newer release", audited.Name, node.Name)
+			"bucket %q audits its reads, which node %q does not support; install a newer release",
+			audited.Name, node.Name)
 	}
 	return nil
 }
