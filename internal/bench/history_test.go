@@ -124,7 +124,14 @@ func TestMergedReportsEqualOneReport(t *testing.T) {
 	require.InEpsilon(t, 991, split.WorstGenerator.GetP99Ms, 0.01)
 	require.InEpsilon(t, 100, split.MedianGenerator.GetP99Ms, 0.01)
 	require.InEpsilon(t, 5, split.WorstGenerator.OpsPerSecond, 1e-9)
+	require.InEpsilon(t, 10, split.Generators[0].GetP99Ms, 0.01)
+	require.InEpsilon(t, 500, split.Timeline[0].MaxMs, 0.01)
+	require.InEpsilon(t, 100, split.Timeline[0].MedianGenerator.MaxMs, 0.01)
 	// Only the per-generator fields depend on the split.
+	split.Generators = []Figures{split.Figures}
+	for index := range split.Timeline {
+		split.Timeline[index].MedianGenerator = split.Timeline[index].TailLatency
+	}
 	split.GeneratorCount = 1
 	split.WorstGeneratorIndex = 0
 	split.WorstGenerator = split.Figures

@@ -22,6 +22,8 @@ type Result struct {
 	WorstGenerator  Figures `json:"worst_generator"`
 	// WorstGeneratorIndex identifies the generator with the highest get p99.
 	WorstGeneratorIndex int `json:"worst_generator_index"`
+	// Generators is ordered by index.
+	Generators []Figures `json:"generators"`
 
 	// Operations is keyed by kind.
 	Operations map[string]OperationResult `json:"operations"`
@@ -71,12 +73,19 @@ type Second struct {
 	// SentCount is the number of operations that an open loop started in this second.
 	SentCount int64 `json:"sent_count"`
 	// OperationCount is the goodput.
-	OperationCount int64   `json:"operation_count"`
-	FailedCount    int64   `json:"failed_count"`
-	RefusedCount   int64   `json:"refused_count"`
-	PutP99Ms       float64 `json:"put_p99_ms"`
-	GetP99Ms       float64 `json:"get_p99_ms"`
-	MaxMs          float64 `json:"max_ms"`
+	OperationCount int64 `json:"operation_count"`
+	FailedCount    int64 `json:"failed_count"`
+	RefusedCount   int64 `json:"refused_count"`
+	TailLatency
+	// MedianGenerator tells a stall of the cluster from that of a few generators. It ranks each figure separately.
+	MedianGenerator TailLatency `json:"median_generator"`
+}
+
+// TailLatency describes the slowest puts and gets.
+type TailLatency struct {
+	PutP99Ms float64 `json:"put_p99_ms"`
+	GetP99Ms float64 `json:"get_p99_ms"`
+	MaxMs    float64 `json:"max_ms"`
 }
 
 // StepResult describes the operations that ended during one step of a schedule.

@@ -36,9 +36,11 @@ func Summarize(options Options, reports []*Report) *Result {
 		Warnings:               slices.Concat(reports[0].Warnings, sum.checkSendDelay()),
 	}
 	result.rankGenerators(reports)
-	for _, measured := range merged.Phases {
-		for _, second := range measured.Seconds {
-			result.Timeline = append(result.Timeline, summarizeSecond(len(result.Timeline), second))
+	for phaseIndex, measured := range merged.Phases {
+		for secondIndex, second := range measured.Seconds {
+			summary := summarizeSecond(len(result.Timeline), second)
+			summary.MedianGenerator = computeMedianTail(reports, phaseIndex, secondIndex)
+			result.Timeline = append(result.Timeline, summary)
 		}
 	}
 	first := merged.Phases[0]
@@ -134,13 +136,13 @@ func (r *Result) rankGenerators(reports []*Report) {
 			r.WorstGeneratorIndex = index
 		}
 	}
+	r.Generators = generators
 	rankField := func(selectWorst func([]float64) float64, getField func(*Figures) *float64) {
 		values := make([]float64, len(generators))
 		for index := range generators {
 			values[index] = *getField(&generators[index])
 		}
-		slices.Sort(values)
-		*getField(&r.MedianGenerator) = values[len(values)/2]
+		*getField(&r.MedianGenerator) = computeMedian(values)
 		*getField(&r.WorstGenerator) = selectWorst(values)
 	}
 	rankField(slices.Min, func(f *Figures) *float64 { return &f.OpsPerSecond })
@@ -151,18 +153,46 @@ func (r *Result) rankGenerators(reports []*Report) {
 }
 
 func summarizeSecond(index int, second *interval) Second {
-	puts := second.Latencies[kindPut]
-	gets := second.Latencies[kindGet]
 	return Second{
 		Index:          index,
 		SentCount:      second.Latencies[kindSend].GetCount(),
 		OperationCount: second.countOperations(),
 		FailedCount:    second.Latencies[kindFailed].GetCount(),
 		RefusedCount:   second.Latencies[kindRefused].GetCount(),
-		PutP99Ms:       puts.GetQuantileMs(0.99),
-		GetP99Ms:       gets.GetQuantileMs(0.99),
-		MaxMs:          max(puts.GetQuantileMs(1), gets.GetQuantileMs(1)),
+		TailLatency:    computeTail(second),
 	}
+}
+
+func computeTail(second *interval) TailLatency {
+	puts := second.Latencies[kindPut]
+	gets := second.Latencies[kindGet]
+	return TailLatency{
+		PutP99Ms: puts.GetQuantileMs(0.99),
+		GetP99Ms: gets.GetQuantileMs(0.99),
+		MaxMs:    max(puts.GetQuantileMs(1), gets.GetQuantileMs(1)),
+	}
+}
+
+// computeMedianTail ranks the reports that have the second, of which there must be one.
+func computeMedianTail(reports []*Report, phaseIndex, secondIndex int) TailLatency {
+	var putValues, getValues, maxValues []float64
+	for _, report := range reports {
+		if (phaseIndex < len(report.Phases)) && (secondIndex < len(report.Phases[phaseIndex].Seconds)) {
+			tail := computeTail(report.Phases[phaseIndex].Seconds[secondIndex])
+			putValues = append(putValues, tail.PutP99Ms)
+			getValues = append(getValues, tail.GetP99Ms)
+			maxValues = append(maxValues, tail.MaxMs)
+		}
+	}
+	return TailLatency{
+		PutP99Ms: computeMedian(putValues), GetP99Ms: computeMedian(getValues), MaxMs: computeMedian(maxValues),
+	}
+}
+
+// computeMedian sorts values, which must not be empty.
+func computeMedian(values []float64) float64 {
+	slices.Sort(values)
+	return values[len(values)/2]
 }
 
 // summarizeSteps requires that seconds covers the whole schedule.
