@@ -5,7 +5,7 @@
 # Usage: bench-fleet-pack.sh ARCHIVE HOSTS_FILE LAYOUT BUILD_NAME=BINARY...
 # HOSTS_FILE has one host a line. LAYOUT divides them in order, as ROLE=COUNT[+SPARE_COUNT],... with the roles
 # generator, metadata, storage and gateway. Spare machines replace the hosts in the comma-separated EXCLUDE.
-# Each machine uses 6 ports from BASE_PORT (default 7400). SETTINGS adds lines to the inventory's [settings].
+# Each machine uses 7 ports from BASE_PORT (default 7400). SETTINGS adds lines to the inventory's [settings].
 set -euo pipefail
 
 if (($# < 4)); then

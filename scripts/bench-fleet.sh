@@ -8,7 +8,8 @@ set -euo pipefail
 exit_with_usage() {
 	cat >&2 <<-END
 		usage: $0 MACHINE_INDEX DATA_DIRECTORY OUTPUT_DIRECTORY COMMAND, with one of the commands
-		  probe | start BUILD | restart | stop | reset | results | profile LABEL SECONDS
+		  probe | start BUILD | restart | stop | reset | profile LABEL SECONDS
+		  results | periods LABEL SECOND,SECOND...
 		  floor|peak|s3|late-commits|contention|bench LABEL [FLAG...]
 		  fill FIRST_RUN RUN_COUNT [FLAG...] | growth RUN_COUNT SERVER_POSITION
 		  alternate ROUND_COUNT BUILD,BUILD... peak|s3|late-commits|contention|bench LABEL [FLAG...]
@@ -30,6 +31,8 @@ netfloor=$fleet_directory/netfloor
 # The symbolic link selects the build that was started last.
 build_directory=$state_directory/build
 warmup_seconds=${WARMUP_SECONDS:-25}
+floor_rate=${FLOOR_RATE:-0}
+((floor_rate == 0)) || MONITOR=1
 
 server_port=$(<"$fleet_directory/base-port")
 http_port=$((server_port + 1))
@@ -37,6 +40,7 @@ floor_port=$((server_port + 2))
 collector_port=$((server_port + 3))
 barrier_port=$((server_port + 4))
 profile_barrier_port=$((server_port + 5))
+monitor_port=$((server_port + 6))
 
 # Prints the hosts whose role matches the pattern $1, at most $2 of each role.
 list_hosts() {
@@ -166,49 +170,119 @@ profile_measurement() {
 	fi
 }
 
-# Copies the messages of a generator with timestamps, and releases the profiled servers when the warmup begins.
+start_floor_server() {
+	[[ $role =~ metadata|storage ]] || return 0
+	local metadata_hosts index
+	mapfile -t metadata_hosts < <(list_hosts metadata)
+	index=$(find_own_index "${metadata_hosts[@]}")
+	start_daemon netfloor "$netfloor" serve --listen "$host:$floor_port" \
+		--peer "${metadata_hosts[(${index:-0} + 1) % ${#metadata_hosts[@]}]}:$floor_port"
+}
+
+generate_floor() {
+	"$netfloor" generate "${generator_flags[@]}" --collector "${generators[0]}:$collector_port" \
+		--metadata "$(list_addresses metadata "$floor_port")" --storage "$(list_addresses storage "$floor_port")" "$@"
+}
+
+# Prints the value of --duration among the flags "$@".
+find_duration() {
+	[[ " $* " =~ \ --duration[=\ ]([^ ]+) ]] && echo "${BASH_REMATCH[1]}" || echo 30s
+}
+
+# Records all machines during the measurement with the label $1 and the duration $2, beside a floor of $3 ops/s.
+# The first generator calls it when its warmup begins, and the other machines wait for that.
+monitor_machines() {
+	local prefix=$output_directory/$1 hosts=("${generators[@]}" "${servers[@]}")
+	if [[ $role == generator ]] && (($3 > 0)); then
+		generate_floor --rate "$3" --clients "${#generators[@]}" --duration "$2" >"$prefix-floor.jsonl" &
+	fi
+	"$netfloor" monitor --collector "${hosts[0]}:$monitor_port" --count "${#hosts[@]}" \
+		--index "$(find_own_index "${hosts[@]}")" --host "$host" --role "$role" \
+		--warmup "${warmup_seconds}s" --duration "$2" >"$prefix.machines"
+	wait
+}
+
+# Copies the messages of a generator with timestamps. When the warmup begins, it releases the profiled servers and
+# passes its arguments to monitor_machines.
 log_phases() {
-	local line has_profiles=${PROFILE_SECONDS:-}
+	local line has_profiles=${PROFILE_SECONDS:-} has_monitor=${MONITOR:-}
+	[[ $generator_index == 0 ]] || has_monitor=
 	while read -r line; do
 		printf '%(%T)T %s\n' -1 "$line"
+		if [[ $line == measuring && -n $has_monitor ]]; then
+			monitor_machines "$@" </dev/null 2>&1 &
+			has_monitor=
+		fi
 		if [[ $line == measuring && -n $has_profiles ]]; then
 			wait_for_hosts "$profile_barrier_port" "${generators[0]}" "${profiled_servers[@]}"
 			has_profiles=
 		fi
 	done
+	# The other machines wait for the monitor, even if the load has failed before its warmup.
+	[[ -z $has_monitor ]] || monitor_machines "$1" 1s "$3"
+	wait
 }
 
 # Prints one line for the result in the file $1.
 print_result() {
 	tail -n 1 "$1" | jq --raw-output --arg name "$(basename "$1" .jsonl)" '
 		"\($name): \(.ops_per_second | round) ops/s, p50/p99 ms: put \(.put_p50_ms)/\(.put_p99_ms)," +
-		" get \(.get_p50_ms)/\(.get_p99_ms); worst generator p99: put \(.worst_generator.put_p99_ms)," +
+		" get \(.get_p50_ms)/\(.get_p99_ms); median generator p99: put \(.median_generator.put_p99_ms)," +
+		" get \(.median_generator.get_p99_ms); worst: put \(.worst_generator.put_p99_ms)," +
 		" get \(.worst_generator.get_p99_ms) (index \(.worst_generator_index));" +
 		" \(.refusal_count) refusals, \(.error_count) errors, \(.violation_count) violations"'
 }
 
-# Runs the generator command after the label $1. The first generator saves and prints the merged result.
+# Prints one line for the result of netfloor monitor in the file $1.
+print_usage() {
+	jq --slurp --raw-output '
+		def mean: add / length;
+		def describe(values): map(values | mean | round) | sort | "\(.[length / 2 | floor])/\(.[-1])";
+		group_by(.role) | map("\(.[0].role) \(describe(.busy_percent)), \(describe(.steal_percent))," +
+			" \(describe(.stall_ms))") | select(length > 0) |
+		"  median/worst machine, busy %, steal %, stalled ms/s: \(join("; "))"' "$1"
+}
+
+# Prints one line for each period of the timeline in the file $1. The comma-separated seconds $2 divide the periods.
+print_periods() {
+	jq --slurp --raw-output --argjson bounds "[$2]" '
+		def median(values): map(values) | sort | .[length / 2 | floor];
+		def describe: "p99 put \(median(.put_p99_ms)), get \(median(.get_p99_ms)), max \(map(.max_ms) | max)";
+		.[:-1] as $seconds | ([0] + $bounds + [$seconds | length]) as $edges |
+		range($edges | length - 1) | $seconds[$edges[.]:$edges[. + 1]] | select(length > 0) |
+		"seconds \(.[0].second)-\(.[-1].second): \(describe); median generator: \(map(.median_generator) | describe);" +
+		" \(map(.refused_count) | add) refused, \(map(.failed_count) | add) failed"' "$1"
+}
+
+# Prints the results of the load whose files begin with $1.
+print_results() {
+	print_result "$1.jsonl"
+	[[ ! -s $1-floor.jsonl ]] || print_result "$1-floor.jsonl" | sed 's/^/  /'
+	[[ ! -s $1.machines ]] || print_usage "$1.machines"
+}
+
+# Runs the generator command after the label $1 and the rate $2 of the floor beside it.
+# The first generator saves and prints the merged result.
 run_generator() {
+	local prefix=$output_directory/$1 status=0 monitor_arguments=("$1" "$(find_duration "${@:3}")" "$2")
+	if [[ $role =~ generator|$server_roles && $generator_index != 0 && -n ${MONITOR:-} ]]; then
+		monitor_machines "${monitor_arguments[@]}" &
+	fi
+	if [[ $role == generator ]]; then
+		"${@:3}" 2>&1 >"$prefix.jsonl" | log_phases "${monitor_arguments[@]}" >"$prefix.log" || status=$?
+	fi
+	wait
 	[[ $role == generator ]] || return 0
-	local prefix=$output_directory/$1 status=0
-	"${@:2}" 2>&1 >"$prefix.jsonl" | log_phases >"$prefix.log" || status=$?
-	print_result "$prefix.jsonl" | tee -a "$output_directory/results.txt"
+	print_results "$prefix" | tee -a "$output_directory/results.txt"
 	((status == 0)) || tail -n 3 "$prefix.log" | tee -a "$output_directory/results.txt" >&2
 	return "$status"
 }
 
 measure_floor() {
-	local metadata_hosts index status=0
-	mapfile -t metadata_hosts < <(list_hosts metadata)
-	if [[ $role =~ metadata|storage ]]; then
-		index=$(find_own_index "${metadata_hosts[@]}")
-		start_daemon netfloor "$netfloor" serve --listen "$host:$floor_port" \
-			--peer "${metadata_hosts[(${index:-0} + 1) % ${#metadata_hosts[@]}]}:$floor_port"
-	fi
+	local status=0
+	start_floor_server
 	wait_for_all_machines
-	run_generator "$1" "$netfloor" generate "${generator_flags[@]}" --collector "${generators[0]}:$collector_port" \
-		--metadata "$(list_addresses metadata "$floor_port")" --storage "$(list_addresses storage "$floor_port")" \
-		"${@:2}" || status=$?
+	PROFILE_SECONDS='' run_generator "$1" 0 generate_floor "${@:2}" || status=$?
 	wait_for_all_machines
 	stop_daemon netfloor
 	return "$status"
@@ -216,22 +290,40 @@ measure_floor() {
 
 # Runs cpstore bench in a bucket named after the label $1, with the remaining arguments.
 run_bench() {
-	local flags=("${generator_flags[@]}" --config "$build_directory/cluster/client.toml")
+	local flags=("${generator_flags[@]}" --config "$build_directory/cluster/client.toml") status=0
 	flags+=(--bucket "bench-$1" --keep --clock-uncertainty 100ms)
+	if ((floor_rate > 0)); then
+		start_floor_server
+		wait_for_all_machines
+	fi
 	if [[ -n ${PROFILE_SECONDS:-} ]]; then
 		flags+=(--cpu-profile "$output_directory/$1-$node_name.pprof")
-		profile_measurement "$1"
+		profile_measurement "$1" &
 	fi
-	run_generator "$1" "$build_directory/cpstore" bench "${flags[@]}" "${@:2}"
+	run_generator "$1" "$floor_rate" "$build_directory/cpstore" bench "${flags[@]}" "${@:2}" || status=$?
+	if [[ $role == metadata && -n ${MONITOR:-} ]]; then
+		request_path /metrics | gzip >"$output_directory/$1-$node_name.metrics.gz" || true # The server may be down.
+	fi
+	if ((floor_rate > 0)); then
+		wait_for_all_machines
+		stop_daemon netfloor
+	fi
+	return "$status"
 }
 
 # Runs the command $3 with the label $4 on a new cluster of each build in the list $2, in $1 rounds.
+# The name floor in that list measures the network floor with the same flags.
 alternate_builds() {
 	local round build status=0
 	for ((round = 1; round <= $1; round++)); do
 		for build in ${2//,/ }; do
-			start_cluster "$build"
-			run_command "$3" "$4-$build-$round" "${@:5}" || status=$?
+			if [[ $build == floor ]]; then
+				reset_cluster
+				measure_floor "$4-floor-$round" "${@:5}" || status=$?
+			else
+				start_cluster "$build"
+				run_command "$3" "$4-$build-$round" "${@:5}" || status=$?
+			fi
 		done
 	done
 	return "$status"
@@ -266,6 +358,7 @@ run_command() {
 	growth) measure_growth "$2" "$3" ;;
 	profile) save_profile "$2" "$3" ;;
 	results) [[ $generator_index != 0 ]] || cat "$output_directory/results.txt" ;;
+	periods) [[ $generator_index != 0 ]] || print_periods "$output_directory/$2.jsonl" "$3" ;;
 	*) exit_with_usage ;;
 	esac
 }

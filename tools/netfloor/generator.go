@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"syscall"
@@ -65,6 +66,9 @@ func (g *generator) runLoad(ctx context.Context, output io.Writer) error {
 	startTime, err := g.group.negotiateStartTime(ctx, err)
 	if err != nil {
 		return fmt.Errorf("before the load: %w", err)
+	}
+	if g.group.index == 0 {
+		fmt.Fprintln(os.Stderr, "measuring") // bench-fleet.sh waits for this line, as from cpstore bench.
 	}
 	report, err := bench.MeasureExternal(ctx, g.options, startTime, bench.ExternalOperations{
 		Put: g.recordFirstError(operations.Put), Get: g.recordFirstError(operations.Get),

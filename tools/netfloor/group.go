@@ -46,6 +46,7 @@ type message struct {
 	StartTime time.Time
 	Report    *bench.Report
 	Links     []linkResult
+	Usage     *machineUsage
 }
 
 // newMember closes connection when ctx ends.

@@ -18,7 +18,8 @@ import (
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "netfloor", Short: "Measure a network with a workload's messages", SilenceUsage: true}
-	root.AddCommand(newServeCommand(), newGenerateCommand(), newProbeCommand(), newBarrierCommand())
+	root.AddCommand(newServeCommand(), newGenerateCommand(), newProbeCommand())
+	root.AddCommand(newMonitorCommand(), newBarrierCommand())
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -97,6 +98,27 @@ func newProbeCommand() *cobra.Command {
 	command.Flags().StringSliceVar(&addresses, "addresses", nil, "HOST:PORT of every machine")
 	command.Flags().IntVar(&machines.index, "index", 0, "this machine's index in --addresses; 0 prints the result")
 	addGroupFlags(command.Flags(), &machines)
+	return command
+}
+
+func newMonitorCommand() *cobra.Command {
+	var m monitor
+	command := &cobra.Command{
+		Use:   "monitor --count N --index I --collector ADDRESS",
+		Short: "Record the CPU use, steal time and stalls of N machines. Run it on all of them at once",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return m.recordUsage(command.Context(), command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&m.machines.count, "count", 1, "number of machines")
+	flags.IntVar(&m.machines.index, "index", 0, "this machine's index; 0 prints the result")
+	addGroupFlags(flags, &m.machines)
+	flags.StringVar(&m.host, "host", "", "this machine's name in the result")
+	flags.StringVar(&m.role, "role", "", "this machine's role in the result")
+	flags.DurationVar(&m.warmup, "warmup", 0, "delay before the measurement")
+	flags.DurationVar(&m.duration, "duration", bench.SteadyStateDuration, "length of the measurement")
 	return command
 }
 
