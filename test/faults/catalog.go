@@ -32,6 +32,7 @@ var plansByKind = map[string]func(*fault){
 	"isolate-leader":      (*fault).planLeaderIsolation,
 	"depose-leader":       (*fault).planLeaderDeposition,
 	"delay":               (*fault).planDelay,
+	"packet-loss":         (*fault).planPacketLoss,
 	"duplicate":           (*fault).planDuplicates,
 	"lost-replies":        (*fault).planLostReplies,
 	"stale-map":           (*fault).planStaleMap,
@@ -198,6 +199,14 @@ func (f *fault) planLinkRule(modify func(*netfault.Rule)) {
 func (f *fault) planDelay() {
 	delay := drawLogUniform(f.random, 2*time.Millisecond, 2*time.Second)
 	f.planLinkRule(func(rule *netfault.Rule) { rule.SendDelay += delay })
+}
+
+// planPacketLoss selects one server, since only an outlier hands over its leaderships.
+func (f *fault) planPacketLoss() {
+	targets := f.pickHosts(pickElement(f.random, config.RoleMetadata, config.RoleMetadata, config.RoleStorage), 1)
+	probability := pickElement(f.random, 0.05, 0.2, 0.4)
+	addLoss := func(rule *netfault.Rule) { rule.PacketLossProbability = probability }
+	f.inject = func() error { return f.addTwoWayRules(targets, f.hosts, addLoss) }
 }
 
 func (f *fault) planLostReplies() {

@@ -77,7 +77,8 @@ func (n *Network) scheduleArrivalLocked(p *pipe, packet []byte) time.Time {
 		}
 		queue.idleTime = departureTime
 	}
-	return departureTime.Add(n.getDelayLocked(p.link))
+	retransmissionDelay := n.random.DrawRetransmissionDelay(n.lossProbabilities[p.link.to])
+	return departureTime.Add(n.getDelayLocked(p.link) + retransmissionDelay)
 }
 
 func (p *pipe) reset() {

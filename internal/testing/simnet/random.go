@@ -47,3 +47,16 @@ func (r Random) SetSeed(seed uint64) {
 func (r Random) DrawDuration(limit time.Duration) time.Duration {
 	return time.Duration(r.Int64N(int64(limit)))
 }
+
+// DrawRetransmissionDelay returns the time until TCP delivers a segment whose transmissions are each lost with
+// lossProbability. The retransmission timeout doubles with each loss.
+func (r Random) DrawRetransmissionDelay(lossProbability float64) (delay time.Duration) {
+	const minTimeout, maxTimeout = 50 * time.Millisecond, 2 * time.Second
+	if lossProbability == 0 {
+		return 0
+	}
+	for timeout := minTimeout; (timeout <= maxTimeout) && (r.Float64() < lossProbability); timeout *= 2 {
+		delay += timeout
+	}
+	return delay
+}

@@ -33,6 +33,9 @@ type Network struct {
 	defaultDelay    time.Duration
 	bandwidths      map[link]int // in bytes per second
 	packetQueues    map[string]*packetQueue
+	// lossProbabilities holds the arguments of SetPacketLoss, by host.
+	lossProbabilities map[string]float64
+	random            Random
 	// isPacketExempt is nil, or the argument of ExemptPackets.
 	isPacketExempt func(from, to string, packet []byte) bool
 	// faultsChanged wakes blocked dials.
@@ -46,6 +49,7 @@ func New() *Network {
 		connections: map[*connection]struct{}{}, blockedLinks: map[link]bool{}, isolatedHosts: map[string]bool{},
 		stalledHosts: map[string]bool{}, poweredOffHosts: map[string]bool{}, delays: map[link]time.Duration{},
 		bandwidths: map[link]int{}, packetQueues: map[string]*packetQueue{},
+		lossProbabilities: map[string]float64{}, random: NewRandom(1),
 	}
 }
 
@@ -115,6 +119,11 @@ func (n *Network) SetDefaultDelay(delay time.Duration) { n.update(func() { n.def
 // SetBandwidth limits what each connection carries from one host to another. 0 removes the limit.
 func (n *Network) SetBandwidth(from, to string, bytesPerSecond int) {
 	n.update(func() { n.bandwidths[link{from, to}] = bytesPerSecond })
+}
+
+// SetPacketLoss delays each write to a host, and those behind it, as if its packet were lost with lossProbability.
+func (n *Network) SetPacketLoss(name string, lossProbability float64) {
+	n.update(func() { n.lossProbabilities[name] = lossProbability })
 }
 
 // packetQueue is the FIFO queue in front of a host.

@@ -97,7 +97,8 @@ func (c *connection) Write(data []byte) (int, error) {
 		c.mutex.Unlock()
 		return 0, net.ErrClosed
 	}
-	if len(c.queue) == 0 && !rule.IsSendBlocked && rule.SendDelay == 0 && rule.SendInterval == 0 {
+	delay := rule.SendDelay + c.links.random.DrawRetransmissionDelay(rule.PacketLossProbability)
+	if len(c.queue) == 0 && !rule.IsSendBlocked && delay == 0 && rule.SendInterval == 0 {
 		c.mutex.Unlock()
 		count, err := c.Conn.Write(sent)
 		if err != nil {
@@ -106,7 +107,7 @@ func (c *connection) Write(data []byte) (int, error) {
 		return len(data), nil
 	}
 	defer c.mutex.Unlock()
-	dueTime := time.Now().Add(rule.SendDelay + rule.SendInterval).Truncate(rule.SendInterval)
+	dueTime := time.Now().Add(delay + rule.SendInterval).Truncate(rule.SendInterval)
 	c.queue = append(c.queue, segment{slices.Clone(sent), dueTime})
 	c.queuedBytes += len(sent)
 	if len(c.queue) == 1 {

@@ -19,6 +19,8 @@ type Rule struct {
 	IsReceiveBlocked bool `json:",omitempty"`
 	// SendDelay is added to the bytes that the process sends.
 	SendDelay time.Duration `json:",omitempty"`
+	// PacketLossProbability delays sent bytes, and those behind them, by TCP's retransmissions.
+	PacketLossProbability float64 `json:",omitempty"`
 	// SendInterval releases the sent bytes in bursts, at its multiples, so that several messages arrive at once.
 	SendInterval time.Duration `json:",omitempty"`
 	// ReceiveInterval passes the received bytes only in the first quarter of each such interval, so that a reply
