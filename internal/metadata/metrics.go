@@ -58,6 +58,14 @@ func (s *Server) registerMetrics() {
 			Name: prefix + "plaintext_stripes_total", Help: "Stripes that writers left unencrypted in object layout 2.",
 		}),
 	}
+	factory.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: prefix + "degraded", Help: "1 while this server avoids leading because most of its links are delayed.",
+	}, func() float64 {
+		if s.degraded.isSelfDegraded.Load() {
+			return 1
+		}
+		return 0
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "waiters", Help: "Lookups that wait for a key."},
 		func() float64 { return float64(s.waiterCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "watchers", Help: "Open requests of watchers."},

@@ -121,6 +121,7 @@ type Server struct {
 	deletingDiskIDs sync.Map
 	tombstones      shard.TombstoneRanges
 	delays          delayHistory
+	degraded        degradedServers
 	backupTransfers backupTransfers
 }
 
@@ -194,6 +195,7 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 		IsStoreListed:     s.isStoreListed,
 		Witnesses:         raftWitnesses{s.options.Agent.GetWitnessClient(), s.options.Router},
 		HasLease:          func() bool { return s.checkGenerationLease() == nil },
+		IsDegraded:        s.degraded.hasNode,
 		GetRevision:       func() uint32 { return s.options.Router.View().Settings().GetEffectiveRevision() },
 		Logger:            s.options.Logger, Registerer: s.options.Registerer,
 	})
@@ -234,6 +236,7 @@ func (s *Server) run() error {
 	}
 	s.workers.Go(s.runMaintenance)
 	s.workers.Go(s.runWatchdog)
+	s.workers.Go(func() { s.runLinkChecks(nodeID) })
 	s.workers.Go(s.runListingCompactions)
 	s.workers.Go(s.rangeGuard.Run)
 	s.startLookupForwarding()

@@ -1669,7 +1669,9 @@ type RoundTripProbe struct {
 	// The sender's monotonic clock.
 	ClockNs int64 `protobuf:"varint,1,opt,name=clock_ns,json=clockNs,proto3" json:"clock_ns,omitempty"`
 	// The last clock_ns that the sender received from this peer, plus the time since then; 0 if there was none.
-	EchoNs        int64 `protobuf:"varint,2,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`
+	EchoNs int64 `protobuf:"varint,2,opt,name=echo_ns,json=echoNs,proto3" json:"echo_ns,omitempty"`
+	// Absent from v0.4.0.
+	Health        *LinkHealth `protobuf:"bytes,3,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1716,6 +1718,68 @@ func (x *RoundTripProbe) GetEchoNs() int64 {
 		return x.EchoNs
 	}
 	return 0
+}
+
+func (x *RoundTripProbe) GetHealth() *LinkHealth {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// LinkHealth is what a metadata server has concluded from its round trips to all its Raft peers.
+type LinkHealth struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The lower median of the links' peak delays in the last 2 s.
+	PeakDelayUs uint64 `protobuf:"varint,1,opt,name=peak_delay_us,json=peakDelayUs,proto3" json:"peak_delay_us,omitempty"`
+	// Most of its links have recently been far slower than those of its peers.
+	IsDegraded    bool `protobuf:"varint,2,opt,name=is_degraded,json=isDegraded,proto3" json:"is_degraded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LinkHealth) Reset() {
+	*x = LinkHealth{}
+	mi := &file_metadata_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkHealth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkHealth) ProtoMessage() {}
+
+func (x *LinkHealth) ProtoReflect() protoreflect.Message {
+	mi := &file_metadata_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkHealth.ProtoReflect.Descriptor instead.
+func (*LinkHealth) Descriptor() ([]byte, []int) {
+	return file_metadata_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LinkHealth) GetPeakDelayUs() uint64 {
+	if x != nil {
+		return x.PeakDelayUs
+	}
+	return 0
+}
+
+func (x *LinkHealth) GetIsDegraded() bool {
+	if x != nil {
+		return x.IsDegraded
+	}
+	return false
 }
 
 var File_metadata_proto protoreflect.FileDescriptor
@@ -1840,10 +1904,16 @@ const file_metadata_proto_rawDesc = "" +
 	"\x15GetRequestRateRequest\x12$\n" +
 	"\x0eleader_node_id\x18\x01 \x01(\rR\fleaderNodeId\"N\n" +
 	"\x16GetRequestRateResponse\x12.\n" +
-	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecondJ\x04\b\x02\x10\x03\"D\n" +
+	"\x13requests_per_second\x18\x01 \x01(\rR\x11requestsPerSecondJ\x04\b\x02\x10\x03\"q\n" +
 	"\x0eRoundTripProbe\x12\x19\n" +
 	"\bclock_ns\x18\x01 \x01(\x03R\aclockNs\x12\x17\n" +
-	"\aecho_ns\x18\x02 \x01(\x03R\x06echoNs*T\n" +
+	"\aecho_ns\x18\x02 \x01(\x03R\x06echoNs\x12+\n" +
+	"\x06health\x18\x03 \x01(\v2\x13.cpstore.LinkHealthR\x06health\"Q\n" +
+	"\n" +
+	"LinkHealth\x12\"\n" +
+	"\rpeak_delay_us\x18\x01 \x01(\x04R\vpeakDelayUs\x12\x1f\n" +
+	"\vis_degraded\x18\x02 \x01(\bR\n" +
+	"isDegraded*T\n" +
 	"\aVerdict\x12\x13\n" +
 	"\x0fVERDICT_PENDING\x10\x00\x12\x10\n" +
 	"\fVERDICT_KEEP\x10\x01\x12\x10\n" +
@@ -1863,7 +1933,7 @@ func file_metadata_proto_rawDescGZIP() []byte {
 }
 
 var file_metadata_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_metadata_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_metadata_proto_goTypes = []any{
 	(Verdict)(0),                   // 0: cpstore.Verdict
 	(*ProposeRequest)(nil),         // 1: cpstore.ProposeRequest
@@ -1890,52 +1960,54 @@ var file_metadata_proto_goTypes = []any{
 	(*GetRequestRateRequest)(nil),  // 22: cpstore.GetRequestRateRequest
 	(*GetRequestRateResponse)(nil), // 23: cpstore.GetRequestRateResponse
 	(*RoundTripProbe)(nil),         // 24: cpstore.RoundTripProbe
-	(*Command)(nil),                // 25: cpstore.Command
-	(*ClockReading)(nil),           // 26: cpstore.ClockReading
-	(*Caller)(nil),                 // 27: cpstore.Caller
-	(*GuardedListing)(nil),         // 28: cpstore.GuardedListing
-	(*Object)(nil),                 // 29: cpstore.Object
-	(*Upload)(nil),                 // 30: cpstore.Upload
-	(*Part)(nil),                   // 31: cpstore.Part
-	(*Stripe)(nil),                 // 32: cpstore.Stripe
-	(*LocatedSpan)(nil),            // 33: cpstore.LocatedSpan
-	(*Write)(nil),                  // 34: cpstore.Write
-	(*LookupRequest)(nil),          // 35: cpstore.LookupRequest
-	(*LookupResponse)(nil),         // 36: cpstore.LookupResponse
-	(*Error)(nil),                  // 37: cpstore.Error
+	(*LinkHealth)(nil),             // 25: cpstore.LinkHealth
+	(*Command)(nil),                // 26: cpstore.Command
+	(*ClockReading)(nil),           // 27: cpstore.ClockReading
+	(*Caller)(nil),                 // 28: cpstore.Caller
+	(*GuardedListing)(nil),         // 29: cpstore.GuardedListing
+	(*Object)(nil),                 // 30: cpstore.Object
+	(*Upload)(nil),                 // 31: cpstore.Upload
+	(*Part)(nil),                   // 32: cpstore.Part
+	(*Stripe)(nil),                 // 33: cpstore.Stripe
+	(*LocatedSpan)(nil),            // 34: cpstore.LocatedSpan
+	(*Write)(nil),                  // 35: cpstore.Write
+	(*LookupRequest)(nil),          // 36: cpstore.LookupRequest
+	(*LookupResponse)(nil),         // 37: cpstore.LookupResponse
+	(*Error)(nil),                  // 38: cpstore.Error
 }
 var file_metadata_proto_depIdxs = []int32{
-	25, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
-	26, // 1: cpstore.ProposeRequest.deadline:type_name -> cpstore.ClockReading
-	27, // 2: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
-	28, // 3: cpstore.ListObjectsRequest.guard:type_name -> cpstore.GuardedListing
-	27, // 4: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
-	29, // 5: cpstore.ListEntry.object:type_name -> cpstore.Object
+	26, // 0: cpstore.ProposeRequest.command:type_name -> cpstore.Command
+	27, // 1: cpstore.ProposeRequest.deadline:type_name -> cpstore.ClockReading
+	28, // 2: cpstore.ProposeRequest.caller:type_name -> cpstore.Caller
+	29, // 3: cpstore.ListObjectsRequest.guard:type_name -> cpstore.GuardedListing
+	28, // 4: cpstore.ListObjectsRequest.caller:type_name -> cpstore.Caller
+	30, // 5: cpstore.ListEntry.object:type_name -> cpstore.Object
 	4,  // 6: cpstore.ListObjectsResponse.entries:type_name -> cpstore.ListEntry
 	2,  // 7: cpstore.ListObjectsResponse.redirects:type_name -> cpstore.Redirect
 	8,  // 8: cpstore.GetBucketUsageResponse.usages:type_name -> cpstore.BucketUsage
 	2,  // 9: cpstore.GetBucketUsageResponse.redirects:type_name -> cpstore.Redirect
-	27, // 10: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
-	30, // 11: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
+	28, // 10: cpstore.ListUploadsRequest.caller:type_name -> cpstore.Caller
+	31, // 11: cpstore.ListUploadsResponse.uploads:type_name -> cpstore.Upload
 	2,  // 12: cpstore.ListUploadsResponse.redirects:type_name -> cpstore.Redirect
-	30, // 13: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
-	31, // 14: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
-	32, // 15: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
-	33, // 16: cpstore.ListPartsResponse.spans:type_name -> cpstore.LocatedSpan
-	34, // 17: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
+	31, // 13: cpstore.ListPartsResponse.upload:type_name -> cpstore.Upload
+	32, // 14: cpstore.ListPartsResponse.parts:type_name -> cpstore.Part
+	33, // 15: cpstore.ListPartsResponse.stripes:type_name -> cpstore.Stripe
+	34, // 16: cpstore.ListPartsResponse.spans:type_name -> cpstore.LocatedSpan
+	35, // 17: cpstore.GetOutcomeRequest.write:type_name -> cpstore.Write
 	2,  // 18: cpstore.GetVerdictsResponse.redirects:type_name -> cpstore.Redirect
-	32, // 19: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
-	33, // 20: cpstore.ProvisionalStripes.spans:type_name -> cpstore.LocatedSpan
+	33, // 19: cpstore.ProvisionalStripes.stripes:type_name -> cpstore.Stripe
+	34, // 20: cpstore.ProvisionalStripes.spans:type_name -> cpstore.LocatedSpan
 	19, // 21: cpstore.ForwardLookupsRequest.lookups:type_name -> cpstore.ForwardedLookup
-	35, // 22: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
+	36, // 22: cpstore.ForwardedLookup.request:type_name -> cpstore.LookupRequest
 	21, // 23: cpstore.ForwardLookupsResponse.results:type_name -> cpstore.LookupResult
-	36, // 24: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
-	37, // 25: cpstore.LookupResult.error:type_name -> cpstore.Error
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	37, // 24: cpstore.LookupResult.response:type_name -> cpstore.LookupResponse
+	38, // 25: cpstore.LookupResult.error:type_name -> cpstore.Error
+	25, // 26: cpstore.RoundTripProbe.health:type_name -> cpstore.LinkHealth
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_metadata_proto_init() }
@@ -1954,7 +2026,7 @@ func file_metadata_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_metadata_proto_rawDesc), len(file_metadata_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

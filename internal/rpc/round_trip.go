@@ -24,6 +24,9 @@ const (
 // RoundTripProbe. There is no result unless the server sends batches back and both ends call ReceiveProbe.
 func (p *Pool) SendWithProbe(address string, method protocol.Method, batch []byte) {
 	probe := p.getPeer(address).roundTrips.takeProbe()
+	if probe != nil {
+		probe.Health = p.linkHealth.Load()
+	}
 	p.Send(address, Request{Method: method, Message: probe, Payload: [][]byte{batch}})
 }
 
@@ -61,6 +64,8 @@ type roundTripMeter struct {
 	samples    [roundTripSampleCount]time.Duration
 	nextIndex  int
 	sampleTime time.Time
+	slots      delaySlots
+	peerHealth *protocol.LinkHealth
 	// peerStartTime is the peer's startTime plus the one-way delay. It is zero until a probe arrives.
 	peerStartTime time.Time
 	nextProbeTime time.Time
@@ -98,10 +103,12 @@ func (m *roundTripMeter) receiveProbe(probe *protocol.RoundTripProbe) {
 	defer m.mutex.Unlock()
 	now := time.Now()
 	m.peerStartTime = now.Add(-time.Duration(probe.ClockNs))
+	m.peerHealth = probe.Health
 	if probe.EchoNs != 0 {
 		sample := now.Sub(m.startTime) - time.Duration(probe.EchoNs)
 		sample = min(max(sample, 0), maxRoundTripSample)
 		m.sampleTime = now
+		m.slots.addSample(now.Sub(m.startTime), sample)
 		m.samples[m.nextIndex] = sample
 		m.nextIndex = (m.nextIndex + 1) % len(m.samples)
 	}

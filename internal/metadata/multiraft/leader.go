@@ -132,10 +132,13 @@ func (l *eventLoop) tickLeader(g *group, havePeersChanged bool) {
 		l.resignLeadership(g)
 		return
 	}
-	if l.refusesLeadership() {
+	switch {
+	case l.refusesLeadership():
 		l.transferLeadership(g, g.configuration.isVoter)
-	} else if l.lacksLease() {
+	case l.lacksLease():
 		l.transferLeadership(g, l.isOnLeaseHolder)
+	case l.isOnDegradedHost(g.ReplicaID):
+		l.transferLeadership(g, l.isPreferableLeader)
 	}
 	l.handOverIfPaused(g)
 	l.advanceMembership(g)
@@ -233,13 +236,12 @@ func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint6
 }
 
 // TransferLeadership asks the local leader of a group to hand over to the voter on
-// nodeID. It never blocks, and does nothing unless that voter is healthy, and its host is neither catching up nor
+// nodeID. It never blocks, and does nothing unless that voter is healthy, and its host is not catching up, degraded or
 // fuller than this one.
 func (h *Host) TransferLeadership(groupID protocol.GroupID, nodeID protocol.NodeID) {
 	h.postToGroup(groupID, func(g *group) {
 		h.loop.transferLeadership(g, func(replicaID uint64) bool {
-			return (getNodeID(replicaID) == nodeID) && !h.loop.peers[nodeID].contact.isCatchingUp &&
-				!h.loop.isFullerThanHost(replicaID)
+			return (getNodeID(replicaID) == nodeID) && h.loop.isPreferableLeader(replicaID)
 		})
 	})
 }

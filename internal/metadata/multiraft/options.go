@@ -117,6 +117,9 @@ type Options struct {
 	// HasLease, if set, reports whether this host may answer clients. Otherwise it leads only the groups in which no
 	// other voter may. It runs on the event loop, and must not block.
 	HasLease func() bool
+	// IsDegraded, if set, reports whether most links of this host or of a peer are delayed. It runs on the event loop,
+	// and must not block.
+	IsDegraded func(nodeID protocol.NodeID) bool
 	// GetRevision, if set, returns the cluster's revision. It runs on the event loop after Start, and must not block.
 	GetRevision func() uint32
 	// Witnesses defaults to none.
@@ -143,6 +146,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.HasLease == nil {
 		o.HasLease = func() bool { return true }
+	}
+	if o.IsDegraded == nil {
+		o.IsDegraded = func(protocol.NodeID) bool { return false }
 	}
 	if o.GetRevision == nil {
 		o.GetRevision = func() uint32 { return protocol.Revision0 }

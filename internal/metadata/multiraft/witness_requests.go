@@ -80,10 +80,11 @@ func (l *eventLoop) awaitWitnesses(g *group) {
 	w.isDue = w.isDue || !w.isTimerArmed || l.isUnanimityUnlikely(g)
 }
 
-// isUnanimityUnlikely is true if a voter is down, or lacks what the others have already decided.
+// isUnanimityUnlikely is true if a voter is down or degraded, or lacks what the others have already decided.
 func (l *eventLoop) isUnanimityUnlikely(g *group) bool {
 	return !g.configuration.isUnanimous(func(replicaID uint64) bool {
-		return l.isReplicaLive(g, replicaID) && (g.tally.getIndex(replicaID) >= g.getDecidedIndex())
+		isDegradedPeer := (replicaID != g.ReplicaID) && l.isOnDegradedHost(replicaID)
+		return l.isReplicaLive(g, replicaID) && !isDegradedPeer && (g.tally.getIndex(replicaID) >= g.getDecidedIndex())
 	})
 }
 

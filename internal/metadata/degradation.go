@@ -1,0 +1,141 @@
+package metadata
+
+// A server that loses packets is late on most of its links, while each of its peers is late on one. So it can decide by
+// itself that it is degraded, without the control group, which its heartbeats reach late or not at all. The decision
+// selects leaders and delays, and affects no safety rule. See journal/gray-failures.md.
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
+)
+
+const (
+	linkCheckInterval = 100 * time.Millisecond
+	// A server is an outlier while the persistent delay of its median link exceeds minOutlierDelay, and
+	// outlierDelayFactor times the peak delay that its median peer reports. Equal statistics would differ by chance.
+	minOutlierDelay    = 20 * time.Millisecond
+	outlierDelayFactor = 4
+	// It becomes degraded after outlierCheckCount consecutive checks, in which peers can report a congestion.
+	outlierCheckCount = 4
+	// At most one in serversPerDegradedServer of a server and its peers becomes degraded: the others take its load.
+	serversPerDegradedServer = 3
+	// It stays degraded until it has been no outlier for its recovery period, which doubles with each recurrence
+	// within maxDegradedPeriod.
+	minDegradedPeriod = 15 * time.Second
+	maxDegradedPeriod = 16 * time.Minute
+)
+
+// degradationDetector decides from the state of its links whether this server is degraded.
+type degradationDetector struct {
+	// delay is the persistent delay of the median link at the last check.
+	delay                   time.Duration
+	consecutiveOutlierCount int
+	isDegraded              bool
+	recoveryPeriod          time.Duration
+	// recoveryTime is when the present or the last degradation ends.
+	recoveryTime time.Time
+}
+
+// checkLinks must be called once per linkCheckInterval.
+func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *protocol.LinkHealth {
+	var persistentDelays, peakDelays, peerDelays []time.Duration
+	degradedPeerCount := 0
+	for _, link := range links {
+		persistentDelays = append(persistentDelays, link.PersistentDelay)
+		peakDelays = append(peakDelays, link.PeakDelay)
+		if link.PeerHealth != nil {
+			peerDelays = append(peerDelays, time.Duration(link.PeerHealth.PeakDelayUs)*time.Microsecond)
+		}
+		if link.PeerHealth.GetIsDegraded() {
+			degradedPeerCount++
+		}
+	}
+	slices.Sort(peerDelays)
+	d.delay = computeLowerMedian(persistentDelays)
+	hasReports := 2*len(peerDelays) > len(links)
+	if hasReports && (d.delay > max(minOutlierDelay, outlierDelayFactor*peerDelays[len(peerDelays)/2])) {
+		d.consecutiveOutlierCount++
+	} else {
+		d.consecutiveOutlierCount = 0
+	}
+	isWithinLimit := serversPerDegradedServer*(degradedPeerCount+1) <= len(links)+1
+	if (d.consecutiveOutlierCount >= outlierCheckCount) && (d.isDegraded || isWithinLimit) {
+		d.extendDegradation(now)
+	}
+	d.isDegraded = now.Before(d.recoveryTime)
+	peakDelay := computeLowerMedian(peakDelays)
+	return &protocol.LinkHealth{PeakDelayUs: uint64(peakDelay.Microseconds()), IsDegraded: d.isDegraded}
+}
+
+// computeLowerMedian sorts delays, and returns 0 if there is none.
+func computeLowerMedian(delays []time.Duration) time.Duration {
+	if len(delays) == 0 {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[(len(delays)-1)/2]
+}
+
+func (d *degradationDetector) extendDegradation(now time.Time) {
+	switch {
+	case d.isDegraded:
+	case now.Sub(d.recoveryTime) > maxDegradedPeriod:
+		d.recoveryPeriod = minDegradedPeriod
+	default:
+		d.recoveryPeriod = min(2*d.recoveryPeriod, maxDegradedPeriod)
+	}
+	d.recoveryTime = now.Add(d.recoveryPeriod)
+}
+
+// degradedServers is the result of the last check of the links.
+type degradedServers struct {
+	isSelfDegraded atomic.Bool
+	// nodeIDs is nil, or lists the degraded ones among this server and its peers.
+	nodeIDs atomic.Pointer[[]protocol.NodeID]
+}
+
+func (d *degradedServers) hasNode(nodeID protocol.NodeID) bool {
+	nodeIDs := d.nodeIDs.Load()
+	return (nodeIDs != nil) && slices.Contains(*nodeIDs, nodeID)
+}
+
+// runLinkChecks maintains s.degraded for the server with ownNodeID, and reports its state to the peers.
+func (s *Server) runLinkChecks(ownNodeID protocol.NodeID) {
+	var detector degradationDetector
+	for async.Sleep(s.ctx, linkCheckInterval) == nil {
+		links := s.transport.pool.ListLinks()
+		health := detector.checkLinks(links, time.Now())
+		s.transport.pool.SetLinkHealth(health)
+		nodeIDs := s.listDegradedPeers(links)
+		if health.IsDegraded {
+			nodeIDs = append(nodeIDs, ownNodeID)
+		}
+		s.degraded.nodeIDs.Store(&nodeIDs)
+		wasDegraded := s.degraded.isSelfDegraded.Swap(health.IsDegraded)
+		if health.IsDegraded && !wasDegraded {
+			s.options.Logger.Warn("most links to Raft peers are delayed, so this server hands over its leaderships",
+				"delay", detector.delay, "recovery_period", detector.recoveryPeriod)
+		} else if wasDegraded && !health.IsDegraded {
+			s.options.Logger.Info("the links to Raft peers have recovered")
+		}
+	}
+}
+
+func (s *Server) listDegradedPeers(links []rpc.LinkState) (nodeIDs []protocol.NodeID) {
+	for _, link := range links {
+		if !link.PeerHealth.GetIsDegraded() {
+			continue
+		}
+		for _, node := range s.options.Router.View().Nodes() {
+			if (node.Role == protocol.Role_ROLE_METADATA) && (s.options.Router.GetAddress(node) == link.Address) {
+				nodeIDs = append(nodeIDs, node.Id)
+			}
+		}
+	}
+	return nodeIDs
+}

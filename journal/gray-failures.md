@@ -1,0 +1,36 @@
+# A metadata server that loses packets
+
+## Problem
+
+While one of six metadata servers lost 20% of the packets that it received, the put p99 of each second was 100 to 290 ms for 10 s, against 5 to 12 ms before
+(1,000 operations a second, 30 storage servers, TLS, eight cores of a shared machine). The control group did mark it [slow](placement-by-load.md#slow-servers), but only after
+2 s of probes, a median of 9 heartbeats and 4 planning steps. Those heartbeats, and the map that answers them, cross the lossy link too.
+Afterwards each commit of its groups could still wait 5 ms for its vote, before the leader asked the witnesses.
+
+## Options
+
+| Option | Decision |
+|---|---|
+| Shorter filters in the control group | Not built. They would still depend on the lossy server's heartbeats, and it may lead the control group. |
+| The kernel's retransmission counters | Not built. The loss of incoming packets shows at the senders, the simulations have no such counters, and pauses would need a second rule. |
+| Followers vote a leader out | Not built. One follower with a bad link could then depose healthy leaders. |
+| The server compares its own links with what its peers report of theirs | **Kept.** [The rules](../docs/formats/raft.md#degraded-servers) use the existing probes, and no new message. |
+
+A server demotes only itself, so a bad observer can only make one server give away its leaderships, and only if most of that server's links are late.
+
+- **The existing tail of 32 probes does not show persistence.** The probes that wait during one pause all arrive late, and fill it for 2 s. Slots of arrival time count them once.
+- **The first version compared equal statistics.** When all three servers lost 20%, one of them took itself for an outlier in about half of the simulations: a stalled link
+  yields no sample, and the medians of so few are noisy. Peers now report a higher rank, in which a silent slot counts as late. Then none of 40 did.
+- **The limit has a price.** A server that has recovered counts toward it for 15 s more. In one run the next server began to lose packets 8 s after the first had stopped, and waited 7 s.
+  Without the limit, a hot shard that overloads each of its leaders in turn would leave all groups on the last one.
+
+## Safety
+
+Two things change. A leader starts Raft's ordinary transfer for one more reason. And it sends a quorum's responses to the witnesses at once, instead of after 5 ms, as it does while a voter is down.
+A response still counts only if it is unanimous or witnessed. No vote, quorum or read rule reads the flag, so any value of it is safe. The harness has the fault as `packet-loss`.
+
+The work is proportional to a server's Raft peers, whatever the number of storage servers. A degraded server costs the witnesses as many requests as one that is down.
+
+## Storage servers and witnesses
+
+They needed no change. A poll asks all witnesses and ends at a quorum, and clients hedge around a late storage server and then avoid it.
