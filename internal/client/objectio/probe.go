@@ -32,6 +32,7 @@ type stagingSwap struct {
 // Puts with one swapKey stage one at a time, and probe after each wait. The content of the losers would otherwise
 // delay that of the next winner, until it is stale too.
 func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err error) {
+	s.client.router.PreconnectLeader(s.client.GetShardID(s.target))
 	condition := s.options.Condition
 	if s.mayProbe && (condition != Condition{}) && (s.size >= MinProbedBytes) {
 		err = s.probeCondition(ctx)

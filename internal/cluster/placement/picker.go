@@ -40,6 +40,8 @@ type Picker struct {
 	// zoneCapacities covers all classes, without avoidedZones. It is empty unless every candidate has a zone.
 	zoneCapacities Capacities
 	avoidedZones   []string
+	// subset may be nil.
+	subset *Subset
 }
 
 type candidate struct {
@@ -247,12 +249,14 @@ func (p *Picker) drawCandidate(
 	index := 0
 	fallbackPenalty := math.MaxInt
 	drawCount := min(max(len(p.candidates)/8, minDrawCount), maxDrawCount)
+	random := rand.NewPCG(p.subset.getSeed(len(usedNodes)), 0)
 	for tryIndex := range drawCount + len(p.candidates) {
 		if (tryIndex == maxDrawCount) && (drawCount == maxDrawCount) && (fallbackPenalty < fullZonePenalty) {
 			break
 		}
 		if tryIndex < drawCount {
-			index, _ = slices.BinarySearch(p.cumulativeWeights, rand.Float64()*totalWeight)
+			fraction := float64(random.Uint64()>>11) / (1 << 53)
+			index, _ = slices.BinarySearch(p.cumulativeWeights, fraction*totalWeight)
 		} else {
 			index = (index + 1) % len(p.candidates)
 		}

@@ -35,3 +35,12 @@ func (r *Router) routeFirstLookup(cache *leaderCache) *protocol.LookupRoute {
 	}
 	return route
 }
+
+// PreconnectLeader dials the probable leader of a shard unless it is connected, so that the handshake overlaps the
+// caller's next step. It does not block. The router must have a map.
+func (r *Router) PreconnectLeader(shardID protocol.ShardID) {
+	address := r.GetLeaderAddress(shardID)
+	if address != "" {
+		r.pool.Connect(address)
+	}
+}

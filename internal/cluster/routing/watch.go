@@ -19,11 +19,14 @@ const (
 	watchWait    = 3 * time.Second
 	watchTimeout = watchWait + 10*time.Second
 	// firstFetchHedgeDelay staggers the requests for the first map, so that a paused seed costs only this much.
+	// More than two late seeds suggest an overload, which dials would increase, so overloadHedgeDelay applies then.
 	firstFetchHedgeDelay = 25 * time.Millisecond
+	overloadHedgeDelay   = 200 * time.Millisecond
+	maxPromptHedgeCount  = 2
 	minWatchRetryDelay   = 20 * time.Millisecond
 	maxWatchRetryDelay   = time.Second
 	// Up to maxPreconnectedSeeds seeds are dialed while the first map is fetched, since one leads the first shard used.
-	maxPreconnectedSeeds = 5
+	maxPreconnectedSeeds = 3
 )
 
 func (r *Router) watchMap() {
@@ -168,7 +171,7 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 		}
 		var hedgeTimer <-chan time.Time
 		if view == nil && nextIndex < len(addresses) {
-			hedgeTimer = time.After(firstFetchHedgeDelay)
+			hedgeTimer = time.After(getHedgeDelay(nextIndex))
 		}
 		select {
 		case <-tries.events:
@@ -179,6 +182,13 @@ func (r *Router) pollMap(view *clustermap.View, lastAddress string) (string, err
 			return "", cmp.Or[error](protocol.FindUnformedClusterError(lastError), err)
 		}
 	}
+}
+
+func getHedgeDelay(startedCount int) time.Duration {
+	if startedCount > maxPromptHedgeCount {
+		return overloadHedgeDelay
+	}
+	return firstFetchHedgeDelay
 }
 
 func (r *Router) connectToAll(addresses []string) {

@@ -201,7 +201,8 @@ func (s *staging) avoidClassOf(fullDiskID protocol.DiskID) {
 func (s *staging) startUnassigned() error {
 	pickers := s.transfer.getPickers()
 	if len(s.calls) == 0 {
-		diskIDs, _ := pickers.primary.PreferClass(s.class).Pick(len(s.fragments), nil,
+		subset := s.transfer.writeSubset.takeSubset(pickers.serverCount, len(s.fragments), len(s.fragments[0]))
+		diskIDs, _ := pickers.primary.PreferClass(s.class).PreferSubset(subset).Pick(len(s.fragments), nil,
 			func(diskID protocol.DiskID) bool {
 				return s.transfer.getHealth(pickers.view, s.tracker, diskID) == down
 			})

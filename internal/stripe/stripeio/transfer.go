@@ -38,6 +38,7 @@ type Transfer struct {
 	reads, writes  tracker
 	hardDiskReads  tracker
 	copyCounts     copyCounts
+	writeSubset    *writeSubset
 	reportLimiter  *rate.Limiter
 	preconnectOnce sync.Once
 	hedgeCount     atomic.Int64
@@ -49,6 +50,8 @@ type pickers struct {
 	primary     *placement.Picker
 	getFallback func() *placement.Picker
 	caches      placement.CacheRing
+	// serverCount counts the storage servers that are up.
+	serverCount int
 }
 
 // New returns a Transfer that uses router's connections and map.
@@ -59,6 +62,7 @@ func New(router *routing.Router) *Transfer {
 		reads:         newTracker(minReadHedgeDelay),
 		hardDiskReads: newTracker(minReadHedgeDelay),
 		writes:        newTracker(minWriteHedgeDelay),
+		writeSubset:   newWriteSubset(),
 		reportLimiter: rate.NewLimiter(reportsPerSecond, reportsPerSecond),
 	}
 }
@@ -67,13 +71,7 @@ func New(router *routing.Router) *Transfer {
 // It does not block, and only its first call has an effect.
 func (t *Transfer) PreconnectServers() {
 	t.preconnectOnce.Do(func() {
-		var addresses []string
-		for _, node := range t.router.View().Nodes() {
-			isUp := (node.State != protocol.State_STATE_REMOVED) && !node.IsDown
-			if isUp && (node.Role == protocol.Role_ROLE_STORAGE) {
-				addresses = append(addresses, node.Address)
-			}
-		}
+		addresses := listServerAddresses(t.router.View())
 		if len(addresses) > maxPreconnectedServers {
 			return
 		}
@@ -81,6 +79,17 @@ func (t *Transfer) PreconnectServers() {
 			t.router.Pool().Connect(address)
 		}
 	})
+}
+
+// listServerAddresses returns those of the storage servers that are up.
+func listServerAddresses(view *clustermap.View) (addresses []string) {
+	for _, node := range view.Nodes() {
+		isUp := (node.State != protocol.State_STATE_REMOVED) && !node.IsDown
+		if isUp && (node.Role == protocol.Role_ROLE_STORAGE) {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
 }
 
 // GetHedgeCount returns the number of fragment requests that have been hedged.
@@ -99,8 +108,10 @@ func (t *Transfer) getPickers() *pickers {
 	next := &pickers{view: view}
 	if (cached != nil) && cached.view.HasSameServers(view) {
 		next.primary, next.getFallback, next.caches = cached.primary, cached.getFallback, cached.caches
+		next.serverCount = cached.serverCount
 	} else {
 		next.primary, next.caches = placement.NewPicker(view), placement.NewCacheRing(view)
+		next.serverCount = len(listServerAddresses(view))
 		next.getFallback = sync.OnceValue(func() *placement.Picker { return placement.NewFallbackPicker(view) })
 	}
 	t.pickers.Store(next)
