@@ -24,6 +24,7 @@ type Pending struct {
 	events       chan<- struct{}
 	connection   *clientConnection
 	id           uint64
+	connectDelay time.Duration
 	// onProvisional may be nil.
 	onProvisional func(message []byte)
 	// startTime is set only with callLog.
@@ -124,3 +125,6 @@ func (p *Pending) deliverAsync() {
 		p.deliver()
 	}
 }
+
+// GetConnectDelay returns the expected wait for the call's connection, or 0 if that was open when the call started.
+func (p *Pending) GetConnectDelay() time.Duration { return p.connectDelay }

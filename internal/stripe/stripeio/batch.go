@@ -21,6 +21,13 @@ const (
 	maxCheckInterval      = 500 * time.Millisecond
 )
 
+// A call that opens a connection is hedged later, by connectDelayFactor times the duration of the pool's last
+// handshake. Otherwise a client that is short of processor time would answer slow handshakes with more of them.
+const (
+	connectDelayFactor  = 3
+	maxConnectAllowance = 300 * time.Millisecond
+)
+
 // call is one request for one fragment.
 type call struct {
 	fragmentIndex int
@@ -29,6 +36,8 @@ type call struct {
 	fragmentID    protocol.FragmentID
 	startedAt     time.Time
 	pending       *rpc.Pending
+	// connectAllowance is added to the hedge delay.
+	connectAllowance time.Duration
 	// isInFlight holds until wait has returned the call.
 	isInFlight bool
 	// hedgeCost is the number of requests that were sent to hedge this one.
@@ -123,6 +132,7 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) {
 		b.complete(started, payload, err)
 	})
+	started.connectAllowance = min(connectDelayFactor*started.pending.GetConnectDelay(), maxConnectAllowance)
 }
 
 func (b *batch) complete(completed *call, payload *buffer.Buffer, err error) {
@@ -176,7 +186,7 @@ func (b *batch) wait(ctx context.Context, callCount int, maxDelay time.Duration)
 
 // isStraggler reports whether a call is in flight beyond the hedge delay, and not yet hedged.
 func (b *batch) isStraggler(transfer *Transfer, view *clustermap.View, assessed *call) bool {
-	age := time.Since(assessed.startedAt)
+	age := time.Since(assessed.startedAt) - assessed.connectAllowance
 	if !assessed.isInFlight || assessed.isHedged() || (age < b.tracker.minHedgeDelay) {
 		return false
 	}
@@ -203,7 +213,7 @@ func (b *batch) getCheckDelay() time.Duration {
 	now := time.Now()
 	delay := max(min(b.hedgeDelay, maxFirstCheckInterval), min(now.Sub(b.startedAt), maxCheckInterval))
 	for _, call := range b.calls {
-		remaining := b.hedgeDelay - now.Sub(call.startedAt)
+		remaining := b.hedgeDelay + call.connectAllowance - now.Sub(call.startedAt)
 		if call.isInFlight && !call.isHedged() && remaining > 0 {
 			delay = min(delay, remaining)
 		}

@@ -181,3 +181,23 @@ func TestFailingServerIsAvoided(t *testing.T) {
 		require.Less(f.t, requestCount, 6*pairCount*101/100)
 	})
 }
+
+func TestHandshakeOfUsualDurationCausesNoHedge(t *testing.T) {
+	runWithServers(t, func(f *fixture) {
+		const oneWayDelay = 10 * time.Millisecond
+		f.network.SetDefaultDelay(oneWayDelay)
+		f.warmUp()
+		countHedges := func() int64 {
+			f.network.ResetConnections(getHostName(1))
+			time.Sleep(time.Second)
+			previousCount := f.transfer.GetHedgeCount()
+			for range 20 {
+				f.stageData(smallSize)
+			}
+			return f.transfer.GetHedgeCount() - previousCount
+		}
+		require.Zero(t, countHedges())
+		f.network.SetDelay("client", getHostName(1), 10*oneWayDelay)
+		require.Positive(t, countHedges(), "a far slower handshake")
+	})
+}
