@@ -150,7 +150,8 @@ func TestInterruptedServerReportsNoTerm(t *testing.T) {
 		shardID := f.computeShardID("key")
 		follower := f.listFollowers(f.GetLeader(shardID))[0]
 		getTerm := func() error {
-			request := rpc.Request{Method: protocol.Method_GET_TERM, Message: &protocol.GetTermRequest{ShardId: shardID}}
+			message := &protocol.GetTermRequest{ShardId: shardID}
+			request := rpc.Request{Method: protocol.Method_GET_TERM, Message: message}
 			_, err := f.router.Pool().Call(t.Context(), follower.Config.Address, request)
 			return err
 		}

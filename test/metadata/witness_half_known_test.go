@@ -40,10 +40,10 @@ func TestKnownIssueMinorityOfTheWitnessesServesNothing(t *testing.T) {
 	})
 }
 
-// While the first rack is down, each of the others gets half of the witnesses.
+// While the first rack is down, each of the others gets half of the witnesses, and has fewer than m + 2 machines.
 func TestKnownIssueRackLossAfterOutageOfAnotherRack(t *testing.T) {
 	configure := func(options *simcluster.Options) {
-		options.StorageCount = 12
+		options.StorageCount = 9
 		options.Settings.MaxFragmentsPerRack = 2
 		serverCounts := map[string]int{}
 		options.ConfigureServer = func(server *config.Server) {
