@@ -50,14 +50,8 @@ func (s *Server) logAppliedCommand(
 	shardID protocol.ShardID, index uint64, memberIndex int, command *protocol.Command, result *protocol.CommandResult,
 ) {
 	outcome := result.Outcome
-	if command.AuditsCreates && outcome.GetLacksWriteGrant() && !result.IsReplayed {
-		record := &auditlog.Record{
-			GroupID: shardID, LogIndex: index, ChangeIndex: memberIndex, UnixMs: command.LeaderUnixMs,
-			Action: refusalAction, Operation: clustermap.Write.String(), Reason: missingGrantReason,
-			BucketID: command.BucketId, Key: command.Key,
-		}
-		setCaller(record, command.Caller)
-		s.appendAuditRecord(auditlog.Refusals, record, s.options.Router.View())
+	if command.AuditsCreates && isRefusedByShard(result) {
+		s.recordRefusedCommand(shardID, index, memberIndex, command)
 	}
 	// A refused write has no version, and a retry has that of an earlier entry.
 	if outcome.GetVersion() != index {

@@ -46,6 +46,35 @@ func (s *Server) recordRefusal(caller *protocol.Caller, bucketID protocol.Bucket
 	s.auditLog.AppendRecord(auditlog.Refusals, record)
 }
 
+// recordRefusedChange is the control group's OnRefusal.
+func (s *Server) recordRefusedChange(change *protocol.AuditedChange) {
+	s.recordRefusal(change.Caller, change.BucketId, "", change.Action, missingGrantReason)
+}
+
+// isRefusedByShard reports an overwrite with a create grant, a change of another key's upload, or the deletion of a
+// protected version. Only the shard's state decides these.
+func isRefusedByShard(result *protocol.CommandResult) bool {
+	isRefused := result.Outcome.GetLacksWriteGrant() || result.Outcome.GetViolatesRetention() ||
+		(result.Error.GetCode() == protocol.Code_PERMISSION_DENIED)
+	return isRefused && !result.IsReplayed
+}
+
+// recordRefusedCommand runs on the apply goroutine of every replica.
+func (s *Server) recordRefusedCommand(
+	shardID protocol.ShardID, index uint64, memberIndex int, command *protocol.Command,
+) {
+	record := &auditlog.Record{
+		GroupID: shardID, LogIndex: index, ChangeIndex: memberIndex, UnixMs: command.LeaderUnixMs,
+		Action: refusalAction, Operation: clustermap.Write.String(), Reason: missingGrantReason,
+		BucketID: command.BucketId, Key: command.Key,
+	}
+	if command.GetDeleteVersion() != nil {
+		record.Operation = "delete_version"
+	}
+	setCaller(record, command.Caller)
+	s.appendAuditRecord(auditlog.Refusals, record, s.options.Router.View())
+}
+
 // handleReportRefusal gives every caller the same reply, which therefore reveals no bucket.
 func (s *Server) handleReportRefusal(call *rpc.Call, request *protocol.ReportRefusalRequest) {
 	view := s.options.Router.View()

@@ -220,6 +220,7 @@ func (s *Server) run() error {
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
 		ReadRecentTime: s.options.Clock.ReadRecentTime, RefreshExpiredClock: s.options.Agent.RefreshExpiredClock,
 		CheckGenerationLease: s.checkGenerationLease, Witnesses: s.options.Agent.GetWitnessClient(),
+		OnRefusal: s.recordRefusedChange,
 		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer s.controlService.Close()

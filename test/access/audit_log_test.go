@@ -27,13 +27,22 @@ type auditLine struct {
 	Time time.Time
 }
 
-// readAuditLog waits for the pending writes, and returns a server's records by ID. None may repeat.
+// readAuditLog is readAuditLines by ID. None may repeat.
 func (f *fixture) readAuditLog(node *simcluster.Node) map[string]auditLine {
+	lines := map[string]auditLine{}
+	for _, line := range f.readAuditLines(node) {
+		require.NotContains(f, lines, line.ID)
+		lines[line.ID] = line
+	}
+	return lines
+}
+
+// readAuditLines waits for the pending writes, and returns a server's records.
+func (f *fixture) readAuditLines(node *simcluster.Node) (lines []auditLine) {
 	time.Sleep(2 * time.Second)
 	directory := path.Join(node.Config.DataDirectory, "audit")
 	names, err := node.GetFileSystem().List(directory)
 	require.NoError(f, err)
-	lines := map[string]auditLine{}
 	for _, name := range names {
 		file, err := node.GetFileSystem().Open(path.Join(directory, name))
 		require.NoError(f, err)
@@ -44,9 +53,8 @@ func (f *fixture) readAuditLog(node *simcluster.Node) map[string]auditLine {
 		for encoded := range strings.Lines(string(contents)) {
 			var line auditLine
 			require.NoError(f, json.Unmarshal([]byte(encoded), &line))
-			require.NotContains(f, lines, line.ID)
 			require.WithinRange(f, line.Time, f.startTime, time.Now().Add(time.Second))
-			lines[line.ID] = line
+			lines = append(lines, line)
 		}
 	}
 	return lines

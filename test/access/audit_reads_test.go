@@ -3,6 +3,7 @@ package access
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 	"slices"
@@ -34,15 +35,15 @@ func (f *fixture) newRecordReader() func() []string {
 	isSeen := map[string]bool{}
 	readNewRecords := func() (summaries []string) {
 		for _, node := range f.cluster.ListNodes(config.RoleMetadata) {
-			for id, line := range f.readAuditLog(node) {
-				if !isSeen[id] {
+			for _, line := range f.readAuditLines(node) {
+				if !isSeen[line.ID] {
 					fields := []string{
 						line.Action, line.AccessKeyName + "@" + line.ClientAddress, line.Interface, line.Key,
 						line.Operation, line.Reason,
 					}
 					summaries = append(summaries, strings.Join(strings.Fields(strings.Join(fields, " ")), " "))
 				}
-				isSeen[id] = true
+				isSeen[line.ID] = true
 			}
 		}
 		slices.Sort(summaries)
@@ -98,6 +99,10 @@ func TestAuditedBucketRecordsNativeRequests(t *testing.T) {
 		}, readNewRecords())
 
 		f.requireAccess(false, store.UpdateBucket(f.Context(), "runs", client.BucketUpdate{AuditsReads: new(false)}))
+		f.requireAccess(false, creator.DeleteBucket(f.Context(), "runs"))
+		require.Equal(f, []string{
+			"refuse restricted@user delete_bucket AccessDenied", "refuse user@user update_bucket AccessDenied",
+		}, readNewRecords())
 		f.setReadAudit(false)
 		sendRequests("seq1/after")
 		require.Equal(f, []string{"update_bucket operator@user"}, readNewRecords())
@@ -264,5 +269,52 @@ func TestReadAuditNeedsEveryServerAndGateway(t *testing.T) {
 		require.ErrorContains(t, waitForReadAudit(), gateway.Config.Name)
 		require.NoError(t, gateway.Start())
 		require.NoError(t, waitForReadAudit())
+	})
+}
+
+func TestRefusedDeletionOfRetainedVersionIsRecorded(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		store := f.newClient(f.user)
+		options := client.BucketOptions{Retention: time.Hour, AuditsReads: true}
+		require.NoError(f, store.CreateBucket(f.Context(), "kept", options))
+		info, err := store.Put(f.Context(), "kept", "key", bytes.NewReader(nil), client.PutOptions{})
+		require.NoError(f, err)
+		readNewRecords := f.newRecordReader()
+		_, err = store.DeleteVersion(f.Context(), "kept", "key", info.VersionID, client.DeleteVersionOptions{})
+		require.Error(f, err)
+		require.Contains(f, readNewRecords(), "refuse user@user key delete_version AccessDenied")
+	})
+}
+
+func TestStoppedServerLosesOnlyItsLatestReads(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		const maxLossInterval = 300 * time.Millisecond
+		store := f.newClient(f.user)
+		f.setReadAudit(true)
+		readNewRecords := f.newRecordReader()
+		var expected []string
+		for nodeIndex, node := range f.cluster.ListNodes(config.RoleMetadata) {
+			isGraceful := nodeIndex == 0
+			answerTimes := map[string]time.Time{}
+			for keyIndex := range 50 {
+				time.Sleep(20 * time.Millisecond)
+				key := fmt.Sprint(nodeIndex, "/", keyIndex)
+				require.ErrorIs(f, getError(store.Stat(f.Context(), "runs", key)), client.ErrNotFound)
+				answerTimes[key] = time.Now()
+			}
+			for key, answerTime := range answerTimes {
+				if isGraceful || (time.Since(answerTime) > maxLossInterval) {
+					expected = append(expected, "stat user@user "+key)
+				}
+			}
+			if isGraceful {
+				require.NoError(f, node.Shutdown())
+			} else {
+				node.PowerOff()
+			}
+			require.NoError(f, node.Start())
+			f.cluster.WaitUntilReady()
+		}
+		require.Subset(f, readNewRecords(), expected)
 	})
 }

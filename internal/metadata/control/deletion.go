@@ -75,8 +75,9 @@ func (d *draft) advanceDeletion(bucketID protocol.BucketID, generation uint64, r
 // deleteBucket starts a deletion and waits for its result, which any later leader can produce as well.
 func (s *Service) deleteBucket(
 	ctx context.Context, call *rpc.Call, request *protocol.DeleteBucketRequest,
-) (rpc.Message, error) {
-	err := s.authorizeChange(call.KeyID())
+) (_ rpc.Message, err error) {
+	defer func() { s.reportRefusal(call, protocol.Method_DELETE_BUCKET, request, err) }()
+	err = s.authorizeChange(call.KeyID())
 	if err == nil {
 		err = s.options.CheckGenerationLease()
 	}

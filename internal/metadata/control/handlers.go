@@ -69,8 +69,9 @@ func handleChange[Request any, Pointer interface {
 	proto.Message
 }](s *Service, method protocol.Method, access rpc.Access, apply func(*draft, *Request) error) {
 	rpc.Handle[Request, Pointer](s.options.Server, method, access,
-		func(ctx context.Context, call *rpc.Call, request *Request) (rpc.Message, error) {
-			err := s.authorizeChange(call.KeyID())
+		func(ctx context.Context, call *rpc.Call, request *Request) (_ rpc.Message, err error) {
+			defer func() { s.reportRefusal(call, method, Pointer(request), err) }()
+			err = s.authorizeChange(call.KeyID())
 			// The other changes must remain possible while most servers are lost.
 			if (err == nil) && ((access == rpc.AccessKey) || (method == protocol.Method_CREATE_KEY)) {
 				err = s.options.CheckGenerationLease()

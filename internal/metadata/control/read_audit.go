@@ -1,6 +1,8 @@
 package control
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -16,6 +18,13 @@ func (s *Service) authorizeReadAuditChange(call *rpc.Call, request any) error {
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "only an administrator may change audits_reads")
 	}
 	return err
+}
+
+// reportRefusal does nothing unless err is PERMISSION_DENIED.
+func (s *Service) reportRefusal(call *rpc.Call, method protocol.Method, request proto.Message, err error) {
+	if (err != nil) && (protocol.GetCode(err) == protocol.Code_PERMISSION_DENIED) && (s.options.OnRefusal != nil) {
+		s.options.OnRefusal(s.newAuditedChange(call, method, request))
+	}
 }
 
 // cannotAuditReads reports whether node would answer reads without recording their caller.

@@ -39,8 +39,10 @@ type Options struct {
 	RefreshExpiredClock func()
 	// CheckGenerationLease fails while a recovery may have replaced this server's replicas.
 	CheckGenerationLease func() error
-	Logger               *slog.Logger
-	Registerer           prometheus.Registerer
+	// OnRefusal, which may be nil, receives each change that the caller had no permission for. It must not block.
+	OnRefusal  func(*protocol.AuditedChange)
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
 }
 
 // Service runs on every metadata server. It serves WATCH_MAP, PROBE_SERVER and, while the server leads the control
