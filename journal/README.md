@@ -52,6 +52,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Publishing while the instrument writes](publish-until.md)
 - [Triggers, runs from S3, and visible digests](triggers-and-in-place.md)
 - [Prefix grants, create grants and the audit log](grants-and-audit-log.md)
+- [A record of reads](read-audit.md)
 
 ## Storage servers
 

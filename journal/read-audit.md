@@ -1,0 +1,61 @@
+# A record of reads
+
+## Problem
+
+An access key downloaded a patient's file, fetched it by a presigned link, and was refused in another bucket. No log named it.
+The [audit log](grants-and-audit-log.md) held only what a Raft entry had destroyed, and a read has no entry.
+
+## Options
+
+None of the rejected ones was built, so they have no measurements.
+
+| Where a read is recorded | Verdict |
+|---|---|
+| In a Raft entry | Loses nothing in a crash, but makes each get a replicated write. `peak` has 15 gets for 4 puts, so commits would grow almost fivefold. |
+| In a local log, synced before the reply | Adds a disk sync to each lookup, which today waits for none, and still loses the records of a lost disk. |
+| On the storage servers | They know no object keys, and never see inline objects. |
+| On the gateways for S3 | Has the HTTP status and range. But gateways would hold state, and a path that forgot its record would be invisible. |
+| **In a local log of the metadata server that answers, synced every 250 ms** | Every content, location and encryption key passes there. A gateway that names no caller still appears, as `node`. |
+
+The protocol gained a flag in the bucket and in the log entry, the caller in a lookup, and `REPORT_REFUSAL`.
+
+## Decisions
+
+- **The forwarder records, not the leader.** The leader sees merged lookups, without addresses. The forwarder removes the caller before it merges them.
+- **No provisional replies.** They send a location before the result is known, and would need a second record.
+- **Creates are recorded by every replica,** like deletes. The leader marks the entry, so a replay does not depend on a replica's map.
+- **A failing log refuses reads.** Deletes can drop a record because two other replicas have it; a read has one copy. The failed batch is retried.
+  Each try starts a new file, and with a failing sync those would evict the whole history, so a try first removes the files of the previous one.
+- **Refusals have their own files.** Anyone can cause one through S3, and must evict no read.
+- **A key without a grant never reaches a server,** because its map lacks the bucket. That was the refusal in the problem. The client now reports the name.
+  The server records only a report that is true of the sender, and answers all alike, so it reveals no bucket.
+- **No search command.** The files are JSON lines, and at scale they are in a log store anyway.
+
+## Safety
+
+The change only adds a step before a reply, which may replace it with a retryable error, and omits a hint. No path answers earlier or from other rows.
+`audits_creates` and `caller` affect no result of an entry. `ExtendRead` is recorded after it has been applied; if that fails, a lease was extended for nobody.
+
+These replies hold content or locations, and each queues its record first: `LOOKUP` in all three orders and at a forwarder, `LOOKUP_BATCH`, `ExtendRead`,
+`LIST_PARTS` with a part ID, and both backup methods. `FORWARD_LOOKUPS` is for nodes only.
+
+A server decides by its own map. `bucket update` therefore waits for the same confirmation as a revocation, which takes up to the 10 s between two saves of the map.
+
+## Cost
+
+One binary, with and without the setting, alternately, on 8 cores of a loaded machine, with TLS and tmpfs. Median (range).
+
+| | Without | With |
+|---|---|---|
+| `peak`, CPU of all roles for each operation, µs, 3 runs | 1,050 (999–1,130) | 1,074 (934–1,156) |
+| The same, metadata servers' CPU over the clients' | 0.555 (0.552–0.582) | 0.584 (0.576–0.586) |
+| `download` of 100,000 files of 8 KiB, s, 5 runs | 1.84 (1.76–2.00) | 1.98 (1.78–2.07) |
+| The same, metadata servers' CPU, s | 0.73 (0.59–0.85) | 1.07 (0.82–1.13) |
+| `publish` of those files, s, 1 run | 5.10 | 4.95 |
+
+So a record costs about 3.4 µs and 269 bytes. The five downloads left exactly 500,005 `read` records, and the publish 300,003 `create` records on three replicas.
+
+## Not done
+
+- A reader can evict earlier reads by making millions. Only shipping protects them.
+- The fault harness does not audit its bucket, since that would remove provisional replies from its histories. Simulated tests cover power loss and a failing log.
