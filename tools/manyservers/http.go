@@ -8,9 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/config"
 )
+
+// profileTimeout ends the requests to a paused server, which accepts connections.
+const profileTimeout = 20 * time.Second
 
 func (c *cluster) fetchPage(ctx context.Context, server config.Server, path string) ([]byte, error) {
 	tlsConfig, err := c.client.NewTLSConfig()
@@ -53,6 +57,8 @@ func (c *cluster) saveProfiles(ctx context.Context, label string) {
 	if c.outputDirectory == "" {
 		return
 	}
+	ctx, cancel := context.WithTimeout(ctx, profileTimeout)
+	defer cancel()
 	var fetches sync.WaitGroup
 	defer fetches.Wait()
 	for _, server := range c.inventory.Servers[:c.metadataCount+1] {

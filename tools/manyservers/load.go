@@ -41,6 +41,9 @@ type loadFigures struct {
 	P99Ms          float64 `json:"p99_ms"`
 	LongestMs      int64   `json:"longest_ms"`
 	FirstError     string  `json:"first_error,omitempty"`
+	// LongestTrace has the start time and the main stages of the operation that spent the longest in its client.
+	LongestTrace         string `json:"longest_trace,omitempty"`
+	longestTraceDuration time.Duration
 }
 
 // load is an open loop of overwrites and gets. It outlasts the phases, so it verifies what each restart has kept.
@@ -65,7 +68,7 @@ func (l *load) fill(ctx context.Context, c *cluster) error {
 	l.latencies = histogram.Histogram{}
 	l.objectBytes = c.objectBytes
 	for range c.clientCount {
-		store, err := client.New(client.Config(c.client))
+		store, err := client.New(client.Config(c.client), client.WithTraceHook(l.recordTrace))
 		if err != nil {
 			return err
 		}
@@ -129,6 +132,20 @@ func (l *load) runOperation(
 		l.figures.FirstError = fmt.Sprintf("%.300v", err)
 	}
 	return err
+}
+
+func (l *load) recordTrace(_ context.Context, trace client.Trace) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if trace.Duration <= l.figures.longestTraceDuration {
+		return
+	}
+	stages := slices.DeleteFunc(trace.Stages, func(stage client.TraceStage) bool {
+		return stage.Duration < trace.Duration/10
+	})
+	startTime := time.Now().Add(-trace.Duration).Format("15:04:05.000")
+	l.figures.LongestTrace = fmt.Sprint(trace.Operation, " at ", startTime, " ", stages)
+	l.figures.longestTraceDuration = trace.Duration
 }
 
 func (l *load) pickClient() *client.Client { return l.clients[rand.N(len(l.clients))] }
