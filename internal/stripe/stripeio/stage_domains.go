@@ -70,28 +70,33 @@ func (s *staging) recordSuccess() {
 	}
 }
 
-// listSilentDomains returns the domains in which no server has answered for this stripe, and several are past the hedge
-// delay or unreachable. The picker would prefer them, since they hold no fragment, and a client cannot know all their
-// servers' health.
+// listSilentDomains returns the domains in which several writes of this stripe are past the hedge delay or unreachable.
+// The picker would prefer them, since they lack fragments, and a client cannot know all their servers' health.
+// A domain can fail at any time, so its answer discounts only the writes that had started by then.
 func (s *staging) listSilentDomains(view *clustermap.View, getDomain func(*protocol.Node) string) (domains []string) {
+	answerTimes := map[string]time.Time{}
+	for _, write := range s.calls {
+		domain := getDomain(view.Node(write.nodeID))
+		if write.isSuccessful() && write.getEndTime().After(answerTimes[domain]) {
+			answerTimes[domain] = write.getEndTime()
+		}
+	}
 	silentCounts := map[string]int{}
-	hasAnswered := map[string]bool{}
 	for _, write := range s.calls {
 		domain := getDomain(view.Node(write.nodeID))
 		isLate := write.isInFlight && (write.isHedged() || (time.Since(write.startedAt) >= s.hedgeDelay))
-		if write.isSuccessful() {
-			hasAnswered[domain] = true
-		} else if isLate || write.isUnreachable() {
+		if (isLate || write.isUnreachable()) && write.startedAt.After(answerTimes[domain]) {
 			silentCounts[domain]++
-		}
-	}
-	for domain, silentCount := range silentCounts {
-		if (silentCount >= minSilentServerCount) && !hasAnswered[domain] {
-			domains = append(domains, domain)
+			if silentCounts[domain] == minSilentServerCount {
+				domains = append(domains, domain)
+			}
 		}
 	}
 	return domains
 }
+
+// getEndTime requires that the call is not in flight.
+func (c *call) getEndTime() time.Time { return c.startedAt.Add(c.latency) }
 
 // isUnreachable reports whether the call has failed without an answer about its disk.
 func (c *call) isUnreachable() bool {
