@@ -189,9 +189,11 @@ type LookupBatchResult struct {
 	// The following fields are unset once the reply has MaxLookupBatchContentBytes of them.
 	InlineData []byte `protobuf:"bytes,3,opt,name=inline_data,json=inlineData,proto3" json:"inline_data,omitempty"`
 	// Its stripe is LookupBatchResponse.stripes[stripe_index].
-	Span          *LocatedSpan `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	StripeIndex   uint32       `protobuf:"varint,5,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
-	HasMetadata   bool         `protobuf:"varint,6,opt,name=has_metadata,json=hasMetadata,proto3" json:"has_metadata,omitempty"`
+	Span        *LocatedSpan `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	StripeIndex uint32       `protobuf:"varint,5,opt,name=stripe_index,json=stripeIndex,proto3" json:"stripe_index,omitempty"`
+	HasMetadata bool         `protobuf:"varint,6,opt,name=has_metadata,json=hasMetadata,proto3" json:"has_metadata,omitempty"`
+	// Set for an absent key with includes_metadata.
+	RemovalMark   *RemovalMark `protobuf:"bytes,7,opt,name=removal_mark,json=removalMark,proto3" json:"removal_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *LookupBatchResult) GetHasMetadata() bool {
 	return false
 }
 
+func (x *LookupBatchResult) GetRemovalMark() *RemovalMark {
+	if x != nil {
+		return x.RemovalMark
+	}
+	return nil
+}
+
 var File_lookup_batch_proto protoreflect.FileDescriptor
 
 const file_lookup_batch_proto_rawDesc = "" +
@@ -287,7 +296,7 @@ const file_lookup_batch_proto_rawDesc = "" +
 	"\x13LookupBatchResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cpstore.LookupBatchResultR\aresults\x12)\n" +
 	"\astripes\x18\x02 \x03(\v2\x0f.cpstore.StripeR\astripes\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xf2\x01\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xab\x02\n" +
 	"\x11LookupBatchResult\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12#\n" +
 	"\rhas_tombstone\x18\x02 \x01(\bR\fhasTombstone\x12\x1f\n" +
@@ -295,7 +304,8 @@ const file_lookup_batch_proto_rawDesc = "" +
 	"inlineData\x12(\n" +
 	"\x04span\x18\x04 \x01(\v2\x14.cpstore.LocatedSpanR\x04span\x12!\n" +
 	"\fstripe_index\x18\x05 \x01(\rR\vstripeIndex\x12!\n" +
-	"\fhas_metadata\x18\x06 \x01(\bR\vhasMetadataB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
+	"\fhas_metadata\x18\x06 \x01(\bR\vhasMetadata\x127\n" +
+	"\fremoval_mark\x18\a \x01(\v2\x14.cpstore.RemovalMarkR\vremovalMarkB6Z4github.com/curlew-genomics/cpstore/internal/protocolb\x06proto3"
 
 var (
 	file_lookup_batch_proto_rawDescOnce sync.Once
@@ -318,6 +328,7 @@ var file_lookup_batch_proto_goTypes = []any{
 	(*Redirect)(nil),            // 4: cpstore.Redirect
 	(*Object)(nil),              // 5: cpstore.Object
 	(*LocatedSpan)(nil),         // 6: cpstore.LocatedSpan
+	(*RemovalMark)(nil),         // 7: cpstore.RemovalMark
 }
 var file_lookup_batch_proto_depIdxs = []int32{
 	2, // 0: cpstore.LookupBatchResponse.results:type_name -> cpstore.LookupBatchResult
@@ -325,11 +336,12 @@ var file_lookup_batch_proto_depIdxs = []int32{
 	4, // 2: cpstore.LookupBatchResponse.redirects:type_name -> cpstore.Redirect
 	5, // 3: cpstore.LookupBatchResult.object:type_name -> cpstore.Object
 	6, // 4: cpstore.LookupBatchResult.span:type_name -> cpstore.LocatedSpan
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 5: cpstore.LookupBatchResult.removal_mark:type_name -> cpstore.RemovalMark
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_lookup_batch_proto_init() }

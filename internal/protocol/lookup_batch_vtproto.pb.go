@@ -93,6 +93,7 @@ func (m *LookupBatchResult) CloneVT() *LookupBatchResult {
 	r.Span = m.Span.CloneVT()
 	r.StripeIndex = m.StripeIndex
 	r.HasMetadata = m.HasMetadata
+	r.RemovalMark = m.RemovalMark.CloneVT()
 	if rhs := m.InlineData; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -241,6 +242,9 @@ func (this *LookupBatchResult) EqualVT(that *LookupBatchResult) bool {
 		return false
 	}
 	if this.HasMetadata != that.HasMetadata {
+		return false
+	}
+	if !this.RemovalMark.EqualVT(that.RemovalMark) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -457,6 +461,16 @@ func (m *LookupBatchResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RemovalMark != nil {
+		size, err := m.RemovalMark.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.HasMetadata {
 		i--
 		if m.HasMetadata {
@@ -602,6 +616,10 @@ func (m *LookupBatchResult) SizeVT() (n int) {
 	}
 	if m.HasMetadata {
 		n += 2
+	}
+	if m.RemovalMark != nil {
+		l = m.RemovalMark.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1212,6 +1230,42 @@ func (m *LookupBatchResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasMetadata = bool(v != 0)
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalMark", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RemovalMark == nil {
+				m.RemovalMark = &RemovalMark{}
+			}
+			if err := m.RemovalMark.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -603,8 +603,10 @@ type Condition struct {
 	// With if_renewal_index: the epoch of the deleter's map before its fences. The leader voids if_renewal_index if
 	// a shard has been recovered since.
 	FenceMapEpoch uint64 `protobuf:"varint,211,opt,name=fence_map_epoch,json=fenceMapEpoch,proto3" json:"fence_map_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From Revision4, a Commit requires that no version of the key was removed since the lookup that returned this.
+	IfNotRemovedSince *RemovalMark `protobuf:"bytes,820,opt,name=if_not_removed_since,json=ifNotRemovedSince,proto3" json:"if_not_removed_since,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Condition) Reset() {
@@ -707,6 +709,77 @@ func (x *Condition) GetFenceMapEpoch() uint64 {
 	return 0
 }
 
+func (x *Condition) GetIfNotRemovedSince() *RemovalMark {
+	if x != nil {
+		return x.IfNotRemovedSince
+	}
+	return nil
+}
+
+// RemovalMark is a position in the removals of one shard.
+type RemovalMark struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard's last_removal_index.
+	Index uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	// The period of its shard time. The mark fails after any later removal once the rows of that period have expired.
+	Period uint64 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`
+	// The shard was below Revision4, so the mark fails if it had any removal before that revision.
+	PrecedesRecords bool `protobuf:"varint,3,opt,name=precedes_records,json=precedesRecords,proto3" json:"precedes_records,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RemovalMark) Reset() {
+	*x = RemovalMark{}
+	mi := &file_object_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemovalMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemovalMark) ProtoMessage() {}
+
+func (x *RemovalMark) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemovalMark.ProtoReflect.Descriptor instead.
+func (*RemovalMark) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RemovalMark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RemovalMark) GetPeriod() uint64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *RemovalMark) GetPrecedesRecords() bool {
+	if x != nil {
+		return x.PrecedesRecords
+	}
+	return false
+}
+
 // Write identifies one logical put or delete of a key.
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -720,7 +793,7 @@ type Write struct {
 
 func (x *Write) Reset() {
 	*x = Write{}
-	mi := &file_object_proto_msgTypes[6]
+	mi := &file_object_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +805,7 @@ func (x *Write) String() string {
 func (*Write) ProtoMessage() {}
 
 func (x *Write) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[6]
+	mi := &file_object_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +818,7 @@ func (x *Write) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Write.ProtoReflect.Descriptor instead.
 func (*Write) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{6}
+	return file_object_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Write) GetId() []byte {
@@ -794,7 +867,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_object_proto_msgTypes[7]
+	mi := &file_object_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +879,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[7]
+	mi := &file_object_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +892,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{7}
+	return file_object_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Outcome) GetKind() OutcomeKind {
@@ -934,7 +1007,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_object_proto_msgTypes[8]
+	mi := &file_object_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1019,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[8]
+	mi := &file_object_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1032,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{8}
+	return file_object_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1037,7 +1110,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_object_proto_msgTypes[9]
+	mi := &file_object_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1122,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[9]
+	mi := &file_object_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1135,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{9}
+	return file_object_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Upload) GetKey() string {
@@ -1127,7 +1200,7 @@ type DirectorySet struct {
 
 func (x *DirectorySet) Reset() {
 	*x = DirectorySet{}
-	mi := &file_object_proto_msgTypes[10]
+	mi := &file_object_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1212,7 @@ func (x *DirectorySet) String() string {
 func (*DirectorySet) ProtoMessage() {}
 
 func (x *DirectorySet) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[10]
+	mi := &file_object_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1225,7 @@ func (x *DirectorySet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectorySet.ProtoReflect.Descriptor instead.
 func (*DirectorySet) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{10}
+	return file_object_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DirectorySet) GetMaxDepth() uint32 {
@@ -1236,7 +1309,7 @@ const file_object_proto_rawDesc = "" +
 	"\x04tags\x18\x01 \x03(\v2\x17.cpstore.Tags.TagsEntryR\x04tags\x1a7\n" +
 	"\tTagsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x88\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd0\x03\n" +
 	"\tCondition\x12\x1b\n" +
 	"\tif_absent\x18\x01 \x01(\bR\bifAbsent\x12\x1d\n" +
 	"\n" +
@@ -1248,8 +1321,13 @@ const file_object_proto_rawDesc = "" +
 	"\x0fif_intent_index\x18\x97\x01 \x01(\x04R\rifIntentIndex\x12'\n" +
 	"\x0fif_history_kept\x18\xaa\x01 \x01(\bR\rifHistoryKept\x12)\n" +
 	"\x10intent_map_epoch\x18\xd2\x01 \x01(\x04R\x0eintentMapEpoch\x12'\n" +
-	"\x0ffence_map_epoch\x18\xd3\x01 \x01(\x04R\rfenceMapEpochB\x13\n" +
-	"\x11_if_renewal_index\"=\n" +
+	"\x0ffence_map_epoch\x18\xd3\x01 \x01(\x04R\rfenceMapEpoch\x12F\n" +
+	"\x14if_not_removed_since\x18\xb4\x06 \x01(\v2\x14.cpstore.RemovalMarkR\x11ifNotRemovedSinceB\x13\n" +
+	"\x11_if_renewal_index\"f\n" +
+	"\vRemovalMark\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
+	"\x06period\x18\x02 \x01(\x04R\x06period\x12)\n" +
+	"\x10precedes_records\x18\x03 \x01(\bR\x0fprecedesRecords\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
 	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xab\x04\n" +
@@ -1313,7 +1391,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_object_proto_goTypes = []any{
 	(OutcomeKind)(0),     // 0: cpstore.OutcomeKind
 	(*Stripe)(nil),       // 1: cpstore.Stripe
@@ -1322,27 +1400,29 @@ var file_object_proto_goTypes = []any{
 	(*Attributes)(nil),   // 4: cpstore.Attributes
 	(*Tags)(nil),         // 5: cpstore.Tags
 	(*Condition)(nil),    // 6: cpstore.Condition
-	(*Write)(nil),        // 7: cpstore.Write
-	(*Outcome)(nil),      // 8: cpstore.Outcome
-	(*Part)(nil),         // 9: cpstore.Part
-	(*Upload)(nil),       // 10: cpstore.Upload
-	(*DirectorySet)(nil), // 11: cpstore.DirectorySet
-	nil,                  // 12: cpstore.Attributes.UserMetadataEntry
-	nil,                  // 13: cpstore.Attributes.SystemMetadataEntry
-	nil,                  // 14: cpstore.Tags.TagsEntry
+	(*RemovalMark)(nil),  // 7: cpstore.RemovalMark
+	(*Write)(nil),        // 8: cpstore.Write
+	(*Outcome)(nil),      // 9: cpstore.Outcome
+	(*Part)(nil),         // 10: cpstore.Part
+	(*Upload)(nil),       // 11: cpstore.Upload
+	(*DirectorySet)(nil), // 12: cpstore.DirectorySet
+	nil,                  // 13: cpstore.Attributes.UserMetadataEntry
+	nil,                  // 14: cpstore.Attributes.SystemMetadataEntry
+	nil,                  // 15: cpstore.Tags.TagsEntry
 }
 var file_object_proto_depIdxs = []int32{
 	2,  // 0: cpstore.Stripe.replacements:type_name -> cpstore.Replacement
-	12, // 1: cpstore.Attributes.user_metadata:type_name -> cpstore.Attributes.UserMetadataEntry
-	13, // 2: cpstore.Attributes.system_metadata:type_name -> cpstore.Attributes.SystemMetadataEntry
-	14, // 3: cpstore.Tags.tags:type_name -> cpstore.Tags.TagsEntry
-	0,  // 4: cpstore.Outcome.kind:type_name -> cpstore.OutcomeKind
-	3,  // 5: cpstore.Outcome.required_content:type_name -> cpstore.Object
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 1: cpstore.Attributes.user_metadata:type_name -> cpstore.Attributes.UserMetadataEntry
+	14, // 2: cpstore.Attributes.system_metadata:type_name -> cpstore.Attributes.SystemMetadataEntry
+	15, // 3: cpstore.Tags.tags:type_name -> cpstore.Tags.TagsEntry
+	7,  // 4: cpstore.Condition.if_not_removed_since:type_name -> cpstore.RemovalMark
+	0,  // 5: cpstore.Outcome.kind:type_name -> cpstore.OutcomeKind
+	3,  // 6: cpstore.Outcome.required_content:type_name -> cpstore.Object
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -1358,7 +1438,7 @@ func file_object_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

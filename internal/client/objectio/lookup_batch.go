@@ -25,6 +25,9 @@ type KeyState struct {
 	RenewalIndex uint64
 	// HasTombstone is set for a deleted key of a write-once bucket, if the call detects those.
 	HasTombstone bool
+	// IfStillAbsent is set for an absent key, with IncludesMetadata and from Revision4. It fails a put if the key has had
+	// a version since the lookup. After an hour, the removal of any key of its shard may fail it too.
+	IfStillAbsent Condition
 
 	// inlineData or located may hold the content. The read lease of located lasts from requestedAt.
 	inlineData  []byte
@@ -105,7 +108,8 @@ func (l *batchLookup) lookUpAll(ctx context.Context) error {
 		indexes := remaining[:keyCount]
 		remaining = remaining[keyCount:]
 		group.Go(func() error {
-			if len(indexes) == 1 {
+			// The reply to a single lookup has no removal mark.
+			if (maxKeyCount == 1) || ((len(indexes) == 1) && !l.options.IncludesMetadata) {
 				return l.lookUpSingle(ctx, indexes[0])
 			}
 			return l.lookUpGroup(ctx, indexes)
@@ -114,12 +118,12 @@ func (l *batchLookup) lookUpAll(ctx context.Context) error {
 	return group.Wait()
 }
 
-// lookUpOmitted follows lookUpAll.
+// lookUpOmitted follows lookUpAll. The metadata of one key always fits into a reply.
 func (l *batchLookup) lookUpOmitted(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentSingles)
 	for _, index := range l.omittedIndexes {
-		group.Go(func() error { return l.lookUpSingle(ctx, index) })
+		group.Go(func() error { return l.lookUpGroup(ctx, []int{index}) })
 	}
 	return group.Wait()
 }
@@ -223,6 +227,9 @@ func (l *batchLookup) visitResult(
 	state := KeyState{
 		HasTombstone: result.HasTombstone, inlineData: result.InlineData, located: response.DecodeSpan(result),
 		requestedAt: requestedAt, RenewalIndex: result.Object.GetRenewalIndex(),
+	}
+	if result.RemovalMark != nil {
+		state.IfStillAbsent = Condition{IfAbsent: true, removalMark: result.RemovalMark}
 	}
 	if (result.Object != nil) && l.options.IncludesMetadata && !result.HasMetadata {
 		l.mutex.Lock()

@@ -23,6 +23,8 @@ type Condition struct {
 	checksRenewal                                            bool
 	// keepsHistory fails a Delete or an Undelete that would destroy a version.
 	keepsHistory bool
+	// removalMark, if set, fails a put if a version of its key has been removed since.
+	removalMark *protocol.RemovalMark
 	// selectedChecksum fails an Undelete of NullVersionID with ErrNotFound if other content has reused that ID.
 	selectedChecksum Checksum
 }
@@ -34,6 +36,7 @@ func (c Condition) encode() *protocol.Condition {
 	condition := &protocol.Condition{
 		IfAbsent: c.IfAbsent, IfVersion: c.IfVersion, IfExists: c.IfExists, IfEtag: c.IfETag, IfNotEtag: c.IfNotETag,
 		IfIntentIndex: c.intentIndex, IntentMapEpoch: c.intentMapEpoch, IfHistoryKept: c.keepsHistory,
+		IfNotRemovedSince: c.removalMark,
 	}
 	if c.checksRenewal {
 		condition.IfRenewalIndex = new(c.renewalIndex)

@@ -49,6 +49,11 @@ func NewUnchangedCondition(object runfence.Object) Condition {
 	}
 }
 
+// ReplaceCondition changes the condition of a put, from its BeforeCommit.
+func ReplaceCondition(staged *StagedObject, condition Condition) {
+	staged.options.Condition = condition
+}
+
 // IsMetIfAbsent reports whether an absent key satisfies condition.
 func IsMetIfAbsent(condition Condition) bool { return condition.encode().IsMet(nil) }
 

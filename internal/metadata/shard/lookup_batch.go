@@ -29,10 +29,15 @@ func (s *Shard) LookupBatch(
 	}
 	hasAbsentKey, err := runSnapshotQuery(s, db, func(r *reader) (hasAbsentKey bool, _ error) {
 		packs := map[string]*pack{}
+		var removalMark *protocol.RemovalMark
+		if request.IncludesMetadata {
+			removalMark = r.readRemovalMark()
+		}
 		for index, version := range r.readVersions(request.BucketId, keys) {
 			result := lookups[index].Result
 			if version == nil {
 				hasAbsentKey = true
+				result.RemovalMark = removalMark
 				result.HasTombstone = request.DetectsTombstones &&
 					r.getRow(r.makeTombstoneKey(request.BucketId, keys[index]), nil)
 				continue

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/curlew-genomics/cpstore/internal/protocol"
+import (
+	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
+)
 
 // A read session can outlast the removal of its key. From Revision4, tableRemovals keeps what recordSuccession needs if
 // the key is written again in that time. Its rows are grouped by periods of shard time, so they expire without a queue.
@@ -34,6 +37,7 @@ func (t *transaction) recordRemoval(removed *protocol.Object) {
 	key := t.makeRemovalKey(period)
 	t.cache.removals.addRow(period, key)
 	t.setRow(key, &protocol.Object{
+		Version:              t.index,
 		Size:                 removed.Size,
 		Checksum:             removed.Checksum,
 		Crc64:                removed.Crc64,
@@ -41,8 +45,9 @@ func (t *transaction) recordRemoval(removed *protocol.Object) {
 		ContentChangedUnixMs: removed.ContentChangedUnixMs,
 		ShrunkUnixMs:         removed.ShrunkUnixMs,
 	})
-	if t.state.RemovalEndPeriod <= period {
-		t.state.RemovalEndPeriod = period + 1
+	if (t.state.LastRemovalIndex < t.index) || (t.state.RemovalEndPeriod <= period) {
+		t.state.LastRemovalIndex = max(t.state.LastRemovalIndex, t.index)
+		t.state.RemovalEndPeriod = max(t.state.RemovalEndPeriod, period+1)
 		t.saveState()
 	}
 }
@@ -65,6 +70,29 @@ func (t *transaction) findRemoval() *protocol.Object {
 		}
 	}
 	return nil
+}
+
+func (r *reader) readRemovalMark() *protocol.RemovalMark {
+	state := &row.State{}
+	r.getRow(r.makeKey(tableState), state)
+	return &protocol.RemovalMark{
+		Index: state.LastRemovalIndex, Period: state.ShardTimeMs / removalPeriodMs,
+		PrecedesRecords: state.FormatVersion <= protocol.Revision4,
+	}
+}
+
+// mayBeRemovedSince reports whether a version of the command's key may have been removed after mark.
+func (t *transaction) mayBeRemovedSince(mark *protocol.RemovalMark) bool {
+	switch {
+	// A server of v0.4.0 ignores the mark, and must have the same result.
+	case (mark == nil) || (t.getRevision() < protocol.Revision4):
+		return false
+	case mark.PrecedesRecords && (t.state.UnrecordedRemovalEndMs != 0):
+		return true
+	case t.state.LastRemovalIndex <= mark.Index:
+		return false
+	}
+	return (mark.Period < t.getFirstRemovalPeriod()) || (t.findRemoval().GetVersion() > mark.Index)
 }
 
 // expireRemovals runs at each tick. Shard time already includes elapsedMs.

@@ -164,6 +164,9 @@ func (t *transaction) meetsCondition(condition *protocol.Condition, current *pro
 		if (condition.IfIntentIndex != 0) && (condition.IfIntentIndex != t.getIntent().GetIndex()) {
 			return false
 		}
+		if t.mayBeRemovedSince(condition.IfNotRemovedSince) {
+			return false
+		}
 		if condition.IfHistoryKept && t.destroysVersion(current) {
 			return false
 		}

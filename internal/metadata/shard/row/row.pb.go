@@ -76,6 +76,8 @@ type State struct {
 	RemovalEndPeriod uint64 `protobuf:"varint,310,opt,name=removal_end_period,json=removalEndPeriod,proto3" json:"removal_end_period,omitempty"`
 	// Until this shard time, a read session may hold a version that was removed below Revision4, without such a row.
 	UnrecordedRemovalEndMs uint64 `protobuf:"varint,311,opt,name=unrecorded_removal_end_ms,json=unrecordedRemovalEndMs,proto3" json:"unrecorded_removal_end_ms,omitempty"`
+	// From Revision4, the log index of the latest removal of a current version.
+	LastRemovalIndex uint64 `protobuf:"varint,820,opt,name=last_removal_index,json=lastRemovalIndex,proto3" json:"last_removal_index,omitempty"`
 	// From Revision4, the number of rows that mark concentrated stripes, and the latest MarkStripes.scanned_zone_epoch.
 	ConcentratedStripeCount uint64 `protobuf:"varint,700,opt,name=concentrated_stripe_count,json=concentratedStripeCount,proto3" json:"concentrated_stripe_count,omitempty"`
 	ScannedZoneEpoch        uint64 `protobuf:"varint,701,opt,name=scanned_zone_epoch,json=scannedZoneEpoch,proto3" json:"scanned_zone_epoch,omitempty"`
@@ -314,6 +316,13 @@ func (x *State) GetRemovalEndPeriod() uint64 {
 func (x *State) GetUnrecordedRemovalEndMs() uint64 {
 	if x != nil {
 		return x.UnrecordedRemovalEndMs
+	}
+	return 0
+}
+
+func (x *State) GetLastRemovalIndex() uint64 {
+	if x != nil {
+		return x.LastRemovalIndex
 	}
 	return 0
 }
@@ -1910,7 +1919,7 @@ var File_row_proto protoreflect.FileDescriptor
 const file_row_proto_rawDesc = "" +
 	"\n" +
 	"\trow.proto\x12\vcpstore.row\x1a\fobject.proto\x1a\x0fretention.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\"\x92\v\n" +
+	"span.proto\"\xc1\v\n" +
 	"\x05State\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -1943,7 +1952,8 @@ const file_row_proto_rawDesc = "" +
 	"\x0elast_commit_ms\x18\xfa\x01 \x01(\x04R\flastCommitMs\x12)\n" +
 	"\x10commit_margin_ms\x18\xfb\x01 \x01(\x04R\x0ecommitMarginMs\x12-\n" +
 	"\x12removal_end_period\x18\xb6\x02 \x01(\x04R\x10removalEndPeriod\x12:\n" +
-	"\x19unrecorded_removal_end_ms\x18\xb7\x02 \x01(\x04R\x16unrecordedRemovalEndMs\x12;\n" +
+	"\x19unrecorded_removal_end_ms\x18\xb7\x02 \x01(\x04R\x16unrecordedRemovalEndMs\x12-\n" +
+	"\x12last_removal_index\x18\xb4\x06 \x01(\x04R\x10lastRemovalIndex\x12;\n" +
 	"\x19concentrated_stripe_count\x18\xbc\x05 \x01(\x04R\x17concentratedStripeCount\x12-\n" +
 	"\x12scanned_zone_epoch\x18\xbd\x05 \x01(\x04R\x10scannedZoneEpoch\x12\x18\n" +
 	"\ais_idle\x18\xc6\x05 \x01(\bR\x06isIdle\"H\n" +

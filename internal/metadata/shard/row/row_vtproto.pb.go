@@ -50,6 +50,7 @@ func (m *State) CloneVT() *State {
 	r.CommitMarginMs = m.CommitMarginMs
 	r.RemovalEndPeriod = m.RemovalEndPeriod
 	r.UnrecordedRemovalEndMs = m.UnrecordedRemovalEndMs
+	r.LastRemovalIndex = m.LastRemovalIndex
 	r.ConcentratedStripeCount = m.ConcentratedStripeCount
 	r.ScannedZoneEpoch = m.ScannedZoneEpoch
 	r.IsIdle = m.IsIdle
@@ -805,6 +806,9 @@ func (this *State) EqualVT(that *State) bool {
 	if this.IsIdle != that.IsIdle {
 		return false
 	}
+	if this.LastRemovalIndex != that.LastRemovalIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1552,6 +1556,13 @@ func (m *State) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastRemovalIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRemovalIndex))
+		i--
+		dAtA[i] = 0x33
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsIdle {
 		i--
@@ -3395,6 +3406,9 @@ func (m *State) SizeVT() (n int) {
 	if m.IsIdle {
 		n += 3
 	}
+	if m.LastRemovalIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRemovalIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4746,6 +4760,25 @@ func (m *State) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIdle = bool(v != 0)
+		case 820:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRemovalIndex", wireType)
+			}
+			m.LastRemovalIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRemovalIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
