@@ -28,18 +28,26 @@ ip rule del pref 0
 ip rule add pref 10 iif lo to 127.0.0.2 lookup 100
 ip rule add pref 11 iif lo from 127.0.0.2 lookup 100
 
+# Prints the bytes that have entered the link, and the CPU time of the target cluster in ticks of 10 ms.
+read_counters() {
+	echo "$(ip -json -stats link show wan | jq '.[0].stats64.tx.bytes') $(awk '{ print $14 + $15 }' "/proc/$target_id/stat")"
+}
+
 # time_command LABEL BYTE_COUNT REMOTE_PORTS COMMAND...
 time_command() {
 	ip rule add pref 12 iif lo uidrange $remote_user-$remote_user dport "$3" lookup 100
+	counters=$(read_counters)
 	setpriv --reuid $remote_user /usr/bin/time -f '%e %M %U %S' "${@:4}" >command.log 2>&1 || { cat command.log; exit 1; }
 	ip rule del pref 12
-	tail -n 1 command.log | awk -v label="$1" -v bytes="$2" \
-		'{ printf "%-28s %6.2f s %7.1f MB/s %6d MB resident %5.1f CPU s\n", label, $1, bytes / $1 / 1e6, $2 / 1e3, $3 + $4 }'
+	echo "$(tail -n 1 command.log) $counters $(read_counters)" | awk -v label="$1" -v bytes="$2" '{
+		printf "%-24s %6.2f s %6.1f MB/s %5d MB resident %5.1f CPU s, target %5.1f CPU s, link %3d%% of the content\n",
+			label, $1, bytes / $1 / 1e6, $2 / 1e3, $3 + $4, ($8 - $6) / 100, ($7 - $5) / bytes * 100 }'
 }
 
 ./cpstore dev --dir source --base-port 7400 --tls >source.log 2>&1 &
 # The short lease returns the space of each copy.
 ./cpstore dev --dir target --base-port 8400 --tls --read-lease 10s >target.log 2>&1 &
+target_id=$!
 until grep -qs ^ready source.log && grep -qs ^ready target.log; do sleep 0.2; done
 jq -r --rawfile ca target/ca.pem \
 	'"[s3]\nendpoint = \"https://\(.s3_endpoints[0])\"\naccess_key = \(.access_key | tojson)

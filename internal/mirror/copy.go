@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
 const (
@@ -97,7 +99,19 @@ func (m *Mirror) newWrite(it *item, source objectio.ObjectInfo, previous targetO
 	if !m.isTargetCluster() && hasContentChecksum(source) {
 		s.checksum = source.Checksum
 	}
-	return &write{item: it, source: source, previous: previous, stamp: s}
+	return &write{
+		item: it, source: source, previous: previous, stamp: s, confirmSource: m.confirmSource,
+		// MinIO refuses an upload of a directory marker.
+		isFenced: runfence.IsManifestKey(it.key) || ((m.options.DeleteDelay > 0) && !strings.HasSuffix(it.key, "/")),
+	}
+}
+
+func (m *Mirror) confirmSource(ctx context.Context, source objectio.ObjectInfo) error {
+	current, err := m.source.Stat(ctx, m.options.Bucket, source.Key)
+	if (err == nil) && (current.Version != source.Version) {
+		err = fmt.Errorf("%w: the object was replaced", objectio.ErrPreconditionFailed)
+	}
+	return wrapSiteError("source", err)
 }
 
 // copyBatch compares items, and copies the small objects that need no more than that. It returns the undecided items.
@@ -250,12 +264,20 @@ func (m *Mirror) copySingle(ctx context.Context, it *item, transfer func(*write)
 	it.committedAt = selectEarlier(it.committedAt, source.ModifiedAt)
 	var required action
 	required, it.err = m.decideAction(ctx, source, object)
-	switch {
-	case it.replacesLeftover() && (object.stamp.origin == m.origin):
-		return m.deleteLeftover(ctx, object, func() error { return m.copySingle(ctx, it, transfer) })
-	case required == keepObject:
+	if it.replacesLeftover() && (object.stamp.origin == m.origin) {
+		isDeleted, err := m.releaseLeftover(ctx, object)
+		if err != nil {
+			return err
+		}
+		if isDeleted {
+			return m.copySingle(ctx, it, transfer)
+		}
+		required = writeObject
+	}
+	switch required {
+	case keepObject:
 		return it.err
-	case required == updateAttributes:
+	case updateAttributes:
 		err = m.target.updateAttributes(ctx, object, source)
 	default:
 		w := m.newWrite(it, source, object)
@@ -268,30 +290,34 @@ func (m *Mirror) copySingle(ctx context.Context, it *item, transfer func(*write)
 	return err
 }
 
-// deleteLeftover deletes an earlier copy of a run's file, unless a run at the target lists it, and then calls proceed.
-func (m *Mirror) deleteLeftover(ctx context.Context, object targetObject, proceed func() error) error {
+// releaseLeftover prepares the replacement of an earlier copy of a run's file. Its delete, or else its overwrite,
+// fails if a run at the target lists it.
+func (m *Mirror) releaseLeftover(ctx context.Context, object targetObject) (isDeleted bool, _ error) {
 	isAtRisk, err := m.newRecoveryCheck(ctx)
 	if err != nil {
-		return err
+		return false, err
 	}
 	if isAtRisk(object) {
-		return errSourceIsOlder
+		return false, errSourceIsOlder
 	}
 	if m.targetBucket.isWriteOnce {
-		return errImmutableCopy
+		return false, errImmutableCopy
+	}
+	// In an S3 store, an absent key would admit the late put of an earlier version. A manifest has no such put.
+	if !m.isTargetCluster() && !runfence.IsManifestKey(object.Key) {
+		return false, nil
 	}
 	errorsByKey, err := m.target.deleteObjects(ctx, []targetObject{object})
 	if err == nil {
 		err = errorsByKey[object.Key]
 	}
 	if errors.Is(err, runs.ErrFileIsListed) || errors.Is(err, objectio.ErrPermissionDenied) {
-		return fmt.Errorf("%w: %w", errImmutableCopy, err)
+		return false, fmt.Errorf("%w: %w", errImmutableCopy, err)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		m.options.Logger.Info("replacing a file of a publish that never completed", "key", object.Key)
 	}
-	m.options.Logger.Info("replacing a file of a publish that never completed", "key", object.Key)
-	return proceed()
+	return true, err
 }
 
 func (m *Mirror) streamObject(ctx context.Context, w *write) error {
@@ -309,13 +335,19 @@ func (m *Mirror) openLimitedObject(ctx context.Context, source objectio.ObjectIn
 	}{m.limitReader(ctx, reader), reader}, nil
 }
 
-// putContent completes the stamp of w, and writes what open returns.
-func (m *Mirror) putContent(ctx context.Context, w *write, open func() (io.ReadCloser, error)) (err error) {
-	if !m.isTargetCluster() {
+// completeStamp adds the checksum that an S3 store needs, if the source has not stored it.
+func (m *Mirror) completeStamp(ctx context.Context, w *write) (err error) {
+	if !m.isTargetCluster() && (w.stamp.checksum == objectio.Checksum{}) {
 		w.stamp.checksum, err = m.computeSourceChecksum(ctx, w.source)
-		if err != nil {
-			return err
-		}
+	}
+	return err
+}
+
+// putContent writes what open returns.
+func (m *Mirror) putContent(ctx context.Context, w *write, open func() (io.ReadCloser, error)) error {
+	err := m.completeStamp(ctx, w)
+	if err != nil {
+		return err
 	}
 	content, err := open()
 	if err != nil {

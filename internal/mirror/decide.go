@@ -13,6 +13,7 @@ var (
 	errConflict      = errors.New("conflict")
 	errForeignObject = fmt.Errorf("%w: the target has other content, which this mirror has not written", errConflict)
 	errImmutableCopy = fmt.Errorf("%w: the target has an immutable copy of earlier content", errConflict)
+	errOtherTags     = fmt.Errorf("%w: the target has the original of this copy, with other tags", errConflict)
 	errSourceIsOlder = fmt.Errorf("%w: the target has a version that a recovery of the source may have lost",
 		errConflict)
 )
@@ -58,7 +59,16 @@ func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, o
 	isFromTarget := m.isTargetCluster() && (sourceStamp.origin == m.targetBucket.origin)
 	isTargetCurrent := isFromTarget && (object.Version >= sourceStamp.version)
 	isOwnCopy := object.stamp.origin == m.origin
+	if isTargetCurrent && (object.Version == sourceStamp.version) && !maps.Equal(source.Tags, object.Tags) {
+		// Either site may have changed them.
+		if m.options.ReplacesConflicts {
+			m.options.Logger.Warn("overwriting other tags at the target", "key", source.Key)
+			return updateAttributes, nil
+		}
+		return keepObject, errOtherTags
+	}
 	if isTargetCurrent && (isOwnCopy || !m.options.AdoptsEqualObjects) {
+		m.reportLaterVersion(source, object, sourceStamp)
 		return keepObject, nil
 	}
 	isEqual, err := m.haveSameContent(ctx, source, object)
@@ -68,7 +78,10 @@ func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, o
 		return keepObject, err
 	case isEqual && (isOlderCopy || (!isOwnCopy && m.options.AdoptsEqualObjects)):
 		return rewriteObject, nil
-	case isEqual || isTargetCurrent:
+	case isEqual:
+		return keepObject, nil
+	case isTargetCurrent:
+		m.reportLaterVersion(source, object, sourceStamp)
 		return keepObject, nil
 	}
 	isSameRun, err := m.describeSameRun(ctx, source, object)
@@ -93,6 +106,14 @@ func (m *Mirror) decideAction(ctx context.Context, source objectio.ObjectInfo, o
 		return keepObject, err
 	}
 	return writeObject, nil
+}
+
+// reportLaterVersion reports an object of the target that has replaced the original of source with other content.
+func (m *Mirror) reportLaterVersion(source objectio.ObjectInfo, object targetObject, sourceStamp stamp) {
+	if (object.Version > sourceStamp.version) && (object.Checksum != source.Checksum) {
+		m.status.updateCounters(func(s *Status) { s.LaterAtTargetCount++ })
+		m.options.Logger.Warn("the target has a later version than the source, which is kept", "key", source.Key)
+	}
 }
 
 func (m *Mirror) isTargetCluster() bool { return m.targetBucket.origin != 0 }

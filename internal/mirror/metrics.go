@@ -31,6 +31,8 @@ func (m *Mirror) RegisterMetrics(registry prometheus.Registerer) {
 		func(s Status) int64 { return s.CopiedBytes })
 	addCounter("cpstore_mirror_copied_runs_total", "Runs committed at the target.",
 		func(s Status) int64 { return s.CopiedRunCount })
+	addCounter("cpstore_mirror_later_at_target_total", "Comparisons that found a later version at the target.",
+		func(s Status) int64 { return s.LaterAtTargetCount })
 	addCounter("cpstore_mirror_deleted_objects_total", "Objects deleted at the target.",
 		func(s Status) int64 { return s.DeletedObjectCount })
 }

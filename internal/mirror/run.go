@@ -99,9 +99,15 @@ func (r *runCopy) copyRun(ctx context.Context) error {
 	if !isManifest || (r.fileCount == 0) {
 		return r.putManifest(ctx)
 	}
-	err = r.target.runWithIntent(ctx, r.manifest.key, r.directoryFiles,
+	err = r.completeStamp(ctx, r.manifest)
+	if err != nil {
+		return err
+	}
+	r.manifest.stamp.isImmutable = true
+	err = r.target.runWithIntent(ctx, r.manifest, r.directoryFiles,
 		func(condition objectio.Condition, renew renewer) error { return r.commitRun(ctx, condition, renew) })
 	if errors.Is(err, errRunIncomplete) && (r.lackingCount > 0) && r.isSavedManifest() {
+		r.manifest.stamp.isImmutable = r.manifest.source.IsImmutable
 		return r.putManifest(ctx)
 	}
 	if err == nil {
@@ -294,8 +300,10 @@ func (r *runCopy) copyOwnShare(ctx context.Context, files []runs.ManifestFile) (
 	return files, err
 }
 
-// commitRun stores each file, renews it if the target has intents, and then writes the manifest.
+// commitRun stores each file, renews it if the target is a cluster, and then writes the manifest.
 func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, renew renewer) error {
+	// An earlier try may have left some.
+	r.versions = nil
 	renewFiles := func(ctx context.Context, files []runs.ManifestFile) error {
 		versions := r.versions[:len(files)]
 		r.versions = r.versions[len(files):]
@@ -321,14 +329,10 @@ func (r *runCopy) commitRun(ctx context.Context, condition objectio.Condition, r
 		return err
 	}
 	// Hours may have passed, and a run that the source has removed would block its successor.
-	current, err := r.source.Stat(ctx, r.options.Bucket, r.manifest.key)
+	err = r.confirmSource(ctx, r.manifest.source)
 	if err != nil {
-		return wrapSiteError("source", err)
-	}
-	if current.Version != r.manifest.source.Version {
-		return fmt.Errorf("%w: the manifest was replaced at the source", objectio.ErrPreconditionFailed)
+		return err
 	}
 	r.manifest.condition = condition
-	r.manifest.stamp.isImmutable = true
 	return r.putManifest(ctx)
 }

@@ -31,6 +31,8 @@ type Status struct {
 	CopiedBytes        int64 `json:"copied_size"`
 	CopiedRunCount     int64 `json:"copied_run_count"`
 	DeletedObjectCount int64 `json:"deleted_object_count"`
+	// LaterAtTargetCount counts the comparisons that have found a later version of the source's copy at the target.
+	LaterAtTargetCount int64 `json:"later_at_target_count"`
 	// PendingDeleteCount is the number of obsolete copies whose delay had not passed at the latest sweep.
 	PendingDeleteCount int64 `json:"pending_delete_count"`
 	// These count the keys whose latest try has failed, up to maxProblemCount.

@@ -30,9 +30,9 @@ type Target interface {
 	putSmallObjects(ctx context.Context, writes []*write)
 	// updateAttributes gives object the tags and the immutability of source.
 	updateAttributes(ctx context.Context, object targetObject, source objectio.ObjectInfo) error
-	// runWithIntent is runs.Client.RunWithIntent. If the store has no intents, commit gets a nil renewer.
+	// runWithIntent is runs.Client.RunWithIntent. If the store has no renewals, commit gets a nil renewer.
 	runWithIntent(
-		ctx context.Context, key string, files []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
+		ctx context.Context, manifest *write, files []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
 	) error
 	// deleteObjects is runs.Client.DeleteUnlisted.
 	deleteObjects(ctx context.Context, objects []targetObject) (errorsByKey map[string]error, _ error)
@@ -57,6 +57,8 @@ type targetObject struct {
 	objectio.ObjectInfo
 	renewalIndex uint64
 	stamp        stamp
+	// ifStillAbsent is that of objectio.KeyState.
+	ifStillAbsent objectio.Condition
 	// err is set if the store refuses this key alone.
 	err error
 }
@@ -77,8 +79,13 @@ type write struct {
 	source   objectio.ObjectInfo
 	previous targetObject
 	stamp    stamp
-	// condition is that of an intent, if any.
+	// condition is that of an intent in a cluster, and uploadID the intent in an S3 store.
 	condition objectio.Condition
+	uploadID  *string
+	// isFenced makes an S3 store create even a small object with an upload, which a delete of the key aborts.
+	isFenced bool
+	// confirmSource fails unless source is still the current version.
+	confirmSource func(ctx context.Context, source objectio.ObjectInfo) error
 	// content is set for putSmallObjects.
 	content []byte
 }

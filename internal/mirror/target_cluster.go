@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
@@ -19,6 +20,9 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
+
+// maxAbsenceAge is the duration of a transfer after which targetObject.ifStillAbsent is renewed, since that expires.
+const maxAbsenceAge = time.Minute
 
 // clusterTarget is another cpstore cluster.
 type clusterTarget struct {
@@ -83,6 +87,7 @@ func (t *clusterTarget) lookUpBatch(
 		state.Info.IsImmutable = state.Info.IsImmutable || (t.bucket.IsWriteOnce && (state.Info.Version != 0))
 		objects[index] = targetObject{
 			ObjectInfo: state.Info, renewalIndex: state.RenewalIndex, stamp: decodeStamp(state.Info),
+			ifStillAbsent: state.IfStillAbsent,
 		}
 	})
 	return objects, err
@@ -96,6 +101,10 @@ func buildPutOptions(w *write) objectio.PutOptions {
 	options := objectio.PutOptions{
 		Condition: w.condition, Size: w.source.Size, HasSize: true, Tags: w.source.Tags,
 		IsImmutable: w.stamp.isImmutable,
+	}
+	// An intent also ends with each delete of its key, and does not expire.
+	if w.condition == (objectio.Condition{}) {
+		options.Condition = w.previous.ifStillAbsent
 	}
 	options.IfAbsent = w.previous.isAbsent()
 	options.IfVersion = w.previous.Version
@@ -118,9 +127,23 @@ func checkCopy(w *write, checksum objectio.Checksum) error {
 
 func (t *clusterTarget) putObject(ctx context.Context, w *write, source io.Reader) error {
 	options := buildPutOptions(w)
-	options.BeforeCommit = func(staged *objectio.StagedObject) error { return checkCopy(w, staged.Checksum()) }
+	startTime := time.Now()
+	options.BeforeCommit = func(staged *objectio.StagedObject) error {
+		if w.previous.isAbsent() && (w.condition == objectio.Condition{}) && (time.Since(startTime) > maxAbsenceAge) {
+			t.renewAbsence(ctx, w, staged)
+		}
+		return checkCopy(w, staged.Checksum())
+	}
 	_, err := t.objects.Put(ctx, t.bucket.Name, w.key, source, options)
 	return err
+}
+
+// renewAbsence repeats both lookups of w. Unless they have the same results, staged keeps its older condition.
+func (t *clusterTarget) renewAbsence(ctx context.Context, w *write, staged *objectio.StagedObject) {
+	objects, err := t.lookUpObjects(ctx, []string{w.key})
+	if (err == nil) && objects[0].ifStillAbsent.IfAbsent && (w.confirmSource(ctx, w.source) == nil) {
+		objectio.ReplaceCondition(staged, objects[0].ifStillAbsent)
+	}
 }
 
 func (t *clusterTarget) putSmallObjects(ctx context.Context, writes []*write) {
@@ -200,9 +223,9 @@ func (t *clusterTarget) updateAttributes(ctx context.Context, object targetObjec
 }
 
 func (t *clusterTarget) runWithIntent(
-	ctx context.Context, key string, files []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
+	ctx context.Context, manifest *write, files []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
 ) error {
-	return t.runs.RunWithIntent(ctx, t.bucket.Name, key, files, func(condition objectio.Condition) error {
+	return t.runs.RunWithIntent(ctx, t.bucket.Name, manifest.key, files, func(condition objectio.Condition) error {
 		return commit(condition, t.renewObjects)
 	})
 }

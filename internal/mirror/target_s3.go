@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 	"maps"
 	"net/http"
 	"net/url"
-	"strings"
 	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -22,7 +20,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/awssign"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
-	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
 // s3Target is any S3 store with conditional writes.
@@ -33,9 +30,11 @@ type s3Target struct {
 	bucket, prefix string
 	// requestSlots bounds the small requests in flight, and partBudget the bytes of the parts in memory.
 	requestSlots, partBudget *semaphore.Weighted
-	// isProbed is set by the first put that checkConditions follows.
+	// isProbed is set by the first put that createObject repeats.
 	isProbed atomic.Bool
-	created  createdObjects
+	// keepsLeadingSlash is set once checkLeadingSlash has succeeded.
+	keepsLeadingSlash atomic.Bool
+	created           createdObjects
 }
 
 func (t *s3Target) Close() error {
@@ -141,51 +140,12 @@ func (t *s3Target) updateAttributes(ctx context.Context, object targetObject, so
 	return convertS3Error(err)
 }
 
-func (t *s3Target) runWithIntent(
-	_ context.Context, _ string, _ []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
-) error {
-	return commit(objectio.Condition{}, nil)
-}
-
-// findListedKeys returns the set of those keys that a current manifest lists.
-func (t *s3Target) findListedKeys(ctx context.Context, keys []string) (isListed map[string]bool, _ error) {
-	isListed = make(map[string]bool, len(keys))
-	directories := map[string]bool{}
-	for _, key := range keys {
-		isListed[key] = false
-		for directory := range runfence.ListDirectories(key) {
-			directories[directory] = true
-		}
-	}
-	for directory := range directories {
-		input := &s3.GetObjectInput{Bucket: &t.bucket, Key: new(directory + runs.ManifestName)}
-		output, err := t.client.GetObject(ctx, input)
-		err = convertS3Error(err)
-		isOutsideGrant := errors.Is(err, objectio.ErrPermissionDenied) && !strings.HasPrefix(directory, t.prefix)
-		if isOutsideGrant || errors.Is(err, objectio.ErrNotFound) {
-			continue
-		}
-		if err == nil {
-			_, err = runs.VisitManifestFiles(output.Body, aws.ToInt64(output.ContentLength),
-				func(file runs.ManifestFile) error {
-					_, isSelected := isListed[directory+file.Path]
-					if isSelected {
-						isListed[directory+file.Path] = true
-					}
-					return nil
-				})
-			_ = output.Body.Close()
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read %q at the target: %w", *input.Key, err)
-		}
-	}
-	return isListed, nil
-}
-
 // deleteObject confirms object first, since MinIO ignores If-Match on a delete, and equal content keeps its ETag.
 func (t *s3Target) deleteObject(ctx context.Context, object targetObject) error {
-	err := t.confirmObject(ctx, object)
+	err := t.abortUploads(ctx, object.Key, nil)
+	if err == nil {
+		err = t.confirmObject(ctx, object)
+	}
 	if err != nil {
 		return err
 	}
@@ -199,7 +159,7 @@ func (t *s3Target) deleteObjects(ctx context.Context, objects []targetObject) (m
 	for index, object := range objects {
 		keys[index] = object.Key
 	}
-	isListed, err := t.findListedKeys(ctx, keys)
+	isListed, err := t.fenceManifests(ctx, keys, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -79,22 +81,73 @@ func (l *s3Lookup) lookUpAll(ctx context.Context) ([]targetObject, error) {
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return cmp.Compare(l.keys[a], l.keys[b]) })
 	ranges := slices.Collect(slices.Chunk(indexes, keysPerListingRange))
-	err := l.forEachRequest(ctx, len(ranges), func(ctx context.Context, index int) error {
-		return l.listRange(ctx, ranges[index])
+	parents := l.listParentKeys()
+	mayExist := make([]bool, len(parents))
+	err := l.forEachRequest(ctx, len(ranges)+len(parents), func(ctx context.Context, index int) error {
+		if index >= len(parents) {
+			return l.listRange(ctx, ranges[index-len(parents)])
+		}
+		parent, err := l.lookUpObject(ctx, parents[index])
+		mayExist[index] = !parent.isAbsent() || ((err != nil) && !l.isOutsideGrant(parents[index], err))
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	indexes = slices.DeleteFunc(indexes, func(index int) bool { return l.isDecided[index] })
-	return l.objects, l.forEachRequest(ctx, len(indexes), func(ctx context.Context, position int) (err error) {
+	// A listing of MinIO omits a/b while a exists.
+	mayHideKeys := slices.Contains(mayExist, true)
+	indexes = slices.DeleteFunc(indexes, func(index int) bool {
+		isTrusted := !mayHideKeys || !l.objects[index].isAbsent()
+		return l.isDecided[index] && isTrusted && !l.needsSlashCheck(l.keys[index])
+	})
+	return l.objects, l.forEachRequest(ctx, len(indexes), func(ctx context.Context, position int) error {
 		index := indexes[position]
-		l.objects[index], err = l.lookUpObject(ctx, l.keys[index])
+		err := l.checkLeadingSlash(ctx, l.keys[index])
+		if err == nil {
+			l.objects[index], err = l.lookUpObject(ctx, l.keys[index])
+		}
 		if errors.Is(err, objectio.ErrInvalidArgument) {
 			l.objects[index].err = err
 			return nil
 		}
 		return err
 	})
+}
+
+// listParentKeys returns the directories of the keys, without their final slash, if a listing may decide the keys.
+func (l *s3Lookup) listParentKeys() []string {
+	if len(l.keys) < minKeysPerListing {
+		return nil
+	}
+	parents := map[string]bool{}
+	for _, key := range l.keys {
+		for end := strings.LastIndexByte(key, '/'); end > 0; end = strings.LastIndexByte(key[:end], '/') {
+			parents[key[:end]] = true
+		}
+	}
+	return slices.Collect(maps.Keys(parents))
+}
+
+func (t *s3Target) needsSlashCheck(key string) bool {
+	return strings.HasPrefix(key, "/") && !t.keepsLeadingSlash.Load()
+}
+
+// checkLeadingSlash fails with ErrInvalidArgument if the store takes key for another one, as MinIO does with /key.
+// Only the reply to the creation of an upload shows that before a write.
+func (t *s3Target) checkLeadingSlash(ctx context.Context, key string) error {
+	if !t.needsSlashCheck(key) {
+		return nil
+	}
+	upload, err := t.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &t.bucket, Key: &key})
+	if err != nil {
+		return convertS3Error(err)
+	}
+	t.discardUpload(ctx, key, upload.UploadId)
+	if !strings.HasPrefix(aws.ToString(upload.Key), "/") {
+		return fmt.Errorf("%w: the target would store it as %q", objectio.ErrInvalidArgument, aws.ToString(upload.Key))
+	}
+	t.keepsLeadingSlash.Store(true)
+	return nil
 }
 
 // listRange decides some of the keys at indexes, which are in ascending order.

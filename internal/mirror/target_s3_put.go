@@ -6,7 +6,6 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"io"
 	"mime"
 	"net/http"
@@ -20,7 +19,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
-	"github.com/curlew-genomics/cpstore/internal/client/runs"
 )
 
 const (
@@ -67,9 +65,12 @@ func (t *s3Target) buildPutInput(w *write) *s3.PutObjectInput {
 	return input
 }
 
-// createObject writes an absent key with one request. The first time, it checks that a repetition is refused.
+// createObject writes an absent key. The first time, it checks that a repetition is refused.
 func (t *s3Target) createObject(ctx context.Context, w *write, content []byte) error {
 	put := func() error {
+		if w.isFenced {
+			return t.uploadObject(ctx, w, bytes.NewReader(content))
+		}
 		input := t.buildPutInput(w)
 		input.Body, input.ContentMD5, input.IfNoneMatch = bytes.NewReader(content), computeContentMD5(content), new("*")
 		output, err := t.client.PutObject(ctx, input)
@@ -107,99 +108,19 @@ func (t *s3Target) readPart(
 }
 
 func (t *s3Target) putObject(ctx context.Context, w *write, source io.Reader) error {
-	if w.previous.isAbsent() && (w.source.Size <= minPartBytes) {
-		content, release, err := t.readPart(ctx, source, w.source.Size, true)
-		defer release()
-		if err != nil {
-			return err
-		}
-		return t.createObject(ctx, w, content)
+	if !w.previous.isAbsent() || w.isFenced || (w.source.Size > minPartBytes) {
+		return t.uploadObject(ctx, w, source)
 	}
-	if !w.previous.isAbsent() && (w.previous.stamp.checksum != w.stamp.checksum) {
-		isListed, err := t.findListedKeys(ctx, []string{w.key})
-		if err != nil {
-			return err
-		}
-		if isListed[w.key] {
-			return fmt.Errorf("%w, and %w", errImmutableCopy, runs.ErrFileIsListed)
-		}
-	}
-	input := t.buildPutInput(w)
-	upload, err := t.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
-		Bucket: input.Bucket, Key: input.Key, Metadata: input.Metadata, ContentType: input.ContentType,
-		ContentEncoding: input.ContentEncoding, ContentLanguage: input.ContentLanguage, Expires: input.Expires,
-		ContentDisposition: input.ContentDisposition, CacheControl: input.CacheControl, Tagging: input.Tagging,
-	})
-	if err != nil {
-		return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
-	}
-	err = t.completeUpload(ctx, w, upload.UploadId, source)
-	if err != nil {
-		abortContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
-		defer cancel()
-		_ = t.abortUpload(abortContext, w.key, upload.UploadId) // Otherwise it is left to the store's lifecycle rules.
-	}
-	return objectio.WrapError("put", t.bucket, w.key, err)
-}
-
-// completeUpload sends the content and commits it.
-//
-// An ETag returns with its content, so If-Match alone would let a paused writer replace a later version. Every
-// replacement is therefore an upload, which exists before the writer confirms the stamp, and which each later
-// replacement aborts before its own commit.
-func (t *s3Target) completeUpload(ctx context.Context, w *write, uploadID *string, source io.Reader) error {
-	parts, err := t.uploadParts(ctx, w, uploadID, source)
+	content, release, err := t.readPart(ctx, source, w.source.Size, true)
+	defer release()
 	if err != nil {
 		return err
 	}
-	input := &s3.CompleteMultipartUploadInput{
-		Bucket: &t.bucket, Key: &w.key, UploadId: uploadID, IfNoneMatch: new("*"),
-		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
-	}
-	if !w.previous.isAbsent() {
-		input.IfNoneMatch, input.IfMatch = nil, &w.previous.ETag
-		err = t.fenceReplacements(ctx, w, uploadID)
-		if err != nil {
-			return err
-		}
-	}
-	_, err = t.client.CompleteMultipartUpload(ctx, input)
-	return convertS3Error(err)
-}
-
-// fenceReplacements aborts the key's other uploads, and then confirms that the key has the state w.previous.
-// In the opposite order, an upload with equal content, and so with the same ETag, could complete between the two.
-func (t *s3Target) fenceReplacements(ctx context.Context, w *write, ownUploadID *string) error {
-	// A writer that is already late does not abort the upload of a newer version.
-	err := t.confirmObject(ctx, w.previous)
-	if err != nil {
-		return err
-	}
-	// The uploads of the key precede those of all longer keys.
-	input := &s3.ListMultipartUploadsInput{Bucket: &t.bucket, Prefix: &w.key}
-	listing, err := t.client.ListMultipartUploads(ctx, input)
-	if err != nil {
-		return convertS3Error(err)
-	}
-	for _, upload := range listing.Uploads {
-		if (aws.ToString(upload.Key) == w.key) && (aws.ToString(upload.UploadId) != *ownUploadID) {
-			err := t.abortUpload(ctx, w.key, upload.UploadId)
-			if (err != nil) && !errors.Is(err, objectio.ErrUploadNotFound) {
-				return err
-			}
-		}
-	}
-	return t.confirmObject(ctx, w.previous)
-}
-
-func (t *s3Target) abortUpload(ctx context.Context, key string, uploadID *string) error {
-	input := &s3.AbortMultipartUploadInput{Bucket: &t.bucket, Key: &key, UploadId: uploadID}
-	_, err := t.client.AbortMultipartUpload(ctx, input)
-	return convertS3Error(err)
+	return t.createObject(ctx, w, content)
 }
 
 func (t *s3Target) uploadParts(
-	parent context.Context, w *write, uploadID *string, source io.Reader,
+	parent context.Context, w *write, source io.Reader,
 ) ([]types.CompletedPart, error) {
 	partBytes := max(minPartBytes, 1+w.source.Size/objectio.MaxPartCount)
 	parts := make([]types.CompletedPart, max(1, (w.source.Size+partBytes-1)/partBytes))
@@ -214,7 +135,7 @@ func (t *s3Target) uploadParts(
 			}
 			number := new(int32(index + 1))
 			output, err := t.client.UploadPart(ctx, &s3.UploadPartInput{
-				Bucket: &t.bucket, Key: &w.key, UploadId: uploadID, PartNumber: number,
+				Bucket: &t.bucket, Key: &w.key, UploadId: w.uploadID, PartNumber: number,
 				Body: bytes.NewReader(content), ContentMD5: computeContentMD5(content),
 			})
 			if err == nil {

@@ -1,0 +1,203 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"github.com/curlew-genomics/cpstore/internal/client/objectio"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
+)
+
+// The conditions of S3 cannot order paused processes: an ETag returns with its content, and an absent key has none.
+// So a multipart upload serves as an intent. journal/mirror.md has the argument.
+//
+//   - A writer creates its upload, then confirms what it has decided on, and then completes the upload.
+//   - A process that replaces or deletes an object first aborts the uploads of its key and of the manifests above it.
+
+// runWithUpload calls use while w has an upload, which it aborts after an error.
+func (t *s3Target) runWithUpload(ctx context.Context, w *write, use func() error) error {
+	input := t.buildPutInput(w)
+	upload, err := t.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
+		Bucket: input.Bucket, Key: input.Key, Metadata: input.Metadata, ContentType: input.ContentType,
+		ContentEncoding: input.ContentEncoding, ContentLanguage: input.ContentLanguage, Expires: input.Expires,
+		ContentDisposition: input.ContentDisposition, CacheControl: input.CacheControl, Tagging: input.Tagging,
+	})
+	if err != nil {
+		return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
+	}
+	w.uploadID = upload.UploadId
+	err = use()
+	w.uploadID = nil
+	if err != nil {
+		t.discardUpload(ctx, w.key, upload.UploadId)
+	}
+	return err
+}
+
+func (t *s3Target) runWithIntent(
+	ctx context.Context, manifest *write, _ []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
+) error {
+	return t.runWithUpload(ctx, manifest, func() error { return commit(objectio.Condition{}, nil) })
+}
+
+// uploadObject is putObject with an upload. It uses that of runWithIntent, if any.
+func (t *s3Target) uploadObject(ctx context.Context, w *write, source io.Reader) error {
+	if w.uploadID != nil {
+		return objectio.WrapError("put", t.bucket, w.key, t.completeUpload(ctx, w, source))
+	}
+	return t.runWithUpload(ctx, w, func() (err error) {
+		if w.previous.isAbsent() {
+			err = w.confirmSource(ctx, w.source)
+		} else if w.source.Size > minPartBytes {
+			// This only spares the transfer.
+			err = t.checkUnlisted(ctx, w)
+		}
+		if err != nil {
+			return err
+		}
+		return t.uploadObject(ctx, w, source)
+	})
+}
+
+// completeUpload sends the content and commits it.
+func (t *s3Target) completeUpload(ctx context.Context, w *write, source io.Reader) error {
+	parts, err := t.uploadParts(ctx, w, source)
+	if err != nil {
+		return err
+	}
+	input := &s3.CompleteMultipartUploadInput{
+		Bucket: &t.bucket, Key: &w.key, UploadId: w.uploadID, IfNoneMatch: new("*"),
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+	}
+	if !w.previous.isAbsent() {
+		input.IfNoneMatch, input.IfMatch = nil, &w.previous.ETag
+		err = t.fenceReplacement(ctx, w)
+		if err != nil {
+			return err
+		}
+	}
+	output, err := t.client.CompleteMultipartUpload(ctx, input)
+	if err == nil {
+		t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp.checksum)
+	}
+	return convertS3Error(err)
+}
+
+// fenceReplacement aborts the key's other uploads, and then confirms that the key has the state w.previous.
+// In the opposite order, an upload with equal content, and so with the same ETag, could complete between the two.
+func (t *s3Target) fenceReplacement(ctx context.Context, w *write) error {
+	// A writer that is already late does not abort the upload of a newer version.
+	err := t.confirmObject(ctx, w.previous)
+	if err == nil {
+		err = t.abortUploads(ctx, w.key, w.uploadID)
+	}
+	if err == nil {
+		err = t.checkUnlisted(ctx, w)
+	}
+	if err != nil {
+		return err
+	}
+	return t.confirmObject(ctx, w.previous)
+}
+
+// checkUnlisted fails if w would change a file of a run.
+func (t *s3Target) checkUnlisted(ctx context.Context, w *write) error {
+	if w.previous.stamp.checksum == w.stamp.checksum {
+		return nil
+	}
+	isListed, err := t.fenceManifests(ctx, []string{w.key}, w.uploadID)
+	if isListed[w.key] {
+		return fmt.Errorf("%w, and %w", errImmutableCopy, runs.ErrFileIsListed)
+	}
+	return err
+}
+
+// fenceManifests aborts the uploads of the manifests above keys, and returns the set of the keys that a current one
+// lists. ownUploadID may be nil.
+func (t *s3Target) fenceManifests(
+	ctx context.Context, keys []string, ownUploadID *string,
+) (isListed map[string]bool, _ error) {
+	isListed = make(map[string]bool, len(keys))
+	directories := map[string]bool{}
+	for _, key := range keys {
+		isListed[key] = false
+		for directory := range runfence.ListDirectories(key) {
+			directories[directory] = true
+		}
+	}
+	for directory := range directories {
+		manifestKey := directory + runs.ManifestName
+		err := t.abortUploads(ctx, manifestKey, ownUploadID)
+		if (err == nil) || t.isOutsideGrant(manifestKey, err) {
+			err = t.markListedKeys(ctx, directory, isListed)
+		}
+		if (err != nil) && !t.isOutsideGrant(manifestKey, err) {
+			return nil, fmt.Errorf("fence %q at the target: %w", manifestKey, err)
+		}
+	}
+	return isListed, nil
+}
+
+func (t *s3Target) isOutsideGrant(key string, err error) bool {
+	return errors.Is(err, objectio.ErrPermissionDenied) && !strings.HasPrefix(key, t.prefix)
+}
+
+// markListedKeys sets those elements of isListed that the manifest of directory lists.
+func (t *s3Target) markListedKeys(ctx context.Context, directory string, isListed map[string]bool) error {
+	output, err := t.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &t.bucket, Key: new(directory + runs.ManifestName)})
+	err = convertS3Error(err)
+	if errors.Is(err, objectio.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer output.Body.Close()
+	_, err = runs.VisitManifestFiles(output.Body, aws.ToInt64(output.ContentLength), func(file runs.ManifestFile) error {
+		_, isSelected := isListed[directory+file.Path]
+		if isSelected {
+			isListed[directory+file.Path] = true
+		}
+		return nil
+	})
+	return err
+}
+
+// abortUploads aborts each upload of key but ownUploadID, which may be nil.
+func (t *s3Target) abortUploads(ctx context.Context, key string, ownUploadID *string) error {
+	// The uploads of the key precede those of all longer keys.
+	listing, err := t.client.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: &t.bucket, Prefix: &key})
+	if err != nil {
+		return convertS3Error(err)
+	}
+	for _, upload := range listing.Uploads {
+		if (aws.ToString(upload.Key) == key) && (aws.ToString(upload.UploadId) != aws.ToString(ownUploadID)) {
+			err := t.abortUpload(ctx, key, upload.UploadId)
+			if (err != nil) && !errors.Is(err, objectio.ErrUploadNotFound) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *s3Target) abortUpload(ctx context.Context, key string, uploadID *string) error {
+	input := &s3.AbortMultipartUploadInput{Bucket: &t.bucket, Key: &key, UploadId: uploadID}
+	_, err := t.client.AbortMultipartUpload(ctx, input)
+	return convertS3Error(err)
+}
+
+// discardUpload leaves an upload that it cannot abort to the store's lifecycle rules.
+func (t *s3Target) discardUpload(parent context.Context, key string, uploadID *string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(parent), abortTimeout)
+	defer cancel()
+	_ = t.abortUpload(ctx, key, uploadID)
+}
