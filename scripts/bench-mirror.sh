@@ -30,7 +30,8 @@ ip rule add pref 11 iif lo from 127.0.0.2 lookup 100
 
 # Prints the bytes that have entered the link, and the CPU time of the target cluster in ticks of 10 ms.
 read_counters() {
-	echo "$(ip -json -stats link show wan | jq '.[0].stats64.tx.bytes') $(awk '{ print $14 + $15 }' "/proc/$target_id/stat")"
+	ip -json -stats link show wan | jq --join-output '.[0].stats64.tx.bytes, " "'
+	pgrep --parent "$target_id" | sed 's,.*,/proc/&/stat,' | xargs awk '{ sum += $14 + $15 } END { print sum }'
 }
 
 # time_command LABEL BYTE_COUNT REMOTE_PORTS COMMAND...

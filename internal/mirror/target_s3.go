@@ -28,6 +28,9 @@ type s3Target struct {
 	transport      *http.Transport
 	config         S3Config
 	bucket, prefix string
+	// bucketURL and signingKey serve putDirectly.
+	bucketURL  url.URL
+	signingKey atomic.Pointer[awssign.SigningKey]
 	// requestSlots bounds the small requests in flight, and partBudget the bytes of the parts in memory.
 	requestSlots, partBudget *semaphore.Weighted
 	// isProbed is set by the first put that createObject repeats.
@@ -58,11 +61,17 @@ func (t *s3Target) forEachRequest(parent context.Context, count int, send func(c
 	return parent.Err()
 }
 
-func (t *s3Target) openBucket(ctx context.Context, source objectio.BucketInfo, prefix string) (targetBucket, error) {
+func (t *s3Target) openBucket(
+	ctx context.Context, source objectio.BucketInfo, prefix string,
+) (_ targetBucket, err error) {
 	t.bucket, t.prefix = source.Name, prefix
+	t.bucketURL, err = t.resolveBucketURL(ctx)
+	if err != nil {
+		return targetBucket{}, err
+	}
 	// Unlike HeadBucket, a listing works with a grant on the prefix, and its error has a code.
 	listing := &s3.ListObjectsV2Input{Bucket: &t.bucket, Prefix: &prefix, MaxKeys: new(int32(1))}
-	_, err := t.client.ListObjectsV2(ctx, listing)
+	_, err = t.client.ListObjectsV2(ctx, listing)
 	if errors.Is(convertS3Error(err), objectio.ErrBucketNotFound) {
 		input := &s3.CreateBucketInput{Bucket: &t.bucket}
 		if t.config.Region != awssign.DefaultRegion {

@@ -29,7 +29,10 @@ import (
 const (
 	// maxS3RequestCount bounds the requests without a part that are in flight. Each needs a connection.
 	maxS3RequestCount = 1024
-	abortTimeout      = 2 * time.Second
+	maxDiscardedBytes = 4 << 10
+	// writeBufferBytes holds the headers and the content of a small put, which then are one TLS record and one write.
+	writeBufferBytes = 16 << 10
+	abortTimeout     = 2 * time.Second
 	// responseTimeoutFactor multiplies Timeout, since a store may take minutes to complete a large upload.
 	responseTimeoutFactor = 4
 )
@@ -94,6 +97,7 @@ func (c S3Config) newTransport() (*http.Transport, error) {
 		DialContext: (&net.Dialer{Timeout: timeout}).DialContext, TLSClientConfig: &tls.Config{},
 		TLSHandshakeTimeout: timeout, ResponseHeaderTimeout: responseTimeoutFactor * timeout,
 		IdleConnTimeout: timeout, MaxIdleConnsPerHost: 2 * maxS3RequestCount, DisableCompression: true,
+		WriteBufferSize: writeBufferBytes,
 	}
 	if c.Dial != nil {
 		transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) {

@@ -73,6 +73,11 @@ func (t *s3Target) createObject(ctx context.Context, w *write, content []byte) e
 		}
 		input := t.buildPutInput(w)
 		input.Body, input.ContentMD5, input.IfNoneMatch = bytes.NewReader(content), computeContentMD5(content), new("*")
+		etag, isStored := t.putDirectly(ctx, input, content)
+		if isStored {
+			t.created.addObject(w.key, etag, w.stamp.checksum)
+			return nil
+		}
 		output, err := t.client.PutObject(ctx, input)
 		if err == nil {
 			t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp.checksum)

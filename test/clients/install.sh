@@ -22,6 +22,7 @@ create_environment() {
 
 # awscli, boto3 and s3fs each pin their own botocore, so they cannot share an environment.
 create_environment clients awscli=2.36.47 rclone=1.73.3 s5cmd=2.3.0 minio-client=2025.08.13
+create_environment minio minio-server=2025.01.20.14.49.07
 create_environment boto3 boto3=1.43.107 ruff=0.16.9 mypy=2.3.0
 create_environment s3fs s3fs=2026.9.0
 create_environment pyarrow pyarrow=25.0.0
