@@ -19,20 +19,13 @@ These were compared on paper, not built.
 | The delay of a delete | The time at which a sweep first found the copy obsolete, in a local file whose loss is safe | Delete markers exist only with a retention, and no watch reports a delete. |
 | S3 client | The AWS SDK, without its configuration loader, so it reads no environment and no instance metadata | It adds 8.6 MB to a binary of 59 MB, and 0.4 ms to its start. |
 
-The only change of the protocol is `LookupBatchRequest.includes_metadata`. It reads the same snapshot, and counts toward the reply's limit for content.
+The protocol has gained `LookupBatchRequest.includes_metadata` and [the removal mark](#absent-keys-in-a-cluster). The metadata comes from the same snapshot, and counts toward the reply's limit for content.
 The client looks up singly each key whose metadata did not fit.
 
 ## Why it is safe
 
 **No key goes back.** A write reads the target (T), then the source (S), and commits on the condition that the target still has T's state. If T is a copy, its writer read
 the source before T was read, and so before S. The source is linearizable, so S is at least as new. A recovery breaks that, so the stamp's version is compared too.
-
-**S3 has only ETags,** which return with their content. After A, B, A at the target, a paused writer of B would pass `If-Match`. So each replacement is a multipart upload:
-its writer P creates it, aborts the key's other uploads, confirms the stamp, and completes it. Suppose that another replacement Q commits between P's confirmation and P's commit.
-If Q's upload existed when P listed the uploads, P has aborted it. Otherwise Q listed them after P had created its own, and aborted that. So one of the two fails.
-[Confirming before the abort is not enough.](bugs/mirror-rewrite-keeps-etag.md) A delete cannot be fenced like this, so a sweep [compares each deleted key again](bugs/mirror-sweep-deletes-newer-copy.md).
-
-**An absent key has no version,** so `if_absent` cannot tell "never written" from "deleted". Only the delay of the deletes bounds that race. The manual states this boundary.
 
 **Runs.** At a cluster, the mirror is a committer and a deleter of [the run protocol](../docs/formats/manifest.md#commit-and-removal): it opens the intent, finds a version with the content of each file, renews that,
 and commits on that intent. It deletes through `runfence.Deleter`, and ignores a manifest only after it has removed that manifest's files from the set.
@@ -43,6 +36,60 @@ and keeps each copy whose version precedes that recovery.
 
 **Failback.** An object whose stamp names the target's bucket is a copy of one of the target's own versions. It replaces only a lower version, which a recovery has restored.
 Without that rule, `--overwrite` would have replaced the writes that were not yet mirrored at the failure by their own predecessors.
+
+### Absent keys in a cluster
+
+`if_absent` cannot tell "never written" from "deleted". So a paused process wrote version 1 after another had copied and deleted version 2.
+
+| Option | Verdict |
+|---|---|
+| An intent for each key | A log entry more for each file. |
+| A deadline for the commit | The replacement of a leftover has no delay that could exceed it. |
+| One removal counter for each shard | Any expiry in any bucket would fail every long transfer. |
+| **The removal rows** that read sessions already need | Chosen. A row gains its log index. |
+
+The lookup of an absent key returns a mark from its own snapshot: the shard's latest removal index, and its period of 61 minutes. The commit passes if the shard has had no removal since.
+Otherwise the rows from that period on must still exist, and the key's latest row must not be later than the mark. Every removal of a current version passes through `recordRemoval`, and a key that is absent twice with a version between has had one.
+A mark from below revision 4 fails if the shard had any removal then. The check reads only replicated state, and is skipped below revision 4.
+
+A mark expires, and a transfer can take hours. So after a minute the writer reads the target and then the source again, and takes the new mark only if the key is absent and its version is still current. That is the decision of a new write.
+A run's manifest needs no mark: its writer confirms the source after it has opened the intent, which each later delete of that key aborts.
+
+It costs one row read for each shard of a lookup, about 8 bytes for each key, and one write of the shard's state for each entry that removes. None of that depends on the number of servers.
+
+### Uploads as the intents of S3
+
+After [two](bugs/mirror-rewrite-keeps-etag.md) [fixes](bugs/mirror-sweep-deletes-newer-copy.md), one rule has replaced the separate orderings. An upload is the only write of S3 that another process can revoke.
+**A writer creates its upload, then confirms its decision, and then completes it. A process that replaces or deletes an object first aborts the uploads of that key and of each manifest above it.**
+
+| Writer P | Confirms | Why a late completion is harmless |
+|---|---|---|
+| A replacement | The target's ETag and stamp, after its own aborts | Let another replacement Q commit after that. If Q's upload existed when P listed the uploads, P has aborted it. Otherwise Q listed them after P had created its own, and aborted that. |
+| A creation | The source's version | A deleter that found this version gone looked at the source after P's confirmation, so its abort finds P's upload. |
+| A manifest | Each file at the target, and the source's version | If an abort follows the upload's creation, P fails, or the deleter then reads the manifest and keeps the file. If it precedes it, the deleter had found the file obsolete at the source before P found the manifest current there. |
+
+A leftover is overwritten instead of deleted, so only `--delete-after` makes a file's key absent. Without that flag, a small creation stays one request.
+
+What remains has no fix within S3:
+
+- **A delete cannot be revoked,** and its only condition is the ETag, which returns with its content and which MinIO ignores. So any check precedes it by an unbounded time. The sweep compares each deleted key again,
+  which restores what the source has, but not another writer's object. A version ID would be exact, but exists only in versioned buckets, where such a delete is permanent and uncovers the previous version.
+- **The last row of the table** leaves a run that the source has restored, or that has lost that file there. A cluster renews each file, which fails the deletes in transit. S3 has no renewal.
+- **A single put cannot be revoked either.** A process without `--delete-after` does not know that another has it. Uploads for all would triple the requests of every mirror; a marker in the bucket could appear after the put has left.
+  A directory marker is always a single put, since MinIO refuses its upload.
+- **MinIO lists no `a/b` beside `a`,** under any prefix, so no sweep can find it. A lookup checks the parents of its keys, and trusts no absence from a listing if one exists.
+
+## Review
+
+A model that had not written them read these commits.
+
+| Commit | Verdict |
+|---|---|
+| 06103fdf, metadata in batched lookups | Safe. Each result comes from one snapshot, and an omitted key is visited once, by a later linearizable lookup. |
+| ab6e3f41, listings instead of `HeadObject` | Safe, since each write keeps its condition, but wrong for MinIO: 16 or more hidden keys counted as absent on every try, and stayed failures. Fixed. |
+| 98e889db, renewal without a second lookup | Safe: a renewal names the version whose content was checked. A repeated commit began with the versions that its earlier try had left, which could only fail it. Fixed. |
+| 76a9aef6, three races | Each fix holds. A replacement looked for a manifest that lists its key before its transfer, and so missed one that was committed during it. The rule above has replaced that. |
+| 28fcbbb2, a run that is published again | Safe. If a run returns and is removed again between two sweeps, its manifest keeps the earlier start of its delay. Its files do not, once they are copied again. |
 
 ## Cost at 1,000 servers
 

@@ -31,7 +31,7 @@ ip rule add pref 11 iif lo from 127.0.0.2 lookup 100
 # Prints the bytes that have entered the link, and the CPU time of the target cluster in ticks of 10 ms.
 read_counters() {
 	ip -json -stats link show wan | jq --join-output '.[0].stats64.tx.bytes, " "'
-	pgrep --parent "$target_id" | sed 's,.*,/proc/&/stat,' | xargs awk '{ sum += $14 + $15 } END { print sum }'
+	pgrep --parent "$target_id" | sed 's,.*,/proc/&/stat,' | xargs cat | awk '{ sum += $14 + $15 } END { print sum }'
 }
 
 # time_command LABEL BYTE_COUNT REMOTE_PORTS COMMAND...
@@ -82,7 +82,7 @@ for row in "$@"; do
 	s3) ports=8400-8499 target=s3.toml ;;
 	local) ports=1 target=target.toml ;;
 	esac
-	time_command "$row" $((file_count * file_bytes)) $ports ./cpstore mirror "$prefix" --target-config $target
+	time_command "$row" $((file_count * file_bytes)) "$ports" ./cpstore mirror "$prefix" --target-config "$target"
 	./cpstore verify "$prefix" --config target.toml >/dev/null
 	./cpstore rm "$prefix" --recursive --config target.toml >/dev/null
 done

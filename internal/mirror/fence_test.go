@@ -88,7 +88,8 @@ func TestPausedProcessWritesNoEarlierFileWhileLeftoverIsReplaced(t *testing.T) {
 	runWithEachTarget(t, func(t *testing.T, source, target *site) {
 		putLeftover := func(content string) {
 			source.removeRun("7")
-			_, err := source.Put(t.Context(), bucket, "7/a", strings.NewReader(content), client.PutOptions{IsImmutable: true})
+			options := client.PutOptions{IsImmutable: true}
+			_, err := source.Put(t.Context(), bucket, "7/a", strings.NewReader(content), options)
 			require.NoError(t, err)
 		}
 		putLeftover("first")
@@ -106,10 +107,11 @@ func TestPausedProcessWritesNoEarlierFileWhileLeftoverIsReplaced(t *testing.T) {
 		// In a cluster, the first call is that of the delete.
 		var callCount atomic.Int32
 		target.beforeWrite = func(key string) {
-			if (key == "7/a") && (target.usesS3 || (callCount.Add(1) == 2)) {
+			if (key == "7/a") && !target.usesS3 && (callCount.Add(1) == 2) {
 				replacement.wait()
 			}
 		}
+		target.pauseRequests(map[string]*pause{"PUT /runs/7/a": replacement})
 		runPausedMirror(source, target, mirror.Options{}, replacement, func() {
 			if target.usesS3 {
 				target.requireText("7/a", "second")

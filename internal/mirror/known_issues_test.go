@@ -46,7 +46,8 @@ func TestKnownIssueLateDeleteRemovesObjectOfAnotherWriter(t *testing.T) {
 		require.NoError(t, err)
 		source.deleteKey("key")
 		pauseDelete(source, target, "key", func() {
-			_, err := target.Put(t.Context(), bucket, "key", strings.NewReader("1"), client.PutOptions{ETag: copied.ETag})
+			options := client.PutOptions{ETag: copied.ETag}
+			_, err := target.Put(t.Context(), bucket, "key", strings.NewReader("1"), options)
 			require.NoError(t, err)
 		})
 		testutil.RequireKnownIssue(t, len(target.listKeys()) == 0, "the other writer's object is deleted")
@@ -69,6 +70,7 @@ func TestKnownIssueLateDeleteRemovesFileOfRestoredRun(t *testing.T) {
 			// Otherwise the sweep would copy the file again, just after its delete.
 			source.deleteKey("42/a")
 		})
-		testutil.RequireKnownIssue(t, slices.Equal(target.listKeys(), []string{"42/manifest.json"}), "the run lacks its file")
+		hasOnlyManifest := slices.Equal(target.listKeys(), []string{"42/manifest.json"})
+		testutil.RequireKnownIssue(t, hasOnlyManifest, "the run lacks its file")
 	})
 }

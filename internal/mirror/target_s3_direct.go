@@ -60,7 +60,9 @@ func (t *s3Target) getSigningKey(date string) *awssign.SigningKey {
 }
 
 // putDirectly sends input once, and reports whether the store has confirmed it.
-func (t *s3Target) putDirectly(ctx context.Context, input *s3.PutObjectInput, content []byte) (etag string, isStored bool) {
+func (t *s3Target) putDirectly(
+	ctx context.Context, input *s3.PutObjectInput, content []byte,
+) (etag string, isStored bool) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPut, "", bytes.NewReader(content))
 	if err != nil {
 		return "", false

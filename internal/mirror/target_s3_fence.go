@@ -152,7 +152,8 @@ func (t *s3Target) isOutsideGrant(key string, err error) bool {
 
 // markListedKeys sets those elements of isListed that the manifest of directory lists.
 func (t *s3Target) markListedKeys(ctx context.Context, directory string, isListed map[string]bool) error {
-	output, err := t.client.GetObject(ctx, &s3.GetObjectInput{Bucket: &t.bucket, Key: new(directory + runs.ManifestName)})
+	input := &s3.GetObjectInput{Bucket: &t.bucket, Key: new(directory + runs.ManifestName)}
+	output, err := t.client.GetObject(ctx, input)
 	err = convertS3Error(err)
 	if errors.Is(err, objectio.ErrNotFound) {
 		return nil
@@ -161,7 +162,8 @@ func (t *s3Target) markListedKeys(ctx context.Context, directory string, isListe
 		return err
 	}
 	defer output.Body.Close()
-	_, err = runs.VisitManifestFiles(output.Body, aws.ToInt64(output.ContentLength), func(file runs.ManifestFile) error {
+	sizeBytes := aws.ToInt64(output.ContentLength)
+	_, err = runs.VisitManifestFiles(output.Body, sizeBytes, func(file runs.ManifestFile) error {
 		_, isSelected := isListed[directory+file.Path]
 		if isSelected {
 			isListed[directory+file.Path] = true

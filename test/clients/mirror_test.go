@@ -36,13 +36,16 @@ func startMinIOTarget(t *testing.T) *minioTarget {
 	}
 	require.NoError(t, server.Start())
 	t.Cleanup(func() { _ = server.Wait() })
+	healthURL := "http://" + address + "/minio/health/cluster"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, healthURL, nil)
+	require.NoError(t, err)
 	require.Eventually(t, func() bool {
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+address+"/minio/health/cluster", nil)
 		response, err := http.DefaultClient.Do(request)
 		return (err == nil) && (response.Body.Close() == nil) && (response.StatusCode == http.StatusOK)
 	}, time.Minute, 100*time.Millisecond, "MinIO does not start")
 	f.environment = append(f.environment, fmt.Sprintf("MC_HOST_minio=http://%s:%s@%s", accessKey, secretKey, address))
-	config := fmt.Sprintf("[s3]\nendpoint = 'http://%s'\naccess_key = %q\nsecret_key = %q\n", address, accessKey, secretKey)
+	config := fmt.Sprintf("[s3]\nendpoint = 'http://%s'\naccess_key = %q\nsecret_key = %q\n",
+		address, accessKey, secretKey)
 	return &minioTarget{
 		fixture: f, configPath: f.writeFile("target.toml", []byte(config)), mc: f.newTool(f.findTool("clients/bin/mc")),
 	}

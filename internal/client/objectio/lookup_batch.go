@@ -25,8 +25,8 @@ type KeyState struct {
 	RenewalIndex uint64
 	// HasTombstone is set for a deleted key of a write-once bucket, if the call detects those.
 	HasTombstone bool
-	// IfStillAbsent is set for an absent key, with IncludesMetadata and from Revision4. It fails a put if the key has had
-	// a version since the lookup. After an hour, the removal of any key of its shard may fail it too.
+	// IfStillAbsent is set for an absent key, with IncludesMetadata and from Revision4. It fails a put if the key has
+	// had a version since the lookup. After an hour, the removal of any key of its shard may fail it too.
 	IfStillAbsent Condition
 
 	// inlineData or located may hold the content. The read lease of located lasts from requestedAt.
