@@ -29,3 +29,21 @@ a server would have 62 ± 8 of them, and the busiest a third more than the mean.
 
 P-256 instead of X25519 in the hybrid key exchange has assembly in Go. In three alternating runs of `BenchmarkConnect` on a shared machine, a resumed handshake took
 1,223 to 1,385 µs against 1,350 to 1,438. That did not justify leaving Go's default.
+
+## Results
+
+Three alternating runs of 15 s on an idle machine of 32 cores, before the allowance below. The candidate includes the other changes since v0.4.0.
+
+| | v0.4.0 | With the seeds and the subset |
+|---|---|---|
+| Put p99, ms | 5,112; 1,262; 1,294 | 459; 885; 489 |
+| Get p99, ms | 5,407; 1,073; 1,204 | 408; 602; 393 |
+
+The medians are 0.38 and 0.34 of v0.4.0's, where the target is 0.25. The handshakes of the first two seconds remain the bottleneck: 80% of the operations are gets, which cannot choose their servers.
+With 750 clients on eight cores of a shared machine, these two changes alone lowered the clients' processor time per operation from 3.2 to 2.9 ms. Their p99 was within the noise there.
+
+## Hedges that dial
+
+In the first second an operation opened about 4.4 connections to storage servers, and needed 2.6. A handshake outlasts the hedge delay, and the hedge needs a handshake too.
+A request that opens a connection now gets 3 times the pool's last handshake more. In three alternating runs of those 750 clients, the storage servers accepted
+17,156, 16,522 and 16,850 connections, against 17,893, 18,392 and 19,011. The machine was too busy to compare latencies: each variant had one run that never caught up.
