@@ -24,6 +24,16 @@ A server demotes only itself, so a bad observer can only make one server give aw
 - **The limit has a price.** A server that has recovered counts toward it for 15 s more. In one run the next server began to lose packets 8 s after the first had stopped, and waited 7 s.
   Without the limit, a hot shard that overloads each of its leaders in turn would leave all groups on the last one.
 
+## Results
+
+The put p99 of consecutive seconds in ms, with the load above, on eight cores of a very busy shared machine. No operation failed, and only the lossy server became degraded.
+
+| Loses 20% | Three seconds before | Around the onset, and after it |
+|---|---|---|
+| A metadata server | 21, 20, 24 | 24, 87, 120, 30, 21, 23, 21, 25, 30, 50 |
+| The same, again | 48, 21, 87 | 87, 97, 95, 18, 35, 23, 23, 21, 38, 28 |
+| A storage server | 23, 15, 19 | 19, 20, 21, 17, 19, 26, 28, 17, 25, 28 |
+
 ## Safety
 
 Two things change. A leader starts Raft's ordinary transfer for one more reason. And it sends a quorum's responses to the witnesses at once, instead of after 5 ms, as it does while a voter is down.
@@ -33,4 +43,4 @@ The work is proportional to a server's Raft peers, whatever the number of storag
 
 ## Storage servers and witnesses
 
-They needed no change. A poll asks all witnesses and ends at a quorum, and clients hedge around a late storage server and then avoid it.
+They were left unchanged. A poll asks all witnesses and ends at a quorum, and clients hedge around a late storage server and then avoid it.
