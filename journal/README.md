@@ -72,6 +72,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Forming a cluster exactly once](genesis.md)
 - [Failure detection and replica balancing](failure-detection.md)
 - [Placing leaders and replicas by load](placement-by-load.md)
+- [A metadata server that loses packets](gray-failures.md)
 - [The life of a pack: deaths, rewrites and adoption](pack-rewrite.md)
 - [Finding and ordering repairs](repair.md)
 - [An index by disk, and audits by digest](disk-index.md)
@@ -123,6 +124,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Payloads outside the TLS records](detached-payloads.md)
 - [Reaching a leader through a replica](tunnels.md)
 - [A new client's first get](short-handshake.md)
+- [Thousands of clients that start together](new-clients.md)
 - [TCP settings](tcp-settings.md)
 - [One goroutine for many connections](shared-poller.md)
 - [The processor governor on contended machines](processor-governor.md)
