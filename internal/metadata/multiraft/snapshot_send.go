@@ -21,7 +21,7 @@ import (
 const (
 	snapshotChunkBytes   = 1 << 20
 	snapshotChunkTimeout = time.Minute
-	maxOutgoingSnapshots = 4
+	maxOutgoingSnapshots = 8
 	anyTerm              = 0
 )
 
