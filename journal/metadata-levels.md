@@ -8,7 +8,7 @@ No measurement had a database that was larger than memory.
 ## Method
 
 Every size of the database is a multiple of its memtable, so a small `cache_size` gives the shape of a large store with few keys.
-`bin/metadataload LargeStore` uses that. No memory cgroup was available, so it evicts the tables from the page cache every 100 ms instead.
+`bin/metadataload LargeStore` uses that. The options were compared with the tables evicted from the page cache every 100 ms; [the final figures](../docs/scale.md#metadata-larger-than-memory) are from a memory cgroup.
 The machine's 32 cores had a load of 20 to 90, so bytes are reliable, CPU times are rough, and latencies are mostly noise.
 
 To compare options, the batches of one server (24 shards, 1+2 stripes, 1,000 key prefixes) were recorded, and replayed into Pebble with a memtable
@@ -114,7 +114,23 @@ Not built: sending table files, which avoids decoding but needs an atomic instal
 
 Whole replacements of 800,000 objects ran at 314 and 331 MB/s, against 226 and 219 with v0.4.0, whose rows are a fifth smaller. The disk takes 2,100 MB/s.
 Eight streams for each sender instead of four gave 334 against 237, so they were dropped. These transfers last under a second. The likely reason for both results is
-that each group starts at its next heartbeat, within 500 ms; that was not verified, and a larger store was not measured.
+that each group starts at its next heartbeat, within 500 ms; that was not verified.
+
+With 4 million objects and the default cache, on 32 idle cores, the streams were the limit. So a sender now has eight. Each row is three successive replacements from two senders:
+
+| | MB/s | Transfer, s | Put p99, ms |
+|---|---|---|---|
+| v0.4.0 | 311; 235; 373 | 3.1; 4.0; 2.6 | 22; 25; 50 |
+| Four streams | 294; 546; 584 | 4.0; 2.2; 2.0 | 22; 16; 15 |
+| Eight streams (kept) | 780; 770; 762 | 1.5; 1.5; 1.6 | 65; 26; 24 |
+
+A receiver still accepts 16, so a fleet with four or more senders gains nothing from this. A refused stream is repeated, as before.
+
+## Under a memory limit
+
+With 512 MiB for three servers, the rows that lookups read still fitted in the page cache: a lookup took 39 µs against 30 with v0.4.0. Saturated puts reached 7,387 a second against 12,429,
+but 8,230 against 7,813 with 320 MiB, so runs of 3 s on a shared disk do not rank them. With 320 MiB, a lookup read twice the bytes of v0.4.0, whose rows are a seventh smaller. The cause was not isolated.
+Half the total writes would need about 1,550 bytes of tables per put. Only a larger memtable, more sublevels with slower reads, or table boundaries in each group come near that.
 
 ## Safety
 
