@@ -43,7 +43,20 @@ A server decides by its own map. `bucket update` therefore waits for the same co
 
 ## Cost
 
-One binary, with and without the setting, alternately, on 8 cores of a loaded machine, with TLS and tmpfs. Median (range).
+The target is 5% of `peak`'s rate. These are alternating runs of one binary on a virtual machine of 32 cores that ran nothing else, by
+`DEV_FLAGS=--tls scripts/bench-local.sh /dev/shm --workload peak --processes 8 --keep --keys 3000 --warmup 6s --duration 10s [--audit-reads]`.
+Each has its operations a second, and the seconds for which its CPUs waited for the host's.
+
+| Without | With |
+|---|---|
+| 25,356; 19 s | 20,862; 94 s |
+| 27,459; 14 s | 23,644; 63 s |
+| 23,945; 76 s | 24,188; 69 s |
+| 24,495; 65 s | 24,332; 70 s |
+
+The medians differ by 4.1%. The rate follows the waiting time: the five runs that waited 63 to 76 s average 24,220 without and 24,055 with the setting, 0.7% less.
+
+The following runs alternated on 8 cores of a loaded machine, with TLS and tmpfs. Median (range).
 
 | | Without | With |
 |---|---|---|
@@ -54,6 +67,7 @@ One binary, with and without the setting, alternately, on 8 cores of a loaded ma
 | `publish` of those files, s, 1 run | 5.10 | 4.95 |
 
 So a record costs about 3.4 µs and 269 bytes. The five downloads left exactly 500,005 `read` records, and the publish 300,003 `create` records on three replicas.
+Two keys that each sent 5,000 concurrent GETs of one object through one gateway left exactly 5,000 records each.
 
 ## Not done
 
