@@ -42,7 +42,9 @@ func (w readAheadWindow) computeSize(position int64) int64 {
 	consumedBytes := max(position-w.start, 0)
 	switch {
 	case !w.isSpeculative:
-		return min(BaseTransferBytes+2*consumedBytes, max(maxReadAheadBytes, w.maxBytes))
+		// On a long link, each doubling from a small window would take several round trips.
+		firstBytes := max(BaseTransferBytes, w.maxBytes/8)
+		return min(firstBytes+2*consumedBytes, max(maxReadAheadBytes, w.maxBytes))
 	case consumedBytes < minSequentialBytes:
 		return 0
 	}
