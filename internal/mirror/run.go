@@ -104,6 +104,7 @@ func (r *runCopy) copyRun(ctx context.Context) error {
 		return err
 	}
 	r.manifest.stamp.isImmutable = true
+	r.manifest.openManifest = r.openManifest
 	err = r.target.runWithIntent(ctx, r.manifest, r.directoryFiles,
 		func(condition objectio.Condition, renew renewer) error { return r.commitRun(ctx, condition, renew) })
 	if errors.Is(err, errRunIncomplete) && (r.lackingCount > 0) && r.isSavedManifest() {

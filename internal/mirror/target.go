@@ -7,6 +7,8 @@ import (
 	"maps"
 	"strings"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/client/runs"
 )
@@ -82,6 +84,9 @@ type write struct {
 	// condition is that of an intent in a cluster, and uploadID the intent in an S3 store.
 	condition objectio.Condition
 	uploadID  *string
+	// openManifest is set for runWithIntent. parts is set once the upload has the content.
+	openManifest func(context.Context) (io.ReadCloser, error)
+	parts        []types.CompletedPart
 	// isFenced makes an S3 store create even a small object with an upload, which a delete of the key aborts.
 	isFenced bool
 	// confirmSource fails unless source is still the current version.

@@ -35,23 +35,35 @@ func (t *s3Target) runWithUpload(ctx context.Context, w *write, use func() error
 	}
 	w.uploadID = upload.UploadId
 	err = use()
-	w.uploadID = nil
+	w.uploadID, w.parts = nil, nil
 	if err != nil {
 		t.discardUpload(ctx, w.key, upload.UploadId)
 	}
 	return err
 }
 
+// runWithIntent sends the manifest at once, so that only its completion follows the last file.
 func (t *s3Target) runWithIntent(
 	ctx context.Context, manifest *write, _ []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
 ) error {
-	return t.runWithUpload(ctx, manifest, func() error { return commit(objectio.Condition{}, nil) })
+	return t.runWithUpload(ctx, manifest, func() error {
+		content, err := manifest.openManifest(ctx)
+		if err != nil {
+			return err
+		}
+		manifest.parts, err = t.uploadParts(ctx, manifest, content)
+		_ = content.Close()
+		if err != nil {
+			return objectio.WrapError("put", t.bucket, manifest.key, err)
+		}
+		return commit(objectio.Condition{}, nil)
+	})
 }
 
 // uploadObject is putObject with an upload. It uses that of runWithIntent, if any.
 func (t *s3Target) uploadObject(ctx context.Context, w *write, source io.Reader) error {
-	if w.uploadID != nil {
-		return objectio.WrapError("put", t.bucket, w.key, t.completeUpload(ctx, w, source))
+	if w.parts != nil {
+		return objectio.WrapError("put", t.bucket, w.key, t.completeUpload(ctx, w))
 	}
 	return t.runWithUpload(ctx, w, func() (err error) {
 		if w.previous.isAbsent() {
@@ -60,26 +72,24 @@ func (t *s3Target) uploadObject(ctx context.Context, w *write, source io.Reader)
 			// This only spares the transfer.
 			err = t.checkUnlisted(ctx, w)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			w.parts, err = t.uploadParts(ctx, w, source)
 		}
-		return t.uploadObject(ctx, w, source)
+		if err == nil {
+			err = t.completeUpload(ctx, w)
+		}
+		return objectio.WrapError("put", t.bucket, w.key, err)
 	})
 }
 
-// completeUpload sends the content and commits it.
-func (t *s3Target) completeUpload(ctx context.Context, w *write, source io.Reader) error {
-	parts, err := t.uploadParts(ctx, w, source)
-	if err != nil {
-		return err
-	}
+func (t *s3Target) completeUpload(ctx context.Context, w *write) error {
 	input := &s3.CompleteMultipartUploadInput{
 		Bucket: &t.bucket, Key: &w.key, UploadId: w.uploadID, IfNoneMatch: new("*"),
-		MultipartUpload: &types.CompletedMultipartUpload{Parts: parts},
+		MultipartUpload: &types.CompletedMultipartUpload{Parts: w.parts},
 	}
 	if !w.previous.isAbsent() {
 		input.IfNoneMatch, input.IfMatch = nil, &w.previous.ETag
-		err = t.fenceReplacement(ctx, w)
+		err := t.fenceReplacement(ctx, w)
 		if err != nil {
 			return err
 		}

@@ -25,8 +25,8 @@ import (
 const (
 	// minKeysPerListing is the number of requests that a page of a listing must spare to be followed by another.
 	minKeysPerListing = 16
-	// keysPerListingRange is the number of keys whose pages are fetched one after the other.
-	keysPerListingRange = 4000
+	// keysPerListingRange is the number of keys whose pages are fetched one after the other. A run's keys fill one.
+	keysPerListingRange = 1000
 	maxCreatedCount     = 1_000_000
 )
 
