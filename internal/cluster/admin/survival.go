@@ -136,8 +136,8 @@ func (b *survivalBasis) addGroup(view *clustermap.View, group *protocol.Group, i
 		}
 	}
 	b.groups = append(b.groups, quorum{nodes: nodes, size: max(memberCount, len(nodes))/2 + 1})
-	// Once all members are voters, the leaving replicas may have left since the report.
-	if (len(memberNodes) == memberCount) && (len(nodes) > memberCount) {
+	// Surplus voters may have left since the report, also while a member is down.
+	if len(nodes) > memberCount {
 		b.groups = append(b.groups, quorum{nodes: memberNodes, size: memberCount/2 + 1})
 	}
 }

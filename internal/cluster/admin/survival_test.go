@@ -23,6 +23,11 @@ func TestLeavingReplicasDoNotRaiseTheTolerance(t *testing.T) {
 		basis := &survivalBasis{}
 		basis.addGroup(clustermap.New(clusterMap), group, func(*protocol.Replica) bool { return true })
 		require.Equal(t, expectedLossCount, countToleratedLosses(basis.groups, (*protocol.Node).GetName))
+
+		basis = &survivalBasis{}
+		isWorking := func(replica *protocol.Replica) bool { return replica != group.Replicas[4] }
+		basis.addGroup(clustermap.New(clusterMap), group, isWorking)
+		require.Equal(t, expectedLossCount-1, countToleratedLosses(basis.groups, (*protocol.Node).GetName))
 	}
 }
 
