@@ -37,8 +37,8 @@ func (n *nemesis) requestRedundancy(ctx context.Context, target redundancy) erro
 	return err
 }
 
-// planSettingsChange changes the coding and the replica count for one round. It lowers neither m nor the replica
-// count, so the other faults keep their promises. A refusal is a valid outcome.
+// planSettingsChange changes the coding, the rack rule and the replica count for one round. It lowers neither m nor the
+// replica count, and raises no rack limit, so the other faults keep their promises. A refusal is a valid outcome.
 func (f *fault) planSettingsChange() {
 	if f.cluster.shape.grown != nil {
 		return
@@ -50,6 +50,12 @@ func (f *fault) planSettingsChange() {
 	if len(f.listHosts(config.RoleMetadata)) >= 5 {
 		target.replicaCount = 5
 	}
+	// Without racks, each server counts as one. The shards then fence and scan, but move nothing.
+	rackCount := f.cluster.shape.rackCount
+	hasEnoughRacks := int(target.dataFragments+target.parityFragments) <= rackCount
+	if hasEnoughRacks || ((rackCount == 0) && !target.recodesAllBuckets) {
+		target.maxFragmentsPerRack = 1
+	}
 	f.delay = 0
 	f.duration = max(f.duration, f.maxShortDuration)
 	f.hasChangedSettings = true
@@ -58,6 +64,9 @@ func (f *fault) planSettingsChange() {
 		defer cancel()
 		if f.requestRedundancy(ctx, target) == nil {
 			f.countAction("settings changed")
+			if target.maxFragmentsPerRack != f.settings.MaxFragmentsPerRack {
+				f.countAction("rack limit lowered")
+			}
 		}
 		return nil
 	}

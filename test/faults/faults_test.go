@@ -125,6 +125,22 @@ func TestSimulatedRewrites(t *testing.T) {
 	})
 }
 
+// No topology of a seed has enough racks for a limit that moves fragments.
+func TestSimulatedRackRuleChanges(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := newOptions(t, *firstSeed)
+		options.Duration = time.Minute
+		options.shape = &topology{
+			metadataCount: 3, storageCount: 10, shardCount: 4, replicaCount: 3, dataFragments: 2, parityFragments: 2,
+			rackCount: 5,
+		}
+		options.FaultKinds = []string{"settings", "settings", "rack-outage", "rack-loss", "isolate-leader"}
+		report := simulateFaults(t, options, shortLease)
+		require.Positive(t, report.FaultCounts["(rack limit lowered)"])
+	})
+}
+
 func TestSimulatedZones(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -35,6 +35,9 @@ type Options struct {
 	// Directory receives the histories that have a violation.
 	Directory string
 	Logger    *slog.Logger
+
+	// shape, if set, replaces the topology of Seed.
+	shape *topology
 }
 
 // LocalOptions describes a run on real processes. Their data and logs are kept in Directory.

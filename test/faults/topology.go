@@ -68,6 +68,9 @@ var topologies = []topology{
 // getTopology gives consecutive seeds different shapes.
 func (o Options) getTopology() topology {
 	shape := topologies[o.Seed%uint64(len(topologies))]
+	if o.shape != nil {
+		shape = *o.shape
+	}
 	if o.Grows {
 		shape = growingTopology
 	}
