@@ -170,6 +170,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Costs that are products, on the way to 24,000 disks](thousand-servers.md)
 - [A compact map, cached on disk](client-map.md)
 - [Changing the coding, the rack rule and the replica count online](online-settings.md)
+- [Re-coding a full stripe to a lower k](recoded-fragment-size.md)
 - [Separate machines of two cores, before v0.2.0](earlier-fleet-figures.md)
 
 ## Bugs

@@ -38,5 +38,11 @@ These follow from the code, and were not measured at that size.
 A model that had not written the code read it with the manual's argument, and tested it on processes. It found no defect in the bound, its fence, the retry of a commit or the witnesses' recorded m.
 In 182 changes of all three settings under runs, S3 parts, slow pipes and a client of v0.4.0, no write failed and no read was wrong. A restore from before a re-coding lost nothing.
 The argument for replicas held for machines, [but not for zones](bugs/replica-count-passes-through-four.md), and that for the rack rule [omitted restores](bugs/restore-undoes-rack-rule.md). Both are fixed.
-The manual's advice to raise M was incomplete for stripes of layout 1, and no check refuses the coding that is too small for them.
+The manual's advice to raise M was incomplete for stripes of layout 1, and no check refused the coding that was too small for them. [Larger fragments](recoded-fragment-size.md) have replaced that advice.
 It did not check old disks during a change of the replica count, the witnesses' model with two values of m, the estimates of space, or any cluster above 22 nodes.
+
+A second model reviewed those two fixes by reading. The loop over a group's members ends, checks the quorum at each step, and Raft promotes both learners in one joint change. The repeated relabeling only adds a fence, a scan and moves.
+It fixed two cases in which `status` overstated. A recovery of the control group could lose a higher rack limit, under which stripes had been placed; it now relabels every server if there is a limit, at the cost of a scan of all stripes.
+And while two voters were leaving and a member was down, the group counted as 4 of 5 instead of 2 of 3. A report from within the joint configuration from three to five can still count five voters, until the next heartbeat.
+
+The harness's `settings` fault now lowers the rack limit too. It raises none: a repair could then put m + 1 fragments in a rack that another fault destroys.

@@ -2,8 +2,16 @@ package protocol
 
 import "cmp"
 
-// MaxRequiredDataCount is the k that the largest stripe needs, whatever coding it was written under.
-const MaxRequiredDataCount = maxStripeBytes / MaxFragmentBytes
+// ComputeMinRewrittenDataCount returns the lowest k with which a rewrite holds size bytes.
+func ComputeMinRewrittenDataCount(size uint32) uint32 {
+	const maxShareBytes = MaxRewrittenFragmentBytes - MaxStripeHeaderBytes
+	return (size + maxShareBytes - 1) / maxShareBytes
+}
+
+// ComputeMaxRecodedDataCount bounds the k of any stripe within b after its re-coding to dataCount.
+func (b *CodingBounds) ComputeMaxRecodedDataCount(dataCount uint32) uint32 {
+	return max(dataCount, min(b.MaxDataCount, ComputeMinRewrittenDataCount(maxStripeBytes)))
+}
 
 // NewCodingBounds returns the bounds of one coding.
 func NewCodingBounds(dataCount, parityCount uint32) *CodingBounds {

@@ -9,8 +9,10 @@ import (
 const (
 	MaxKeyBytes    = 1024
 	MaxObjectBytes = 1 << 40
-	// MaxFragmentBytes bounds a stripe to k times this size.
+	// MaxFragmentBytes bounds a client's stripe to k times this size. Releases before v0.5.0 accept no larger fragment.
 	MaxFragmentBytes = 4 << 20
+	// MaxRewrittenFragmentBytes bounds a fragment with a stripe header, and so any stored one.
+	MaxRewrittenFragmentBytes = 6 << 20
 	// MaxStripeFragments bounds k+m.
 	MaxStripeFragments = 32
 	MaxInlineBytes     = 16 << 10

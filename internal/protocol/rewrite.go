@@ -79,9 +79,9 @@ func (h *StripeHeader) Validate() error {
 			h.DataFragmentCount, h.ParityFragmentCount, len(h.PayloadSha256))
 	}
 	fragmentSize := h.NewStripe().FragmentSize()
-	if (h.ComputeEncodedSize() > MaxStripeHeaderBytes) || (fragmentSize > MaxFragmentBytes) {
+	if (h.ComputeEncodedSize() > MaxStripeHeaderBytes) || (fragmentSize > MaxRewrittenFragmentBytes) {
 		return Errorf(Code_INVALID_ARGUMENT, "header has %d bytes in fragments of %d, the limits are %d and %d",
-			h.ComputeEncodedSize(), fragmentSize, MaxStripeHeaderBytes, MaxFragmentBytes)
+			h.ComputeEncodedSize(), fragmentSize, MaxStripeHeaderBytes, MaxRewrittenFragmentBytes)
 	}
 	return nil
 }

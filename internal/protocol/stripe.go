@@ -43,7 +43,11 @@ func (s *Stripe) Validate() error {
 			fragmentCount, len(s.Checksums),
 		)
 	}
-	if s.Size == 0 || s.FragmentSize() > MaxFragmentBytes || s.Offset > MaxObjectBytes ||
+	maxFragmentSize := MaxFragmentBytes
+	if s.HeaderSize > 0 {
+		maxFragmentSize = MaxRewrittenFragmentBytes
+	}
+	if s.Size == 0 || s.FragmentSize() > maxFragmentSize || s.Offset > MaxObjectBytes ||
 		s.HeaderSize > MaxStripeHeaderBytes {
 		return Errorf(
 			Code_INVALID_ARGUMENT, "stripe has size %d at offset %d with data_fragment_count %d and header_size %d",

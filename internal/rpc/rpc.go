@@ -12,7 +12,7 @@ const (
 	// MaxReplyBytes replaces MaxMessageBytes in a reply and in a request with the map, for the largest cluster.
 	MaxReplyBytes = 32 << 20
 	// MaxPayloadBytes holds the largest fragment with its checksums, or the largest message inside a Raft batch.
-	MaxPayloadBytes = 5 << 20
+	MaxPayloadBytes = 7 << 20
 )
 
 // Credential authenticates a connection.

@@ -111,8 +111,9 @@ func (r *rebuilder) admitRebuild(request *protocol.RebuildFragmentsRequest) (del
 			r.unfinishedCount, max(delaySeconds, 0), maxCount, maxDelay)
 	}
 	r.unfinishedCount++
-	for range request.DiskIds {
-		delay = r.limiter.ReserveN(time.Now(), costBytes).Delay()
+	burstBytes := r.limiter.Burst()
+	for remainingBytes := len(request.DiskIds) * costBytes; remainingBytes > 0; remainingBytes -= burstBytes {
+		delay = r.limiter.ReserveN(time.Now(), min(remainingBytes, burstBytes)).Delay()
 	}
 	return delay, nil
 }

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -66,7 +67,7 @@ func (r *rewriter) stageRewrite(ctx context.Context, request *protocol.StageRewr
 	r.limiter.SetLimit(rate.Limit(r.router.View().Settings().RepairBytesPerSecond))
 	stripe := request.Header.NewStripe()
 	for range stripe.DiskIds {
-		err = r.limiter.WaitN(ctx, max(stripe.FragmentSize(), minRebuildCostBytes))
+		err = async.WaitForTokens(ctx, r.limiter, max(stripe.FragmentSize(), minRebuildCostBytes))
 		if err != nil {
 			return nil, protocol.Errorf(protocol.Code_OVERLOADED, "rewrite exceeds repair_rate: %v", err)
 		}
@@ -78,11 +79,16 @@ func (r *rewriter) checkRewrite(ctx context.Context, request *protocol.CheckRewr
 	return nil, r.transfer.CheckRewrite(ctx, request.Stripe, request.Header)
 }
 
-// checkHeaderAuthority refuses a fragment with a stripe header unless a rewrite or a repair has sent it. A gateway is
-// a node too, but stages the bytes of its clients, and never in the background.
+// checkHeaderAuthority refuses a fragment with a stripe header, or of a size that needs one, unless a rewrite or a
+// repair has sent it. A gateway is a node too, but stages the bytes of its clients, and never in the background.
 func checkHeaderAuthority(call *rpc.Call, id protocol.FragmentID, isBackground bool) error {
-	isAuthorized := isBackground && (call.KeyID() == protocol.NodeKeyID)
-	if !isAuthorized && protocol.HasStripeHeader(id, call.Payload().Bytes) {
+	data := call.Payload().Bytes
+	switch {
+	case isBackground && (call.KeyID() == protocol.NodeKeyID):
+	case len(data) > protocol.MaxFragmentBytes:
+		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
+			"fragment %s has %d bytes, expected 1 to %d", id, len(data), protocol.MaxFragmentBytes)
+	case protocol.HasStripeHeader(id, data):
 		return protocol.Errorf(protocol.Code_PERMISSION_DENIED,
 			"fragment %s begins with a stripe header, which only the rewrite of a pack may store", id)
 	}

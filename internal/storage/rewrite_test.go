@@ -33,6 +33,15 @@ func TestOnlyBackgroundWriteOfANodeStoresAStripeHeader(t *testing.T) {
 	})
 }
 
+func TestClientCannotStoreAFragmentOfRewrittenSize(t *testing.T) {
+	runWithCluster(t, func(_ *testing.T, c *testCluster) {
+		n := c.startNode("storage-1", 1)
+		fragment := newTestFragment(1, 0, protocol.MaxFragmentBytes+1)
+		n.requireCode(protocol.Code_INVALID_ARGUMENT, "writer", fragment.newWrite())
+		n.requireAbsent(fragment)
+	})
+}
+
 func TestRewriteStepsRefuseEmptyRequests(t *testing.T) {
 	runWithCluster(t, func(_ *testing.T, c *testCluster) {
 		n := c.startNode("storage-1", 1)

@@ -33,7 +33,7 @@ func newScrubber(d *disk, store *segment.Store) *scrubber {
 	return &scrubber{disk: d, store: store, limiter: newByteLimiter()}
 }
 
-// newByteLimiter returns a limiter that admits one fragment at a time. The caller sets its rate.
+// newByteLimiter returns a limiter that admits one client's fragment at a time. The caller sets its rate.
 func newByteLimiter() *rate.Limiter { return rate.NewLimiter(1, protocol.MaxFragmentBytes) }
 
 func (s *scrubber) run(ctx context.Context) {
@@ -109,7 +109,7 @@ func (s *scrubber) scrubPage(ctx context.Context, diskID protocol.DiskID, shardC
 			return err
 		}
 		s.disk.scrubbedBytes.Add(uint64(size))
-		err = s.limiter.WaitN(ctx, max(size, minScrubCostBytes))
+		err = async.WaitForTokens(ctx, s.limiter, max(size, minScrubCostBytes))
 		if err != nil {
 			return err
 		}

@@ -73,13 +73,69 @@ func TestRecodingKeepsVersionsAndOpenReaders(t *testing.T) {
 	}
 }
 
-func TestRecodingSkipsAndCountsStripeThatDoesNotFit(t *testing.T) {
+func TestLargeStripeGetsTheLowestDataCountThatHoldsIt(t *testing.T) {
 	runSimulation(t, configureRecoding, func(t *testing.T, f *fixture) {
-		f.putObject("key", protocol.MaxFragmentBytes+1)
+		f.putObject("key", protocol.MaxRewrittenFragmentBytes)
+		require.Equal(t, []string{"4+2"}, f.listCodings("key"))
 		f.setCoding(client.Coding{DataFragments: 1, ParityFragments: 2}, 0)
 		time.Sleep(compactionTime)
-		require.Equal(t, []string{"4+2"}, f.listCodings("key"))
-		require.EqualValues(t, 1, f.sumMetric("cpstore_metadata_oversized_packs"))
+		require.Equal(t, []string{"2+2"}, f.listCodings("key"))
+		f.waitForRedundancy(func(r admin.Redundancy) bool { return (r.StripeCount == 1) && (r.DueStripeCount == 0) })
+		f.requireContents()
+	})
+}
+
+// A full stripe of layout 1 has no room for the header of a rewrite within MaxFragmentBytes.
+func TestRecodedFullStripeSurvivesTheLossOfAZone(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureShortTimers(options)
+		useThreeZones(options)
+		options.StorageCount = 18
+		options.Settings.DataFragments = 8
+		options.Settings.ParityFragments = 3
+		options.Settings.ObjectLayout = protocol.ObjectLayout1
+	}
+	for _, coding := range []client.Coding{wideCoding, {DataFragments: 8, ParityFragments: 4}} {
+		name := fmt.Sprintf("%d+%d", coding.DataFragments, coding.ParityFragments)
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, configure, func(t *testing.T, f *fixture) {
+				f.putObject("key", 8*protocol.MaxFragmentBytes)
+				f.changeSettings(func(settings *protocol.Settings) { settings.ObjectLayout = protocol.ObjectLayout2 })
+				f.changeCoding(coding.DataFragments, coding.ParityFragments, true)
+				time.Sleep(compactionTime)
+				require.Equal(t, []string{name}, f.listCodings("key"))
+				f.requireEachZoneLossIsSurvived()
+			})
+		})
+	}
+}
+
+func TestFragmentAboveTheClientLimitIsAdoptedRebuiltAndMoved(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureRecoding(options)
+		options.Settings.RepairDelay.Duration = 20 * time.Second
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.putObject("key", 2*(protocol.MaxRewrittenFragmentBytes-protocol.ChunkBytes))
+		backup := f.copyMetadata()
+		f.changeCoding(2, 2, true)
+		f.waitForFragmentCount(4)
+		f.restoreMetadata(backup)
+		f.waitForHealthyStatus()
+		require.NoError(t, f.confirmRecovery(false))
+		f.waitForFragmentCount(4)
+		require.Equal(t, []string{"2+2"}, f.listCodings("key"))
+
+		names := f.listStripeNodes("key")
+		f.GetNode(names[0]).Kill()
+		require.NoError(t, admin.DrainNode(t.Context(), f.router, names[1]))
+		time.Sleep(time.Minute)
+		require.NotContains(t, f.listStripeNodes("key"), names[0])
+		require.NotContains(t, f.listStripeNodes("key"), names[1])
+		require.Zero(t, f.runClusterCheck().DegradedStripeCount)
+		f.GetNode(names[2]).Kill()
+		f.GetNode(names[3]).Kill()
+		f.requireContents()
 	})
 }
 

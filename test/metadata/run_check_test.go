@@ -69,23 +69,29 @@ func (f *fixture) requireCompleteRun(bucket, prefix string) {
 // copySkewedMetadata returns a backup whose shards have the state before change if isEarlier selects them,
 // and otherwise the state after it.
 func (f *fixture) copySkewedMetadata(change func(), isEarlier func(protocol.ShardID) bool) *backup.Reader {
+	return f.copySkewedGroups(change, func(groupID protocol.GroupID) bool {
+		return (groupID != protocol.ControlGroupID) && isEarlier(groupID)
+	})
+}
+
+// copySkewedGroups is copySkewedMetadata whose isEarlier may select the control group too.
+func (f *fixture) copySkewedGroups(change func(), isEarlier func(protocol.GroupID) bool) *backup.Reader {
 	earlierFS := filesystem.NewMemory()
 	earlier := f.updateBackup(earlierFS)
 	change()
 	laterFS := filesystem.NewMemory()
 	skewed := f.updateBackup(laterFS)
-	for shardID := range protocol.ShardID(f.router.View().Settings().ShardCount) {
-		if !isEarlier(shardID) {
+	for groupID, copied := range earlier.Groups {
+		if !isEarlier(groupID) {
 			continue
 		}
-		copied := earlier.Groups[shardID]
 		for _, file := range []backup.File{copied.Snapshot, copied.Log} {
 			path := "/backup/" + file.Name
 			if file.Name != "" {
 				require.NoError(f.t, vfs.CopyAcrossFS(earlierFS, path, laterFS, path))
 			}
 		}
-		skewed.Groups[shardID] = copied
+		skewed.Groups[groupID] = copied
 	}
 	return skewed
 }

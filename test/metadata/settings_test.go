@@ -91,22 +91,6 @@ func TestToleranceRisesOnlyOnceEveryStripeIsRecoded(t *testing.T) {
 	})
 }
 
-// A full stripe of layout 1 has no room for the header of a rewrite.
-func TestFullStripeGetsMoreDataFragmentsWithItsParity(t *testing.T) {
-	configure := func(options *simcluster.Options) {
-		configureSettingsChange(options)
-		options.Settings.ObjectLayout = protocol.ObjectLayout1
-	}
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
-		f.putObject("key", 4*protocol.MaxFragmentBytes)
-		f.changeSettings(func(settings *protocol.Settings) { settings.ObjectLayout = protocol.ObjectLayout2 })
-		f.changeCoding(4, 3, true)
-		f.waitForMinStoredParityCount(3)
-		require.Equal(t, []string{"5+3"}, f.listCodings("key"))
-		f.requireContents()
-	})
-}
-
 func TestStripeOfEarlierCodingCommitsOnlyDuringTheGracePeriod(t *testing.T) {
 	configure := func(options *simcluster.Options) {
 		configureSettingsChange(options)
@@ -216,6 +200,31 @@ func TestStripesFollowATighterRackRule(t *testing.T) {
 			}
 			require.Equal(t, map[string]int{"rack-0": 2, "rack-1": 2, "rack-new": 2}, countsByRack)
 		}
+		f.requireContents()
+	})
+}
+
+// The shard's copy has stripes that were placed without the rack limit of the control group's earlier copy.
+func TestRecoveryThatLosesAHigherRackLimitChecksTheStripes(t *testing.T) {
+	configure := func(options *simcluster.Options) {
+		configureSettingsChange(options)
+		options.Settings.MaxFragmentsPerRack = 2
+		options.ConfigureServer = func(server *config.Server) { server.Rack = getZone(server.Name) }
+	}
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.waitForHealthyStatus()
+		backup := f.copySkewedGroups(func() {
+			f.changeSettings(func(settings *protocol.Settings) { settings.MaxFragmentsPerRack = 0 })
+			powerOffNodes(f.listZoneServers("zone-0")[1:])
+			time.Sleep(10 * time.Second)
+			f.putFullStripes("key-", 10)
+			f.startNodes(f.listZoneServers("zone-0")[1:]...)
+			f.waitForHealthyStatus()
+		}, func(groupID protocol.GroupID) bool { return groupID == protocol.ControlGroupID })
+		f.restoreWithoutCachedMaps(backup)
+		require.True(t, f.waitForHealthyStatus().Survival.Rack.KeepsReads)
+		require.EqualValues(t, 2, f.refreshView().Settings().MaxFragmentsPerRack)
+		powerOffNodes(f.listZoneServers("zone-1"))
 		f.requireContents()
 	})
 }

@@ -61,6 +61,12 @@ func (d *draft) checkCoding(dataCount, parityCount uint32) error {
 				"and at most %d together",
 			dataCount, parityCount, d.Settings.ParityFragmentCount, protocol.MaxStripeFragments)
 	}
+	maxDataCount := d.Settings.ComputeStoredBounds().ComputeMaxRecodedDataCount(dataCount)
+	fragmentCount = uint64(maxDataCount + parityCount)
+	if fragmentCount > protocol.MaxStripeFragments {
+		return newRefusal("large stripes would be re-coded as %d+%d, expected at most %d fragments together",
+			maxDataCount, parityCount, protocol.MaxStripeFragments)
+	}
 	_, err := placement.NewFallbackPicker(clustermap.New(d.base)).Pick(int(fragmentCount), nil, nil)
 	if err != nil {
 		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,

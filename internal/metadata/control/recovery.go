@@ -116,7 +116,13 @@ func (d *draft) startGeneration(assignment *protocol.GroupAssignment, replicaSeq
 	d.recountCodings(group.Id)
 	if group.Id != protocol.ControlGroupID {
 		d.repeatRelabeling()
-	} else if d.Settings.ZoneEpoch != 0 {
+		return
+	}
+	if d.Settings.MaxFragmentsPerRack > 0 {
+		// A lost map may have had a higher limit, or none.
+		d.relabelStorageServers()
+	}
+	if d.Settings.ZoneEpoch != 0 {
 		// A lost map may have ended the zone rule, and the shards mark no stripes without it.
 		d.Settings.ZoneEpoch = d.Epoch
 	}

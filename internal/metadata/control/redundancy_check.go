@@ -51,7 +51,7 @@ func (d *draft) checkRedundancyChange(previous *protocol.Settings, observed *obs
 		err = cmp.Or(d.checkRackLabels(previous), d.checkStripeWidths(previous))
 	}
 	if (err == nil) && changesStripes && !isForced {
-		err = cmp.Or(d.checkZoneRuleIsKept(), d.checkStorageSpace(previous, observed))
+		err = cmp.Or(d.checkZoneRuleIsKept(), d.checkRecodedStripesSpread(), d.checkStorageSpace(previous, observed))
 	}
 	if (err == nil) && changesReplicas {
 		err = d.checkReplicaCount(previous.ReplicaCount, observed, isForced)
@@ -126,17 +126,18 @@ func (d *draft) checkStripeWidths(previous *protocol.Settings) error {
 	if isTighter {
 		err = cmp.Or(err, checkWidth(stored.MaxFragmentCount, "a stored stripe of an earlier coding"))
 	}
-	if !hasMoreParity && !isTighter {
+	startsRecoding := settings.RecodesAllBuckets && !previous.RecodesAllBuckets
+	if !hasMoreParity && !isTighter && !startsRecoding {
 		return err
 	}
-	// A stripe stays one stripe, so a large one keeps its k when it gets more parity.
-	keptDataCount := min(stored.MaxDataCount, protocol.MaxRequiredDataCount)
+	keptDataCount := stored.ComputeMaxRecodedDataCount(settings.DataFragmentCount)
 	err = cmp.Or(err,
 		checkWidth(keptDataCount+parityCount, "a large stripe of an earlier coding, with the new parity count,"))
 	for _, bucket := range d.Buckets {
 		policy := bucket.RecodePolicy
 		if (err == nil) && (policy != nil) && !bucket.IsDeleted {
-			fragmentCount := policy.DataFragmentCount + max(policy.ParityFragmentCount, parityCount)
+			dataCount := stored.ComputeMaxRecodedDataCount(policy.DataFragmentCount)
+			fragmentCount := dataCount + max(policy.ParityFragmentCount, parityCount)
 			err = checkWidth(fragmentCount, "the coding of bucket "+bucket.Name)
 		}
 	}
@@ -149,6 +150,31 @@ func (d *draft) checkZoneRuleIsKept() error {
 		return newRefusal("%d+%d stripes would not fit with at most %d fragments in each zone, so the cluster would "+
 			"not survive the loss of one; choose more parity, or use --force",
 			settings.DataFragmentCount, settings.ParityFragmentCount, settings.ParityFragmentCount)
+	}
+	return nil
+}
+
+// checkRecodedStripesSpread refuses a re-coding of all buckets that leaves stripes concentrated, although new ones
+// survive the loss of a zone.
+func (d *draft) checkRecodedStripesSpread() error {
+	settings := d.Settings
+	if !settings.RecodesAllBuckets || !d.canSpreadOver(d.listDisksInService()) {
+		return nil
+	}
+	obstacle := d.describeZoneObstacle(settings.DataFragmentCount, settings.ParityFragmentCount)
+	if obstacle != "" {
+		return newRefusal("%s, or use --force", obstacle)
+	}
+	for _, bucket := range d.Buckets {
+		policy := bucket.RecodePolicy
+		if (policy.GetDataFragmentCount() == 0) || bucket.IsDeleted {
+			continue
+		}
+		parityCount := max(policy.ParityFragmentCount, settings.ParityFragmentCount)
+		obstacle = d.describeZoneObstacle(policy.DataFragmentCount, parityCount)
+		if obstacle != "" {
+			return newRefusal("bucket %q has its own coding: %s, or use --force", bucket.Name, obstacle)
+		}
 	}
 	return nil
 }

@@ -79,6 +79,40 @@ func TestChangeThatEndsTheZoneRuleIsRefused(t *testing.T) {
 	require.NoError(t, f.changeSettings(newObservation(), setCoding(5, 3)))
 }
 
+func TestRecodingThatLeavesStripesConcentratedIsRefused(t *testing.T) {
+	f := newMapFixture(t)
+	f.addStorageNodes(15)
+	f.changeDraft(func(d *draft) {
+		setCoding(8, 3)(d.Settings)
+		for _, node := range d.Nodes {
+			node.Zone = []string{"a", "b", "c"}[node.Id%3]
+		}
+		policy := &protocol.RecodePolicy{DataFragmentCount: 10, ParityFragmentCount: 3}
+		d.Buckets = append(d.Buckets, &protocol.Bucket{Id: 1, Name: "archive", RecodePolicy: policy})
+	})
+	startRecoding := func(dataCount, parityCount uint32) error {
+		return f.changeSettings(newObservation(), func(settings *protocol.Settings) {
+			setCoding(dataCount, parityCount)(settings)
+			settings.RecodesAllBuckets = true
+		})
+	}
+	require.Regexp(t, `re-coded as 6\+2, .*; choose the coding 6\+3`, startRecoding(4, 2))
+	require.Regexp(t, `bucket "archive" .*; choose the coding 10\+5`, startRecoding(6, 3))
+	f.changeDraft(func(d *draft) { d.Buckets[0].RecodePolicy = nil })
+	require.NoError(t, startRecoding(8, 4))
+	require.NoError(t, startRecoding(6, 3))
+
+	require.NoError(t, f.changeSettings(newObservation(), func(settings *protocol.Settings) {
+		setCoding(4, 2)(settings)
+		settings.RecodesAllBuckets = false
+	}))
+	f.changeDraft((*draft).updateZoneEpoch)
+	d := newDraft(f.Delta(0))
+	require.ErrorContains(t, d.checkCoding(4, 2), "choose the coding 6+3")
+	require.ErrorContains(t, d.checkCoding(1, 10), "needs 16 storage machines")
+	require.NoError(t, d.checkCoding(4, 3))
+}
+
 func TestStoredBoundsNarrowOnlyAfterEveryCensusBehindTheFence(t *testing.T) {
 	f := newCodingFixture(t)
 	observed := newObservation()

@@ -3,6 +3,7 @@ package control
 // This file keeps Settings.zone_epoch, and has the checks that protect the spread over zones. See docs/zones.md.
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/placement"
@@ -112,14 +113,32 @@ func (d *draft) checkReplicaZonesAfterDrain(drained *protocol.Node) error {
 
 // checkRecodingZones refuses a coding whose stripes would be concentrated, unlike those of the cluster's coding.
 func (d *draft) checkRecodingZones(dataCount, parityCount uint32) error {
-	nodes := d.listOwners(d.listDisksInService())
-	canSpread := placement.CanSpreadOverZones(nodes, d.Settings.MaxFragmentsPerRack, dataCount, parityCount)
-	if (d.Settings.ZoneEpoch != 0) && !canSpread {
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-			"the coding %d+%d does not fit with at most %d fragments in each zone, so its stripes would not survive "+
-				"the loss of one", dataCount, parityCount, parityCount)
+	obstacle := d.describeZoneObstacle(dataCount, parityCount)
+	if (d.Settings.ZoneEpoch != 0) && (obstacle != "") {
+		return newRefusal("%s", obstacle)
 	}
 	return nil
+}
+
+// describeZoneObstacle returns "" if every stored stripe can be spread over the zones once it is re-coded.
+func (d *draft) describeZoneObstacle(dataCount, parityCount uint32) string {
+	nodes := d.listOwners(d.listDisksInService())
+	maxDataCount := d.Settings.ComputeStoredBounds().ComputeMaxRecodedDataCount(dataCount)
+	canSpread := func(parityCount uint32) bool {
+		return placement.CanSpreadOverZones(nodes, d.Settings.MaxFragmentsPerRack, maxDataCount, parityCount)
+	}
+	if canSpread(parityCount) {
+		return ""
+	}
+	advice := "choose fewer data fragments or add storage servers"
+	for higherCount := parityCount + 1; maxDataCount+higherCount <= protocol.MaxStripeFragments; higherCount++ {
+		if canSpread(higherCount) {
+			advice = fmt.Sprintf("choose the coding %d+%d", maxDataCount, higherCount)
+			break
+		}
+	}
+	return fmt.Sprintf("large stripes would be re-coded as %d+%d, which does not fit with at most %d fragments in "+
+		"each zone, so they would not survive the loss of one; %s", maxDataCount, parityCount, parityCount, advice)
 }
 
 // survivesLossOf reports whether disks are all in one zone, and every shard has reported no concentrated stripe.

@@ -92,8 +92,8 @@ func (l *leader) addToCensus(census *protocol.CodingCensus, record shard.StripeR
 	if present.parityCount < settings.ParityFragmentCount {
 		census.LowParityCount++
 	}
-	target, isNeeded := l.findRecoding(record.PackID, record.Stripe)
-	if isNeeded && !record.IsRetired && fitsInStripe(record.Stripe, target) {
+	_, isNeeded := l.findRecoding(record.PackID, record.Stripe)
+	if isNeeded && !record.IsRetired {
 		census.DueCount++
 		census.DueBytes += uint64(record.Stripe.Size)
 	}

@@ -31,10 +31,8 @@ type leader struct {
 	// nextSpreadTime delays the pass after one that moved nothing. Only runSpreader uses it.
 	nextSpreadTime time.Time
 	// deadBytes is the sum over the sparse packs at their latest scan.
-	deadBytes atomic.Uint64
-	// oversizedPackCount counts the packs that the latest pass could not re-code.
-	oversizedPackCount atomic.Uint64
-	recodeProgress     recodeProgress
+	deadBytes      atomic.Uint64
+	recodeProgress recodeProgress
 
 	mutex  sync.Mutex
 	report *protocol.RepairReport

@@ -267,7 +267,7 @@ func (p *rebalancePass) rebalanceTier(ctx context.Context, deviations map[protoc
 			if protocol.AttemptID(stripe.AttemptId).UnixMilli() > newestUnixMs {
 				continue
 			}
-			err := p.limiter.WaitN(ctx, max(stripe.FragmentSize(), minMoveCostBytes))
+			err := async.WaitForTokens(ctx, p.limiter, max(stripe.FragmentSize(), minMoveCostBytes))
 			if err != nil {
 				return err
 			}

@@ -66,19 +66,19 @@ func (l *leader) findDueCoding(packID protocol.AttemptID) (_ coding, isDue bool)
 	return rule.coding, isDue
 }
 
-// findRecoding returns the coding that a pack's stripe should have and lacks.
+// findRecoding returns the coding that a pack's stripe should have and lacks. A stripe that is too large for the k of
+// its rule gets the lowest k that holds it.
 func (l *leader) findRecoding(packID protocol.AttemptID, stripe *protocol.Stripe) (_ coding, isNeeded bool) {
 	target, isDue := l.findDueCoding(packID)
 	if !isDue {
 		return coding{}, false
 	}
 	settings := l.topology.Load().view.Settings()
-	// A stripe that lacks parity gets the k that it needs, so that none keeps the cluster's tolerance low.
-	for (getStripeCoding(stripe).parityCount < settings.ParityFragmentCount) && !fitsInStripe(stripe, target) {
-		target.dataCount++
-	}
-	dataCount := settings.ChooseDataFragmentCount(int(stripe.Size), target.dataCount)
-	return target, getStripeCoding(stripe) != coding{dataCount, target.parityCount}
+	target.dataCount = max(
+		settings.ChooseDataFragmentCount(int(stripe.Size), target.dataCount),
+		protocol.ComputeMinRewrittenDataCount(stripe.Size),
+	)
+	return target, getStripeCoding(stripe) != target
 }
 
 // recodePacks makes one pass if it is due.
@@ -87,7 +87,6 @@ func (l *leader) recodePacks() error {
 	rules := l.topology.Load().getRecodeRules()
 	if len(rules) == 0 {
 		*progress = recodeProgress{}
-		l.oversizedPackCount.Store(0)
 		return nil
 	}
 	if maps.Equal(rules, progress.rules) && time.Now().Before(progress.nextPassTime) {
@@ -95,19 +94,15 @@ func (l *leader) recodePacks() error {
 	}
 	group := &rebuildGroup{leader: l, purpose: purposeRecoding}
 	defer group.waitForRebuilds()
-	var oversizedCount uint64
 	readTime, err := l.scanStripes(l.ctx, func(records []shard.StripeRecord) error {
 		for _, record := range records {
-			target, isNeeded := l.findRecoding(record.PackID, record.Stripe)
-			switch {
-			case record.IsRetired || !isNeeded:
-			case !fitsInStripe(record.Stripe, target):
-				oversizedCount++
-			default:
-				err := group.startRewrite(l.ctx, priorityMove, func() error { return l.recodePack(record.PackID) })
-				if err != nil {
-					return err
-				}
+			_, isNeeded := l.findRecoding(record.PackID, record.Stripe)
+			if record.IsRetired || !isNeeded {
+				continue
+			}
+			err := group.startRewrite(l.ctx, priorityMove, func() error { return l.recodePack(record.PackID) })
+			if err != nil {
+				return err
 			}
 		}
 		return nil
@@ -115,17 +110,9 @@ func (l *leader) recodePacks() error {
 	if err != nil {
 		return err
 	}
-	l.oversizedPackCount.Store(oversizedCount)
 	idleTime := max(idleTimePerRecodingScan*readTime, l.topology.Load().getRewriteInterval())
 	*progress = recodeProgress{rules: rules, nextPassTime: time.Now().Add(idleTime)}
 	return nil
-}
-
-// fitsInStripe reports whether the bytes of stripe fit in fragments of target, beside a header with one range.
-func fitsInStripe(stripe *protocol.Stripe, target coding) bool {
-	const maxHeaderBytes = 256
-	shareSize := protocol.ComputeFragmentSize(int(stripe.Size), int(target.dataCount))
-	return max(int(stripe.HeaderSize), maxHeaderBytes)+shareSize <= protocol.MaxFragmentBytes
 }
 
 // recodePack checks the pack again, since it may have waited for a slot.

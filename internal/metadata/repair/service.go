@@ -136,8 +136,6 @@ func (s *Service) registerMetrics() {
 	}
 	addLeaderGauge("dead_pack_bytes", "Bytes of deleted files, before parity, that the packs of the led shards hold.",
 		func(l *leader) uint64 { return l.deadBytes.Load() })
-	addLeaderGauge("oversized_packs", "Packs of the led shards that are too large for their bucket's coding.",
-		func(l *leader) uint64 { return l.oversizedPackCount.Load() })
 }
 
 // Close stops all work. Afterwards nothing reads the host's database.

@@ -56,7 +56,8 @@ func (l location) getPosition() Position { return newPosition(l.segmentID, l.dat
 func (l location) getEndPage() uint32    { return l.dataPage + countPages(int64(l.size)) }
 
 func (l location) isValid() bool {
-	return l.size > 0 && l.size <= protocol.MaxFragmentBytes && l.headerPage < l.dataPage && l.dataPage < l.getEndPage()
+	return l.size > 0 && l.size <= protocol.MaxRewrittenFragmentBytes &&
+		l.headerPage < l.dataPage && l.dataPage < l.getEndPage()
 }
 
 func appendLocation(encoded []byte, l location) []byte {

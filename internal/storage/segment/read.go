@@ -15,7 +15,7 @@ type BlockRange struct {
 	ByteOffset, ByteCount uint32
 }
 
-var allBlocks = BlockRange{Count: protocol.MaxFragmentBytes / checksum.BlockSize}
+var allBlocks = BlockRange{Count: protocol.MaxRewrittenFragmentBytes / checksum.BlockSize}
 
 // locate returns the range's extent in the segment. size is not positive if the range is empty.
 func (r BlockRange) locate(l location) (offset, size int64) {

@@ -48,6 +48,16 @@ func TestStoreOnRealFileSystem(t *testing.T) {
 	testutil.RequireCode(t, protocol.Code_DISK_OFFLINE, store.Delete(listIDs(fragments[0])))
 }
 
+func TestFragmentAboveTheCommitLimitIsStored(t *testing.T) {
+	memory := filesystem.NewMemory()
+	store := openTestStore(t, memory)
+	size := protocol.MaxRewrittenFragmentBytes
+	fragments := []Fragment{newFragment(1, size), newFragment(2, size)}
+	require.NoError(t, errors.Join(writeAll(store, fragments...)...))
+	require.NoError(t, store.Close())
+	requirePresence(t, openTestStore(t, memory), true, fragments...)
+}
+
 func TestOpenRefusesForeignDirectories(t *testing.T) {
 	original := filesystem.NewMemory()
 	store := openTestStore(t, original)
@@ -93,7 +103,8 @@ func TestWriteRefusesInvalidFragments(t *testing.T) {
 		corrupt := newFragment(2, 70_000)
 		shortTable.ChecksumTable = shortTable.ChecksumTable[:checksum.EntrySize]
 		corrupt.Data[69_999] ^= 1
-		results := writeAll(store, newFragment(3, 0), newFragment(4, protocol.MaxFragmentBytes+1), shortTable, corrupt)
+		oversized := newFragment(4, protocol.MaxRewrittenFragmentBytes+1)
+		results := writeAll(store, newFragment(3, 0), oversized, shortTable, corrupt)
 		for _, err := range results[:3] {
 			testutil.RequireCode(t, protocol.Code_INVALID_ARGUMENT, err)
 		}

@@ -79,10 +79,10 @@ func (s *Store) checkWrite(fragment Fragment) error {
 
 func validateFragment(fragment Fragment) error {
 	size := len(fragment.Data)
-	if size == 0 || size > protocol.MaxFragmentBytes {
+	if size == 0 || size > protocol.MaxRewrittenFragmentBytes {
 		return protocol.Errorf(
 			protocol.Code_INVALID_ARGUMENT, "fragment %s has %d bytes, expected 1 to %d", fragment.ID, size,
-			protocol.MaxFragmentBytes,
+			protocol.MaxRewrittenFragmentBytes,
 		)
 	}
 	if len(fragment.ChecksumTable) != getTableSize(size) {
@@ -101,7 +101,7 @@ func validateFragment(fragment Fragment) error {
 type lane struct {
 	requests                []writeRequest
 	queuedBytes, limitBytes int
-	// commitLimitBytes bounds the data of one commit.
+	// commitLimitBytes bounds the data of a commit with several fragments.
 	commitLimitBytes int
 	// servedBytes is the finishBytes of the latest request taken, and finishBytesByKey that of each key's last one.
 	servedBytes      int64
@@ -134,7 +134,7 @@ func (l *lane) takeRequests(taken []writeRequest) []writeRequest {
 	var count, totalBytes int
 	for ; count < len(l.requests); count++ {
 		request := &l.requests[count]
-		if totalBytes+request.getPaddedSize() > l.commitLimitBytes {
+		if (count > 0) && (totalBytes+request.getPaddedSize() > l.commitLimitBytes) {
 			break
 		}
 		totalBytes += request.getPaddedSize()
