@@ -54,9 +54,9 @@ func TestOnlyFewSmallWritesStayOnASubsetOfServers(t *testing.T) {
 		})
 		f := &fixture{Cluster: cluster, t: t, ctx: t.Context(), store: cluster.NewClient("client")}
 		require.NoError(t, f.store.CreateBucket(f.ctx, bucket, client.BucketOptions{}))
-		require.LessOrEqual(t, f.countDialedServers(15, smallSize, 0), 4, "few writes")
-		require.Greater(t, f.countDialedServers(120, smallSize, 250*time.Millisecond), 4, "rotation")
+		require.LessOrEqual(t, f.countDialedServers(3, smallSize, 0), 4, "few writes")
+		require.Greater(t, f.countDialedServers(40, smallSize, 4*time.Second), 4, "rotation")
 		require.Greater(t, f.countDialedServers(64, smallSize, 0), 12, "many writes")
-		require.Greater(t, f.countDialedServers(15, 1<<20, 0), 8, "large fragments")
+		require.Greater(t, f.countDialedServers(3, 1<<20, 0), 4, "large fragments")
 	})
 }

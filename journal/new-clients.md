@@ -22,8 +22,12 @@ A handshake costs both ends together 1.4 ms if it is resumed, and 1.7 ms otherwi
 | A random set of servers for each client | Not built. It needs its own rules for racks, zones, classes and free space, and a fallback when they fail. |
 | Repeat the picker's random numbers | **Kept.** Each fragment index has a seed. A pick has the same distribution and rules as before, and an excluded disk is followed by the next draw. |
 
-The subset does not depend on what is written, so the expected use of each disk is unchanged. It serves only 4 stripes a second: if 3,000 busy clients each used five of 240 servers,
+The subset does not depend on what is written, so the expected use of each disk is unchanged. It serves only a light client: if 3,000 busy clients each used five of 240 servers,
 a server would have 62 ± 8 of them, and the busiest a third more than the mean. Replacements and hedges go to any server, as before.
+
+The first limits were 4 stripes a second, 32 at once, and a rotation after 16. One client then filled a nearly empty cluster so unevenly that some disks looked newly added,
+and `TestAddedServerDoesNotKeepNearlyEmptyClusterRebalancing` moved 531 fragments. With one stripe in 4 s, 8 at once and a rotation after 4, it moves 28, the added disk's share.
+The results below have the first limits. A client there writes three stripes on average.
 
 ## Failed
 

@@ -12,11 +12,12 @@ import (
 )
 
 const (
-	// These bound the load that one client concentrates on its subset. The stripes above them go to random servers.
-	subsetStripesPerSecond = 4
-	subsetStripeBurst      = 32
+	// These bound the data that one client concentrates on its subset, which would otherwise unbalance nearly empty
+	// disks. The stripes above them go to random servers.
+	subsetStripesPerSecond = 0.25
+	subsetStripeBurst      = 8
 	// One fragment's server is replaced after each stripesPerRotation stripes.
-	stripesPerRotation = 16
+	stripesPerRotation = 4
 )
 
 // writeSubset rotates the servers to which a client writes its small stripes.
