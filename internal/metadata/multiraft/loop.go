@@ -39,6 +39,7 @@ type eventLoop struct {
 	leaseTick         int64 // the last tick at which the host had its lease
 	truncation        truncationState
 	snapshotAdmission snapshotAdmission
+	catchUpQueue      catchUpQueue
 
 	witnessRequests witnessRequests
 	responseBuffer  incomingMessage
@@ -121,12 +122,13 @@ func (l *eventLoop) processEvents() {
 		if (g == nil) || (g.ReplicaID != m.to) {
 			continue
 		}
-		if g.node != nil {
+		if (g.node != nil) && !l.catchUpQueue.deferResponse(g, m) {
 			l.receiveMessage(g, m)
-		} else if g.damage != nil {
+		} else if (g.node == nil) && (g.damage != nil) {
 			l.requestSnapshot(g, m)
 		}
 	}
+	l.serveCatchUpQueue()
 }
 
 // failRequests completes everything that is pending when the loop stops.

@@ -228,7 +228,7 @@ func (g *Group) HasCachedEntries() bool { return len(g.cache) > 0 }
 // EvictEntries removes the synced entries up to and including index from the cache.
 func (g *Group) EvictEntries(index uint64) {
 	index = min(index, g.getLastIndexBefore(g.log.syncedEnd+1))
-	firstCached := g.getFirstCachedIndex()
+	firstCached := g.GetFirstCachedIndex()
 	if index >= firstCached {
 		count := index - firstCached + 1
 		g.log.cachedBytes -= countCachedBytes(g.cache[:count])
@@ -236,7 +236,8 @@ func (g *Group) EvictEntries(index uint64) {
 	}
 }
 
-func (g *Group) getFirstCachedIndex() uint64 { return g.GetLastIndex() + 1 - uint64(len(g.cache)) }
+// GetFirstCachedIndex returns the index from which Entries performs no I/O.
+func (g *Group) GetFirstCachedIndex() uint64 { return g.GetLastIndex() + 1 - uint64(len(g.cache)) }
 
 func countCachedBytes(entries []*raftpb.Entry) (total int) {
 	for _, entry := range entries {
@@ -279,7 +280,7 @@ func (g *Group) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 			high = index
 		}
 	}
-	firstCached := g.getFirstCachedIndex()
+	firstCached := g.GetFirstCachedIndex()
 	if low >= firstCached {
 		return slices.Clip(g.cache[low-firstCached : high-firstCached]), nil
 	}

@@ -23,7 +23,7 @@ func (g *Group) GetRange(low, high uint64) (Range, error) {
 	}
 	copied := &Group{Replica: g.Replica, log: &Log{options: g.log.options}, truncatedIndex: low - 1}
 	copied.locations = slices.Clone(g.locations[low-g.truncatedIndex-1 : high-g.truncatedIndex-1])
-	firstCached := g.getFirstCachedIndex()
+	firstCached := g.GetFirstCachedIndex()
 	if high > firstCached {
 		copied.cache = g.cache[max(low, firstCached)-firstCached : high-firstCached]
 	}
