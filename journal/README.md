@@ -167,6 +167,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Bottlenecks on the way to 240 servers](fleet.md)
 - [The fleet's rate, and the tail that remains](fleet-tail.md)
 - [The full cluster with a key for each client](full-fleet.md)
+- [The fleet's tail: three releases on the same machines](fleet-comparison.md)
 - [Costs that are products, on the way to 24,000 disks](thousand-servers.md)
 - [A compact map, cached on disk](client-map.md)
 - [Changing the coding, the rack rule and the replica count online](online-settings.md)
