@@ -103,6 +103,16 @@ func TestAuditedBucketRecordsNativeRequests(t *testing.T) {
 		require.Equal(f, []string{
 			"refuse restricted@user delete_bucket AccessDenied", "refuse user@user update_bucket AccessDenied",
 		}, readNewRecords())
+		for _, sendRequest := range []func() error{
+			func() error { return getError(outsider.Watch(f.Context(), "runs", client.WatchOptions{})) },
+			func() error { return outsider.DeleteBucket(f.Context(), "runs") },
+			func() error {
+				return outsider.UpdateBucket(f.Context(), "runs", client.BucketUpdate{AuditsReads: new(false)})
+			},
+		} {
+			require.ErrorIs(f, sendRequest(), client.ErrBucketNotFound)
+			require.Equal(f, []string{"refuse outsider@user AccessDenied"}, readNewRecords())
+		}
 		f.setReadAudit(false)
 		sendRequests("seq1/after")
 		require.Equal(f, []string{"update_bucket operator@user"}, readNewRecords())

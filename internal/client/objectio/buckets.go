@@ -165,7 +165,7 @@ func (c *Client) tryBucketUpdate(
 	ctx context.Context, name string, update BucketUpdate,
 ) (knownView *clustermap.View, err error) {
 	err = c.changeBuckets(ctx, protocol.Method_UPDATE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
-		bucket, err := findChangedBucket(ctx, view, name)
+		bucket, err := c.findChangedBucket(ctx, view, name)
 		knownView = view
 		request := &protocol.UpdateBucketRequest{
 			BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), IsRangeGuardDisabled: update.IsRangeGuardDisabled,
@@ -185,21 +185,25 @@ func (c *Client) tryBucketUpdate(
 }
 
 // findChangedBucket is FindBucket, but prefers a bucket or tombstone that an earlier try of the change has reached.
-func findChangedBucket(ctx context.Context, view *clustermap.View, name string) (*protocol.Bucket, error) {
+func (c *Client) findChangedBucket(ctx context.Context, view *clustermap.View, name string) (*protocol.Bucket, error) {
 	changeID := protocol.GetBucketChangeID(ctx)
 	for _, bucket := range view.Buckets() {
 		if (bucket.Name == name) && (bucket.FindChange(changeID) != nil) {
 			return bucket, nil
 		}
 	}
-	return FindBucket(view, name)
+	bucket, err := FindBucket(view, name)
+	if err != nil {
+		c.reportMissingBucket(ctx, view, name, "")
+	}
+	return bucket, err
 }
 
 // DeleteBucket deletes a bucket, or fails with ErrBucketNotEmpty.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {
 	return WrapError("delete bucket", name, "",
 		c.changeBuckets(ctx, protocol.Method_DELETE_BUCKET, func(view *clustermap.View) (rpc.Message, error) {
-			bucket, err := findChangedBucket(ctx, view, name)
+			bucket, err := c.findChangedBucket(ctx, view, name)
 			return &protocol.DeleteBucketRequest{
 				BucketId: bucket.GetId(), KnownEpoch: view.Epoch(), ChangeId: protocol.GetBucketChangeID(ctx),
 			}, err
@@ -257,6 +261,9 @@ func (c *Client) GetBucket(ctx context.Context, name string) (BucketInfo, error)
 	var bucket *protocol.Bucket
 	if err == nil {
 		bucket, err = FindBucket(view, name)
+		if err != nil {
+			c.reportMissingBucket(ctx, view, name, "")
+		}
 	}
 	if err != nil {
 		return BucketInfo{}, WrapError("get bucket", name, "", err)
