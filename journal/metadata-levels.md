@@ -142,3 +142,5 @@ Half the total writes would need about 1,550 bytes of tables per put. Only a lar
 - The receiver checks the order and range of every row, as before. The skipped checks match only keys with tag 0. Each table is synced before its ingestion.
 
 **Review.** A model that had not written the code read the levels, without the optional filter, and the pipelined stream against these points, and found no defect.
+Another model compared the constant filter with Pebble's `MayContain`: one line of 64 set bytes matches every hash, the policy keeps Pebble's name, and the store's size is initialized before
+the database opens. It found no defect. It did not open such a store with the v0.4.0 binary, or check the measurements.
