@@ -14,10 +14,11 @@ import (
 // Every replica writes the audit records of the entries that it applies, so no record depends on one server.
 
 func openAuditLog(options Options) (*auditlog.Log, error) {
-	directory := cmp.Or(options.AuditLogDirectory, options.FS.PathJoin(options.Directory, "audit"))
+	defaultDirectory := options.FS.PathJoin(options.Directory, "audit")
+	directory := cmp.Or(options.AuditLogDirectory, defaultDirectory)
 	log, err := auditlog.Open(auditlog.Options{
 		FS: options.FS, Directory: directory, ServerName: options.Node.Name, MaxStreamBytes: options.AuditLogBytes,
-		Logger: options.Logger, Registerer: options.Registerer,
+		FallbackDirectory: defaultDirectory, Logger: options.Logger, Registerer: options.Registerer,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the audit log in %s: %w", directory, err)

@@ -58,6 +58,8 @@ const (
 type Options struct {
 	FS        vfs.FS
 	Directory string
+	// FallbackDirectory receives the reads that are still unwritten when the log closes. It may equal Directory.
+	FallbackDirectory string
 	// ServerName begins the IDs of the records that no log entry identifies.
 	ServerName string
 	// MaxStreamBytes bounds the files of each stream. 0 selects the default.
@@ -70,6 +72,8 @@ type Options struct {
 type Log struct {
 	writers map[Stream]*streamWriter
 	cancel  context.CancelFunc
+	// fallbackDirectory is Options.FallbackDirectory.
+	fallbackDirectory string
 	// refusedReadCount counts the failures of AppendReads.
 	refusedReadCount prometheus.Counter
 }
@@ -90,7 +94,7 @@ func Open(options Options) (*Log, error) {
 		Help: "Audit records that this server did not write, because its log was blocked or failed.",
 	}, []string{"stream"})
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &Log{writers: map[Stream]*streamWriter{}, cancel: cancel}
+	l := &Log{writers: map[Stream]*streamWriter{}, cancel: cancel, fallbackDirectory: options.FallbackDirectory}
 	l.refusedReadCount = promauto.With(options.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "cpstore_audit_log_refused_reads_total",
 		Help: "Requests that this server refused because it could not record their reads.",
@@ -115,9 +119,10 @@ func Open(options Options) (*Log, error) {
 // AppendRecord takes ownership of record, and does not block.
 func (l *Log) AppendRecord(stream Stream, record *Record) { l.writers[stream].enqueueRecord(record) }
 
-// Close writes the queued records, but waits for closeTimeout at most.
+// Close writes the queued records, but waits for each of its two directories for closeTimeout at most.
 func (l *Log) Close() {
 	l.cancel()
+	defer l.saveUnwrittenReads()
 	timeout := time.After(closeTimeout)
 	for _, writer := range l.writers {
 		select {
@@ -150,6 +155,8 @@ type streamWriter struct {
 	lastSequence uint64
 	// isRetrying is set while the stream Reads repeats a failed write.
 	isRetrying bool
+	// unsyncedReads holds the records that the stream Reads has taken from queue, until they are synced.
+	unsyncedReads []*Record
 	// queuedBatch is nil while queue is empty. writtenBatch is its predecessor, which may be done.
 	// Only runWrites assigns writtenBatch, and reads it without mutex.
 	queuedBatch, writtenBatch *batch
@@ -184,6 +191,13 @@ func (w *streamWriter) takeRecords() []*Record {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	records := w.queue
+	if w.stream == Reads {
+		if len(w.unsyncedReads) > 0 {
+			// Close has ended the retries of the previous batch, and saves the queue too.
+			return nil
+		}
+		w.unsyncedReads = records
+	}
 	w.queue = nil
 	w.queuedBytes = 0
 	w.writtenBatch = w.queuedBatch
@@ -218,10 +232,9 @@ func (w *streamWriter) flushQueue(ctx context.Context) {
 	}
 	defer close(w.writtenBatch.done)
 	err := w.tryWrite(records)
-	if (err != nil) && (w.stream == Reads) {
-		err = w.retryWrite(ctx, records)
-	}
-	if err != nil {
+	if w.stream == Reads {
+		w.finishReads(ctx, records, err)
+	} else if err != nil {
 		w.droppedCount.Add(float64(len(records)))
 	}
 }

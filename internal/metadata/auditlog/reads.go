@@ -2,6 +2,9 @@ package auditlog
 
 import (
 	"context"
+	"math"
+	"os"
+	"slices"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
@@ -42,28 +45,64 @@ func (w *streamWriter) checkWritableLocked() error {
 	return nil
 }
 
-// retryWrite repeats a failed batch until it succeeds or ctx ends.
-func (w *streamWriter) retryWrite(ctx context.Context, records []*Record) error {
-	w.setRetrying(true)
-	for {
-		err := async.Sleep(ctx, retryInterval)
-		if err != nil {
-			return err
+// IsRefusingReads reports whether the stream Reads is failing or blocked. A full queue does not count.
+func (l *Log) IsRefusingReads() bool {
+	w := l.writers[Reads]
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	err := w.checkWritableLocked()
+	return (err != nil) && (protocol.GetCode(err) == protocol.Code_UNAVAILABLE)
+}
+
+// finishReads follows a batch's first write, whose result is writeErr. It repeats a failed one until it succeeds or
+// ctx ends.
+func (w *streamWriter) finishReads(ctx context.Context, records []*Record, writeErr error) {
+	for writeErr != nil {
+		w.mutex.Lock()
+		w.isRetrying = true
+		w.mutex.Unlock()
+		if async.Sleep(ctx, retryInterval) != nil {
+			return
 		}
 		// These files hold only copies of records, and one set for each try would evict the earlier files.
 		for _, path := range w.files.createdPaths {
 			_ = w.files.fs.Remove(path) // A remaining file only repeats some IDs.
 		}
-		err = w.tryWrite(records)
-		if err == nil {
-			w.setRetrying(false)
-			return nil
-		}
+		writeErr = w.tryWrite(records)
 	}
-}
-
-func (w *streamWriter) setRetrying(isRetrying bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.isRetrying = isRetrying
+	w.isRetrying = false
+	w.unsyncedReads = nil
+}
+
+// saveUnwrittenReads writes the records that the stream Reads has not synced to fallbackDirectory.
+func (l *Log) saveUnwrittenReads() {
+	w := l.writers[Reads]
+	w.mutex.Lock()
+	records := slices.Concat(w.unsyncedReads, w.queue)
+	w.mutex.Unlock()
+	if len(records) == 0 {
+		return
+	}
+	// Its maxBytes evicts no file.
+	files := fileSeries{fs: w.files.fs, directory: l.fallbackDirectory, stream: Reads, maxBytes: math.MaxInt64}
+	fallback := &streamWriter{idPrefix: w.idPrefix, files: files}
+	result := make(chan error, 1)
+	go func() {
+		defer fallback.files.closeFile()
+		result <- fallback.writeRecords(records)
+	}()
+	err := os.ErrDeadlineExceeded
+	select {
+	case err = <-result:
+	case <-time.After(closeTimeout):
+	}
+	logger := w.logger.With("record_count", len(records), "directory", l.fallbackDirectory)
+	if err != nil {
+		w.droppedCount.Add(float64(len(records)))
+		logger.Error("unwritten audit records of reads are lost", "error", err)
+		return
+	}
+	logger.Warn("saved the unwritten audit records of reads")
 }

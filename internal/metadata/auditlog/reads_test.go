@@ -4,6 +4,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -51,6 +52,39 @@ func TestBlockedLogRefusesReads(t *testing.T) {
 			f.writeKeys(Reads, "blocked")
 			fillLog(f)
 			require.Equal(f, expectedCode, protocol.GetCode(f.log.AppendReads(&Record{Key: "refused"})))
+		})
+	}
+}
+
+func TestCloseSavesUnwrittenReads(t *testing.T) {
+	for _, isBlocked := range []bool{false, true} {
+		runWithLog(t, func(f *fixture) {
+			unblocked := make(chan struct{})
+			defer close(unblocked)
+			f.fs.SetFaultHook(func(_ filesystem.Operation, name string) error {
+				if !strings.HasPrefix(name, "/audit") {
+					return nil
+				}
+				time.Sleep(syncInterval)
+				if isBlocked {
+					<-unblocked
+				}
+				return syscall.ENOSPC
+			})
+			require.NoError(f, f.log.AppendReads(&Record{Key: "taken"}))
+			synctest.Wait()
+			require.NoError(f, f.log.AppendReads(&Record{Key: "queued"}))
+			time.Sleep(2 * blockedTimeout)
+			require.True(f, f.log.IsRefusingReads())
+			f.log.Close()
+
+			names, err := f.fs.List("/fallback")
+			require.NoError(f, err)
+			require.Len(f, names, 1)
+			lines, err := filesystem.ReadFile(f.fs, "/fallback/"+names[0])
+			require.NoError(f, err)
+			require.Regexp(f, `^\{.*"key":"taken".*\}\n\{.*"key":"queued".*\}\n$`, string(lines))
+			f.fs.SetFaultHook(nil)
 		})
 	}
 }

@@ -21,6 +21,10 @@ func TestEachRuleOfAuditedReadsHasAFailingTest(t *testing.T) {
 			substitution{logPath, "w.isRetrying || isBlocked", "isBlocked"},
 			"./test/access", "TestReadsAreRefusedWhileTheirLogFails",
 		},
+		"unwritten-reads": {
+			substitution{logPath, "slices.Concat(w.unsyncedReads, w.queue)", "slices.Concat(w.queue)"},
+			"./internal/metadata/auditlog", "TestCloseSavesUnwrittenReads",
+		},
 		"files-of-retries": {
 			substitution{logPath, "w.files.fs.Remove(path)", "path"},
 			"./internal/metadata/auditlog", "TestRetriesOfReadsEvictNoRecord",
