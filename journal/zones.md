@@ -18,7 +18,7 @@ With a coding that does not fit, such as 8+3 in three zones, every stripe would 
 The picker's limit is m, raised until the usable zones hold the stripe: 5 for 6+3 in two zones. With a fixed limit, the last three fragments of each put during an outage would each search all disks.
 The lowest possible limit was rejected too: with five zones it is 2, which gives a tiny zone a fragment of every stripe.
 
-A hedge after 10 ms that left its zone would make a healthy cluster unable to survive that zone's loss. So it waits 0.3 s more, unless the client has just waited for that zone.
+A hedge after 10 ms that left its zone would make a healthy cluster unable to survive that zone's loss. So it waits 0.3 s more, unless the client [knows the zone as silent](#a-silent-zone).
 On a machine at a load average above 200, where p99 was over 1 s without any fault, a few stripes were concentrated at every poll for a minute. The status said so, which is the intended failure.
 
 ## The witnesses
@@ -39,8 +39,37 @@ It ends the outage in which a rack failed just after another had returned or dur
 - At first every put waited those 0.3 s until the map had the zone as down. With 45 servers that took at most 1.1 s, because a client soon knows each silent server. With 999 on an idle machine, the longest operation took 5.1, 5.0 and 6.1 s,
   and 44, 124 and 214 of 28,000 were refused as overloaded: the client's admission window takes a latency above 150 ms for congestion. A client now remembers the silent zone until it answers (`TestLargeSilentZoneFailsNoPut`).
 - That fix ended the refusals, and p99 fell from 2.2, 2.1 and 2.4 s to 0.46, 1.56 and 0.41 s, in shorter runs on a host that was contended in the last two. The longest operation still took 5.2, 4.4 and 4.0 s.
-  That is about the time until the map has the zone as down, so some operation still waits for the map. It is not known whether it is a get or a put. A stripe's limit of k+m hedges and the hedge budget are the first suspects.
-  The figures for a killed zone, and those with 45 servers, are from before the fix. A run with 450 servers on 8 loaded cores failed two thirds of its operations; it was already slow without a fault, and was not analysed.
+  The [next section](#a-silent-zone) has the causes.
+
+## A silent zone
+
+The longest operation took about as long as the map needed to mark the zone down. The suspects were the limit of k+m hedges, dials, and the witnesses and leaders in that zone. All three were wrong: a failover took 0.45 s in each simulation.
+A simulation that paused 100 or 200 storage servers at one instant showed no delay above 0.53 s. It lacked two things.
+
+**A real outage has a start.** With the pauses spread over 0.1 s, traces showed single puts that stayed in `write_fragments` for 2.2 s. The zone had stored one of their fragments, and that answer exempted it for the rest of the put.
+It was the only zone below its limit, so each hedge returned to it. An answer now discounts only the writes that had started by then (`TestPutLeavesAZoneThatFailsAfterItsFirstAnswer`). The same holds for a rack.
+
+**Real servers differ in latency.** Every get hedged two or three fragments, and every put three. A hedge is refunded only when its operation ends, so operations queued for the budget, and the admission windows shrank.
+The memory of a silent zone served only puts, and spared them only the wait, not the hedges. It had been fixed once already, so `zoneMonitor` replaces it: one state for reads and writes, which any answer ends.
+
+Longest operation in three runs of simulated time, in seconds, with the first fix in both. 300 storage servers, 6+3, two clients with 125 operations a second each, and an exponentially distributed delay to each server:
+
+| Mean delay; longest dial | Each operation hedges | The client avoids the zone |
+|---|---|---|
+| 5 ms; 30 ms | 1.5; 1.2; 1.6 | 0.52; 0.49; 0.53 |
+| 30 ms; 100 ms | 4.8; 4.4; 5.5 | 1.1; 1.5; 1.0 |
+
+- Reads avoid the zone after 0.1 s, which is below the admission windows' 0.15 s, and after the first probe. A wrong verdict costs them only a decoding.
+- It would cost a put a concentrated stripe, so puts also need one that has waited 0.3 s for that zone alone.
+- Probes are requests of their own. As a probe, a put takes 0.3 s, and a get is hedged and cancelled before a distant zone can answer.
+- Exempting such hedges from the budget was not built, for [the earlier reason](hedging.md#third-design-one-budget-without-a-bypass), and since each operation would still take two rounds.
+
+**Safety.** The monitor only orders the sources of a read, and restricts the first tries of a pick. A read still asks every fragment before it fails, and the last try of a pick avoids nothing. The leader validates and marks each stripe as before.
+
+**Cost at 1,000 servers with one down.** Its late request starts a silence, which the next answer from its zone ends. A client without one for 50 ms sends one probe. With a silent zone, each active client sends two a second.
+
+**450 servers on 8 cores** cannot carry 1,000 operations a second: without a fault, p99 was 2.1 s, and the longest operation waited for admission. With a paused zone, before the monitor, 65% were refused as overloaded.
+With 270 servers and 250 operations a second on those cores, the longest took 1.4 s. Both are single runs on a loaded machine.
 
 ## Review
 

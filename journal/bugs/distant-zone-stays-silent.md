@@ -8,4 +8,6 @@ Found by the tester of zones and settings, a model. A proxy delayed one zone's a
 
 **Cost.** While a zone is silent and not yet down in the map, a client delays about one put a second by 0.3 s.
 
+Probes have since [replaced](../zones.md#a-silent-zone) that record and its cost.
+
 **Test.** `TestDistantZoneIsUsedAgainAfterAStall`.

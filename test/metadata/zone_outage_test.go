@@ -3,6 +3,7 @@ package metadata_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"slices"
 	"sync"
@@ -15,15 +16,17 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
+// useLargeZones gives each zone more servers than a few operations contact.
+func useLargeZones(options *simcluster.Options) {
+	useThreeZones(options)
+	options.StorageCount = 60
+	options.MetadataCount = 3
+}
+
 // The zone's first server stores its fragment, and the others are silent from then on. Only the client is cut off, so
 // the map marks no server down. The timeout is in simulated time.
 func TestPutLeavesAZoneThatFailsAfterItsFirstAnswer(t *testing.T) {
-	configure := func(options *simcluster.Options) {
-		useThreeZones(options)
-		options.StorageCount = 60
-		options.MetadataCount = 3
-	}
-	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+	runSimulation(t, useLargeZones, func(t *testing.T, f *fixture) {
 		zoneHosts := listHostNames(f.listZoneServers("zone-1")[1:]...)
 		clientConfig := f.NewClientConfig("writer")
 		dial := clientConfig.Dial
@@ -49,5 +52,46 @@ func TestPutLeavesAZoneThatFailsAfterItsFirstAnswer(t *testing.T) {
 			return getZone(name) != "zone-1"
 		})
 		require.Len(t, zoneHolders, 1)
+	})
+}
+
+func TestOperationsAvoidASilentZoneUntilItAnswersAProbe(t *testing.T) {
+	runSimulation(t, useLargeZones, func(t *testing.T, f *fixture) {
+		f.putFullStripes("before-", 20)
+		countZoneFragments := func(key string) int {
+			return len(slices.DeleteFunc(f.listStripeNodes(key), func(name string) bool {
+				return getZone(name) != "zone-1"
+			}))
+		}
+		zoneHosts := listHostNames(f.listZoneServers("zone-1")[1:]...)
+		f.separateHosts([]string{"client"}, zoneHosts)
+		f.putObject("first", 200_000)
+
+		hedgeCount := f.store.GetStats().HedgeCount
+		f.requireContents()
+		for index := range 30 {
+			key := fmt.Sprint("during-", index)
+			f.putObject(key, 200_000)
+			require.Zero(t, countZoneFragments(key))
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.Equal(t, hedgeCount, f.store.GetStats().HedgeCount)
+
+		// The silence lasts 2 s without operations, so only a probe can end it.
+		f.Network.Heal()
+		time.Sleep(time.Second)
+		f.putObject("after", 200_000)
+		require.Equal(t, 2, countZoneFragments("after"))
+	})
+}
+
+func TestIdleClientStopsProbingASilentZone(t *testing.T) {
+	runSimulation(t, useLargeZones, func(t *testing.T, f *fixture) {
+		f.separateHosts([]string{"client"}, listHostNames(f.listZoneServers("zone-1")[1:]...))
+		f.putObject("key", 200_000)
+		time.Sleep(10 * time.Second)
+		dialCount := f.store.GetStats().DialCount
+		time.Sleep(10 * time.Second)
+		require.Equal(t, dialCount, f.store.GetStats().DialCount)
 	})
 }

@@ -33,6 +33,7 @@ type call struct {
 	fragmentIndex int
 	diskID        protocol.DiskID
 	nodeID        protocol.NodeID
+	zone          string
 	fragmentID    protocol.FragmentID
 	startedAt     time.Time
 	pending       *rpc.Pending
@@ -79,6 +80,7 @@ func (c *call) hasServerFailed() bool {
 type batch struct {
 	pool      *rpc.Pool
 	tracker   *tracker
+	zones     *zoneMonitor
 	startedAt time.Time
 	// deadline, unless zero, lets servers drop the requests that are still queued then.
 	deadline time.Time
@@ -102,8 +104,9 @@ type batch struct {
 	isClosed     bool
 }
 
-func (b *batch) initialize(pool *rpc.Pool, tracker *tracker, callCount, requestBytes int) {
-	b.pool = pool
+func (b *batch) initialize(transfer *Transfer, tracker *tracker, callCount, requestBytes int) {
+	b.pool = transfer.router.Pool()
+	b.zones = transfer.zones
 	b.tracker = tracker
 	b.startedAt = time.Now()
 	b.requestBytes = requestBytes
@@ -126,7 +129,7 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 		)
 		return
 	}
-	started.nodeID = node.Id
+	started.nodeID, started.zone = node.Id, node.Zone
 	request.Deadline = b.deadline
 	request.CallLog = b.callLog
 	started.pending = b.pool.Start(node.Address, request, func(payload *buffer.Buffer, err error) {
@@ -136,6 +139,9 @@ func (b *batch) start(view *clustermap.View, started *call, request rpc.Request)
 }
 
 func (b *batch) complete(completed *call, payload *buffer.Buffer, err error) {
+	if err == nil {
+		b.zones.recordAnswer(completed.zone)
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed {
@@ -195,6 +201,15 @@ func (b *batch) isStraggler(transfer *Transfer, view *clustermap.View, assessed 
 	}
 	isDown := transfer.getHealth(view, b.tracker, assessed.diskID) == down
 	return age >= b.tracker.getHedgeDelay(b.requestBytes, isDown)
+}
+
+// reportStragglers passes the zones of all stragglers to the monitor, also of those that the budget does not cover.
+func (b *batch) reportStragglers(transfer *Transfer, view *clustermap.View) {
+	for _, call := range b.calls {
+		if (call.zone != "") && b.isStraggler(transfer, view, call) {
+			b.zones.recordLateCall(call.zone)
+		}
+	}
 }
 
 // acquireBudget reports whether the operation may send requestCount extra requests, and charges them.

@@ -107,7 +107,7 @@ func (t *Transfer) newReading(
 	requestBytes := min(r.blockCount*checksum.BlockSize, r.stripe.FragmentSize()-r.firstBlock*checksum.BlockSize)
 	requestBytes = cmp.Or(r.byteCount, requestBytes)
 	r.isTiered = t.getPickers().primary.IsTiered()
-	r.initialize(r.transfer.router.Pool(), r.selectTracker(), r.required.CountFragments(), requestBytes)
+	r.initialize(t, r.selectTracker(), r.required.CountFragments(), requestBytes)
 	r.callLog = tracing.NewCallLog(ctx)
 	deadline, _ := ctx.Deadline()
 	r.deadline = cmp.Or(deadline, r.startedAt.Add(r.transfer.Timeout))
@@ -209,6 +209,7 @@ func (r *reading) startReads() {
 
 // hedgeStragglers stops expecting slow reads, so that other sources are asked.
 func (r *reading) hedgeStragglers() {
+	r.reportStragglers(r.transfer, r.view)
 	for _, straggler := range r.calls {
 		hasUnusedSource := (r.started | r.received).CountFragments() < len(r.blocks)
 		if !hasUnusedSource || !r.isStraggler(r.transfer, r.view, straggler) {

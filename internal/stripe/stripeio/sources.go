@@ -75,6 +75,14 @@ type source struct {
 	cost float64
 }
 
+// getDiskHealth is Transfer.getHealth, with the disks of a silent zone as down.
+func (r *reading) getDiskHealth(diskID protocol.DiskID) health {
+	if r.zones.isAvoidedByReads(r.view.NodeByDisk(diskID).GetZone()) {
+		return down
+	}
+	return r.transfer.getHealth(r.view, r.tracker, diskID)
+}
+
 // acceptsParity reports whether any k fragments cost the same requests as the required ones. For a bulk read that
 // counts only if it is hot, since decoding costs CPU time in proportion to its size.
 func (r *reading) acceptsParity() bool {
@@ -94,7 +102,7 @@ func (r *reading) appendUsualSources(sources []source) []source {
 		if !r.required.HasIndex(index) {
 			continue
 		}
-		isHealthy := r.transfer.getHealth(r.view, r.tracker, diskID) == healthy
+		isHealthy := r.getDiskHealth(diskID) == healthy
 		if !isHealthy || r.isOnHardDisk(index) || !r.tracker.hasUsualLatency(r.view.Disk(diskID).NodeId) {
 			return sources[:0]
 		}
@@ -133,7 +141,7 @@ func (r *reading) appendSources(sources []source, candidates protocol.FragmentSe
 func (r *reading) chooseSource(fragmentIndex int) source {
 	chosen := source{
 		fragmentIndex: fragmentIndex,
-		health:        r.transfer.getHealth(r.view, r.tracker, r.stripe.DiskIds[fragmentIndex]),
+		health:        r.getDiskHealth(r.stripe.DiskIds[fragmentIndex]),
 		cost:          rand.Float64(),
 	}
 	// A cache could not be filled from a failed disk.
@@ -145,7 +153,7 @@ func (r *reading) chooseSource(fragmentIndex int) source {
 	}
 	cacheNode := r.caches.GetCache(r.stripe, fragmentIndex, rand.N(r.copyCount-1))
 	cacheHealth := r.transfer.getServerHealth(r.tracker, cacheNode)
-	if cacheHealth != down {
+	if (cacheHealth != down) && !r.zones.isAvoidedByReads(cacheNode.Zone) {
 		chosen.cacheNode = cacheNode
 		chosen.health = cacheHealth
 	}

@@ -97,7 +97,7 @@ func (t *Transfer) stageStripe(
 	for index := range fragments {
 		s.stripe.Checksums[index] = checksum.HashTable(s.getTable(index))
 	}
-	s.initialize(t.router.Pool(), &t.writes, len(fragments), len(fragments[0]))
+	s.initialize(t, &t.writes, len(fragments), len(fragments[0]))
 	s.clientKeyID = admission.GetKeyID(ctx)
 	s.callLog = tracing.NewCallLog(ctx)
 	span = tracing.StartSpan(ctx, "write_fragments")
@@ -202,7 +202,8 @@ func (s *staging) startUnassigned() error {
 	pickers := s.transfer.getPickers()
 	if len(s.calls) == 0 {
 		subset := s.transfer.writeSubset.takeSubset(pickers.serverCount, len(s.fragments), len(s.fragments[0]))
-		diskIDs, _ := pickers.primary.PreferClass(s.class).PreferSubset(subset).Pick(len(s.fragments), nil,
+		picker := pickers.primary.PreferClass(s.class).AvoidZones(s.zones.listZonesAvoidedByWrites())
+		diskIDs, _ := picker.PreferSubset(subset).Pick(len(s.fragments), nil,
 			func(diskID protocol.DiskID) bool {
 				return s.transfer.getHealth(pickers.view, s.tracker, diskID) == down
 			})
@@ -301,13 +302,15 @@ func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []prot
 			continue
 		}
 		otherDiskIDs := slices.Concat(keptDiskIDs, diskIDs[:index], diskIDs[index+1:])
-		diskIDs[index] = pickers.primary.PreferClass(s.class).PickSubstitute(diskID, otherDiskIDs, isExcluded)
+		picker := pickers.primary.PreferClass(s.class).AvoidZones(s.zones.listZonesAvoidedByWrites())
+		diskIDs[index] = picker.PickSubstitute(diskID, otherDiskIDs, isExcluded)
 	}
 }
 
 // hedgeStragglers sends slow fragments to a second disk. While no fragment is
 // durable, the cause is more likely this client's link or general overload.
 func (s *staging) hedgeStragglers() {
+	s.reportStragglers(s.transfer, s.transfer.router.View())
 	durableCount := len(s.fragments) - s.missingCount
 	for _, straggler := range s.calls {
 		if s.stripe.DiskIds[straggler.fragmentIndex] != 0 {

@@ -4,7 +4,6 @@ package stripeio
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
@@ -18,55 +17,21 @@ const (
 	// concentrationDelay is how long a hedge waits, beyond the hedge delay, for a disk within the zone limit.
 	// A concentrated stripe does not survive the loss of a zone, so a short stall must not cause one.
 	concentrationDelay = 300 * time.Millisecond
-	// zoneSilenceLifetime is how long after one stripe has waited concentrationDelay for a zone the others need not.
-	zoneSilenceLifetime = 2 * time.Second
-	// zoneProbeAge is the age of a zoneSilence at which one stripe waits again.
-	zoneProbeAge = 500 * time.Millisecond
 )
-
-// zoneSilence is a zone that has answered no write since one stripe waited concentrationDelay for it. A client cannot
-// learn the health of hundreds of servers one by one, and puts that all waited would fill its admission queue.
-type zoneSilence struct {
-	zone       string
-	observedAt time.Time
-	// probe is the stripe that waits again. The others end before a distant zone can answer, so they prove nothing.
-	probe atomic.Pointer[protocol.Stripe]
-}
 
 func (s *staging) hasWaitedForZone() bool {
 	return time.Since(s.startedAt) >= s.hedgeDelay+concentrationDelay
 }
 
-// isConcentrationDue reports whether this stripe has waited long enough, or an earlier one has for one of silentZones.
-func (s *staging) isConcentrationDue(silentZones []string) bool {
-	if s.hasWaitedForZone() {
-		return true
-	}
-	silence := s.tracker.zoneSilence.Load()
-	if (silence == nil) || !slices.Contains(silentZones, silence.zone) {
-		return false
-	}
-	age := time.Since(silence.observedAt)
-	if age >= zoneProbeAge {
-		silence.probe.CompareAndSwap(nil, s.stripe)
-	}
-	return (age < zoneSilenceLifetime) && (silence.probe.Load() != s.stripe)
-}
-
-// recordSuccess reports the calls of a finished staging to the tracker, and whether a zone has answered none.
+// recordSuccess reports the calls of a finished staging to the tracker, and a zone that it has waited for in vain.
 func (s *staging) recordSuccess() {
 	s.batch.recordSuccess()
-	silence := s.tracker.zoneSilence.Load()
-	if (silence == nil) && (s.hedgeCount == 0) {
+	if (s.hedgeCount == 0) || !s.hasWaitedForZone() {
 		return
 	}
-	view := s.transfer.router.View()
-	if (silence != nil) && (placement.CountInZone(view, s.stripe.DiskIds, silence.zone) > 0) {
-		s.tracker.zoneSilence.CompareAndSwap(silence, nil)
-	}
-	silentZones := s.listSilentDomains(view, (*protocol.Node).GetZone)
-	if (len(silentZones) == 1) && s.hasWaitedForZone() {
-		s.tracker.zoneSilence.Store(&zoneSilence{zone: silentZones[0], observedAt: time.Now()})
+	silentZones := s.listSilentDomains(s.transfer.router.View(), (*protocol.Node).GetZone)
+	if len(silentZones) == 1 {
+		s.zones.confirmSilence(silentZones[0])
 	}
 }
 
@@ -99,10 +64,7 @@ func (s *staging) listSilentDomains(view *clustermap.View, getDomain func(*proto
 func (c *call) getEndTime() time.Time { return c.startedAt.Add(c.latency) }
 
 // isUnreachable reports whether the call has failed without an answer about its disk.
-func (c *call) isUnreachable() bool {
-	code := protocol.GetCode(c.err)
-	return c.hasServerFailed() && ((code == protocol.Code_UNAVAILABLE) || (code == protocol.Code_OUTCOME_UNKNOWN))
-}
+func (c *call) isUnreachable() bool { return c.hasServerFailed() && isTransportError(c.err) }
 
 // listFullZones returns the zones in which the other fragments, durable or in flight, reach the limit of picker.
 func (s *staging) listFullZones(
@@ -134,14 +96,15 @@ func (s *staging) listAvoidances(pickers *pickers, fragmentIndex int) (avoidance
 	silentRacks := s.listSilentDomains(pickers.view, (*protocol.Node).GetRack)
 	var silentZones []string
 	if pickers.primary.HasZones() {
-		silentZones = s.listSilentDomains(pickers.view, (*protocol.Node).GetZone)
+		avoidedZones := s.zones.listZonesAvoidedByWrites()
+		silentZones = append(s.listSilentDomains(pickers.view, (*protocol.Node).GetZone), avoidedZones...)
 		fullZones := s.listFullZones(pickers.view, pickers.primary, fragmentIndex)
 		avoidances = append(avoidances, avoidance{zones: slices.Concat(silentZones, fullZones), racks: silentRacks})
 		isHedge := slices.ContainsFunc(s.calls, func(c *call) bool {
 			return c.isInFlight && (c.fragmentIndex == fragmentIndex)
 		})
 		isSpread := pickers.primary.GetZoneLimit(len(s.fragments)) <= s.parityCount
-		if isHedge && isSpread && !s.isConcentrationDue(silentZones) {
+		if isHedge && isSpread && (len(avoidedZones) == 0) && !s.hasWaitedForZone() {
 			return avoidances
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/bits"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -35,8 +34,6 @@ type tracker struct {
 	mutex            sync.Mutex
 	latencies        [sizeClassCount]latencyWindow
 	slownessByNodeID map[protocol.NodeID]slownessAverage
-	// zoneSilence is nil while every zone answers. Only writes set it.
-	zoneSilence atomic.Pointer[zoneSilence]
 }
 
 func newTracker(minHedgeDelay time.Duration) tracker {

@@ -37,6 +37,7 @@ type Transfer struct {
 	pickersMutex   sync.Mutex
 	reads, writes  tracker
 	hardDiskReads  tracker
+	zones          *zoneMonitor
 	copyCounts     copyCounts
 	writeSubset    *writeSubset
 	reportLimiter  *rate.Limiter
@@ -62,6 +63,7 @@ func New(router *routing.Router) *Transfer {
 		reads:         newTracker(minReadHedgeDelay),
 		hardDiskReads: newTracker(minReadHedgeDelay),
 		writes:        newTracker(minWriteHedgeDelay),
+		zones:         newZoneMonitor(router),
 		writeSubset:   newWriteSubset(),
 		reportLimiter: rate.NewLimiter(reportsPerSecond, reportsPerSecond),
 	}
@@ -84,12 +86,15 @@ func (t *Transfer) PreconnectServers() {
 // listServerAddresses returns those of the storage servers that are up.
 func listServerAddresses(view *clustermap.View) (addresses []string) {
 	for _, node := range view.Nodes() {
-		isUp := (node.State != protocol.State_STATE_REMOVED) && !node.IsDown
-		if isUp && (node.Role == protocol.Role_ROLE_STORAGE) {
+		if isStorageServerUp(node) {
 			addresses = append(addresses, node.Address)
 		}
 	}
 	return addresses
+}
+
+func isStorageServerUp(node *protocol.Node) bool {
+	return (node.Role == protocol.Role_ROLE_STORAGE) && (node.State != protocol.State_STATE_REMOVED) && !node.IsDown
 }
 
 // GetHedgeCount returns the number of fragment requests that have been hedged.
@@ -142,6 +147,12 @@ func (t *Transfer) getServerHealth(tracker *tracker, node *protocol.Node) health
 		return down
 	}
 	return tracker.getHealth(node.Id)
+}
+
+// isTransportError reports whether err has a code that a request without a reply gets.
+func isTransportError(err error) bool {
+	code := protocol.GetCode(err)
+	return (code == protocol.Code_UNAVAILABLE) || (code == protocol.Code_OUTCOME_UNKNOWN)
 }
 
 // isRefusal reports whether err concerns the caller's access, so that no other server would accept the request.
