@@ -12,3 +12,6 @@ The workload now treats `ErrUnavailable` as a refusal for every publish.
 **Rejected.** Remembering every unknown outcome: one lost reply for a file would hide the cause of a failure hours later.
 
 **Tests.** `TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit`, `TestPublishUntilReportsARefusalAfterACommitThatNeverArrived`.
+
+**Review.** A model that had not written the fix found it correct for outages, cancellations and recoveries. One gap remains, found by reading: the call remembers one write. If the access key is refused for the `Resolve`
+but accepted for the try that follows at once, and that commit is unanswered too, a later abort of the first write clears the record.
