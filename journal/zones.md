@@ -81,3 +81,6 @@ The marks are rows of the shard, and a restore of all groups kept its 33. A reco
 Under random faults and changes of the settings, the tester caused the loss that `status` called survivable 92 times, and every object stayed readable. An upgrade from v0.4.0 spread its stripes, as did a third zone; maintenance and drains behaved as described.
 Directed tests found `status` wrong for [a rack in two zones](bugs/rack-in-two-zones.md), and a client that [never returned to a distant zone](bugs/distant-zone-stays-silent.md). Both are fixed.
 It found no defect in the choice of witnesses. It did not check full disks, disk classes, partial partitions, or any cluster above 22 nodes.
+
+A second model reviewed those fixes by reading, and found no defect in the three for zones. A renewed `zone_epoch` only adds a scan, and the test for a rack in two zones only turns a `yes` into a `no`.
+The probe of a silent zone decides only how long a put waits, since the leader marks each concentrated stripe. [Its two finds](online-settings.md#review) concern the settings.

@@ -52,7 +52,7 @@ type staging struct {
 }
 
 // Stage encodes data and returns its descriptor once all k+m fragments are
-// durable. data holds 1 byte to MaxRequiredDataCount times MaxFragmentBytes, and is not retained.
+// durable. data holds 1 byte to the full stripe of any coding, and is not retained.
 //
 // A fragment may reach several disks under one ID. The descriptor names one of
 // them, and the storage servers collect the other copies.
