@@ -44,3 +44,15 @@ The work is proportional to a server's Raft peers, whatever the number of storag
 ## Storage servers and witnesses
 
 They were left unchanged. A poll asks all witnesses and ends at a quorum, and clients hedge around a late storage server and then avoid it.
+
+## Review
+
+A model that had not written 89a8f6c2 read it, and found it safe. The flag selects the targets of transfers and the time of a request to the witnesses, and no tally reads it.
+On real processes, one of six servers with 20% incoming loss was degraded within 3 s. None was with all six lossy, with a slow disk, or in a saturating load on a busy machine, and no history had a violation.
+It found [two faults in the choice of successors](bugs/slow-server-keeps-degraded-groups.md), and these limits, which remain:
+
+- With 20% outgoing loss, the persistent delay is near the threshold. One of two runs detected it after 14 s, and in the other the slow mark came first, after 13 s.
+- Six servers form two sets of three peers, so the limit is one server in each. A second lossy one kept its groups, with a put p99 of 80 to 620 ms.
+- A server at a round trip of 30 ms is always degraded. When a near peer then lost packets, the p99 was 1 to 2 s until elections moved its groups, as it was before 89a8f6c2.
+
+It did not check a rolling upgrade, membership changes or full disks beside a degraded server, other than by reading, nor more than six metadata servers.

@@ -91,6 +91,10 @@ A model that had not written them read these commits.
 | 76a9aef6, three races | Each fix holds. A replacement looked for a manifest that lists its key before its transfer, and so missed one that was committed during it. The rule above has replaced that. |
 | 28fcbbb2, a run that is published again | Safe. If a run returns and is removed again between two sweeps, its manifest keeps the earlier start of its delay. Its files do not, once they are copied again. |
 
+Another model read `Condition.if_not_removed_since` (e5dcd566), and found it safe within one generation of a shard. `replaceVersion` is the only place that deletes a current version, and records each removal in the same transaction.
+The mark and the absence come from one snapshot, a stale period in the mark only makes it expire sooner, and members of packs pass the same check. The Bloom filter has no false negatives, so replicas agree.
+A recovery is a boundary: a removal in the lost entries is forgotten, and a backup's earlier shard time can make a mark outlive the rows that it needs. The model ran nothing, and did not check the S3 fences.
+
 ## Cost at 1,000 servers
 
 A follower is one watcher, and lists one key every 10 s, which is one request to each metadata server. A comparison lists the prefix, and looks each key up in batches at both sites.

@@ -196,6 +196,7 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 		Witnesses:         raftWitnesses{s.options.Agent.GetWitnessClient(), s.options.Router},
 		HasLease:          func() bool { return s.checkGenerationLease() == nil },
 		IsDegraded:        s.degraded.hasNode,
+		IsSlow:            func(id protocol.NodeID) bool { return s.options.Router.View().Node(id).GetIsSlow() },
 		GetRevision:       func() uint32 { return s.options.Router.View().Settings().GetEffectiveRevision() },
 		Logger:            s.options.Logger, Registerer: s.options.Registerer,
 	})

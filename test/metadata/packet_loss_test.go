@@ -3,13 +3,16 @@ package metadata_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/testing/simcluster"
 )
 
 const degradedMetric = "cpstore_metadata_degraded"
@@ -21,6 +24,24 @@ func (f *fixture) listDegradedNodes() (names []string) {
 		}
 	}
 	return names
+}
+
+// delayRaftLinks makes node degraded.
+func (f *fixture) delayRaftLinks(node *simcluster.Node) {
+	for _, peer := range f.listMetadataNodes() {
+		if peer != node {
+			f.Network.SetDelay(node.Config.Name, peer.Config.Name, 40*time.Millisecond)
+		}
+	}
+}
+
+func delayLogSyncs(node *simcluster.Node, delay time.Duration) {
+	node.GetFileSystem().SetFaultHook(func(operation filesystem.Operation, path string) error {
+		if (operation == filesystem.OperationSync) && strings.Contains(path, "/raft/log/") {
+			time.Sleep(delay)
+		}
+		return nil
+	})
 }
 
 func TestLossyServerLeadsNothingUntilItRecovers(t *testing.T) {
@@ -50,6 +71,50 @@ func TestLossyServerLeadsNothingUntilItRecovers(t *testing.T) {
 		f.waitForLedCount(lossy, time.Minute, func(count float64) bool { return count > 0 })
 		require.Empty(t, f.listDegradedNodes())
 		f.requireContents()
+	})
+}
+
+func TestSlowServerKeepsNoGroupOfDegradedServer(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.Settings.ShardCount = 36 }
+	isZero := func(count float64) bool { return count == 0 }
+	for name, isMarkedFirst := range map[string]bool{"marked slow first": true, "degraded first": false} {
+		t.Run(name, func(t *testing.T) {
+			runSimulation(t, configure, func(t *testing.T, f *fixture) {
+				f.waitForPreferredLeaders()
+				slow, degraded := f.listMetadataNodes()[0], f.listMetadataNodes()[1]
+				if isMarkedFirst {
+					delayLogSyncs(slow, 40*time.Millisecond)
+					f.waitForLedCount(slow, time.Minute, isZero)
+					time.Sleep(5 * time.Second)
+				}
+				electionCount := f.readMetric(slow, "cpstore_raft_elections_won_total")
+				f.delayRaftLinks(degraded)
+				f.waitForLedCount(degraded, 10*time.Second, isZero)
+				if isMarkedFirst {
+					require.Equal(t, electionCount, f.readMetric(slow, "cpstore_raft_elections_won_total"))
+				} else {
+					// Above 4 times the delay of degraded, which then is the median and is not marked.
+					delayLogSyncs(slow, 250*time.Millisecond)
+					f.waitForLedCount(slow, time.Minute, isZero)
+				}
+				require.Equal(t, []string{slow.Config.Name}, f.listSlowNodes())
+				require.Equal(t, []string{degraded.Config.Name}, f.listDegradedNodes())
+			})
+		})
+	}
+}
+
+func TestDegradedServerDividesItsGroupsAmongPeers(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.MetadataCount, options.Settings.ShardCount = 6, 144 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.waitForPreferredLeaders()
+		nodes := f.listMetadataNodes()
+		ledCount := f.readMetric(nodes[0], "cpstore_raft_led_groups")
+		f.delayRaftLinks(nodes[0])
+		f.waitForLedCount(nodes[0], 5*time.Second, func(count float64) bool { return count == 0 })
+		for _, peer := range nodes[1:] {
+			require.Less(t, f.readMetric(peer, "cpstore_raft_led_groups"), 2*ledCount-1)
+		}
 	})
 }
 

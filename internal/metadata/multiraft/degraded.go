@@ -10,5 +10,5 @@ func (l *eventLoop) isOnDegradedHost(replicaID uint64) bool {
 // isPreferableLeader reports whether a transfer that is optional may choose replicaID, which is on a peer.
 func (l *eventLoop) isPreferableLeader(replicaID uint64) bool {
 	return !l.peers[getNodeID(replicaID)].contact.isCatchingUp && !l.isOnDegradedHost(replicaID) &&
-		!l.isFullerThanHost(replicaID)
+		!l.host.options.IsSlow(getNodeID(replicaID)) && !l.isFullerThanHost(replicaID)
 }

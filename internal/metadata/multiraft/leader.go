@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -231,17 +232,19 @@ func (l *eventLoop) transferLeadership(g *group, isEligible func(replicaID uint6
 	leader.isTransferring = true
 	leader.transferTick = l.tickCount
 	l.holdRedirects(g, transferTimeoutTicks)
-	g.node.TransferLeader(successors[(uint64(g.GroupID)+uint64(l.tickCount))%uint64(len(successors))])
+	// The IDs of a host's led groups have a common stride, so a choice by ID would give them all to one successor.
+	g.node.TransferLeader(successors[rand.IntN(len(successors))])
 	l.markDirty(g)
 }
 
 // TransferLeadership asks the local leader of a group to hand over to the voter on
-// nodeID. It never blocks, and does nothing unless that voter is healthy, and its host is not catching up, degraded or
-// fuller than this one.
+// nodeID. It never blocks, and does nothing unless that voter is healthy, and its host is not catching up, degraded,
+// slow or fuller than this one. If nodeID is degraded and this host is slow, any other such voter may take over.
 func (h *Host) TransferLeadership(groupID protocol.GroupID, nodeID protocol.NodeID) {
 	h.postToGroup(groupID, func(g *group) {
+		allowsSubstitute := h.options.IsDegraded(nodeID) && h.options.IsSlow(getNodeID(g.ReplicaID))
 		h.loop.transferLeadership(g, func(replicaID uint64) bool {
-			return (getNodeID(replicaID) == nodeID) && h.loop.isPreferableLeader(replicaID)
+			return (allowsSubstitute || (getNodeID(replicaID) == nodeID)) && h.loop.isPreferableLeader(replicaID)
 		})
 	})
 }

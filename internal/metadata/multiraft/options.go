@@ -120,6 +120,8 @@ type Options struct {
 	// IsDegraded, if set, reports whether most links of this host or of a peer are delayed. It runs on the event loop,
 	// and must not block.
 	IsDegraded func(nodeID protocol.NodeID) bool
+	// IsSlow, if set, reports whether the control group has marked a host as slow. It must not block either.
+	IsSlow func(nodeID protocol.NodeID) bool
 	// GetRevision, if set, returns the cluster's revision. It runs on the event loop after Start, and must not block.
 	GetRevision func() uint32
 	// Witnesses defaults to none.
@@ -149,6 +151,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.IsDegraded == nil {
 		o.IsDegraded = func(protocol.NodeID) bool { return false }
+	}
+	if o.IsSlow == nil {
+		o.IsSlow = func(protocol.NodeID) bool { return false }
 	}
 	if o.GetRevision == nil {
 		o.GetRevision = func() uint32 { return protocol.Revision0 }
