@@ -145,7 +145,8 @@ func (c *cluster) startServers(ctx context.Context, servers []config.Server) err
 		arguments := []string{"env", processors[server.Role], c.executable, "node", "--config", configPath}
 		if slices.Contains(c.phaseNames, partitionPhase) {
 			groupID := strconv.Itoa(c.getGroupID(server))
-			arguments = append([]string{"setpriv", "--regid", groupID, "--keep-groups", "--pdeathsig", "keep"}, arguments...)
+			prefix := []string{"setpriv", "--regid", groupID, "--keep-groups", "--pdeathsig", "keep"}
+			arguments = slices.Concat(prefix, arguments)
 		}
 		process, err := supervisor.Start(server.Name, arguments, logDirectory)
 		if err != nil {
