@@ -62,3 +62,15 @@ func TestHedgesContinueWhileTheirServersAreUnresponsive(t *testing.T) {
 		})
 	}
 }
+
+// The stripe's first write to a paused server is hedged to the failing one in about a tenth of the runs.
+func TestWriteIsHedgedAgainAfterItsHedgeHasFailed(t *testing.T) {
+	for range 80 {
+		runWithServers(t, func(f *fixture) {
+			f.network.Stall(getHostName(1))
+			f.update(func() { f.failures[2] = protocol.Errorf(protocol.Code_DISK_OFFLINE, "injected") })
+			duration := measureDuration(func() { f.stageData(128 << 10) })
+			require.Less(f.t, duration, time.Second)
+		})
+	}
+}

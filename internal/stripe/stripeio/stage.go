@@ -171,6 +171,7 @@ func (s *staging) recordCall(completed *call) {
 		s.missingCount--
 	default:
 		s.failedDiskIDs = append(s.failedDiskIDs, completed.diskID)
+		s.allowAnotherHedge(completed.fragmentIndex)
 		if protocol.GetCode(completed.err) == protocol.Code_DISK_FULL {
 			s.avoidClassOf(completed.diskID)
 		}
@@ -182,6 +183,16 @@ func (s *staging) recordCall(completed *call) {
 		}
 		if s.refusalCount <= s.parityCount || isRefusal(completed.err) {
 			s.lastFailure = fmt.Errorf("disk %d: %w", completed.diskID, completed.err)
+		}
+	}
+}
+
+// allowAnotherHedge follows a failed write. If the fragment's latest write in flight is hedged, its hedge has failed.
+func (s *staging) allowAnotherHedge(fragmentIndex int) {
+	for _, write := range slices.Backward(s.calls) {
+		if write.isInFlight && (write.fragmentIndex == fragmentIndex) {
+			write.hedgeCost = 0
+			return
 		}
 	}
 }
