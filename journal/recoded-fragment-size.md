@@ -45,3 +45,7 @@ The first version raised those bursts to 6 MiB. That changed the pace of all rep
 ## Tests
 
 `TestRecodedFullStripeSurvivesTheLossOfAZone` and `TestFragmentAboveTheClientLimitIsAdoptedRebuiltAndMoved`. In the fault harness, the `recode` fault lowers K by one, so at 4+2 its largest objects get such fragments; they are 4 of 10,000 writes.
+
+## Review
+
+A model that had not written the change read it, and each remaining use of the limit of 4 MiB. It found no defect, and ran no test of its own.

@@ -84,3 +84,5 @@ It found no defect in the choice of witnesses. It did not check full disks, disk
 
 A second model reviewed those fixes by reading, and found no defect in the three for zones. A renewed `zone_epoch` only adds a scan, and the test for a rack in two zones only turns a `yes` into a `no`.
 The probe of a silent zone decides only how long a put waits, since the leader marks each concentrated stripe. [Its two finds](online-settings.md#review) concern the settings.
+
+A third model read the zone monitor, and found no defect: it only orders sources and restricts first picks, and its probes end 2 s after their last use. It ran no test of its own.

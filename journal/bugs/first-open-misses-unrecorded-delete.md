@@ -12,5 +12,5 @@ Those lookups take the earlier order, with its query of a majority.
 
 **Tests.** `TestRepeatedGetOfRecreatedKeyIsRefusedDuringAnUpgrade`, which has a mutant, and `TestUnrecordedRemovalIsReportedUntilItsReadSessionsHaveExpired`.
 
-**Review.** A model that had not written the fix found it correct for deletes at revision 3. One gap remains, found by reading: a delete below revision 3 does not set `max_removed_unix_ms`, so it starts no such period.
-That matters only if a cluster goes from v0.3.0 through v0.4.0 to v0.5.0 within a session's hour.
+**Review.** A model that had not written the fix found it correct for deletes at revision 3. It found one gap: a delete below revision 3 does not set `max_removed_unix_ms`, so it starts no such period.
+So every shard that is older than 5 s at its first entry of revision 4 now starts one (`TestRemovalBelowRevision3IsReportedToo`).

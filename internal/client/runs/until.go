@@ -53,8 +53,8 @@ type follower struct {
 	nextWarningAt time.Time
 	// isRereadReported is set once errNoChangeTime has been reported.
 	isRereadReported bool
-	// unansweredCommit is the error of a try whose manifest may have been committed, or nil.
-	unansweredCommit *objectio.Error
+	// unansweredCommits holds the errors of the tries whose manifest may have been committed, the oldest first.
+	unansweredCommits []*objectio.Error
 }
 
 // publishUntil stages the directory until its marker exists, and then publishes it. It outlasts outages and changes.
@@ -65,7 +65,7 @@ func (p *publication) publishUntil(ctx context.Context, directory string) (RunIn
 		return RunInfo{}, err
 	}
 	run, err := f.repeatTries(ctx)
-	if (err != nil) && (f.unansweredCommit != nil) {
+	if (err != nil) && (len(f.unansweredCommits) > 0) {
 		return RunInfo{}, f.explainUnansweredCommit(ctx, err)
 	}
 	return run, err
@@ -75,7 +75,7 @@ func (p *publication) publishUntil(ctx context.Context, directory string) (RunIn
 func (f *follower) repeatTries(ctx context.Context) (run RunInfo, err error) {
 	for retryIndex := 0; ; retryIndex++ {
 		startTime := time.Now()
-		err = f.resolveCommit(ctx)
+		err = f.resolveCommits(ctx)
 		if err == nil {
 			run, err = f.followAndPublish(ctx)
 			f.recordUnansweredCommit(err)
@@ -102,30 +102,29 @@ func (f *follower) recordUnansweredCommit(err error) {
 	failure, isWrapped := errors.AsType[*objectio.Error](err)
 	isManifestWrite := isWrapped && (failure.Key == joinKey(f.prefix, ManifestName)) && !failure.WriteID.IsZero()
 	isUnknown := errors.Is(err, objectio.ErrOutcomeUnknown) || errors.Is(err, objectio.ErrWriteIDExpired)
-	if isManifestWrite && isUnknown && (f.unansweredCommit == nil) {
-		f.unansweredCommit = failure
+	if isManifestWrite && isUnknown {
+		f.unansweredCommits = append(f.unansweredCommits, failure)
 	}
 }
 
-// resolveCommit clears f.unansweredCommit if that write can no longer take effect. It fails only in an outage.
-func (f *follower) resolveCommit(ctx context.Context) error {
-	commit := f.unansweredCommit
-	if commit == nil {
-		return nil
-	}
-	outcome, err := f.client.objects.Resolve(ctx, commit.Bucket, commit.Key, commit.WriteID)
-	if errors.Is(err, objectio.ErrOutcomeUnknown) && !errors.Is(err, objectio.ErrClosed) {
-		return err
-	}
-	if (err == nil) && (outcome.Kind != objectio.OutcomeCommitted) {
-		f.unansweredCommit = nil
+// resolveCommits removes the leading unanswered commits that can no longer take effect. It fails only in an outage.
+func (f *follower) resolveCommits(ctx context.Context) error {
+	for ; len(f.unansweredCommits) > 0; f.unansweredCommits = f.unansweredCommits[1:] {
+		commit := f.unansweredCommits[0]
+		outcome, err := f.client.objects.Resolve(ctx, commit.Bucket, commit.Key, commit.WriteID)
+		if errors.Is(err, objectio.ErrOutcomeUnknown) && !errors.Is(err, objectio.ErrClosed) {
+			return err
+		}
+		if (err != nil) || (outcome.Kind == objectio.OutcomeCommitted) {
+			break
+		}
 	}
 	return nil
 }
 
 // explainUnansweredCommit does not wrap lastErr, whose sentinel may mean that the call has committed nothing.
 func (f *follower) explainUnansweredCommit(ctx context.Context, lastErr error) error {
-	failure := *f.unansweredCommit
+	failure := *f.unansweredCommits[0]
 	failure.Err = fmt.Errorf("%w: an earlier try may have committed the manifest, and the last one failed: %s",
 		objectio.ErrOutcomeUnknown, lastErr.Error())
 	if ctx.Err() != nil {

@@ -19,7 +19,10 @@ func (t *transaction) makeRemovalKey(period uint64) rowKey {
 // beginRemovalRecords precedes an increase of the shard's revision to that of the command.
 func (t *transaction) beginRemovalRecords() {
 	reachesRevision4 := (t.getRevision() < protocol.Revision4) && (t.command.Revision >= protocol.Revision4)
-	if reachesRevision4 && (t.state.MaxRemovedUnixMs != 0) {
+	// A removal below Revision3 has left no trace. Only a shard that is too new for two upgrades cannot have had one.
+	const newShardAgeMs = 5000
+	mayHaveRemovals := (t.state.MaxRemovedUnixMs != 0) || (t.state.ShardTimeMs > newShardAgeMs)
+	if reachesRevision4 && mayHaveRemovals {
 		t.state.UnrecordedRemovalEndMs = t.state.ShardTimeMs + maxSessionAgeMs
 	}
 }

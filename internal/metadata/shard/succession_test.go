@@ -102,3 +102,14 @@ func TestUnrecordedRemovalIsReportedUntilItsReadSessionsHaveExpired(t *testing.T
 		require.False(t, r.shard.GetStats().MayLackRemovals)
 	}
 }
+
+func TestRemovalBelowRevision3IsReportedToo(t *testing.T) {
+	r := newReplicaAtRevision(t, protocol.Revision2)
+	r.putObject("key")
+	r.requireOutcome(kindCommitted, r.newDelete("key"))
+	r.revision = protocol.Revision3
+	r.advanceTime(60_000)
+	r.revision = protocol.Revision4
+	r.advanceTime(1)
+	require.True(t, r.shard.GetStats().MayLackRemovals)
+}

@@ -77,7 +77,7 @@ func TestEachRuleOfRunUploadsHasAFailingTest(t *testing.T) {
 			"./client", "TestPublishUntilFailsIfItsMarkerIsRemoved",
 		},
 		"unanswered-commit": {
-			substitution{untilPath, "if (err != nil) && (f.unansweredCommit != nil) {", "if false {"},
+			substitution{untilPath, "if (err != nil) && (len(f.unansweredCommits) > 0) {", "if false {"},
 			"./client", "TestPublishUntilKeepsAnUnknownOutcomeOfItsCommit",
 		},
 		"staging-without-deletes": {
