@@ -158,7 +158,7 @@ groups:
           summary: "{{ $labels.instance }} has dropped audit records of the stream {{ $labels.stream }}."
           description: "Its audit_log_directory is blocked, full or not writable. The other metadata servers hold copies, except of reads and refusals. A gateway drops the refusals that it cannot report."
       - alert: CpstoreAuditLogRefusingReads
-        expr: increase(cpstore_audit_log_refused_reads_total[5m]) > 0
+        expr: increase(cpstore_audit_log_refused_reads_total[5m]) > 0 or cpstore_audit_log_refusing_reads == 1
         for: 6m
         labels: {severity: critical}
         annotations:

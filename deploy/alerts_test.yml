@@ -273,10 +273,13 @@ tests:
       - {series: cpstore_cluster_map_epoch, values: 7x30}
       - {series: 'cpstore_audit_log_refused_reads_total{instance="burst"}', values: 0x25 9x4}
       - {series: 'cpstore_audit_log_refused_reads_total{instance="failed"}', values: 0+5x30}
+      - {series: 'cpstore_audit_log_refusing_reads{instance="burst"}', values: 0x30}
+      - {series: 'cpstore_audit_log_refusing_reads{instance="degraded"}', values: 1x30}
     promql_expr_test:
       - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
         eval_time: 29m
         exp_samples:
+          - {labels: '{alertname="CpstoreAuditLogRefusingReads", instance="degraded"}', value: 1}
           - {labels: '{alertname="CpstoreAuditLogRefusingReads", instance="failed"}', value: 1}
   - name: a mirror that is behind, has conflicts or has ended raises an alert
     interval: 1m

@@ -69,6 +69,25 @@ The following runs alternated on 8 cores of a loaded machine, with TLS and tmpfs
 So a record costs about 3.4 µs and 269 bytes. The five downloads left exactly 500,005 `read` records, and the publish 300,003 `create` records on three replicas.
 Two keys that each sent 5,000 concurrent GETs of one object through one gateway left exactly 5,000 records each.
 
+## Review
+
+A model that had not written the code read the change, and ran it as separate processes. It found no path that serves content without queuing a record, and none that changes what a read returns.
+A forwarder whose map lacks a new bucket refuses with `STALE_MAP`, and a bucket's ID and setting arrive together, so a re-created bucket has no unrecorded interval.
+
+It compared the log with about 120 requests of the command line, boto3, links, forms and the mount. Then 14 readers, each with its own key, ran against five metadata servers:
+
+| Fault | Successful gets | Without a record |
+|---|---|---|
+| None | 4,486 | 0 |
+| SIGTERM of each metadata server | 11,052 | 0 |
+| Two pauses of 4 s | 7,935 | 0 |
+| SIGKILL of the gateway | 3,270 | 0 |
+| SIGKILL of each metadata server | 12,932 | 74, fewer than the reads of 250 ms |
+
+A full, a frozen and a removed log directory were tried too. Three defects are fixed: [lost records](bugs/stop-loses-read-records.md), [an outage](bugs/full-audit-disk-stops-reads.md) and
+[missing refusals](bugs/refusal-without-grant-unrecorded.md). The reviewer wrote those fixes, and nobody else has read them.
+It did not check power loss, partitions, TLS, a rolling upgrade, `recover`, the mirror, eviction at `audit_log_size`, or the cost. Its load was too low to start forwarding, which it only read.
+
 ## Not done
 
 - A reader can evict earlier reads by making millions. Only shipping protects them.

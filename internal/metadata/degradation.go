@@ -32,6 +32,8 @@ const (
 
 // degradationDetector decides from the state of its links whether this server is degraded.
 type degradationDetector struct {
+	// isRefusingReads is an input of checkLinks. It means that the audit log fails, which counts as being an outlier.
+	isRefusingReads bool
 	// delay is the persistent delay of the median link at the last check.
 	delay                   time.Duration
 	consecutiveOutlierCount int
@@ -58,7 +60,8 @@ func (d *degradationDetector) checkLinks(links []rpc.LinkState, now time.Time) *
 	slices.Sort(peerDelays)
 	d.delay = computeLowerMedian(persistentDelays)
 	hasReports := 2*len(peerDelays) > len(links)
-	if hasReports && (d.delay > max(minOutlierDelay, outlierDelayFactor*peerDelays[len(peerDelays)/2])) {
+	isDelayed := hasReports && (d.delay > max(minOutlierDelay, outlierDelayFactor*peerDelays[len(peerDelays)/2]))
+	if isDelayed || d.isRefusingReads {
 		d.consecutiveOutlierCount++
 	} else {
 		d.consecutiveOutlierCount = 0
@@ -109,6 +112,7 @@ func (s *Server) runLinkChecks(ownNodeID protocol.NodeID) {
 	var detector degradationDetector
 	for async.Sleep(s.ctx, linkCheckInterval) == nil {
 		links := s.transport.pool.ListLinks()
+		detector.isRefusingReads = s.auditLog.IsRefusingReads()
 		health := detector.checkLinks(links, time.Now())
 		s.transport.pool.SetLinkHealth(health)
 		nodeIDs := s.listDegradedPeers(links)
@@ -118,10 +122,11 @@ func (s *Server) runLinkChecks(ownNodeID protocol.NodeID) {
 		s.degraded.nodeIDs.Store(&nodeIDs)
 		wasDegraded := s.degraded.isSelfDegraded.Swap(health.IsDegraded)
 		if health.IsDegraded && !wasDegraded {
-			s.options.Logger.Warn("most links to Raft peers are delayed, so this server hands over its leaderships",
+			s.options.Logger.Warn("delayed links or a failing audit log make this server hand over its leaderships",
+				"is_audit_log_failing", detector.isRefusingReads,
 				"delay", detector.delay, "recovery_period", detector.recoveryPeriod)
 		} else if wasDegraded && !health.IsDegraded {
-			s.options.Logger.Info("the links to Raft peers have recovered")
+			s.options.Logger.Info("this server is no longer degraded")
 		}
 	}
 }

@@ -353,6 +353,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 - [A crash lost the audit records of acknowledged deletes](audit-log-loses-deletes.md)
 - [Stopping a server with a full audit disk lost records of served reads](stop-loses-read-records.md)
+- [One full audit disk made a third of an audited bucket unreadable](full-audit-disk-stops-reads.md)
 - [A key without a grant could try to watch or delete an audited bucket without a record](refusal-without-grant-unrecorded.md)
 - [A create grant changed another key's upload](create-grant-alters-foreign-upload.md)
 - [An administrator's completion got the 403 of another key](create-grant-refusal-replayed-to-admin.md)

@@ -230,8 +230,11 @@ func TestReadsAreRefusedWhileTheirLogFails(t *testing.T) {
 			}
 		}
 		setLogError(syscall.EIO)
-		require.NoError(f, f.readObject(store, "key"))
-		time.Sleep(time.Second)
+		// A server detects the failure with its first record. Only the first one may hand over its leaderships.
+		for range 2 {
+			require.NoError(f, f.readObject(store, "key"))
+			time.Sleep(2 * time.Second)
+		}
 		ctx, cancel := context.WithTimeout(f.Context(), 5*time.Second)
 		defer cancel()
 		_, err := store.Stat(ctx, "runs", "key")
@@ -242,6 +245,30 @@ func TestReadsAreRefusedWhileTheirLogFails(t *testing.T) {
 		setLogError(nil)
 		require.Equal(f, []string{"read user@user key"}, readNewRecords())
 		require.NoError(f, getError(store.Stat(f.Context(), "runs", "key")))
+	})
+}
+
+func TestReadsContinueWhileOneServersLogFails(t *testing.T) {
+	runWithAndWithoutTLS(t, func(f *fixture) {
+		store := f.newClient(f.user)
+		f.putKeys(store, "key")
+		f.setReadAudit(true)
+		leader := f.cluster.GetLeader(f.getShardID("key"))
+		leader.GetFileSystem().SetFaultHook(func(_ filesystem.Operation, name string) error {
+			if strings.HasSuffix(name, ".jsonl") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		defer leader.GetFileSystem().SetFaultHook(nil)
+		for range 20 {
+			ctx, cancel := context.WithTimeout(f.Context(), 5*time.Second)
+			_, err := store.Stat(ctx, "runs", "key")
+			cancel()
+			require.NoError(f, err)
+			time.Sleep(time.Second)
+		}
+		require.NotSame(f, leader, f.cluster.GetLeader(f.getShardID("key")))
 	})
 }
 

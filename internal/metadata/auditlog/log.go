@@ -113,6 +113,15 @@ func Open(options Options) (*Log, error) {
 		}
 		go l.writers[stream].runWrites(ctx)
 	}
+	promauto.With(options.Registerer).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "cpstore_audit_log_refusing_reads",
+		Help: "1 while this server cannot write the records of reads, because its log fails or is blocked.",
+	}, func() float64 {
+		if l.IsRefusingReads() {
+			return 1
+		}
+		return 0
+	})
 	return l, nil
 }
 
