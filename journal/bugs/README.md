@@ -255,6 +255,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A full disk blocked the start of a server with replaced replicas](full-disk-blocks-fence.md)
 - [Beside a full metadata server, an emptied one stopped all writes](full-replica-blocks-rebuild.md)
 - [A shard that had just become full left puts with an unknown outcome](full-shard-refuses-retry.md)
+- [A slow metadata server kept the groups of a degraded one](slow-server-keeps-degraded-groups.md)
 - [A hung metadata disk held requests that the next leader could answer](hung-metadata-disk-holds-requests.md)
 - [A metadata server with a hung disk was never replaced](hung-metadata-disk-is-never-replaced.md)
 - [A leader whose disk reads hung kept its shards](hung-reads-keep-leadership.md)
@@ -438,6 +439,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 ## Connections and overload
 
 - [Behind a TCP load balancer, one client closed the connections of others](balancer-shares-anonymous-budget.md)
+- [A put waited 5 s for a paused server after its hedge had failed](failed-hedge-stalls-put.md)
 - [Idle clients crashed all metadata servers at the descriptor limit](connections-crash-metadata-servers.md)
 - [Idle connections took all descriptors of a gateway](idle-connections-exhaust-descriptors.md)
 - [The first backlog of an overload waited for half a minute](overload-backlog-waits.md)
