@@ -9,6 +9,78 @@ One machine cannot answer these, because all its processes stall together and it
 3. Do [claims](leadership-claims.md) lower the get p99 at the peak's rate?
 4. With a metadata machine down, is the p99 at most twice the normal one, with no failed operation and no stall above 1 s?
 
+## Method
+
+One eighth cluster for 46 minutes, at 23,750 ops/s; runs of 30 s after 25 s of warm-up. No machine was excluded. The *floor beside* is `netfloor` at 1,000 ops/s during the run.
+v0.2.0 has one access key, and the others one for each client. "Early" is `ed65dd2b` or a slightly later commit; "late" also has the write subsets, the handover from a degraded server
+and the queue below. No run had an error or a violation. The median machine of a role had 2 to 32% of steal time, and single machines 70% for a whole run.
+
+Alternation could not compare p99 values here: the floor alone, at the full rate, had 124, 120, 180, 512 and 110 ms for puts, and 97, 98, 168, 274 and 97 for gets.
+So variants also ran **in pairs**: both at once on the same machines, each with half the rate and half the clients. Their timelines then agree second by second.
+
+## The tail follows the hosts' steal time
+
+| Put; get, ms | p50 | p99 | p99 of the floor beside | Median generator's p99 | Its floor |
+|---|---|---|---|---|---|
+| v0.2.0 | 30; 15 | 105; 76 | 61; 60 | 96; 70 | 60; 55 |
+| | 28; 14 | 99; 75 | 71; 62 | 78; 55 | 59; 50 |
+| | 25; 12 | 104; 77 | 71; 60 | 74; 49 | 59; 42 |
+| v0.4.0 | 22; 12 | 71; 52 | 68; 59 | 59; 37 | 63; 53 |
+| | 23; 13 | 144; 110 | 76; 73 | 142; 106 | 70; 67 |
+| | 23; 12 | 74; 58 | 59; 56 | 56; 40 | 48; 39 |
+| Early | 27; 8 | 84; 49 | 55; 45 | 65; 23 | 51; 34 |
+| | 28; 8 | 153; 115 | 93; 84 | 68; 32 | 52; 47 |
+| | 44; 13 | 204; 90 | 102; 105 | 196; 72 | 99; 98 |
+
+Those three alternated. [Scale](../docs/scale.md#thirty-servers) has three runs of the late build, when the hosts were busier. v0.4.0 is no worse than v0.2.0, so no regression explains the full cluster.
+
+These are the medians of each second's p99, over 11 runs without a fault, pairs included. The first table omits seconds in which a metadata machine had 20% of steal time or more.
+
+| The worst generator's steal time | Seconds | Put; get p99, ms | Of the median generator |
+|---|---|---|---|
+| under 30% | 20 | 59; 24 | 49; 17 |
+| 30 to 45% | 44 | 79; 45 | 52; 17 |
+| 45 to 60% | 45 | 178; 136 | 50; 17 |
+| more | 37 | 569; 528 | 48; 18 |
+
+| The worst metadata machine's | Seconds | Median generator's put; get p99, ms |
+|---|---|---|
+| under 15% | 109 | 48; 16 |
+| 15 to 30% | 109 | 62; 23 |
+| 30 to 45% | 97 | 95; 39 |
+| more | 15 | 135; 68 |
+
+**cpstore needs more of a machine than the floor does, so less steal time saturates it.** With the tunnels, a generator is 40% busy against 30%, a metadata machine 55% against 28%,
+and a storage machine 43% against 24%. One starved generator sets the merged p99, and one starved metadata machine that of every generator. Storage machines with 60% of steal time hardly appear in
+the slowest traces, since clients avoid them.
+
+The traces of the full cluster recurred once. With one metadata machine down and another at 50 to 70% of steal time, every generator had a p99 near 800 and 330 ms, divided among admission,
+the server and transit. On the full cluster, eight of 32 metadata machines had over 10%, and its floor ran four minutes later. That fits, but only a run of that size with the floor beside it can prove it.
+
+## Pairs
+
+| First; second | Put p50, ms | Put p99 | Get p50 | Get p99 | Median generator's get p99 |
+|---|---|---|---|---|---|
+| v0.4.0; late | 24; 29 | 204; 221 | 13; 8 | 182; 178 | 46; 34 |
+| | 27; 33 | 121; 131 | 14; 9 | 93; 93 | 47; 31 |
+| | 23; 27 | 178; 208 | 12; 8 | 145; 153 | 40; 25 |
+| A quorum commits alone (unsafe); early | 26; 32 | 116; 127 | 9; 9 | 70; 70 | 36; 36 |
+| | 31; 37 | 424; 440 | 11; 11 | 375; 381 | 50; 50 |
+| No claims; early | 24; 23 | 143; 137 | 9; 6 | 111; 109 | 42; 23 |
+| | 25; 25 | 79; 77 | 11; 7 | 54; 41 | 44; 24 |
+| No client admission; early; 100 s with two partitions | 34; 34 | 303; 324 | 10; 10 | 152; 177 | 64; 88 |
+
+- **Waiting for all voters costs 6 ms at the median and 4 to 10% of the p99**, which is about the whole difference from v0.4.0. The guess that independent stalls would multiply it was wrong:
+  the witnesses answer in 4 to 8 ms on average, and bound the wait. It stays, as the price of [old disks](old-disks.md).
+- **Claims take a third off the get p50, and 45% off the median generator's p99.** In a pair, the clients without them share servers that the others relieve.
+- **Admission is where a starved client's queue shows, and not its main cause.** It had over half of the slowest gets' time in some runs. In the one pair, its removal gained 6 and 14% of the p99.
+
+## A metadata machine down
+
+Two runs of 100 s with the late build, each with three partitions of 20 s, and one run with a power loss. [Scale](../docs/scale.md#thirty-servers) has the figures.
+Here a machine is a quarter of the metadata servers, and on the full cluster a 32nd. The new handover from a degraded server began five times in 19 minutes,
+with no injected packet loss; whether it helped was not measured.
+
 ## A returning server stalled the leaders
 
 With a metadata machine cut off, the failover was the expected 0.7 s. The longer stall came when it *returned*. A leader's event loop then stood still for 0.5 to 1 s,
@@ -26,10 +98,10 @@ The median generator's longest operation in the 4 s after a return, in ms. Each 
 
 | | First run | Second run | Returns that made a healthy server look dead |
 |---|---|---|---|
-| Without the queue | 348; 1,188; 189 | 165; 848; 1,393 | 3 of 6 |
+| Without the queue | 348; 1,188; 189 | 165; 848; 1,393 | 2 of 6 |
 | With it | 164; 157; 111 | 279; 132; 166 | 0 of 6 |
 
-In simulation, with 48 groups and 1 ms for each read, the slowest commit fell from 441–831 ms to 31 (`TestReturningFollowerDoesNotStallItsLeader`).
+During the 848 ms, another metadata machine was starved too. In simulation, with 48 groups and 1 ms for each read, the slowest commit fell from 441–831 ms to 31 (`TestReturningFollowerDoesNotStallItsLeader`).
 
 **Safety.** The queue holds a message before any code has looked at it, so to Raft and to the tally it is a delay in the network, and a dropped heartbeat response is a loss.
 Every check of the term, the history, the incarnation and the replica runs when the message leaves the queue. One sender's responses in a group stay in order while this host leads.

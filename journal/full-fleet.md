@@ -2,7 +2,7 @@
 
 v0.3.0 ran once on 240 storage servers; [scale](../docs/scale.md#peak-load) has the figures. Its p99 at 190,000 ops/s was four to five
 times the floor's. [v0.2.0](earlier-fleet-figures.md) had 85 and 59 ms on other machines, with one key and no floor. The two releases did not
-run on the same machines, so a regression is neither shown nor excluded.
+run on the same machines, so a regression is neither shown nor excluded. A [later comparison](fleet-comparison.md) on 30 servers found none.
 
 ## The machines
 

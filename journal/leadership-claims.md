@@ -38,7 +38,7 @@ Claims save their round trip where no provisional reply does. Medians in ms, on 
 
 In the second row, two of the new build's p99 were worse than v0.4.0's, for puts too. It was repeated against the same build without claims, with equal warm-ups:
 the median was 82, 73 and 82 ms without them, and 42, 93 and 46 with them; the p99 95, 126 and 145 against 56, 165 and 62. In the worse run the machine was busiest
-and the put p99 doubled too, but its cause was not established. The effect on separate machines at the peak is not measured.
+and the put p99 doubled too, but its cause was not established. On [separate machines](fleet-comparison.md#pairs) they take a third off the get p50.
 
 ## Safety
 

@@ -102,4 +102,4 @@ No run had an error or a violation.
 
 The host took much time from the first closed loop of v0.4.0. Against the other two, the rule costs about 6% of the rate and 5% more CPU: a commit waits for the slowest voter.
 With a server down, the put p99 is 1.5, 1.5 and 2.1 times that of the healthy cluster, where the target is 2. The witnesses share the one disk with everything else here.
-The 5 ms before a late voter's commit goes to the witnesses were not tuned.
+The 5 ms before a late voter's commit goes to the witnesses were not tuned. [Separate machines](fleet-comparison.md#pairs) show a similar cost.
