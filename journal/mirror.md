@@ -116,13 +116,23 @@ unless they are marked. Samples of the link's rate, twice a second, showed each 
 | Renew during the copy (2 GB) | 91 | 89 | The idle 2 s at the end vanished, but that run had 14% more bytes on the link, probably hedges. |
 | The last two together, idle machine, three alternating runs | 87 (85–87) | 102 (101–102) | |
 | S3: listings instead of two of the three requests of a small file | 10 | 17 | |
+| S3: small puts without the SDK (100,000 files, 8 busy cores) | 14 | 29 to 35 | The SDK builds its middleware and resolves the endpoint for each request. The mirror's CPU time fell from 54 to 23 s. |
+| S3: send the manifest first, and list 1,000 keys per range | 35 | 36 to 43 | The link idled for 2 s or more after the last file, and now for under 1 s. The machine's load also fell. |
+| Start the read-ahead at 16 MiB (2 GB, five and seven runs) | 96 (95–97) | 98 (93–104) | The link fills about 0.5 s earlier, which is within the noise. An idle machine had reached 92 (83–95) before. |
+| Read 256 MiB ahead (2 GB; not kept) | 98 to 100 | 101 | No clear gain for 120 MB more. |
 
 What remains:
 
 - **A cluster as the target, from the source's site,** cannot exceed 67% at 4+2, and reaches 64%. Coding at the target is what its gateway does, or a mirror that runs there.
-- **Small files to an S3 store** need 11,500 puts a second for the target, and reach 5,800. The mirror spends 0.5 ms of CPU time on each, and shared 12 cores with both clusters.
-  Whether those cores or the gateway's commits bound it was not separated. Archives of small files would be no run at the target.
-- **One large file** still loses about 2 s to slow start, and dips after losses.
+- **Small files to an S3 store** need 11,500 puts a second for the target. The target cluster spends 0.8 to 1.1 ms of CPU time on each and the mirror 0.2 ms, so that rate needs 12 to 15 cores, and the measurement had 8 for everything.
+  The earlier code had reached 48 MB/s on 12 idle cores; this one was not measured there. The link also carries 118% of the content in its two directions. Archives of small files would be no run at the target.
+  With `--delete-after`, 20,000 files reached 8 MB/s.
+- **One large file** still loses about 1.5 s to its start, and dips after losses.
+
+## Partitions
+
+Two followers, to a cluster and to MinIO, copied a run of 490 files while a firewall dropped their packets for 45 s: to the source, to the targets, and to both, once each.
+The cluster had no manifest at the end of any partition. Each run was whole at both targets 6 to 18 s later.
 
 ## Wrong guesses
 
