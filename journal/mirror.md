@@ -119,7 +119,7 @@ unless they are marked. Samples of the link's rate, twice a second, showed each 
 | S3: small puts without the SDK (100,000 files, 8 busy cores) | 14 | 29 to 35 | The SDK builds its middleware and resolves the endpoint for each request. The mirror's CPU time fell from 54 to 23 s. |
 | S3: send the manifest first, and list 1,000 keys per range | 35 | 36 to 43 | The link idled for 2 s or more after the last file, and now for under 1 s. The machine's load also fell. |
 | Start the read-ahead at 16 MiB (2 GB, five and seven runs) | 96 (95–97) | 98 (93–104) | The link fills about 0.5 s earlier, which is within the noise. An idle machine had reached 92 (83–95) before. |
-| Read 256 MiB ahead (2 GB; not kept) | 98 to 100 | 101 | No clear gain for 120 MB more. |
+| Read 256 MiB ahead (2 GB; not kept) | 98 to 100 | 101 and 105 | Two runs, both near the range of 128 MiB, for 120 MB more memory. An idle machine must decide. |
 
 What remains:
 
