@@ -107,3 +107,4 @@ During the 848 ms, another metadata machine was starved too. In simulation, with
 Every check of the term, the history, the incarnation and the replica runs when the message leaves the queue. One sender's responses in a group stay in order while this host leads.
 Reads are confirmed by rounds and claims, which do not pass the queue. A replica whose next entry is in memory never waits, unless an earlier response of it does.
 The cost depends on a server's groups, and not on the number of servers. While a server is down, the queue is empty.
+A model that had not written the queue read it, and found no defect. It checked that no queued message shares a reused buffer, and ran no test of its own.

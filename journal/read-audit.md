@@ -92,3 +92,5 @@ It did not check power loss, partitions, TLS, a rolling upgrade, `recover`, the 
 
 - A reader can evict earlier reads by making millions. Only shipping protects them.
 - The fault harness does not audit its bucket, since that would remove provisional replies from its histories. Simulated tests cover power loss and a failing log.
+
+Another model read the fixes for a stopping server and for a failing log, and found no defect. It ran no test of its own.
