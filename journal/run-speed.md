@@ -59,7 +59,18 @@ The client and the servers shared 8 vCPUs of a loaded machine. A cell has the se
 | `publish` of `Uniform8KiB` | 12.4, 13.8, 12.9; 77.4 | 3.57, 3.48, 3.73; 19.6 | 3.17, 2.85, 3.21; 17.3 |
 | `verify` of `Uniform8KiB` | 3.11, 3.42, 3.44; 18.0 | 1.11, 1.15, 1.04; 5.7 | 0.89, 0.90, 0.97; 4.9 |
 
-So `publish` of `Tiles` is at about its target, with 2.5 times. That of `Uniform8KiB` misses it with 4.1, and `verify` of `Tiles` with 2.0.
+There, `publish` of `Tiles` was 2.5 times as fast, that of `Uniform8KiB` 4.1 times, and `verify` of `Tiles` 2.0 times. **That overstated the gains.** On an idle machine,
+with separate cores for the client, [all three miss their targets](../docs/runs.md#speed). These are its medians in seconds, from two series on separate VMs, each with v0.4.0's in parentheses:
+
+| Step | Before | After |
+|---|---|---|
+| `publish` of `Tiles` | 1.46 (3.14) | 1.47 (2.76) |
+| `publish` of `Chunks` | 1.50 (2.87) | 1.51 (3.04) |
+| `publish` of `Uniform8KiB` | 2.47 (7.37) | 2.20 (7.67) |
+| `verify` of `Tiles` | 0.49 (0.84) | 0.49 (0.86) |
+| `verify` of `Large` | 0.46 (0.37) | 0.35 (0.35) |
+
+Of these, only `publish` of `Uniform8KiB` and `verify` of `Large` gained beyond the ranges of the runs.
 
 ## What gained nothing
 
