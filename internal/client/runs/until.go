@@ -115,7 +115,8 @@ func (f *follower) resolveCommits(ctx context.Context) error {
 		if errors.Is(err, objectio.ErrOutcomeUnknown) && !errors.Is(err, objectio.ErrClosed) {
 			return err
 		}
-		if (err != nil) || (outcome.Kind == objectio.OutcomeCommitted) {
+		hasNoEffect := (err == nil) && (outcome.Kind != objectio.OutcomeCommitted)
+		if !hasNoEffect {
 			break
 		}
 	}
