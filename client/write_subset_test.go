@@ -56,7 +56,7 @@ func TestOnlyFewSmallWritesStayOnASubsetOfServers(t *testing.T) {
 		require.NoError(t, f.store.CreateBucket(f.ctx, bucket, client.BucketOptions{}))
 		require.LessOrEqual(t, f.countDialedServers(3, smallSize, 0), 4, "few writes")
 		require.Greater(t, f.countDialedServers(40, smallSize, 4*time.Second), 4, "rotation")
-		require.Greater(t, f.countDialedServers(64, smallSize, 0), 12, "many writes")
+		require.Greater(t, f.countDialedServers(64, smallSize, 0), 17, "many writes")
 		require.Greater(t, f.countDialedServers(3, 1<<20, 0), 4, "large fragments")
 	})
 }

@@ -29,6 +29,8 @@ The first limits were 4 stripes a second, 32 at once, and a rotation after 16. O
 and `TestAddedServerDoesNotKeepNearlyEmptyClusterRebalancing` moved 531 fragments. With one stripe in 4 s, 8 at once and a rotation after 4, it moves 28, the added disk's share.
 The results below have the first limits. A client there writes three stripes on average.
 
+A model reviewed the test of those limits with four mutants. The one without the rate limit failed in only one of three runs, since rotations alone reach about 12 servers. With a bound of 17 it fails in eight of eight.
+
 ## Failed
 
 P-256 instead of X25519 in the hybrid key exchange has assembly in Go. In three alternating runs of `BenchmarkConnect` on a shared machine, a resumed handshake took
