@@ -74,6 +74,8 @@ What remains has no fix within S3:
 
 - **A delete cannot be revoked,** and its only condition is the ETag, which returns with its content and which MinIO ignores. So any check precedes it by an unbounded time. The sweep compares each deleted key again,
   which restores what the source has, but not another writer's object. A version ID would be exact, but exists only in versioned buckets, where such a delete is permanent and uncovers the previous version.
+- **The first row of the table** does not cover a delete. An upload that is created between a sweep's aborts and its delete survives. MinIO then accepts its `If-Match` on the absent key,
+  and any store does once the key has its earlier content again. Aborts after the delete would only narrow that interval, and are not built.
 - **The last row of the table** leaves a run that the source has restored, or that has lost that file there. A cluster renews each file, which fails the deletes in transit. S3 has no renewal.
 - **A single put cannot be revoked either.** A process without `--delete-after` does not know that another has it. Uploads for all would triple the requests of every mirror; a marker in the bucket could appear after the put has left.
   A directory marker is always a single put, since MinIO refuses its upload.
@@ -94,6 +96,11 @@ A model that had not written them read these commits.
 Another model read `Condition.if_not_removed_since` (e5dcd566), and found it safe within one generation of a shard. `replaceVersion` is the only place that deletes a current version, and records each removal in the same transaction.
 The mark and the absence come from one snapshot, a stale period in the mark only makes it expire sooner, and members of packs pass the same check. The Bloom filter has no false negatives, so replicas agree.
 A recovery is a boundary: a removal in the lost entries is forgotten, and a backup's earlier shard time can make a mark outlive the rows that it needs. The model ran nothing, and did not check the S3 fences.
+
+A third model read the S3 fences, the mirror's use of the mark, and the read-ahead (4af4d32c, 96ef8563, d160ca1a, 69c7b3b7). With delayed requests to MinIO, it showed the gap in the table's first row
+and [a broken run](bugs/mirror-late-overwrite-breaks-run.md); nobody else has read its fix of that. Three followers under kills and pauses had no violation in 50 s with MinIO and 40 s with the gateway.
+Each copy of an audited bucket left a `read` record for each of its 44 objects, and the target cluster's bucket was audited too.
+It did not check a cloud service, TLS, virtual hosts, an abort that overlaps its upload's completion within the store, a cluster target under faults, or speed.
 
 ## Cost at 1,000 servers
 

@@ -153,6 +153,33 @@ func TestLateManifestFollowsNoChangeOfItsFiles(t *testing.T) {
 	}
 }
 
+// breakRunByLateOverwrite completes an overwrite of 42/a after another share has copied a run with its earlier content.
+func breakRunByLateOverwrite(source, target *site) {
+	target.usesS3 = true
+	source.putText("42/a", "1")
+	requireCatchUp(source, target, mirror.Options{})
+	source.putText("42/a", "2")
+	p := newPause()
+	target.pauseRequests(map[string]*pause{"POST /runs/42/a?uploadId": p})
+	runPausedMirror(source, target, mirror.Options{}, p, func() {
+		source.putText("42/a", "1")
+		_, err := source.PublishInPlace(source.t.Context(), bucket, "42", client.PublishInPlaceOptions{})
+		require.NoError(source.t, err)
+		// This share has the manifest, and not the file.
+		requireCatchUp(source, target, mirror.Options{ShareIndex: 1, ShareCount: 2})
+		require.Contains(source.t, target.listKeys(), "42/manifest.json")
+	})
+}
+
+func TestComparisonRepairsRunAfterLateOverwrite(t *testing.T) {
+	runWithSites(t, func(_ *testing.T, source, target *site) {
+		breakRunByLateOverwrite(source, target)
+		target.requireText("42/a", "2")
+		requireCatchUp(source, target, mirror.Options{})
+		target.requireText("42/a", "1")
+	})
+}
+
 func TestChangesAtSiteOfOriginalAreReported(t *testing.T) {
 	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
 		for _, key := range []string{"overwritten", "tagged", "unchanged"} {

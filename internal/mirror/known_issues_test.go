@@ -74,3 +74,41 @@ func TestKnownIssueLateDeleteRemovesFileOfRestoredRun(t *testing.T) {
 		testutil.RequireKnownIssue(t, hasOnlyManifest, "the run lacks its file")
 	})
 }
+
+// The replacement creates its upload after the sweep's aborts, and confirms the target's object before the delete.
+func TestKnownIssueLateDeleteLeavesUploadOfOlderVersion(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("key", "a")
+		requireCatchUp(source, target, newDeleteOptions(t))
+		source.putText("key", "b")
+		creation, completion := newPause(), newPause()
+		target.pauseRequests(map[string]*pause{"POST /runs/key?uploads": creation, completionRequest: completion})
+		older, closeAll := newMirror("older", source, target, newDeleteOptions(t))
+		defer closeAll()
+		result := make(chan error)
+		go func() { result <- older.CatchUp(t.Context()) }()
+		<-creation.reached
+
+		source.deleteKey("key")
+		pauseDelete(source, target, "key", func() {
+			close(creation.released)
+			<-completion.reached
+		})
+		source.putText("key", "a")
+		requireCatchUp(source, target, newDeleteOptions(t))
+		target.requireText("key", "a")
+		close(completion.released)
+		require.NoError(t, <-result)
+		content, _ := target.readText("key")
+		testutil.RequireKnownIssue(t, content == "b", "the key has returned to an older version")
+	})
+}
+
+func TestKnownIssueLateOverwriteChangesFileOfRun(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		breakRunByLateOverwrite(source, target)
+		content, _ := target.readText("42/a")
+		testutil.RequireKnownIssue(t, content == "2", "the file differs from its manifest")
+	})
+}

@@ -118,12 +118,12 @@ func (t *s3Target) fenceReplacement(ctx context.Context, w *write) error {
 	return t.confirmObject(ctx, w.previous)
 }
 
-// checkUnlisted fails if w would change a file of a run.
+// checkUnlisted fails if w would give a file of a run other content than its manifest lists.
 func (t *s3Target) checkUnlisted(ctx context.Context, w *write) error {
 	if w.previous.stamp.checksum == w.stamp.checksum {
 		return nil
 	}
-	isListed, err := t.fenceManifests(ctx, []string{w.key}, w.uploadID)
+	isListed, err := t.fenceManifests(ctx, []string{w.key}, w)
 	if isListed[w.key] {
 		return fmt.Errorf("%w, and %w", errImmutableCopy, runs.ErrFileIsListed)
 	}
@@ -131,10 +131,14 @@ func (t *s3Target) checkUnlisted(ctx context.Context, w *write) error {
 }
 
 // fenceManifests aborts the uploads of the manifests above keys, and returns the set of the keys that a current one
-// lists. ownUploadID may be nil.
+// lists with other content than that of replacement. replacement is nil for a delete, and keeps its upload otherwise.
 func (t *s3Target) fenceManifests(
-	ctx context.Context, keys []string, ownUploadID *string,
+	ctx context.Context, keys []string, replacement *write,
 ) (isListed map[string]bool, _ error) {
+	var ownUploadID *string
+	if replacement != nil {
+		ownUploadID = replacement.uploadID
+	}
 	isListed = make(map[string]bool, len(keys))
 	directories := map[string]bool{}
 	for _, key := range keys {
@@ -147,7 +151,7 @@ func (t *s3Target) fenceManifests(
 		manifestKey := directory + runs.ManifestName
 		err := t.abortUploads(ctx, manifestKey, ownUploadID)
 		if (err == nil) || t.isOutsideGrant(manifestKey, err) {
-			err = t.markListedKeys(ctx, directory, isListed)
+			err = t.markListedKeys(ctx, directory, replacement, isListed)
 		}
 		if (err != nil) && !t.isOutsideGrant(manifestKey, err) {
 			return nil, fmt.Errorf("fence %q at the target: %w", manifestKey, err)
@@ -160,8 +164,10 @@ func (t *s3Target) isOutsideGrant(key string, err error) bool {
 	return errors.Is(err, objectio.ErrPermissionDenied) && !strings.HasPrefix(key, t.prefix)
 }
 
-// markListedKeys sets those elements of isListed that the manifest of directory lists.
-func (t *s3Target) markListedKeys(ctx context.Context, directory string, isListed map[string]bool) error {
+// markListedKeys sets those elements of isListed that the manifest of directory lists, as fenceManifests describes.
+func (t *s3Target) markListedKeys(
+	ctx context.Context, directory string, replacement *write, isListed map[string]bool,
+) error {
 	input := &s3.GetObjectInput{Bucket: &t.bucket, Key: new(directory + runs.ManifestName)}
 	output, err := t.client.GetObject(ctx, input)
 	err = convertS3Error(err)
@@ -175,7 +181,9 @@ func (t *s3Target) markListedKeys(ctx context.Context, directory string, isListe
 	sizeBytes := aws.ToInt64(output.ContentLength)
 	_, err = runs.VisitManifestFiles(output.Body, sizeBytes, func(file runs.ManifestFile) error {
 		_, isSelected := isListed[directory+file.Path]
-		if isSelected {
+		isRepaired := (replacement != nil) && (file.Size == replacement.source.Size) &&
+			(file.Checksum == replacement.stamp.checksum)
+		if isSelected && !isRepaired {
 			isListed[directory+file.Path] = true
 		}
 		return nil

@@ -472,6 +472,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 - [A key of an S3 target went back to an older version](mirror-rewrite-keeps-etag.md)
 - [A sweep deleted a current copy in MinIO](mirror-sweep-deletes-newer-copy.md)
+- [A delayed overwrite broke a run in an S3 store (open; now repaired by a comparison)](mirror-late-overwrite-breaks-run.md)
 - [A late batch erased the conflict or failure of a key](mirror-late-batch-erases-failure.md)
 - [The manual's failover left a permanent conflict](mirror-failover-leaves-conflict.md)
 

@@ -10,3 +10,5 @@ v0.4.0 has the same rule.
 **Cost.** None without a failed hedge. The next one is subject to the budget and to the stripe's limit, and the failed one is not refunded.
 
 **Test.** `TestWriteIsHedgedAgainAfterItsHedgeHasFailed` fails without the fix.
+
+**Review.** A model that had not written the fix read it, and found it safe: only a successful write enters the stripe, and each further hedge passes the placement rule and the budget. It ran nothing, and did not check reads.

@@ -14,3 +14,4 @@ Those lookups take the earlier order, with its query of a majority.
 
 **Review.** A model that had not written the fix found it correct for deletes at revision 3. It found one gap: a delete below revision 3 does not set `max_removed_unix_ms`, so it starts no such period.
 So every shard that is older than 5 s at its first entry of revision 4 now starts one (`TestRemovalBelowRevision3IsReportedToo`).
+Another model read that change, and found it safe: it depends only on replicated state, and only disables first opens and fails removal marks from below revision 4. It ran no upgrade.

@@ -12,3 +12,5 @@ Only the target of Raft's ordinary transfer changes, so no safety rule is affect
 **Cost.** One lookup in the map for each candidate. With the two faults, the put p99 is about 160 ms before and after the fix, since every quorum includes one of the two servers.
 
 **Test.** `TestSlowServerKeepsNoGroupOfDegradedServer` and `TestDegradedServerDividesItsGroupsAmongPeers` fail without the three changes.
+
+**Review.** A model that had not written the fix read it, and found it safe: a transfer for a failing disk or a missing lease ignores the slow mark. A degraded server keeps a group whose other voters are all slow. It ran nothing.

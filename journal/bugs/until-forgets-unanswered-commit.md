@@ -16,3 +16,4 @@ The workload now treats `ErrUnavailable` as a refusal for every publish.
 **Review.** A model that had not written the fix found it correct for outages, cancellations and recoveries. It found one gap: the call remembered one write. If the access key is refused for the `Resolve`
 but accepted for the try that follows at once, and that commit is unanswered too, a later abort of the first write clears the record.
 The call now keeps every such write. That interleaving has no test.
+Another model read that change, and found it correct: a write leaves the list only once it can no longer commit. It ran nothing.

@@ -1,0 +1,14 @@
+# A delayed overwrite broke a run in an S3 store
+
+Found by a model that reviewed the mirror, with MinIO and without `--delete-after`. A file held A, B and A in turn, and was then published. One share's completion of B was delayed until the other share
+had committed the manifest. The run then had B, and each later mirror reported a conflict.
+
+**Cause.** The manifest's writer accepts the first copy of A, and aborts no upload of its files. A replacement refused each key that a manifest lists, even to write the listed content.
+
+**Fix.** A replacement may write the size and the checksum that each manifest above it lists. That cannot break a run. So the next comparison of the key repairs it.
+
+**Open.** The run is broken until then. If B was immutable, its copy stays a conflict. To prevent both, the manifest's writer would have to abort the uploads of each file, or require a copy of its current version.
+
+**Cost.** No request.
+
+**Tests.** `TestComparisonRepairsRunAfterLateOverwrite` fails without the fix. `TestKnownIssueLateOverwriteChangesFileOfRun` shows what remains.
