@@ -378,3 +378,18 @@ The bottleneck is CPU, mostly in Pebble. The three servers use 19 to 24 cores, a
 |---|---|---|---|---|
 | That build | 36,212 (21,227–37,169) | 570 (562–744) | 24.2 (23.3–45.1) | 14.1 (14.1–31.7) |
 | v0.2.0, in alternating runs | 34,101 (16,204–35,357) | 583 (573–831) | 34.8 (23.8–93.2) | 14.5 (12.8–54.0) |
+
+## v0.3.0, with and without a backup
+
+`peak` on tmpfs, without TLS.
+
+| | ops/s | CPU µs/op | Put p99, ms | Get p99, ms |
+|---|---|---|---|---|
+| v0.3.0 | 28,828 (22,328–40,404) | 694 (622–798) | 30.3 (29.1–38.7) | 19.3 (11.3–26.8) |
+| With a following backup (`BACKUP=1`) | 30,342 (26,386–31,942) | 683 (663–736) | 30.6 (29.6–33.8) | 19.7 (18.9–22.9) |
+| A build before retention, grants and the audit log, in alternating runs | 31,874 (28,103–35,924) | 700 (659–702) | 34.6 (32.6–38.1) | 20.6 (10.8–22.5) |
+
+- The host withheld up to 15% of the VM's CPU time. The rows do not differ beyond that noise.
+- The p99 limits are 50 ms for puts and 20 ms for gets. The slowest runs miss the second.
+- CPU per operation is [about that of v0.2.0](cpu-per-operation.md#a-count-of-the-work), so **the target of 0.75 times is missed.**
+  The clients use half of it.

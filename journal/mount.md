@@ -55,6 +55,22 @@ of 32 requests, for each active segment every 0.2 s. A dead storage server costs
 
 A `tar` is now bound by the kernel's three requests for each file: half of the mount's CPU time is in system calls.
 
+### On a loaded machine
+
+Seconds, as the median (range) of three runs at a load average of 55 to 100. The load slowed the S3 mounts' region queries more than ours, so the first row seemed to meet the target of twice their speed.
+On an [idle machine](../docs/mount.md#speed) it does not.
+
+| Job | `--scale` | Local files | `cpstore mount` | Best S3 mount |
+|---|---|---|---|---|
+| 100 region queries, one samtools command each | 0.5 | 0.76 | 1.33 (1.10–1.63) | 2.69 (2.48–2.78) |
+| The same in one command | 0.5 | 0.35 | 0.61 (0.59–0.82) | 1.09 (1.07–1.41) |
+| `tar` of `Tiles`, 1,446 files | 0.05 | 0.08 | 0.91 (0.77–0.91) | 9.6 (9.4–10.9) |
+| `tar` of `Chunks`, 1,538 files | 0.05 | 0.10 | 1.10 (1.10–1.35) | 11.7 (9.8–14.4) |
+| `tar` of `Medium`, 150 files | 0.5 | 0.54 | 1.31 (1.18–1.46) | 3.4 (3.0–5.4) |
+| `dd` of 2 GB | 0.5 | 0.47 | 2.4 (1.7–5.8) | 4.8 (3.8–5.8) |
+
+In a later series, `dd` took 2.8 s (2.3–3.4), where `get` took 2.0 (2.0–3.4) to a file and 1.3 (0.9–2.2) to `/dev/null`.
+
 ### A large sequential read
 
 For 2 GiB, `dd bs=1M` took 1.36 to 1.49 s, of which 1.27 were its own system time: it allocates each page of the page cache, and copies it. `get` took 0.60 to 0.67 s to `/dev/null`, which
