@@ -58,7 +58,8 @@ A `tar` is now bound by the kernel's three requests for each file: half of the m
 ### On a loaded machine
 
 Seconds, as the median (range) of three runs at a load average of 55 to 100. The load slowed the S3 mounts' region queries more than ours, so the first row seemed to meet the target of twice their speed.
-On an [idle machine](../docs/mount.md#speed) it does not.
+On an [idle machine](../docs/mount.md#speed) it does not. That series has one run of `Chunks` and of `dd`, and none of `Medium`, because the others exceeded the timeouts of 45 to 65 s
+that it set for whole `runbench` commands.
 
 | Job | `--scale` | Local files | `cpstore mount` | Best S3 mount |
 |---|---|---|---|---|
