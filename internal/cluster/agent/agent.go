@@ -70,7 +70,7 @@ type Agent struct {
 	options     Options
 	ctx         context.Context
 	cancel      context.CancelFunc
-	workers     sync.WaitGroup
+	workers     async.Gate
 	heardCounts heardCounts
 	heartbeat   atomic.Pointer[heartbeatSource]
 	// witnessClient calls the witness group. recordedCounts belongs to this node as a member of it.
@@ -191,6 +191,7 @@ func (a *Agent) AddWitnessSource(source func(storeID uint64) uint64) { a.heardCo
 // Close stops the heartbeats and saves what has changed.
 func (a *Agent) Close() {
 	a.cancel()
+	a.workers.Close()
 	a.saveWithTimeout(func() error {
 		a.workers.Wait()
 		return errors.Join(a.saveMap(), a.saveWitness())

@@ -82,7 +82,9 @@ func (a *Agent) Register(
 // it may be nil, and may be called concurrently. A later call replaces nodeID and fill.
 func (a *Agent) StartHeartbeats(nodeID protocol.NodeID, fill func(*protocol.HeartbeatRequest)) {
 	previousSource := a.heartbeat.Swap(&heartbeatSource{nodeID: nodeID, fill: fill})
-	if previousSource == nil {
+	// A metadata server may join its cluster while the node stops.
+	if (previousSource == nil) && a.workers.TryEnter() {
+		defer a.workers.Done()
 		a.workers.Go(a.runHeartbeats)
 	}
 }
