@@ -50,7 +50,7 @@ linters:
           deny:
             - pkg: log$
               desc: use log/slog
-        # Each directory imports only itself and the directories below it in the table of docs/architecture.md.
+        # Each directory imports only itself and the directories below it in the table of docs/internals/architecture.md.
         base:
           list-mode: lax
           files: ["!$test", "**/internal/base/**", "**/internal/protocol/**"]

@@ -1,7 +1,7 @@
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
 
-.PHONY: build-race install-clients tools test-known test-devices test-upgrade test-model test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
+.PHONY: test-packages test-tools build-race install-clients tools test-known test-devices test-upgrade test-model test-release test-wine compare demo dist build test test-race test-clients soak latency faults mutants lint generate
 
 build:
 	CGO_ENABLED=0 go build -o bin/cpstore ./cmd/cpstore
@@ -24,8 +24,15 @@ dist:
 		tar -C dist --owner=0 --group=0 -czf dist/$$directory.tar.gz $$directory || exit 1; \
 	done
 
-test:
-	go test -tags assertions -timeout 45m ./...
+# go test starts the packages in this order, so the slowest ones come first.
+TEST_PACKAGES ?= ./test/... ./...
+
+test: test-packages test-tools
+
+test-packages:
+	go test -tags assertions -timeout 45m $(TEST_PACKAGES)
+
+test-tools:
 	go test -C tools -tags assertions ./...
 
 RACE_PACKAGES ?= ./...
@@ -46,8 +53,9 @@ build-race: bin/race/go.mod
 	go list -export -deps -test $(RACE_FLAGS) ./... >/dev/null
 
 # -cpu 1 avoids a ThreadSanitizer abort inside testing/synctest (golang/go#78156).
+# Each test has its own process, which by default would sleep for 1 s at its exit. `make test` and `make lint` run go vet.
 test-race: bin/race/go.mod
-	scripts/run-sharded-tests.sh $(RACE_FLAGS) -short -cpu 1 -timeout 75m $(RACE_PACKAGES)
+	GORACE=atexit_sleep_ms=50 scripts/run-sharded-tests.sh $(RACE_FLAGS) -vet=off -short -cpu 1 -timeout 75m $(RACE_PACKAGES)
 
 # Checks the Promela models of the protocols. Requires spin and gcc.
 test-model:
@@ -66,7 +74,7 @@ test-clients: install-clients
 	go test -tags clients -count 1 -timeout 20m ./test/clients
 	go test -tags clients -count 1 -run Pipeline ./test/mount
 
-# Measures cpstore beside MinIO and SeaweedFS; see docs/comparison.md. COMPARE_FLAGS=--help lists the flags.
+# Measures cpstore beside MinIO and SeaweedFS; see docs/internals/comparison.md. COMPARE_FLAGS=--help lists the flags.
 compare: build tools .tools/peers
 	bin/compare $(COMPARE_FLAGS)
 
@@ -82,7 +90,7 @@ soak: build tools
 latency: build tools
 	bin/latency '$(BENCH)'
 
-# Runs the fault harness on real processes and in simulated time. docs/testing.md lists its variables.
+# Runs the fault harness on real processes and in simulated time. docs/internals/fault-harness.md lists its variables.
 faults:
 	test/faults/volume.sh
 
@@ -113,8 +121,9 @@ test-known: install-clients
 		MYPYPATH=test/known/testdata/processes .tools/boto3/bin/mypy --ignore-missing-imports --cache-dir .tools/mypy-cache $$directory || exit 1; \
 	done
 	go test -tags known -count 1 -timeout 60m -parallel $$(($$(nproc) / 3 + 1)) -v ./test/known
-	go test -tags known,assertions -count 1 -v -run '^TestKnownIssue' ./internal/gateway ./test/metadata ./internal/metadata/multiraft ./internal/mirror
+	go test -tags known,assertions -count 1 -v -run '^TestKnownIssue' ./client ./internal/gateway ./test/access ./test/metadata ./internal/metadata/multiraft ./internal/mirror
 	go test -tags known,clients -count 1 -v -run '^TestKnownIssue' ./test/clients
+	GOFLAGS="$$GOFLAGS -tags=known,upgrade,assertions" go test -count 1 -v -run '^TestKnownIssue' ./test/operations
 
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:

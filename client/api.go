@@ -85,17 +85,20 @@ var (
 	ErrAttemptExpired = objectio.ErrAttemptExpired
 	// ErrPreconditionFailed means that a condition did not hold. For a write ID this is final.
 	ErrPreconditionFailed = objectio.ErrPreconditionFailed
-	ErrNotFound           = objectio.ErrNotFound
-	ErrBucketNotFound     = objectio.ErrBucketNotFound
-	ErrBucketExists       = objectio.ErrBucketExists
-	ErrBucketNotEmpty     = objectio.ErrBucketNotEmpty
-	ErrUploadNotFound     = objectio.ErrUploadNotFound
-	ErrInvalidPart        = objectio.ErrInvalidPart
-	ErrInvalidArgument    = objectio.ErrInvalidArgument
-	ErrInvalidRange       = objectio.ErrInvalidRange
-	ErrUnauthenticated    = objectio.ErrUnauthenticated
-	ErrPermissionDenied   = objectio.ErrPermissionDenied
-	ErrClosed             = objectio.ErrClosed
+	// ErrQuotaExceeded means that the bucket's quota has no room for a write, which has not committed.
+	// For a write ID this is final, so repeat the write under a new one once there is room.
+	ErrQuotaExceeded    = objectio.ErrQuotaExceeded
+	ErrNotFound         = objectio.ErrNotFound
+	ErrBucketNotFound   = objectio.ErrBucketNotFound
+	ErrBucketExists     = objectio.ErrBucketExists
+	ErrBucketNotEmpty   = objectio.ErrBucketNotEmpty
+	ErrUploadNotFound   = objectio.ErrUploadNotFound
+	ErrInvalidPart      = objectio.ErrInvalidPart
+	ErrInvalidArgument  = objectio.ErrInvalidArgument
+	ErrInvalidRange     = objectio.ErrInvalidRange
+	ErrUnauthenticated  = objectio.ErrUnauthenticated
+	ErrPermissionDenied = objectio.ErrPermissionDenied
+	ErrClosed           = objectio.ErrClosed
 	// ErrReadLeaseExpired means that the version was reclaimed while the reader could not renew its lease.
 	ErrReadLeaseExpired = objectio.ErrReadLeaseExpired
 	// ErrUnreadable means that more than m fragments of a stripe are unreachable or corrupt.
@@ -150,6 +153,8 @@ func TrackAbandonedWrites(ctx context.Context) context.Context {
 //		Versioning Versioning
 //		// Recoding is nil if the objects keep the coding in which they were written.
 //		Recoding *Recoding
+//		// QuotaBytes is 0 if the bucket has no quota.
+//		QuotaBytes int64
 //	}
 type BucketInfo = objectio.BucketInfo
 
@@ -167,6 +172,8 @@ type BucketInfo = objectio.BucketInfo
 //		Versioning Versioning
 //		// AuditsReads adds the bucket's reads, creates and refusals to the audit log.
 //		AuditsReads bool
+//		// QuotaBytes, if positive, limits Usage.SumBytes. A write for which it has no room fails with ErrQuotaExceeded.
+//		QuotaBytes int64
 //	}
 type BucketOptions = objectio.BucketOptions
 
@@ -192,6 +199,8 @@ type BucketOptions = objectio.BucketOptions
 //		StopsRecoding bool
 //		// AuditsReads is as in BucketOptions. It needs an administrator key.
 //		AuditsReads *bool
+//		// QuotaBytes is as in BucketOptions, so 0 removes the quota. It needs an administrator key.
+//		QuotaBytes *int64
 //	}
 type BucketUpdate = objectio.BucketUpdate
 
@@ -283,6 +292,13 @@ func (c *Client) DeleteVersion(
 	ctx context.Context, bucket, key string, versionID VersionID, options DeleteVersionOptions,
 ) (Outcome, error) {
 	return c.objects.DeleteVersion(ctx, bucket, key, versionID, options)
+}
+
+// DeriveKey returns a key with at most the rights of the client's own, after a server has accepted it. The cluster
+// stores nothing about it, so it ends only when it expires or its parent is revoked. name appears in the audit log,
+// and need not be unique. A grant that the parent lacks gives ErrUnauthenticated, as does an invalid parent.
+func (c *Client) DeriveKey(ctx context.Context, name string, options DeriveKeyOptions) (DerivedKey, error) {
+	return c.objects.DeriveKey(ctx, name, options)
 }
 
 // Get opens a version of the key. If the object or the range has at most 256 KiB, it may start to fetch
@@ -407,8 +423,8 @@ func (c *Client) NewWriteID() WriteID {
 }
 
 // Presign returns a URL with which anybody may send one kind of request for the key to an S3 gateway, until it expires
-// or the client's access key is revoked. The URL names the key, not a version, and the key need not exist yet.
-// The gateway checks the access key's grants at each use.
+// or the client's access key expires or is revoked. The URL names the key, not a version, and the key need not exist
+// yet. The gateway checks the access key's grants at each use.
 func (c *Client) Presign(ctx context.Context, bucket, key string, options PresignOptions) (string, error) {
 	return c.objects.Presign(ctx, bucket, key, options)
 }
@@ -520,8 +536,8 @@ func (c *Client) Undelete(ctx context.Context, bucket, key string, options Undel
 }
 
 // UpdateBucket changes a bucket's settings. They reach the servers with the cluster map, normally within a second.
-// Once the call has succeeded, a new Retention or Versioning holds on every shard, and nothing more expires under the
-// earlier LifecycleRules. After an error, repeat it.
+// Once the call has succeeded, a new Retention, Versioning or quota holds on every shard, and nothing more expires
+// under the earlier LifecycleRules. After an error, repeat it.
 func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpdate) error {
 	return c.objects.UpdateBucket(ctx, name, update)
 }
@@ -628,6 +644,25 @@ type DeleteOptions = objectio.DeleteOptions
 //	}
 type DeleteVersionOptions = objectio.DeleteVersionOptions
 
+// DeriveKeyOptions are the options of DeriveKey.
+//
+//	type DeriveKeyOptions struct {
+//		// Lifetime is at least one second. The key also expires with its parent.
+//		Lifetime time.Duration
+//		// Grants must be within the parent's. Empty inherits those, without an administrator's rights.
+//		Grants []Grant
+//	}
+type DeriveKeyOptions = objectio.DeriveKeyOptions
+
+// DerivedKey is an access key that expires. It serves in a Config and for S3 like any other.
+//
+//	type DerivedKey struct {
+//		AccessKey string
+//		SecretKey string
+//		ExpiresAt time.Time
+//	}
+type DerivedKey = objectio.DerivedKey
+
 // DigestSelection selects fields of Digests.
 //
 //	type DigestSelection struct{ MD5, SHA256 bool }
@@ -677,6 +712,23 @@ type Error = objectio.Error
 //		// contains filtered or unexported fields
 //	}
 type GetOptions = objectio.GetOptions
+
+// Grant allows access to a part of a bucket.
+//
+//	type Grant struct {
+//		// Bucket is a name, or "*" for every bucket.
+//		Bucket string
+//		// Prefix "" covers the bucket, "a/" the keys that begin with it, "a" those and the key "a", and "a*" every key
+//		// that begins with "a".
+//		Prefix string
+//		// CanRead allows reading, listing and watching.
+//		CanRead bool
+//		// CanCreate allows reading and adding keys, but no overwrite or delete.
+//		CanCreate bool
+//		// CanWrite allows writing and deleting, but no reading.
+//		CanWrite bool
+//	}
+type Grant = objectio.Grant
 
 // Identity names one logical write. Set WriteID, or IdempotencyKey, or neither for a new write ID.
 //
@@ -1112,7 +1164,7 @@ type TagsOptions = objectio.TagsOptions
 type Trace = objectio.Trace
 
 // TraceStage is the time that an operation spent in one kind of step, waiting for one server or for none.
-// docs/monitoring.md lists the names.
+// docs/operations/monitoring.md lists the names.
 //
 //	type TraceStage struct {
 //		Name string
@@ -1163,13 +1215,18 @@ type UploadOptions = objectio.UploadOptions
 //	}
 type UploadPage = objectio.UploadPage
 
-// Usage counts versions and their sizes, without parity and unfinished uploads.
+// Usage counts versions and their sizes, without parity.
 //
 //	type Usage struct {
 //		ObjectCount, ObjectBytes     int64
 //		RetainedCount, RetainedBytes int64
 //		DeleteMarkerCount            int64
+//		// StagedBytes is the content of unfinished uploads and publishes. It is 0 for a prefix.
+//		StagedBytes int64
 //	}
+//
+//	// SumBytes returns what a quota counts.
+//	func (u Usage) SumBytes() int64
 type Usage = objectio.Usage
 
 // VersionEntry is a version, a delete marker or, with IsPrefix, a common prefix.
@@ -1311,6 +1368,7 @@ func (c *Client) HasListedKey(
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.
+// It fails with ErrQuotaExceeded if the run does not fit in the bucket's quota, if possible before any upload.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
@@ -1539,8 +1597,8 @@ type PublishInPlaceOptions = runs.PublishInPlaceOptions
 //		// OnWait is called once, if the call must wait for a Publish of other files to the same or an overlapping prefix.
 //		OnWait func()
 //		// Until, if set, is a glob like those of Exclude. The call uploads the directory while it is being written,
-//		// and publishes its final state once a matching file exists. It outlasts outages and changes, until its
-//		// context ends. Progress may then decrease. PlanPublish ignores it.
+//		// and publishes its final state once a matching file exists. It outlasts outages, changes and a full
+//		// quota, until its context ends. Progress may then decrease. PlanPublish ignores it.
 //		Until string
 //		// TrustsModificationTimes asserts that no writer restores a file's modification time. Without it, a call
 //		// with Until reads each file again after the marker, if the file system has no change time.

@@ -185,7 +185,7 @@ func TestPublishInPlaceListsTheKeysThatAreNoPaths(t *testing.T) {
 		files := f.uploadSmallRun("run")
 		invalidPaths := []string{
 			"bad/../up", "bad/.cpstore-download-1/x", "bad//empty", "bad/both", "bad/full/", "bad/nul\x00",
-			"bad/" + strings.Repeat("ü", 128),
+			"bad/" + strings.Repeat("ü", 128), "lost+found/",
 		}
 		for _, path := range append([]string{"bad/both/file"}, invalidPaths...) {
 			f.putData("run/"+path, []byte("content"))

@@ -16,7 +16,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// interceptedConnection calls beforeRequest with each write that begins with a frame; see docs/formats/wire.md.
+// interceptedConnection calls beforeRequest with each write that begins with a frame;
+// see docs/internals/formats/wire.md.
 type interceptedConnection struct {
 	net.Conn
 	beforeRequest func(method protocol.Method, data []byte)

@@ -60,6 +60,15 @@ func TestReadAheadFollowsTheAccessPattern(t *testing.T) {
 		require.Greater(t, fetchedBytes, 2*(consumedBytes+consumedBytes/4), "two interleaved sequences")
 		require.LessOrEqual(t, fetchedBytes, 2*2*consumedBytes)
 
+		// The first read is predicted by a long sequence, and the second by the first.
+		readRegion := readPages([]int{0}, 400<<10)
+		regionBytes := f.measureFetchedBytes(client.GetOptions{}, readRegion)
+		predictedBytes := f.measureFetchedBytes(client.GetOptions{}, func(reader *client.Reader) {
+			readRegion(reader)
+			readPages([]int{9 << 20, 5 << 20}, pageBytes)(reader)
+		})
+		require.Equal(t, 512<<10+chunkBytes, predictedBytes-regionBytes)
+
 		abandon := func(reader *client.Reader) {
 			_, err := io.CopyN(io.Discard, reader, pageBytes)
 			require.NoError(t, err)

@@ -449,6 +449,29 @@ func TestWatchOfRunsReportsRunsFromBeforeTheUpgrade(t *testing.T) {
 	})
 }
 
+// Ten files have the listed versions by chance, and as many have others.
+func TestWatchOfRunsReportsNoEarlierCopyWhoseVersionsOftenDiffer(t *testing.T) {
+	for name, isImmutable := range map[string]bool{"immutable": true, "mutable": false} {
+		t.Run(name, func(t *testing.T) {
+			runInConfiguredCluster(t, simcluster.UseMinRevision, func(t *testing.T, f *fixture) {
+				var entries []string
+				for index, entry := range f.putFilesWithListedVersions("copy/") {
+					entries = append(entries, entry)
+					if index < 10 {
+						path := fmt.Sprint(index, "-other")
+						entries = append(entries, formatFileEntry(path, f.putData("copy/"+path, nil), ""))
+					}
+				}
+				f.putManifest("copy/manifest.json", isImmutable, entries...)
+				watcher := f.startWatcher(client.WatchOptions{RunsOnly: true})
+				require.Empty(t, f.readKeys(watcher))
+				f.putData("copy/last", nil)
+				require.Equal(t, []string{"copy/manifest.json"}, f.readKeys(watcher))
+			})
+		})
+	}
+}
+
 func TestWatchOfRunsWarnsOfAnImmutableManifestWithoutFiles(t *testing.T) {
 	runInConfiguredCluster(t, simcluster.UseMinRevision, func(t *testing.T, f *fixture) {
 		f.publishFiles(bucket, "emptied", newRunFiles("reads", "content"))

@@ -23,7 +23,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} metadata replicas differ from another replica of their shard."
-          description: "Run cpstore status, and follow 'Replicas have diverged' in docs/operations.md."
+          description: "Run cpstore status, and follow docs/operations/divergence.md."
       - alert: CpstoreShardsUnderReplicated
         expr: max(cpstore_cluster_under_replicated_shards) > 0 unless max(cpstore_cluster_planned_down_nodes) > 0
         for: 15m
@@ -65,21 +65,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} shards refuse writes, because their ID horizon is ahead of the cluster's time."
-          description: "Correct the clocks if most are behind. If they were ahead, see Wall clock in docs/formats/shard.md."
+          description: "Correct the clocks if most are behind. If they were ahead, see Wall clock in docs/internals/formats/shard.md."
       - alert: CpstoreRecoveryUnconfirmed
         expr: max(cpstore_cluster_unconfirmed_recovery_shards) > 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} recovered shards reclaim no space."
-          description: "Finish the recovery procedure in docs/operations.md, which ends with cpstore confirm-recovery."
+          description: "Finish the recovery procedure in docs/operations/recovery.md, which ends with cpstore confirm-recovery."
       - alert: CpstoreBackupStale
         expr: max(cpstore_cluster_backup_age_seconds) > 60
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The metadata backup is missing, or more than a minute old."
-          description: "Start cpstore backup --follow, or read its log. See docs/backup.md."
+          description: "Start cpstore backup --follow, or read its log. See docs/operations/backup.md."
       - alert: CpstoreRepairStalled
         expr: max(cpstore_cluster_degraded_stripes) > 0 and max(cpstore_cluster_degraded_stripes) >= max(cpstore_cluster_degraded_stripes offset 30m) unless max(cpstore_cluster_planned_down_nodes) > 0
         for: 30m
@@ -150,7 +150,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A metadata disk is full."
-          description: "Puts fail once most replicas of a shard are. See 'Metadata disks are full' in docs/operations.md."
+          description: "Puts fail once most replicas of a shard are. See 'Metadata disks are full' in docs/operations/disks.md."
       - alert: CpstoreAuditLogDroppingRecords
         expr: increase(cpstore_audit_log_dropped_records_total[1h]) > 0
         labels: {severity: warning}
@@ -163,7 +163,16 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} refuses the reads of audited buckets, because it cannot record them."
-          description: "Repair its audit_log_directory, or stop the server. See docs/audit-reads.md."
+          description: "Repair its audit_log_directory, or stop the server. See docs/reference/audit-log.md."
+      - alert: CpstoreBucketQuotaNearlyFull
+        expr: >-
+          sum by (bucket) (cpstore_metadata_bucket_object_bytes + cpstore_metadata_bucket_retained_bytes
+          + cpstore_metadata_bucket_staged_bytes) / max by (bucket) (cpstore_metadata_bucket_quota_bytes) > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota."
+          description: "Delete objects, or raise it with 'cpstore bucket update --quota'. See docs/guide/quotas.md."
       - alert: CpstoreAbortedWriteNotReclaimed
         expr: max(cpstore_cluster_oldest_unconfirmed_fragment_age_seconds) > 15 * 60
         for: 1m
@@ -191,7 +200,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Clients see a p99 of {{ $value | humanizeDuration }}."
-          description: "Follow 'Finding out why a request was slow' in docs/monitoring.md."
+          description: "Follow docs/operations/slow-requests.md."
       - alert: CpstoreStorageDiskOffline
         expr: cpstore_storage_disk_offline == 1
         for: 5m
@@ -232,7 +241,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} keys of {{ $labels.bucket }} have other content at the mirror's target."
-          description: "Its log names them. Follow 'Conflicts' in docs/mirror.md."
+          description: "Its log names them. Follow 'Conflicts' in docs/guide/mirror.md."
       - alert: CpstoreMirrorDown
         expr: last_over_time(cpstore_mirror_lag_seconds[7d]) unless cpstore_mirror_lag_seconds
         for: 10m

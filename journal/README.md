@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their measurements, and what failed. An entry describes the code
-of its time, so a later one may supersede it. The [docs](../README.md#documentation) describe the present product.
+of its time, so a later one may supersede it. The [docs](../docs/README.md) describe the present product.
 Start with [the commit protocol](commit-protocol.md).
 
 ## Commit protocol and reclamation
@@ -21,6 +21,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Driving ticks and deletes](ticks-and-deletes.md)
 - [Where the collector keeps its unconfirmed fragments](unconfirmed-fragments.md)
 - [Boundaries that could be removed](remaining-boundaries.md)
+- [The known issues and their tests](known-issues.md)
 
 ## Raft
 
@@ -53,6 +54,8 @@ Start with [the commit protocol](commit-protocol.md).
 - [Triggers, runs from S3, and visible digests](triggers-and-in-place.md)
 - [Prefix grants, create grants and the audit log](grants-and-audit-log.md)
 - [A record of reads](read-audit.md)
+- [Expiring keys](derived-keys.md)
+- [Bucket quotas](bucket-quotas.md)
 
 ## Storage servers
 
@@ -75,6 +78,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [A metadata server that loses packets](gray-failures.md)
 - [The life of a pack: deaths, rewrites and adoption](pack-rewrite.md)
 - [Finding and ordering repairs](repair.md)
+- [Repair and audits with and without the index by disk](repair-figures.md)
 - [An index by disk, and audits by digest](disk-index.md)
 - [A cluster with 100 million objects](hundred-million.md)
 - [Replaced disks and corrected labels](disk-replacement.md)
@@ -99,6 +103,7 @@ Start with [the commit protocol](commit-protocol.md).
 - [Batches, and publishing small files in packs](packs.md)
 - [A run in one shard, against packs per shard](run-commit.md)
 - [Reading and removing a run in batches](batched-reads.md)
+- [The cost of a row in a batch](batch-row-cost.md)
 - [Following the bottleneck of a run](run-speed.md)
 - [Manifests of 10 million files](manifests.md)
 - [What success means for publish, download and get](runs-and-local-files.md)
@@ -109,6 +114,7 @@ Start with [the commit protocol](commit-protocol.md).
 
 - [S3 gateway](s3-gateway.md)
 - [S3 clients with their default options](s3-compatibility.md)
+- [The cases of ceph/s3-tests that fail, and why](s3-tests-results.md)
 - [Recognizing a retried S3 write](s3-retries.md)
 - [Mixed versions through S3](read-sessions.md)
 - [The limits of the range guard, and why its rules are frozen](range-guard-limits.md)
@@ -146,11 +152,13 @@ Start with [the commit protocol](commit-protocol.md).
 
 - [The schedule of CI](ci-schedule.md)
 - [Fault testing](fault-testing.md)
+- [Runs of the fault harness, and the mutants that it detects](fault-harness-runs.md)
 - [How strict the recovery tests are](recovery-tests.md)
 - [What the workload of the fault harness missed](fault-workload.md)
 - [Faults during replica moves](faults-during-moves.md)
 - [Checking watches and lost files in the fault harness](harness-files-and-watches.md)
 - [Runs, rollbacks and recoveries in the fault harness](harness-runs-and-recovery.md)
+- [An independent check of the promises for v0.5.0](promise-check.md)
 - [Bugs found by reading the code](bugs.md)
 
 ## Measurements
@@ -163,16 +171,18 @@ Start with [the commit protocol](commit-protocol.md).
 - [Expired leases and intermittent pauses](pauses.md)
 - [The slowest requests and the background work](tail-latency.md)
 - [v0.3.0 against v0.2.0 on one machine](release-runs.md)
-- [One machine with v0.1.0 and v0.2.0](earlier-figures.md)
+- [Figures of v0.1.0 to v0.3.0](earlier-figures.md)
 - [Bottlenecks on the way to 240 servers](fleet.md)
 - [The fleet's rate, and the tail that remains](fleet-tail.md)
 - [The full cluster with a key for each client](full-fleet.md)
 - [The fleet's tail: three releases on the same machines](fleet-comparison.md)
+- [Where the time of the main job goes on a fleet](time-of-a-run.md)
 - [Costs that are products, on the way to 24,000 disks](thousand-servers.md)
 - [A compact map, cached on disk](client-map.md)
 - [Changing the coding, the rack rule and the replica count online](online-settings.md)
 - [Re-coding a full stripe to a lower k](recoded-fragment-size.md)
 - [Separate machines of two cores, before v0.2.0](earlier-fleet-figures.md)
+- [MinIO and SeaweedFS on separate machines](peers-on-separate-machines.md)
 
 ## Bugs
 

@@ -6,7 +6,7 @@ The [second version](#the-second-version) is the present one.
 
 v0.2.0 guessed each caller's type, and slowed any access key that was busier than another, even on idle servers. Gets and puts
 shared one window, which had no limit until a slow answer arrived. [Benchmarks for the targets](target-benchmarks.md) has its
-figures, and [overload](../docs/overload.md) describes the result.
+figures, and [overload](../docs/operations/overload.md) describes the result.
 
 Lanes, load classes, shares and the stall classifier are gone. Those mechanisms and the windows had 1,376 lines and about 60 tuned
 constants. Their replacement has about 800 and 22, plus 25 lines in the disk's write queue.
@@ -148,7 +148,7 @@ during a run still counts as congestion, and got worse: 31 s instead of 25.
 
 ### Repeated on the finished code
 
-[Performance](../docs/performance.md#noisy-clients-and-overload) has three simultaneous runs on 10 cores each, where the overloaded servers have two cores instead
+[Performance](../docs/reference/performance.md#noisy-clients-and-overload) has three simultaneous runs on 10 cores each, where the overloaded servers have two cores instead
 of three. They had 0, 7 and 1,514 late refusals, so the recovery is not reliable. In the worst run, gets that were sent over 2 s after the overload
 had a p99 of 27 s; the cause is not known. 30 leader changes recurred in one run of nine, and the benchmark cannot tell elections from transfers.
 500 conditional writers had 498 to 503 writes a second, against 771 to 790 for one.

@@ -63,4 +63,4 @@ follower's run was the fastest, so these runs show only that its cost is below a
 | yes | 14,234 | 41 ms | 37 ms |
 | no | 11,278 | 52 ms | 45 ms |
 
-Later runs of `peak` on 32 cores, with and without a backup, showed [no difference beyond the noise](../docs/performance.md#small-objects), which was about 20%.
+Later runs of `peak` on 32 cores, with and without a backup, showed [no difference beyond the noise](../docs/reference/performance.md#small-objects), which was about 20%.

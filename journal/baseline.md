@@ -4,7 +4,7 @@ Tag `baseline`, commit `0149f442fbb00d2a73d0fe6feecd99c2d922b8ae`, is the first 
 
 ## Figures
 
-An idle VM with 32 AMD EPYC vCPUs. Median (range) of three runs, alternating with commit `f266f64`, whose figures and method are in `docs/performance.md` at commit `9c4cb00`. In each checkout:
+An idle VM with 32 AMD EPYC vCPUs. Median (range) of three runs, alternating with commit `f266f64`, whose figures and method are in `docs/reference/performance.md` at commit `9c4cb00`. In each checkout:
 
 ```sh
 make build

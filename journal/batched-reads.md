@@ -22,7 +22,7 @@ Verifying 1 GB in 25,600 files took 9.3 s of CPU, and the same bytes as one obje
 ## Why it is safe
 
 1. **Each key is linearizable.** The leader confirms each shard in a round that starts after the request has arrived, and then reads its snapshot. That is the
-   [confirmed path](../docs/reads.md#why-every-path-is-linearizable). It fails the request if any of those leaderships has changed since, and the client ignores the results of a redirected shard.
+   [confirmed path](../docs/internals/reads.md#why-every-path-is-linearizable). It fails the request if any of those leaderships has changed since, and the client ignores the results of a redirected shard.
 2. **Delivered bytes are those of the version that was looked up.** They pass the span's tags or the block checksums, and then the object's checksum. So a stale location can fail a read, and cannot change its result.
 3. **No read starts after its lease,** counted from before the request. It would find reclaimed fragments.
 4. **A reply has only the keys of granted objects.** The gaps of a read are ciphertext without a key.

@@ -1,7 +1,7 @@
 # The benchmark's method
 
 The first release's figures came from runs of 2 to 4 s, mostly through one shared client whose process governed `GOMAXPROCS`. Reclamation had
-hardly begun, and an overload queued in the generator, so no server ever saw it. [Performance](../docs/performance.md) describes the present method.
+hardly begun, and an overload queued in the generator, so no server ever saw it. [Performance](../docs/reference/performance.md) describes the present method.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -15,7 +15,7 @@ The batch header now names the receiving node. Test: `TestBatchForAnotherNodeIsR
 ## A cluster could create only 20,000 buckets in its lifetime
 
 Deleted buckets stayed in the cluster map, so a test suite or a benchmark that creates a bucket per run would have made
-`CreateBucket` fail for good. The map now drops old tombstones ([format](../docs/formats/control.md#limits)). A shard still keeps
+`CreateBucket` fail for good. The map now drops old tombstones ([format](../docs/internals/formats/control.md#limits)). A shard still keeps
 one row, and one entry in memory, per deleted bucket: that seal is what refuses a commit from a process with an old map.
 Test: `TestDeletedBucketsDoNotExhaustTheMap`.
 
@@ -35,6 +35,13 @@ A process now sends no heartbeats while the map has another address for its node
 The budget was divided by the shard count of the genesis, which such a store lacks. With 256 shards the empty caches alone took
 513 MiB, and each could grow to the 512 MiB meant for all of them. The count now comes from the cluster map.
 Test: `TestRowCacheIsDividedAmongShardsWithoutGenesis`.
+
+## An applier ignored every error with the code `UNAVAILABLE`
+
+It tested for a stopped host with `errors.Is(err, errStopped)`, which compares only the codes of protocol errors. After such an error
+of a state machine it would have discarded its batch and gone on to the next entries, so the replicas of all groups in that batch would
+have diverged. No state machine was found to return that code. The applier now ignores an error only if the host's context has ended,
+after which no task is applied. Test: `TestUnavailableErrorOfApplyFailsTheHost`.
 
 # Bugs found by the fault harness
 

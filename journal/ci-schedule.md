@@ -59,3 +59,45 @@ The long faults still outlast the lease and the repair delay. The simulation wit
 
 **Review.** A model that had not made the change found every check and limit unchanged, and Pebble's copy different only in that trace. One thing is lost: the race detector no longer sees the default timers.
 It did not run the race simulations.
+
+## The processor time is the limit
+
+The run had grown to 1,159 s, with `test` and then `race-other` as its critical path. Two runs on an idle machine of 32 cores followed, each in a clean clone, with the
+dependencies installed and compiled, but not those of `lint` and `archives`. **Neither is a complete, passing run,** and one run of each gives no range.
+
+| Step | First run: wall; processor, s | Second run, with the present schedule |
+|---|---|---|
+| The shared builds | 87 | 68 |
+| `test`, without the simulated packages | 481; 3,939 | 474; 3,675 |
+| `simulated`, those packages, at a low priority | 679; 2,300 | 561; 1,776 with `GOGC=400` |
+| `race-other` | 490; 5,621, on the first half | not run, since two unrelated tests had failed in `test` |
+| `race-faults` | 749; 3,626 | 668; 3,206 |
+| `race-slowest`, 17 tests | part of the next | 506; 2,599 |
+| `race-simulated` | stopped unfinished; over 10,270 | 864; 6,928 |
+| `lint` | 362; 1,162 | 343; 817 with `GOGC=400` |
+| All cores are busy until | 1,030 s | 715 s |
+| The end | stopped at 1,150 s, with two tests running | 911 s, of which the last 170 were one test that `race-slowest` now has |
+
+The steps that did not change were 7 to 20% cheaper in the second run too, so most of the difference in processor time is that of the hosts, and the gain of `GOGC` is not separated.
+`race-other` adds about 5,000 s, or 160 s of 32 cores. **So the estimate is 880 s on the faster host and 1,000 s on the slower one.** The cores are then never idle, and each further 32 s of tests add a second.
+
+| Option | Result |
+|---|---|
+| `TestSimulatedCluster` in parallel with the other simulations, and the packages under `test/` first | Kept. With the simulated packages in a step of their own, `test` fell from 656 to 480 s. It now waits for `TestProcessCluster` and then the longest simulation. |
+| `race-other` on both halves, after the other suites with real timers | Kept, and not measured. On one half it ended after 1,060 s. |
+| A higher priority for the slowest race tests | Kept, although the list was rejected above. At the idle priority a test gets a fifth of a core, so one of 300 s ends alone, minutes after the others. |
+| A sleep of 50 ms in place of 1 s at the exit of each race process | Kept. By arithmetic, it frees 2,400 s of the queues' slots. |
+| `clear_shadow_mmap_threshold`, huge pages for the shadow memory, `GOGC=50` or `400` under the race detector | No gain beyond the noise of a loaded machine: 6.7 to 7.7 s of user time for one test in each variant, and 186 against 191 s for one simulation. |
+| A cheaper harness | None found. In `perf`, the simulated network and file system take 2 to 4% each, and the rest is spread over the idle timers of the servers. |
+
+`TestInterruptedRestoreIsRepeatable` is slow because the cluster map grows with its interrupted recoveries, to 3,337 nodes and 154 KB.
+
+## The mutants
+
+The groups of mutants ran one after another, each with a few builds. They now share one queue. The first whole run in a long time found:
+
+| Mutant | Cause | Fix |
+|---|---|---|
+| `closed-lookup-batch`, `abort-manifest-uploads` | They matched the source, but no longer compiled. | `make test` now type-checks each changed file. |
+| `unrecorded-removal` | Its test depends on an election, and passed once in ten. | Ten runs in place of two effective ones; 56 of 100 detect it. |
+| `claim-confirmation` | 14 runs of `depose-leader` missed it. The successor's announcement reaches every client before a stale lookup can start. | The fault `hidden-successor`. On a loaded machine, 1 of 2 simulations and 1 of 5 runs of processes detect it, so it gets 30 seeds. |

@@ -60,7 +60,7 @@ It would mean cgo or our own assembly for cryptography, and neither was built. K
 
 ## Security argument
 
-[The wire format](../docs/formats/wire.md#detached-payloads) has the construction, and `internal/rpc/payload_cipher.go` the code. The attacker controls the network, and may hold
+[The wire format](../docs/internals/formats/wire.md#detached-payloads) has the construction, and `internal/rpc/payload_cipher.go` the code. The attacker controls the network, and may hold
 other access keys and any span's key. It does not hold the secrets of this TLS session.
 
 | Property | Reason |

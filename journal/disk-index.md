@@ -3,7 +3,7 @@
 ## Problem
 
 [Repair](repair.md) found its work by scanning. With 40 million stripes per shard that is minutes before a first rebuild, 21 days for an
-audit, 38 hours of auditing after the leaders change, and 8.6 days for the collector's pass. `docs/repair.md` has the results.
+audit, 38 hours of auditing after the leaders change, and 8.6 days for the collector's pass. `docs/operations/repair.md` has the results.
 
 ## The index
 
@@ -69,7 +69,7 @@ and the total from 6.3 to 12.3 µs per stripe.
 ## Foreground latency during a repair
 
 Small rebuilds cost processor time and log entries, not bytes. The table gives the get p99 during a repair as a multiple of that before it, by the minimum
-charge per fragment. The runs alternated, in the setup of `docs/repair.md`, at a load average of up to 210, so single runs are noisy.
+charge per fragment. The runs alternated, in the setup of `docs/operations/repair.md`, at a load average of up to 210, so single runs are noisy.
 
 | Charge | Rebuilds a second | 2,000 ops/s | 3,000 ops/s |
 |---|---|---|---|

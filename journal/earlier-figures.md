@@ -1,7 +1,7 @@
-# One machine with v0.1.0 and v0.2.0
+# Figures of v0.1.0 to v0.3.0
 
-The results that v0.2.0 was released with, beside its targets. The commands and the links are those of that time.
-[Performance](../docs/performance.md) has the present figures.
+The results that v0.2.0 was released with, beside its targets, and [then those of v0.3.0](#an-early-build-of-v030). The commands and the links are those of that time.
+[Performance](../docs/reference/performance.md) has the present figures.
 
 | Topic | Target | Result |
 |---|---|---|
@@ -96,7 +96,7 @@ In the fast periods, `peak` is limited by the latency of its 256 clients and not
 ## Through S3
 
 Four gateways and six storage servers on disk, at `dea2abe` and `66aa712`. SeaweedFS, the faster peer in short runs, ran its best case
-before each run, with [equal settings](../docs/comparison.md). MinIO was not run.
+before each run, with [equal settings](../docs/internals/comparison.md). MinIO was not run.
 
 ```sh
 make compare COMPARE_FLAGS="--stores seaweedfs --rows peak-new-keys"
@@ -167,7 +167,7 @@ time cpstore get big/stream /var/tmp/copy
 
 ## Hard disks beside flash
 
-Real server processes on modelled [disks](../docs/disk-classes.md), each an ext4 file system on a loop device in memory. A hard disk serves one request at a time at 150 MiB/s, plus 1/120 s unless the request follows the previous one without a flush. It has no cache and does not reorder. fio measures 118 random reads a second, 143 to 146 MiB/s, and 38 synced appends a second. Flash has no added delay.
+Real server processes on modelled [disks](../docs/operations/disk-classes.md), each an ext4 file system on a loop device in memory. A hard disk serves one request at a time at 150 MiB/s, plus 1/120 s unless the request follows the previous one without a flush. It has no cache and does not reorder. fio measures 118 random reads a second, 143 to 146 MiB/s, and 38 synced appends a second. Flash has no added delay.
 
 ```sh
 make build
@@ -221,7 +221,7 @@ The server delays its replies to losing writers, so a losing put now takes 1.1 s
 
 ## Noisy clients and overload
 
-A quiet client runs `peak` over 200 keys at 300 ops/s beside another [access key's](../docs/overload.md) load. The servers
+A quiet client runs `peak` over 200 keys at 300 ops/s beside another [access key's](../docs/operations/overload.md) load. The servers
 (256 shards, tmpfs) share 6 cores of an idle VM. Each figure is one run of 30 s. The target is 3 times the p99 without noise.
 
 ```sh
@@ -241,7 +241,7 @@ TMPDIR=/dev/shm taskset -c 0-11 make latency BENCH=NoisyClient   # or 0-9
 | puts at twice the ceiling, open loop | 74.2 | 52.5 | 2,548 | **missed**, 12.5 times |
 
 No operation took 200 ms, which is half of the election timeout. Up to 93 leaderships moved per run; the metric
-includes transfers for [balance](../docs/formats/control.md#placement-by-load).
+includes transfers for [balance](../docs/internals/formats/control.md#placement-by-load).
 
 `make latency BENCH=Overload` offers twice the closed-loop rate of `peak`, between two periods at half of it. The excess
 got `ErrOverloaded`, and no operation had an error. One run each:
@@ -278,7 +278,7 @@ On 4 cores, puts took up to 14 s during the overload, and an earlier build once 
 
 ### Against the peers
 
-All stores ran on one VM in the same hour. [comparison.md](../docs/comparison.md) describes each row, the peers' settings and where the comparison is uneven. The key count is a quarter of the default, because the peers load keys slowly.
+All stores ran on one VM in the same hour. [comparison.md](../docs/internals/comparison.md) describes each row, the peers' settings and where the comparison is uneven. The key count is a quarter of the default, because the peers load keys slowly.
 
 ```sh
 make compare COMPARE_FLAGS="--keys 5000 --warmup 1s --duration 4s --rows peak,peak-new-keys,large"   # large also with --dir /dev/shm
@@ -393,3 +393,89 @@ The bottleneck is CPU, mostly in Pebble. The three servers use 19 to 24 cores, a
 - The p99 limits are 50 ms for puts and 20 ms for gets. The slowest runs miss the second.
 - CPU per operation is [about that of v0.2.0](cpu-per-operation.md#a-count-of-the-work), so **the target of 0.75 times is missed.**
   The clients use half of it.
+
+## Where the CPU time of v0.3.0 went
+
+The messages of one operation alone cost 393 µs between Go programs with default settings, and 226 µs with `GOMAXPROCS=1`
+(`scripts/bench-floor.sh --warmup 1s --duration 4s`, with v0.2.0). Files, Raft, Pebble, checksums and content add about 130 µs, so this design needs at
+least 355 µs here. TLS would add at least 29 µs, calculated from the speed of AES-GCM.
+
+| Cost under `peak` | Share of the samples of `perf record -g`, on a busy machine |
+|---|---|
+| Socket system calls, with loopback delivery | 24% |
+| Go's scheduler | 11% |
+| Allocation and garbage collection | 10% |
+| File reads, writes and checks | 7% |
+| Generating and checking content | 3% |
+| Any other function of cpstore | at most 1.3% |
+
+## Runs against MinIO, with v0.3.0
+
+These figures predate packs and encryption. They are seconds, as the median (range) of three alternating runs. The client and all servers share 8 AMD EPYC vCPUs. Both stores use 4+2 coding
+and their default syncs; [comparison](../docs/internals/comparison.md) describes them. The local files are on ext4, and a source is in the page cache.
+Every download includes a sync, and every byte of it is checked afterwards. "Watch" is a new watch that prints all objects.
+
+| Files | Client | Upload | Download | Verify | List | Watch | Delete |
+|---|---|---|---|---|---|---|---|
+| 200,000 of 8 KiB | cpstore | 26 (24–29) | 12 (9–13) | 5.3 (3.8–5.5) | 1.6 (1.3–1.6) | 1.4 (1.1–1.4) | 5.9 (5.8–6.2) |
+| | s5cmd on MinIO | 361 (300–367) | 189 (161–199) | | 10 (9–11) | | 448 (390–466) |
+| Two of 20 GB | cpstore | 34 (16–47) | 23 (23–26) | 4.8 (4.7–4.9) | 0.02 | 0.02 | 0.03 |
+| | s5cmd on MinIO | 95 (85–111) | 43 and 69 | | 0.02 and 0.04 | | 0.03 and 0.06 |
+
+**Small files.** Each pair of runs had its own idle VM, with the stores' data on the same disk as the files. There, one thread creates
+and syncs the same files in 13 to 28 s, and fio writes 1.8 to 3.0 GB/s.
+
+**Large files.** The stores' data was on tmpfs, where a sync costs nothing, and the machine was not otherwise idle.
+The sources are hard links to one file, and the files are downloaded one after the other. fio's direct writes took 27 to 35 s per
+40 GB, so cpstore's download is bound by the disk. MinIO's last three figures are from two runs; in the third, the machine ran out of memory after one file's download, of 22 s.
+
+```sh
+flags="--stores cpstore,minio --setup-timeout 30m"
+make compare COMPARE_FLAGS="$flags --rows many-files --dir /var/tmp"
+make compare COMPARE_FLAGS="$flags --rows huge-files --file-count 2 --dir /dev/shm --files-dir /var/tmp"
+fio --name=bound --directory=/var/tmp --rw=write --bs=1M --iodepth=16 --ioengine=libaio --direct=1 --size=20000000000 --end_fsync=1
+```
+
+## Thirty servers, with v0.3.0 and v0.2.0
+
+[Scale](../docs/reference/scale.md#setup) describes the clusters.
+The next figures are single runs of a build shortly before v0.3.0, of 30 s, beside 15 s of the floor.
+
+```sh
+$fleet peak LABEL --rate 47500 --clients 375    # also: floor, s3
+$fleet bench LABEL --workload large --mix put=1 --concurrency 68 --clients 17 --warmup 12s
+```
+
+| Offered, ops/s | Put p50; p99, ms | Get p50; p99 | Floor's put | Floor's get |
+|---|---|---|---|---|
+| 47,500 | 71; 234 | 35; 118 | 30; 129 | 24; 98 |
+| 23,750 through 12 S3 gateways of six cores; 19,265 delivered | 236; 3,916 | 262; 2,900 | | |
+
+- **S3 misses its target of twice the native p99.** Each gateway would send 170 MB/s, which `netfloor` could not send from those machines either.
+- **Large puts** reach 4,360 MiB/s, which equals plain TCP.
+
+The last figures are single runs of a build shortly before v0.2.0, on the small eighth. [MinIO and SeaweedFS](peers-on-separate-machines.md)
+ran on the same machines.
+
+| Topic | Load | Result | Target |
+|---|---|---|---|
+| Highest rate | `peak --concurrency 3000`, closed loop of 30 s | 40,842 ops/s, 63% of the floor's | 85%: **missed** |
+| Large gets | `large --concurrency 60 --clients 60 --keys 240`, 30 s | 5,483 MiB/s, 92% of plain TCP | 80% |
+| Repair of one server | `peak` at 396 ops/s per server, `repair_rate` 1 MiB/s | 490 MiB in 24 s. The put p99 rose from 52 to 134 ms, and the get p99 from 29 to 55 | twice the normal p99: **missed** for puts |
+
+## v0.3.0 on disk, beside other stores
+
+`peak` without TLS, with a build shortly before v0.3.0. MinIO ran on another VM of the same type. [Performance](../docs/reference/performance.md#on-disk-beside-other-stores) has the commands.
+
+| | ops/s | CPU µs/op | Put p99, ms | Get p99, ms |
+|---|---|---|---|---|
+| cpstore | 20,814 (20,436–21,751) | 681 (678–743) | 126 (114–129) | 9.9 (8.6–11.8) |
+| cpstore through four S3 gateways | 19,527 (19,235–19,622) | 1,131 (1,113–1,136) | 110 (91–110) | 16.5 (16.3–17.5) |
+| cpstore v0.2.0 | 22,182 (19,343–22,468) | 702 (656–879) | 120 (94–126) | 10.8 (9.2–12.9) |
+| SeaweedFS | 5,707 (4,896–6,297) | 2,902 (2,779–3,220) | 561 (446–672) | 16.1 (13.7–18.3) |
+| MinIO | 1,794 (1,533–2,024) | 7,275 (6,350–8,311) | 688 (614–807) | 26.9 (25.0–32.1) |
+
+- cpstore has 3.6 times the best peer's rate, and 3.4 times through S3. **The targets of 10 and 7 times are missed.**
+- An operation writes 27 KiB, so cpstore writes about 550 MiB/s. That is 45% of the 1,214 (1,143–1,322) MiB/s that `fio` writes in 30 s.
+  Such a disk [allows a burst, and then slows to about 500 MiB/s](disk-bound.md).
+- At this rate, **puts miss their p99 limit** of 50 ms.

@@ -1,7 +1,7 @@
 # Separate machines of two cores, before v0.2.0
 
 These runs of development builds had a p99 of about ten times the network's. Most of that was [stalls](metadata-stalls.md) and CPU
-queueing, so later clusters have more cores. [Scale](../docs/scale.md) has the present figures.
+queueing, so later clusters have more cores. [Scale](../docs/reference/scale.md) has the present figures.
 
 ## Setup
 
@@ -83,7 +83,7 @@ Operations also took up to 2.42 s twice while no failure was in progress. That s
 
 ## Thirty servers
 
-The **eighth** cluster at commit `cbc7590`, one run each, with no error or violation. [MinIO and SeaweedFS](../docs/comparison.md#on-separate-machines)
+The **eighth** cluster at commit `cbc7590`, one run each, with no error or violation. [MinIO and SeaweedFS](peers-on-separate-machines.md)
 ran on the same machines.
 
 | Topic | Target | Result |

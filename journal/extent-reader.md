@@ -14,6 +14,8 @@ A call joins a sequence whose end is near: within half of its bytes, from 128 Ki
 | Speculative: `ReadAt`, an open-ended range, a whole GET of 32 MiB or more | None below 16 KiB; then n/2, and at least 256 KiB |
 
 The first call of a speculative sequence fetches only its own chunks. A read-ahead there would save a region query one round trip, and triple the bytes of a mapping's random faults.
+The exception is a sequence whose predecessor consumed at least 256 KiB: it fetches as much at once, up to 512 KiB. Each sequence predicts only the next one, so the waste stays below the bytes consumed.
+[That saves a region query up to two of its three waits](run-speed.md#the-mount).
 
 **Why it is safe.** An extent holds its own offset and verified bytes of the Reader's version, so the policy, the order of calls and a discard affect only the speed. Its buffers are released
 when no call uses it. A stream hashes a whole extent before it delivers any of it. An extent that has failed before a call began is fetched again, so an old outage fails no later read.

@@ -1,6 +1,6 @@
 # Fault testing
 
-The checks were written from the promises, by an author who had written none of the store. `docs/testing.md` describes the result,
+The checks were written from the promises, by an author who had written none of the store. `docs/internals/testing.md` describes the result,
 and `bugs.md` what it found.
 
 ## Linearizability for 10 million operations

@@ -33,7 +33,7 @@ Overwritten keys and forwarded lookups keep the earlier order.
 
 ## Safety
 
-**The row.** A first open takes the [provisional path](../docs/reads.md#why-every-path-is-linearizable): it reads the row, and then starts a round
+**The row.** A first open takes the [provisional path](../docs/internals/reads.md#why-every-path-is-linearizable): it reads the row, and then starts a round
 within the same leadership. A candidate that turns out to be no first open continues on that path, or discards its row and takes the confirmed one.
 
 **The reply** waits for the round and for a majority's copy, as before.

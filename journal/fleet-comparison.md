@@ -32,7 +32,7 @@ So variants also ran **in pairs**: both at once on the same machines, each with 
 | | 28; 8 | 153; 115 | 93; 84 | 68; 32 | 52; 47 |
 | | 44; 13 | 204; 90 | 102; 105 | 196; 72 | 99; 98 |
 
-Those three alternated. [Scale](../docs/scale.md#thirty-servers) has three runs of the late build, when the hosts were busier. v0.4.0 is no worse than v0.2.0, so no regression explains the full cluster.
+Those three alternated. [Scale](../docs/reference/scale.md#thirty-servers) has three runs of the late build, when the hosts were busier. v0.4.0 is no worse than v0.2.0, so no regression explains the full cluster.
 
 These are the medians of each second's p99, over 11 runs without a fault, pairs included. The first table omits seconds in which a metadata machine had 20% of steal time or more.
 
@@ -77,7 +77,7 @@ the server and transit. On the full cluster, eight of 32 metadata machines had o
 
 ## A metadata machine down
 
-Two runs of 100 s with the late build, each with three partitions of 20 s, and one run with a power loss. [Scale](../docs/scale.md#thirty-servers) has the figures.
+Two runs of 100 s with the late build, each with three partitions of 20 s, and one run with a power loss. [Scale](../docs/reference/scale.md#thirty-servers) has the figures.
 Here a machine is a quarter of the metadata servers, and on the full cluster a 32nd. The new handover from a degraded server began five times in 19 minutes,
 with no injected packet loss; whether it helped was not measured.
 
@@ -108,3 +108,29 @@ Every check of the term, the history, the incarnation and the replica runs when 
 Reads are confirmed by rounds and claims, which do not pass the queue. A replica whose next entry is in memory never waits, unless an earlier response of it does.
 The cost depends on a server's groups, and not on the number of servers. While a server is down, the queue is empty.
 A model that had not written the queue read it, and found no defect. It checked that no queued message shares a reused buffer, and ran no test of its own.
+
+## The full cluster
+
+Does the peak hold for five minutes on 240 storage servers, within 1.5 times the p99 of a floor that runs beside it, and with a metadata machine down? An eighth has neither the 3,000 clients nor the 32 leaders.
+
+It ran once, at 1d9fe354; [scale](../docs/reference/scale.md#peak-load) has the figures. The p99 was 1.46 times that of the floor beside it, but **that floor shares the tunnels which cpstore fills**, so the ratio flatters.
+The floor alone, five minutes later, was far worse than either: a p99 of 7 s and 33,767 errors, with two metadata machines at over 50% of steal time, which it does not avoid. So this cluster gave no clean bound. The p99 is worse than v0.3.0's was on other hosts.
+
+**What stands in the way is the packet rate of a metadata machine.** Each received about 90,000 segments a second, the tunnel's own included, and one thread of its tunnel was 75 to 91% busy.
+The stalls of the median generator and of the floor beside it fall in the same seconds. The slowest requests spend most of their time outside any server: [in transit, and in the client's queue behind it](time-of-a-run.md#the-table).
+
+| Generators with this steal time | Count | Median of their put p50; p99, ms | Get p50; p99 | Operations a second that they missed |
+|---|---|---|---|---|
+| under 5% | 81 | 40; 393 | 15; 348 | 266 |
+| 5 to 15% | 41 | 43; 414 | 18; 369 | 182 |
+| 15 to 30% | 9 | 48; 672 | 23; 602 | 64 |
+| more | 5 | 89; 1,229 | 63; 2,097 | 526 |
+
+So the guess from the eighth cluster was half right. Starved generators double the merged p99, but the others' is 350 ms too.
+
+**Few peers concentrate a handover.** [Genesis](placement-by-load.md#few-peers-from-genesis) gives each metadata server four peers, which saves packets. A server that hands over its groups then loads only those.
+Servers did so 17 times in the 5 minutes, and by their end about 900 elections had been won, for 257 groups. In the worst stall, one server's load fell, its two neighbors went from 65 to 84% busy,
+and the median generator's p99 was 3 to 5 s for 6 s. Neighbors of slow servers led up to 19 groups, where the mean is 8. Wider replica sets would spread that, and [cost packets](raft-packets.md) on the path that is full.
+Neither that nor a run without the handover was tried: a run of this size varies more than either would gain, and only this size has enough servers to show it.
+
+The rebalancer also moved about 4,000 fragments a minute during the load, since clients avoid starved storage machines, which then are the emptier ones. Its cost was not measured.

@@ -2,7 +2,7 @@
 
 v0.1.0 delivered 38,670 ops/s when 190,000 were offered to 240 servers. These runs follow the changes for [hot lookups](hot-lookups.md),
 [overload](overload.md) and [Raft's packets](raft-packets.md), whose entries give each change's own gain. Here they were measured only
-together. The final figures are in [scale](../docs/scale.md). Every row below is one exploratory run of 10 to 15 s.
+together. The final figures are in [scale](../docs/reference/scale.md). Every row below is one exploratory run of 10 to 15 s.
 
 ## A quarter of the fleet, with generators of two cores
 

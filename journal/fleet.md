@@ -1,6 +1,6 @@
 # Bottlenecks on the way to 240 servers
 
-In the order in which they appeared. The machines and the final figures are in [scale](../docs/scale.md).
+In the order in which they appeared. The machines and the final figures are in [scale](../docs/reference/scale.md).
 
 ## 1. Nothing, at first
 

@@ -1,6 +1,6 @@
 # The full cluster with a key for each client
 
-v0.3.0 ran once on 240 storage servers; [scale](../docs/scale.md#peak-load) has the figures. Its p99 at 190,000 ops/s was four to five
+v0.3.0 ran once on 240 storage servers; the [figures](#figures) are below. Its p99 at 190,000 ops/s was four to five
 times the floor's. [v0.2.0](earlier-fleet-figures.md) had 85 and 59 ms on other machines, with one key and no floor. The two releases did not
 run on the same machines, so a regression is neither shown nor excluded. A [later comparison](fleet-comparison.md) on 30 servers found none.
 
@@ -40,3 +40,31 @@ took 3 to 7 ms on most machines with little steal time, and 8 to 18 ms on those 
   objects that were reclaimed meanwhile, and no get failed as unreadable, but `fsck` was not run.
   That build rebalanced by the map's sizes, which was [removed afterwards](disk-index.md#rebalancing).
 - The check of the history took a minute, so the floor at 380,000 ops/s did not finish before the machines were released.
+
+## Figures
+
+| Offered, ops/s | Seconds | Delivered | Put p50; p99, ms | Get p50; p99 | Median generator's put; get p99 | Worst generator's | Refused |
+|---|---|---|---|---|---|---|---|
+| 190,000, with the failures below | 300 | 189,075 | 40; 426 | 26; 446 | 291; 330 | 1,040; 1,163 | 0.24% |
+| 190,000, network floor | 30 | 189,457 | 16; 103 | 14; 89 | 61; 50 | 26,477; 25,297 | 13,376 errors |
+| 380,000 | 30 | 373,910 | 204; 1,147 | 141; 1,204 | 696; 1,044 | 1,704; 3,080 | 1.5% |
+
+- The 68 million operations had no violation. The only errors were 26 puts of the late-commit check that failed as unavailable.
+- **The p99 targets are missed:** the floor's for gets and 1.25 times that for puts, and 100 and 150 ms at twice the peak.
+- The slowest 1% of gets spent 297 ms in their client's admission queue, 268 in a metadata server and 183 in transit.
+  The floor was not measured at 380,000 ops/s.
+
+### Failures
+
+During the 5 minutes at 190,000 ops/s. No operation failed, other than the refusals above. A p99 is the median of each second's.
+
+| Period | Put; get p99, ms | Longest operation |
+|---|---|---|
+| The first 110 s, without a failure | 301; 245 | 6.0 s |
+| A metadata machine loses power | 594; 664 | 2.9 s |
+| Three storage machines lose power | 512; 639 | 4.2 s |
+| A metadata machine is partitioned | 252; 193 | 2.4 s |
+
+- **The target of no operation longer than 1 s is missed**, also without a failure.
+- Of the commits that were delayed by 10, 15 or 30 s, 6,722 succeeded and 6,120 were refused.
+- 500 conditional writers replaced one key 40 times a second for 45 s, beside readers that paused for 15 s, with no error or violation.

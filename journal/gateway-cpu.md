@@ -44,7 +44,7 @@ with its own reader and lease. The handover precedes the owner's write to its so
 
 **Cost.** A map entry for each small GET, and one copy if somebody has joined. It is local to a gateway, so nothing changes at 1,000 servers. A stalled fetch delays its waiters by at most 1 s.
 
-**Gain.** 6% in this closed loop. With uniform keys or a light load, few GETs overlap and it gains nothing. A cache would gain more, but the [method](../docs/benchmarking.md#method) allows none in a client of the storage servers.
+**Gain.** 6% in this closed loop. With uniform keys or a light load, few GETs overlap and it gains nothing. A cache would gain more, but the [method](../docs/internals/benchmarking.md#method) allows none in a client of the storage servers.
 
 **Review.** A model that had not written the code read the key of a shared fetch, the buffer's lifetime and the paths after a failure or a timeout, and found no defect. It added no test.
 

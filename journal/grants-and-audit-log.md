@@ -41,4 +41,4 @@ order without, with, with, without, twice. The build without the log also omits 
 The difference of 1% is within the spread of 10%. tmpfs hides any effect of the log's fsyncs on the Raft log's.
 `BenchmarkRecord` takes 3.8 to 4.2 µs per record on a disk, fsync included.
 
-Later runs of `peak` on 32 cores, with and without a backup, showed [no difference beyond the noise](../docs/performance.md#small-objects), which was about 20%.
+Later runs of `peak` on 32 cores, with and without a backup, showed [no difference beyond the noise](../docs/reference/performance.md#small-objects), which was about 20%.

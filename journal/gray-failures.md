@@ -14,7 +14,7 @@ Afterwards each commit of its groups could still wait 5 ms for its vote, before 
 | Shorter filters in the control group | Not built. They would still depend on the lossy server's heartbeats, and it may lead the control group. |
 | The kernel's retransmission counters | Not built. The loss of incoming packets shows at the senders, the simulations have no such counters, and pauses would need a second rule. |
 | Followers vote a leader out | Not built. One follower with a bad link could then depose healthy leaders. |
-| The server compares its own links with what its peers report of theirs | **Kept.** [The rules](../docs/formats/raft.md#degraded-servers) use the existing probes, and no new message. |
+| The server compares its own links with what its peers report of theirs | **Kept.** [The rules](../docs/internals/formats/raft.md#degraded-servers) use the existing probes, and no new message. |
 
 A server demotes only itself, so a bad observer can only make one server give away its leaderships, and only if most of that server's links are late.
 
@@ -56,3 +56,20 @@ It found [two faults in the choice of successors](bugs/slow-server-keeps-degrade
 - A server at a round trip of 30 ms is always degraded. When a near peer then lost packets, the p99 was 1 to 2 s until elections moved its groups, as it was before 89a8f6c2.
 
 It did not check a rolling upgrade, membership changes or full disks beside a degraded server, other than by reading, nor more than six metadata servers.
+
+## When all servers are starved
+
+The handover began five times on [busy hosts](fleet-comparison.md#a-metadata-machine-down) without packet loss. To look for a cascade, a simulation stalled every metadata server's network repeatedly for 90 s, with 20 ms between stalls, under 10 puts a second.
+Each server drew a new mean stall every 2 to 9 s. The table has the range of three seeds, with the detector and without it.
+
+| Servers | Mean stalls, ms | Degraded at once | Put p99, ms | Without | Longest put, s | Without |
+|---|---|---|---|---|---|---|
+| 3 | 40 | 0 | 166–188 | 176–188 | 0.2–0.3 | 0.2–0.3 |
+| 3 | 2, 60 or 150 | 1 | 465–1,394 | 345–1,404 | 1.2–2.2 | 1.0–2.2 |
+| 3 | 2, 100 or 500 | 1 | 5,218–10,770 | 5,399–11,169 | 6.3–13.5 | 6.3–13.4 |
+| 6 | 40 | 0 | 154–173 | 154–176 | 0.2–0.3 | 0.2–0.3 |
+| 6 | 2, 60 or 150 | 1–2 | 405–760 | 375–511 | 0.8–2.0 | 0.5–2.0 |
+| 6 | 2, 100 or 500 | 1–2 | 4,491–6,245 | 4,550–7,496 | 6.9–12.4 | 7.2–11.7 |
+
+Equally slow servers never became degraded, the limit of a third held, and the long stalls are the same without the detector. It did not help either. So nothing was changed.
+With the longest stalls, 30 puts failed in one run with it, and 6 in one without; their errors were not examined. The simulation stalls no timers, unlike a starved process.

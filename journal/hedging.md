@@ -96,7 +96,7 @@ overload the median is stale and that holds for most requests, so with 900 clien
 transfer also checked its requests every 3 ms.
 
 The bypass existed because a pause catches more requests than a fixed burst covers. Two rules replace it;
-[the architecture](../docs/architecture.md#hedging) has the values.
+[the architecture](../docs/internals/architecture.md#hedging) has the values.
 
 - **A hedge that wins clearly is refunded**, and the refund wakes a refused operation. Requests leave a paused server as fast as the
   other servers answer. In a general overload few hedges win clearly, so the budget binds.

@@ -1,6 +1,6 @@
 # Hot shards, and the confirmation's round trip
 
-`docs/reads.md` has the design and its proof.
+`docs/internals/reads.md` has the design and its proof.
 
 ## The problem
 

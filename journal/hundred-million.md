@@ -2,7 +2,7 @@
 
 ## Problem
 
-The sizing for 30 PB rested on stores of at most 10 million keys, and of one million stripes. `docs/scale.md` has the measurements.
+The sizing for 30 PB rested on stores of at most 10 million keys, and of one million stripes. `docs/reference/scale.md` has the measurements.
 Most of what we learned came from loading the cluster, which kept it saturated for an hour.
 
 ## Loading

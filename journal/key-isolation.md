@@ -1,6 +1,6 @@
 # Isolating access keys, and telling a stall from an overload
 
-[Overload](../docs/overload.md) describes the result, and [performance](../docs/performance.md#noisy-clients-and-overload) has the
+[Overload](../docs/operations/overload.md) describes the result, and [performance](../docs/reference/performance.md#noisy-clients-and-overload) has the
 final figures. Unless stated, those here are single runs of 5 to 12 s, with all servers on 2 cores of a heavily loaded machine.
 
 ## Where a quiet client waits

@@ -42,7 +42,7 @@ and the put p99 doubled too, but its cause was not established. On [separate mac
 
 ## Safety
 
-[The read path](../docs/reads.md#why-every-path-is-linearizable) has the proof. Its lemmas never required that the leader collect the quorum, or that the
+[The read path](../docs/internals/reads.md#why-every-path-is-linearizable) has the proof. Its lemmas never required that the leader collect the quorum, or that the
 terms be read after the row. They need only that the terms, the configuration and the row are all read after the client's operation has begun.
 The read lease already counted from that moment. The term-start barrier is untouched: a leader claims only once it has applied its term's first entry.
 

@@ -22,7 +22,7 @@ The cluster was `cpstore dev` with one metadata server and 64 shards. A director
 | `HasListedKey`, for `rm --recursive`, expiry and `fsck` | A visitor that keeps no entry. It omits the checks between entries, so a manifest that fails only those now protects its files |
 | Garbage, up to the size of the live heap | The CLI lowers the percentage after each collection, to 384 MiB or 15% |
 
-The [docs](../docs/runs.md#memory) have the resulting peaks. A reader needs 128 bytes for a `ManifestFile` plus its path, or 1.8 GB, because `RunInfo` returns the list.
+The [docs](../docs/reference/run-performance.md#memory) have the resulting peaks. A reader needs 128 bytes for a `ManifestFile` plus its path, or 1.8 GB, because `RunInfo` returns the list.
 That is public since v0.1.0, so a more compact entry or a file on disk would break programs, or be converted at the end and save nothing. Spilling would also need a
 temporary directory, which an instrument's PC may lack. The aim was 2 GB for every command, and `publish` misses it:
 
@@ -57,7 +57,7 @@ Another JSON library was not tried: the parser is 150 lines, and also shares the
 
 ## The index
 
-A manifest of 512 KiB or more has up to about 256 [segments](../docs/formats/manifest.md#metadata) in its system metadata. A trailer in the JSON would survive a copy through S3,
+A manifest of 512 KiB or more has up to about 256 [segments](../docs/internals/formats/manifest.md#metadata) in its system metadata. A trailer in the JSON would survive a copy through S3,
 but needs one more round trip, and an unknown field may have only 1 MiB. As plain JSON, 256 segments would exceed the 16 KiB of attributes, so the index is deflated, and thinned to 6 KiB.
 
 It is only a hint. It names the checksum of its content, the selected entries are validated as a manifest of their own, and any invalid segment leads to a whole read.

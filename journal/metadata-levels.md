@@ -8,7 +8,7 @@ No measurement had a database that was larger than memory.
 ## Method
 
 Every size of the database is a multiple of its memtable, so a small `cache_size` gives the shape of a large store with few keys.
-`bin/metadataload LargeStore` uses that. The options were compared with the tables evicted from the page cache every 100 ms; [the final figures](../docs/scale.md#metadata-larger-than-memory) are from a memory cgroup.
+`bin/metadataload LargeStore` uses that. The options were compared with the tables evicted from the page cache every 100 ms; [the final figures](../docs/reference/scale.md#metadata-larger-than-memory) are from a memory cgroup.
 The machine's 32 cores had a load of 20 to 90, so bytes are reliable, CPU times are rough, and latencies are mostly noise.
 
 To compare options, the batches of one server (24 shards, 1+2 stripes, 1,000 key prefixes) were recorded, and replayed into Pebble with a memtable

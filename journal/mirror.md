@@ -3,7 +3,7 @@
 ## Problem
 
 One fire loses a site's data. With `rclone sync`, a run's manifest arrived before its files in 3 of 3 tries. A mirror must keep runs whole, never move a key back,
-and never destroy content silently, while its processes crash, pause and overlap. [The manual](../docs/mirror.md) describes the result.
+and never destroy content silently, while its processes crash, pause and overlap. [The manual](../docs/guide/mirror.md) describes the result.
 
 ## Options
 
@@ -27,7 +27,7 @@ The client looks up singly each key whose metadata did not fit.
 **No key goes back.** A write reads the target (T), then the source (S), and commits on the condition that the target still has T's state. If T is a copy, its writer read
 the source before T was read, and so before S. The source is linearizable, so S is at least as new. A recovery breaks that, so the stamp's version is compared too.
 
-**Runs.** At a cluster, the mirror is a committer and a deleter of [the run protocol](../docs/formats/manifest.md#commit-and-removal): it opens the intent, finds a version with the content of each file, renews that,
+**Runs.** At a cluster, the mirror is a committer and a deleter of [the run protocol](../docs/internals/formats/manifest.md#commit-and-removal): it opens the intent, finds a version with the content of each file, renews that,
 and commits on that intent. It deletes through `runfence.Deleter`, and ignores a manifest only after it has removed that manifest's files from the set.
 The manifest's bytes are kept, with the source's version numbers. A reader trusts those only for multipart objects, and the mirror writes none at a cluster.
 
@@ -55,6 +55,9 @@ A mark from below revision 4 fails if the shard had any removal then. The check 
 A mark expires, and a transfer can take hours. So after a minute the writer reads the target and then the source again, and takes the new mark only if the key is absent and its version is still current. That is the decision of a new write.
 A run's manifest needs no mark: its writer confirms the source after it has opened the intent, which each later delete of that key aborts.
 
+A recovery of the target loses removals, and its shard time can return to an earlier period, whose rows expire before the mark does. A simulation showed the first: a paused process wrote a deleted key again.
+So the condition carries the epoch of the client's map from before the lookup, and the leader voids it after a later recovery of any shard, as for a fenced delete. That can only fail a commit, and the mirror then compares the key again.
+
 It costs one row read for each shard of a lookup, about 8 bytes for each key, and one write of the shard's state for each entry that removes. None of that depends on the number of servers.
 
 ### Uploads as the intents of S3
@@ -68,17 +71,30 @@ After [two](bugs/mirror-rewrite-keeps-etag.md) [fixes](bugs/mirror-sweep-deletes
 | A creation | The source's version | A deleter that found this version gone looked at the source after P's confirmation, so its abort finds P's upload. |
 | A manifest | Each file at the target, and the source's version | If an abort follows the upload's creation, P fails, or the deleter then reads the manifest and keeps the file. If it precedes it, the deleter had found the file obsolete at the source before P found the manifest current there. |
 
+Three more aborts cover the writers that this rule missed:
+
+| Who aborts | Which uploads | Why that suffices |
+|---|---|---|
+| A creation with an upload, before its completion | The others of its key | A delayed replacement has created its upload before it confirmed the deleted object, and so before this creation found the key absent. |
+| A sweep, after its delete | Those of the key | A replacement that can still complete has confirmed the object before the delete. This only narrows the interval, which MinIO opens by accepting `If-Match` on an absent key. |
+| A manifest's writer, after creating its upload and looking up the target and then the source | Those of each file that has the listed content, but is no copy of the source's current version. It then looks those files up again. | Let a replacement P be in transit for a file whose copy was current. If P confirmed an earlier copy, the writer of the current one has aborted it. Otherwise P read the source after this lookup, and so aborts the manifest's upload or finds the manifest. For any other file, P is aborted, or has completed before the second lookup, or creates its upload later and so finds the manifest's. |
+
+The stamp that a process remembers for its own creation can only have an earlier version than the stored one, which adds an abort. A refused abort is ignored in the first and the last row: a create grant
+cannot abort another key's upload, and starts no replacement. So those two rows assume that the processes of a mirror have equal grants.
+
+They cost one more request for each creation with an upload and for each delete, and one batched lookup at the source for each 4,096 files of a run. None depends on the number of servers. Their effect on the rates below was not measured.
+
 A leftover is overwritten instead of deleted, so only `--delete-after` makes a file's key absent. Without that flag, a small creation stays one request.
 
 What remains has no fix within S3:
 
 - **A delete cannot be revoked,** and its only condition is the ETag, which returns with its content and which MinIO ignores. So any check precedes it by an unbounded time. The sweep compares each deleted key again,
   which restores what the source has, but not another writer's object. A version ID would be exact, but exists only in versioned buckets, where such a delete is permanent and uncovers the previous version.
-- **The first row of the table** does not cover a delete. An upload that is created between a sweep's aborts and its delete survives. MinIO then accepts its `If-Match` on the absent key,
-  and any store does once the key has its earlier content again. Aborts after the delete would only narrow that interval, and are not built.
+- **The first row of the table** does not cover a delete. An upload that is created between a sweep's first aborts and its delete survives until the second aborts. Meanwhile MinIO accepts its `If-Match` on the absent key,
+  and any store does if another writer gives the key its earlier ETag.
 - **The last row of the table** leaves a run that the source has restored, or that has lost that file there. A cluster renews each file, which fails the deletes in transit. S3 has no renewal.
 - **A single put cannot be revoked either.** A process without `--delete-after` does not know that another has it. Uploads for all would triple the requests of every mirror; a marker in the bucket could appear after the put has left.
-  A directory marker is always a single put, since MinIO refuses its upload.
+  A put whose lookups are over a minute old confirms its source first, so only a shorter pause or a delay after that check remains. A directory marker is always a single put, since MinIO refuses its upload.
 - **MinIO lists no `a/b` beside `a`,** under any prefix, so no sweep can find it. A lookup checks the parents of its keys, and trusts no absence from a listing if one exists.
 
 ## Review
@@ -95,7 +111,7 @@ A model that had not written them read these commits.
 
 Another model read `Condition.if_not_removed_since` (e5dcd566), and found it safe within one generation of a shard. `replaceVersion` is the only place that deletes a current version, and records each removal in the same transaction.
 The mark and the absence come from one snapshot, a stale period in the mark only makes it expire sooner, and members of packs pass the same check. The Bloom filter has no false negatives, so replicas agree.
-A recovery is a boundary: a removal in the lost entries is forgotten, and a backup's earlier shard time can make a mark outlive the rows that it needs. The model ran nothing, and did not check the S3 fences.
+A recovery is a boundary: a removal in the lost entries is forgotten, and a backup's earlier shard time can make a mark outlive the rows that it needs. A recovery now voids the mark. The model ran nothing, and did not check the S3 fences.
 
 A third model read the S3 fences, the mirror's use of the mark, and the read-ahead (4af4d32c, 96ef8563, d160ca1a, 69c7b3b7). With delayed requests to MinIO, it showed the gap in the table's first row
 and [a broken run](bugs/mirror-late-overwrite-breaks-run.md); nobody else has read its fix of that. Three followers under kills and pauses had no violation in 50 s with MinIO and 40 s with the gateway.

@@ -1,7 +1,7 @@
 # The mount
 
 Each job copied a run before it read a byte. The S3 mounts were no way out: they show the files of an unfinished publish, cache listings
-past its commit, and lose links, modes and times. [The manual](../docs/mount.md) has the behaviour, and [the extent reader](extent-reader.md) the reads within a file.
+past its commit, and lose links, modes and times. [The manual](../docs/guide/mount.md) has the behaviour, and [the extent reader](extent-reader.md) the reads within a file.
 
 All times below are from one shared 32-core VM with a load average of 30 to 140, a local cluster with TLS and 256 shards, and data on tmpfs. They locate bottlenecks, and are no results.
 
@@ -58,7 +58,7 @@ A `tar` is now bound by the kernel's three requests for each file: half of the m
 ### On a loaded machine
 
 Seconds, as the median (range) of three runs at a load average of 55 to 100. The load slowed the S3 mounts' region queries more than ours, so the first row seemed to meet the target of twice their speed.
-On an [idle machine](../docs/mount.md#speed) it does not. That series has one run of `Chunks` and of `dd`, and none of `Medium`, because the others exceeded the timeouts of 45 to 65 s
+On an [idle machine](../docs/reference/run-performance.md#mount) it does not. That series has one run of `Chunks` and of `dd`, and none of `Medium`, because the others exceeded the timeouts of 45 to 65 s
 that it set for whole `runbench` commands.
 
 | Job | `--scale` | Local files | `cpstore mount` | Best S3 mount |

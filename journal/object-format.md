@@ -7,7 +7,7 @@ has the measurements. [Packs](packs.md) and [rewrites](pack-rewrite.md) are buil
 Three problems change the same rows, so they get one format.
 
 - **Small files.** Each pays for a stripe, a log entry and lookups, and its k shrinks (`stripe/erasure/layout.go`). On v0.4.0 with 4+2,
-  [`runbench`](../docs/benchmarking.md#whole-runs) stores `Tiles` in 2.41 times its size and `Chunks` in 2.57 times, and one object in 1.50 times.
+  [`runbench`](../docs/internals/benchmarking.md#whole-runs) stores `Tiles` in 2.41 times its size and `Chunks` in 2.57 times, and one object in 1.50 times.
 - **Encryption.** On v0.4.0, storage disks hold plaintext. Storage servers accept any grant in the bucket (`authorizeFragment` in `storage/handlers.go`),
   so files that shared a stripe could read each other.
 - **Re-coding.** Rows name a stripe by the attempt ID that also seeds its checksums (`stripe/checksum`), so its coding cannot change.
@@ -119,7 +119,7 @@ would have to fetch the key. *Keys derived from a pack's secret* save 32 bytes a
 *Keys derived from the content* reveal equal files. *ChaCha20-Poly1305* is 1.6 to 1.7 times as slow here, and AES-128 is within the noise of AES-256.
 
 **Tags.** They cost 0.024% of large objects, and 48 bytes of each row with the key. The last one is in the row because a segment pads each
-fragment to a page ([segment format](../docs/formats/segment.md#segments)). With its tag, a 64 KiB object at 2+3 would take 9 pages a fragment
+fragment to a page ([segment format](../docs/internals/formats/segment.md#segments)). With its tag, a 64 KiB object at 2+3 would take 9 pages a fragment
 instead of 8: 12.5% more disk for `peak`. Objects of exactly 128 KiB, 256 KiB and so on still pay that page. Go's `Seal` appends the tag and `Open`
 expects it there, so the last chunk passes through a scratch buffer. That copy spares every buffer 16 spare bytes, and lets neighbours be sealed concurrently.
 
@@ -244,13 +244,13 @@ and a watch's reply [ends only between entries](packs.md). One outcome row for t
 
 A batched lookup sends one request to each metadata server. The client sorts the spans by pack and offset, and joins neighbours into one read.
 
-The manifest stays one JSON object without spans, so it can be copied. Above today's [limits](../docs/formats/manifest.md#limits) it has `format_version` 3, up to 10 million entries, and both sides stream it.
+The manifest stays one JSON object without spans, so it can be copied. Above today's [limits](../docs/internals/formats/manifest.md#limits) it has `format_version` 3, up to 10 million entries, and both sides stream it.
 Up to 256 pairs of a path and a byte offset in its attributes let a glob with a fixed prefix read only its part. [What was built](manifests.md) has the figures.
 
 ### Packs per shard
 
 The client sorts its file list by shard and path, and fills one pack after the other. So its memory does not depend on the number of shards. Intents, fences and the
-manifest's commit [stay as they are](../docs/formats/manifest.md#commit-and-removal).
+manifest's commit [stay as they are](../docs/internals/formats/manifest.md#commit-and-removal).
 
 Its weakness is the hash. A run of n files has min(n, 256) packs or more, so one of 60 files gains nothing, and a pack reaches the full k only from
 256 × k × 32 KiB = 64 MiB of small files at k = 8. Neighbouring paths are in different packs, so a partial download needs one read for each file.
@@ -262,7 +262,7 @@ A key's **home** is the shard of its hash. The **owner** of a prefix is the home
 owner, which then serves them with the ordinary rows and entries. **No row ever moves, and a delegation never ends.** That removes the need for an abort,
 a lease or a timer, and a cached route is never wrong.
 
-`publish` asks the owner's leader to begin, before it [claims its prefix](../docs/runs.md) or stages a member, since D1 refuses both rows. That leader sends `Delegate(prefix)` to every shard, in one request for each metadata server, and logs the replies in `AcceptDelegations`.
+`publish` asks the owner's leader to begin, before it [claims its prefix](../docs/guide/runs.md) or stages a member, since D1 refuses both rows. That leader sends `Delegate(prefix)` to every shard, in one request for each metadata server, and logs the replies in `AcceptDelegations`.
 Both are idempotent, and only nodes may send them. If a request arrives for a key whose delegation is not accepted yet, the owner's leader repeats them for that home.
 
 | Rule | |
@@ -306,7 +306,7 @@ Rejected:
 
 - *Moving existing rows to the owner.* Their attempts belong to the home (`AttemptID.ShardID`), so references would cross shards. Outcomes are keyed by write ID, and cannot be found by prefix.
 - *Delegations in the cluster map.* A stale map would give a key two servers, and every process would hold every run.
-- *Rows at their homes, and packs in path order in another shard.* A commit and the abort of its attempt would be in different logs, against the third [invariant](../docs/architecture.md#invariants).
+- *Rows at their homes, and packs in path order in another shard.* A commit and the abort of its attempt would be in different logs, against the third [invariant](../docs/internals/architecture.md#invariants).
 - *Ending a delegation.* It needs floors and outcomes in the other direction, and invalidates cached routes, to save about 60 bytes a shard.
 
 ### The model

@@ -1,7 +1,7 @@
 # Online recovery
 
 The [offline command](majority-loss.md) stopped every client, and needed one machine that holds all metadata. At 10 billion
-objects none does. [docs/recovery.md](../docs/recovery.md) describes the result. The options were reasoned, not measured.
+objects none does. [docs/internals/recovery.md](../docs/internals/recovery.md) describes the result. The options were reasoned, not measured.
 
 | Question | Rejected | Chosen |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Changing the coding, the rack rule and the replica count online
 
 **Problem.** They were fixed at creation, and a cluster that grows from 12 servers to 1,000 outgrows all three. Stripes already carried their own k and m, and Raft already changed members.
-What remained was each place that read the setting as a fact about stored data. [The manual](../docs/settings.md#why-it-is-safe) has the safety argument.
+What remained was each place that read the setting as a fact about stored data. [The manual](../docs/internals/redundancy.md#settings) has the safety argument.
 
 ## What assumed a constant
 
@@ -43,6 +43,6 @@ It did not check old disks during a change of the replica count, the witnesses' 
 
 A second model reviewed those two fixes by reading. The loop over a group's members ends, checks the quorum at each step, and Raft promotes both learners in one joint change. The repeated relabeling only adds a fence, a scan and moves.
 It fixed two cases in which `status` overstated. A recovery of the control group could lose a higher rack limit, under which stripes had been placed; it now relabels every server if there is a limit, at the cost of a scan of all stripes.
-And while two voters were leaving and a member was down, the group counted as 4 of 5 instead of 2 of 3. A report from within the joint configuration from three to five can still count five voters, until the next heartbeat.
+And while two voters were leaving and a member was down, the group counted as 4 of 5 instead of 2 of 3. Two [further cases](bugs/status-overstates-tolerance.md) were fixed later.
 
 The harness's `settings` fault now lowers the rack limit too. It raises none: a repair could then put m + 1 fragments in a rack that another fault destroys.

@@ -4,7 +4,7 @@
 
 v0.1.0 delivered 38,670 ops/s on 240 servers when 190,000 were offered, and refused nothing. A sparse connection pinged
 after 100 ms, which doubled its packets, and after 300 ms the client polled the followers 20 times a second for each
-shard. The queue was in the network in front of a server. [Overload](../docs/overload.md) describes the result.
+shard. The queue was in the network in front of a server. [Overload](../docs/operations/overload.md) describes the result.
 
 ## Measurements
 

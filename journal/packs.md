@@ -3,7 +3,7 @@
 ## Problem
 
 Each published file paid for its own stripe, log entry and lookup, and each directory for a log entry that looked for a nested publisher.
-On v0.4.0 with 4+2, [`runbench`](../docs/benchmarking.md#whole-runs) stored `Tiles` in 2.41 times its size. [The object format](object-format.md) has the layout; this entry has the write path.
+On v0.4.0 with 4+2, [`runbench`](../docs/internals/benchmarking.md#whole-runs) stored `Tiles` in 2.41 times its size. [The object format](object-format.md) has the layout; this entry has the write path.
 
 ## A batch is its members' commands
 
@@ -33,7 +33,7 @@ The shard applies a member by making the entry's command that member's own `Comm
 
 ## Publish
 
-The [protocol with removals](../docs/formats/manifest.md#commit-and-removal) is unchanged: after the intent, each file is written or renewed, now in batches.
+The [protocol with removals](../docs/internals/formats/manifest.md#commit-and-removal) is unchanged: after the intent, each file is written or renewed, now in batches.
 Whatever is unusual about a file, such as a taken key, a multipart copy, a tombstone or a recovery, takes the path of a single file.
 
 - **Each pack begins with a lookup of its keys.** That replaces the guess whether the prefix is new, which would have wasted up to 64 MiB at each resume.

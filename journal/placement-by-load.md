@@ -1,7 +1,7 @@
 # Placing leaders and replicas by load
 
 Under `peak` one shard takes about 14% of the requests, and its leader also kept an equal share of the other shards.
-The rules are in `docs/formats/control.md`.
+The rules are in `docs/internals/formats/control.md`.
 
 ## Leaders
 

@@ -1,7 +1,7 @@
 # Publishing while the instrument writes
 
 An upload could begin only when sequencing had ended: for 3 TB that is, by calculation, 55 minutes at 10 Gbit/s. Publishing between cycles committed a part of a run, and then refused the whole.
-The manual is [publish-until.md](../docs/publish-until.md). It builds on [the object format](object-format.md).
+The manual is [publish-until.md](../docs/guide/publish-until.md). It builds on [the object format](object-format.md).
 
 ## Decisions
 
@@ -21,7 +21,7 @@ The manual is [publish-until.md](../docs/publish-until.md). It builds on [the ob
 ## Why it is safe
 
 **Nothing is visible early.** Only `CommitMembers` turns a member into a version. The publisher sends it after it has seen the marker, scanned, staged and scanned again, and while it holds the manifest's intent.
-From there on it is an ordinary publish whose files were written after the intent, so [that argument](../docs/formats/manifest.md#commit-and-removal) applies unchanged.
+From there on it is an ordinary publish whose files were written after the intent, so [that argument](../docs/internals/formats/manifest.md#commit-and-removal) applies unchanged.
 
 **A commit stores the content that the publisher has hashed.** Staging commands may be duplicated, delayed, or come from a second process with the same key, so the publisher's cache of members may be wrong.
 It therefore names the size and the checksum, or the part IDs, and the shard refuses anything else. Each named part was either uploaded from bytes with the hashed checksum, or has that checksum.

@@ -58,3 +58,24 @@ In simulation, with 16 clients and 2 ms round trips, the slowest operation of a 
 That was also the first, wrong guess for a put of 125 to 175 ms in 7% of the runs of `TestLeaderOfHotShardGivesAwayItsOtherGroups`. A trace
 showed no transfer there. The shard's leader lacked the new bucket, because it watched the map at a follower of the control group, which learned
 the commit index only two ticks later. The control group now sends the appends that only announce a commit index.
+
+## Announcing at the election
+
+`TestFailoverUnderOpenLoopFailsNoOperation` exceeded 1 s in about one run of 150. While a metadata server is down, the others poll the witnesses without a pause.
+That uses up the storage servers' spare packet rate in this test, so each round trip to them takes 60 to 100 ms. A failover needs four in sequence: for the votes, the first entry, the term start and the map.
+The first two also wait for the request in flight. The leader announced itself only after all that, so a client whose probes were paused paid up to two more for its commit.
+
+An elected leader already accepts proposals and reads, so it now announces itself at once, and again when it is established. That is one more packet for each client, within the same rate limit.
+An announcement only selects where a client sends a request, so no safety argument changes.
+
+| The slowest put of a run, in simulated time | Runs | Median, ms | p90, ms | Runs from 900 ms |
+|---|---|---|---|---|
+| Before | 320 | 643 | 900 | 33 |
+| Announced at the election | 320 | 637 | 787 | 2 |
+| Instead, the votes and the first entry overtake the request in flight | 60 | 653 | 880 | 3 |
+
+These are from a copy of the test with a load of 3.5 to 4 s. Overtaking added to the same queues, gained nothing beside the announcement either, and was dropped. The test itself failed 3 of 480 runs before, and 0 of 480 after.
+
+**Open.** Two of 480 runs of that copy with the announcement, one of them also with overtaking, had another pattern, which 484 runs without it did not show. After the failover, puts fell from 300 to 130 a second and waited over 1 s for admission.
+Their commits took under 30 ms, but their fragment writes 150 ms. The likely cause is that a poll ends at a quorum, so the slowest witnesses exert no back pressure: polls fill the capacity that admission gives up, and their queues never drain.
+That was inferred from the traces of two puts. A bound on the unanswered polls of each member would test it.

@@ -1,7 +1,7 @@
 # The shared Raft log and snapshots
 
 All groups of a server must share each fsync, an idle server must stay small, and recovery must tell a torn write from
-damage. The layout is in [the format](../docs/formats/raft.md). The alternatives below were reasoned about, not measured.
+damage. The layout is in [the format](../docs/internals/formats/raft.md). The alternatives below were reasoned about, not measured.
 
 | Decision | Rejected | Reason |
 |---|---|---|

@@ -1,7 +1,7 @@
 # Which shortcuts around the library stay
 
 One of them lost writes (`raft-membership.md`), so each that exists only for speed must gain more than its measurement's
-noise. `docs/formats/raft.md` lists all of them.
+noise. `docs/internals/formats/raft.md` lists all of them.
 
 `test/metadataload`'s `zipf-target` load, set to 40,000 commits/s and 150,000 lookups/s: three server processes, 256 shards,
 100,000 keys, tmpfs, an idle 32-core EPYC VM, runs of 8 s. The variants alternated, six times; the figures are medians and

@@ -1,7 +1,7 @@
 # The limits of the range guard, and why its rules are frozen
 
 The [range guard](read-sessions.md) infers downloads from requests that name none. Each tester found another sequence, and each fix added a rule.
-This entry takes every remaining [wrong result of an S3 tool](../docs/s3-consistency.md#cases-that-remain), and asks whether a server could prevent it.
+This entry takes every remaining [wrong result of an S3 tool](../docs/reference/s3-consistency.md#cases-that-remain), and asks whether a server could prevent it.
 
 **Decision.** The guard gets no further rule for a tool. A change must fix a violation of its stated rules, or refute an argument below.
 The exact protections are a version ID, `If-Match` and immutable content.

@@ -88,9 +88,21 @@ A full, a frozen and a removed log directory were tried too. Three defects are f
 [missing refusals](bugs/refusal-without-grant-unrecorded.md). The reviewer wrote those fixes, and nobody else has read them.
 It did not check power loss, partitions, TLS, a rolling upgrade, `recover`, the mirror, eviction at `audit_log_size`, or the cost. Its load was too low to start forwarding, which it only read.
 
+## In the fault harness
+
+Auditing every bucket would remove provisional replies from the histories. So even seeds audit the two buckets that get a fifth of the calls.
+The harness ships each metadata server's log after each stop, so that it sees what a crash has left, and before a fault corrupts the files.
+
+Each get, stat and wait that found a version needs a record of its own, with that action, key and version. Matching by time was rejected, since faults move the clocks.
+A client does not know which server answered, so a loss on any server excuses a read. A surplus record, of a retry or an excused read, can hide a missing one of the same version.
+Four simulated seeds checked 1,694 reads and excused 257, with no violation.
+
+Working out what `copied-files` may lose found a defect. A log file that was replaced with a copy has the expected size, so the next batch went to the unlinked original, uncounted.
+The writer now compares the file's identity too. A replacement during a batch can still lose that one. Test: `TestContinuesAfterItsFileIsReplacedWithACopy`.
+
 ## Not done
 
 - A reader can evict earlier reads by making millions. Only shipping protects them.
-- The fault harness does not audit its bucket, since that would remove provisional replies from its histories. Simulated tests cover power loss and a failing log.
+- The fault harness does not check the records of listings, absent keys, creates or refusals.
 
 Another model read the fixes for a stopping server and for a failing log, and found no defect. It ran no test of its own.

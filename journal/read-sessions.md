@@ -1,7 +1,7 @@
 # Mixed versions through S3
 
 With an overwrite before each request of ten real transfers in turn, v0.1.0 gave a wrong file and exit code 0 in 18 of 46
-cases. Five of them were multipart copies, which committed the wrong object. [S3](../docs/s3.md#reads-with-several-requests)
+cases. Five of them were multipart copies, which committed the wrong object. [S3](../docs/reference/s3-consistency.md#the-range-guard)
 states the rule that brought this to 0.
 
 ## Where the state is

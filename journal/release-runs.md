@@ -1,6 +1,6 @@
 # v0.3.0 against v0.2.0 on one machine
 
-Every run behind the new figures in [performance](../docs/performance.md), which has the method and the commands. A cell lists its runs in order.
+Every run behind the new figures in [performance](../docs/reference/performance.md), which has the method and the commands. A cell lists its runs in order.
 v0.2.0 is `scripts/bench-baseline.sh bfe09b7 FILE 757e7d6`. That is the latest generator that builds with it: the present one also samples
 traces, has another histogram, and reads with `GetTo`.
 

@@ -1,6 +1,6 @@
 # Boundaries that could be removed
 
-A review of `docs/guarantees.md` found boundaries that had no necessary cause. Each test below failed before its change.
+A review of `docs/reference/guarantees.md` found boundaries that had no necessary cause. Each test below failed before its change.
 
 ## A native client with a wrong clock
 

@@ -73,4 +73,4 @@ On a local cluster, a run of 100,000 files of 1 KB and one of 500 MiB took 9.6 s
 Three cycles of `undelete --recursive` took 14.7, 17.3 and 29.3 s; each cycle leaves another delete marker on each key, and the command lists them twice.
 Downloading the deleted run took 10.0 s, against 7.8 s for the current one. `du` took 62 ms for the bucket and 7.3 s for the prefix.
 
-Later runs of `peak` on 32 cores, with and without a backup, showed [no difference beyond the noise](../docs/performance.md#small-objects), which was about 20%.
+Later runs of `peak` on 32 cores, with and without a backup, showed [no difference beyond the noise](../docs/reference/performance.md#small-objects), which was about 20%.

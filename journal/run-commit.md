@@ -32,7 +32,7 @@ It omits the following. Most of it would add work, so the numbers favour it.
 
 ## Numbers
 
-[`runbench`](../docs/benchmarking.md#whole-runs) with `--scale 0.5` (about 500 MB), 4+2, 256 shards, TLS, and 8 cores each for the servers and the client. The binaries alternated three times.
+[`runbench`](../docs/internals/benchmarking.md#whole-runs) with `--scale 0.5` (about 500 MB), 4+2, 256 shards, TLS, and 8 cores each for the servers and the client. The binaries alternated three times.
 Other work loaded the 32 cores, with a load average of 25 to 120 at first and 20 to 40 in the later series, so trust CPU time more than wall time.
 A cell has the median wall time, with the worst run, and then the median CPU time of the client and all servers, in seconds. Packs are commit `7a09040c`.
 

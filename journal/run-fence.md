@@ -2,7 +2,7 @@
 
 Up to v0.3.0, `publish` and `undelete --recursive` checked the files and then committed the manifest, and deleters checked the manifest and then
 deleted the files. Every key may be on another shard, so a pause or a late request between the two steps left a manifest without its files.
-[The protocol and its safety argument](../docs/formats/manifest.md#commit-and-removal) are in the format documents. This page has the reasons.
+[The protocol and its safety argument](../docs/internals/formats/manifest.md#commit-and-removal) are in the format documents. This page has the reasons.
 
 ## The rest of the argument
 

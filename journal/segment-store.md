@@ -1,6 +1,6 @@
 # Segment store: layout, index and recovery
 
-The format is in `docs/formats/segment.md`. This entry has the reasons and the bugs.
+The format is in `docs/internals/formats/segment.md`. This entry has the reasons and the bugs.
 
 ## One header page per group
 

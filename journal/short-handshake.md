@@ -6,7 +6,7 @@ A first get used up to three connections in sequence: for the map, the lookup an
 
 ## Decision
 
-[The wire format](../docs/formats/wire.md#short-handshake) has the protocol and its safety argument.
+[The wire format](../docs/internals/formats/wire.md#short-handshake) has the protocol and its safety argument.
 
 | Change | Round trips saved |
 |---|---|

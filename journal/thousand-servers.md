@@ -33,7 +33,7 @@ A sender gives up after 2 to 10 s and asks again, and its earlier request stayed
 | 50 servers × 24 disks, 1,024 shards: cold start, in three alternating runs | 204, 135, 129 MiB | 116, 112, 114 MiB |
 | Its time until every disk was audited | over 60, 36, 33 s | 36, 30, 37 s |
 
-"After" also has the idle ticks below. The queue grows only while the servers are overloaded, as in the first pair. With these changes and the next section's, [1,000 servers with 24 disks](../docs/scale.md#many-servers-on-one-machine) finish in 92 GiB.
+"After" also has the idle ticks below. The queue grows only while the servers are overloaded, as in the first pair. With these changes and the next section's, [1,000 servers with 24 disks](../docs/reference/scale.md#many-servers-on-one-machine) finish in 92 GiB.
 A metadata server had 479 MiB after that cold start, and 832 MiB four minutes later; that growth was not profiled. With one disk each, 1,000 servers also passed 12 kinds of killed, paused, cut-off
 and lossy servers and racks at 1,000 operations a second, in one run on idle cores: no operation failed, and the longest took 0.80 s.
 

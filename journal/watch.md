@@ -1,7 +1,7 @@
 # Watching a prefix
 
 **Problem.** `wait` needs the exact key, so a pipeline could find new runs only by listing again and again. Each listing
-reads the whole prefix on every shard. The design and its safety argument are in [watch](../docs/watch.md).
+reads the whole prefix on every shard. The design and its safety argument are in [watch](../docs/guide/watch.md).
 
 ## Where the events come from
 

@@ -1,6 +1,6 @@
 # Zones, and the choice of witnesses
 
-**Problem.** With one of three rooms off, 77% of gets failed and 24 shards had no leader: nothing above the rack was spread. [The manual](../docs/zones.md) has the rules and the safety argument.
+**Problem.** With one of three rooms off, 77% of gets failed and 24 shards had no leader: nothing above the rack was spread. [The manual](../docs/operations/zones.md) has the rules and the safety argument.
 
 ## The rule for stripes
 
@@ -64,7 +64,7 @@ Longest operation in three runs of simulated time, in seconds, with the first fi
 - Probes are requests of their own. As a probe, a put takes 0.3 s, and a get is hedged and cancelled before a distant zone can answer.
 - Exempting such hedges from the budget was not built, for [the earlier reason](hedging.md#third-design-one-budget-without-a-bypass), and since each operation would still take two rounds.
 
-With 999 processes on an idle machine, one run without either fix confirmed the first cause: a put from the outage's first second spent 3.99 s in `write_fragments`. [The manual](../docs/zones.md#measurements) has three runs with both.
+With 999 processes on an idle machine, one run without either fix confirmed the first cause: a put from the outage's first second spent 3.99 s in `write_fragments`. [The manual](../docs/operations/zones.md#measurements) has three runs with both.
 They were not measured apart there. The cluster was healthy 18 s after the zone's return, against 8 s in that run, which had no earlier phase. That difference was not analysed.
 
 **Safety.** The monitor only orders the sources of a read, and restricts the first tries of a pick. A read still asks every fragment before it fails, and the last try of a pick avoids nothing. The leader validates and marks each stripe as before.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Writes the archive that every machine of a benchmark needs: the builds, netfloor, bench-fleet.sh, the roles,
-# and a TLS configuration for each build. The archive holds the cluster's secrets. See docs/benchmarking-a-fleet.md.
+# Writes the archive that every machine of a benchmark needs: the builds, the tools, bench-fleet.sh, the roles,
+# and a TLS configuration for each build. The archive holds the cluster's secrets. See docs/internals/benchmarking-a-fleet.md.
 #
 # Usage: bench-fleet-pack.sh ARCHIVE HOSTS_FILE LAYOUT BUILD_NAME=BINARY...
 # HOSTS_FILE has one host a line. LAYOUT divides them in order, as ROLE=COUNT[+SPARE_COUNT],... with the roles
@@ -79,6 +79,7 @@ print_inventory >"$directory/inventory.toml"
 echo "$base_port" >"$directory/base-port"
 cp "$(dirname "$0")"/bench-{fleet,growth}.sh "$directory"
 cp "${GROWTH:-bin/growth}" "$directory/growth"
+cp "${FLEETRUNS:-bin/fleetruns}" "$directory/fleetruns"
 cp "${NETFLOOR:-bin/netfloor}" "$directory/netfloor"
 for build in "$@"; do
 	[[ $build =~ ^[a-z0-9-]+= ]] || exit_with_error "build is '$build', expected a lower-case BUILD_NAME=BINARY"

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Performs one machine's part of a step of a benchmark. Run the same command on every machine, from the extracted
-# archive of bench-fleet-pack.sh. docs/benchmarking-a-fleet.md describes the commands.
+# archive of bench-fleet-pack.sh. docs/internals/benchmarking-a-fleet.md describes the commands.
 #
 # Usage: bench-fleet.sh MACHINE_INDEX DATA_DIRECTORY OUTPUT_DIRECTORY COMMAND [ARGUMENT...]
 set -euo pipefail
@@ -8,11 +8,11 @@ set -euo pipefail
 exit_with_usage() {
 	cat >&2 <<-END
 		usage: $0 MACHINE_INDEX DATA_DIRECTORY OUTPUT_DIRECTORY COMMAND, with one of the commands
-		  probe | start BUILD | restart | stop | reset | profile LABEL SECONDS
+		  probe | start BUILD | restart | stop | reset | metrics | profile LABEL SECONDS
 		  results | periods LABEL SECOND,SECOND...
-		  floor|peak|s3|late-commits|contention|bench LABEL [FLAG...]
+		  floor|peak|s3|late-commits|contention|bench|runs LABEL [FLAG...]
 		  fill FIRST_RUN RUN_COUNT [FLAG...] | growth RUN_COUNT SERVER_POSITION
-		  alternate ROUND_COUNT BUILD,BUILD... peak|s3|late-commits|contention|bench LABEL [FLAG...]
+		  alternate ROUND_COUNT BUILD,BUILD... peak|s3|late-commits|contention|bench|runs LABEL [FLAG...]
 	END
 	exit 2
 }
@@ -311,6 +311,19 @@ run_bench() {
 	return "$status"
 }
 
+# Runs fleetruns in a bucket named after the label $1, with the remaining arguments.
+measure_runs() {
+	local hosts=("${generators[@]}" "${servers[@]}") flags=()
+	[[ $role =~ generator|$server_roles ]] || return 0
+	if [[ $role != generator ]]; then
+		flags=(--metrics-command "$(printf '%q ' "$0" "$machine_index" "$state_directory/.." "$output_directory" metrics)")
+	fi
+	"$fleet_directory/fleetruns" --collector "${hosts[0]}:$collector_port" --count "${#hosts[@]}" \
+		--index "$(find_own_index "${hosts[@]}")" --generator-count "${#generators[@]}" --host "$host" --role "$role" \
+		--cpstore "$build_directory/cpstore" --config "$build_directory/cluster/client.toml" --bucket "runs-$1" \
+		--records "$output_directory/$1.records.gz" "${flags[@]}" "${@:2}" 2>&1 | tee -a "$output_directory/results.txt"
+}
+
 # Runs the command $3 with the label $4 on a new cluster of each build in the list $2, in $1 rounds.
 # The name floor in that list measures the network floor with the same flags.
 alternate_builds() {
@@ -353,6 +366,8 @@ run_command() {
 	# The delays lie before, at and after stage_timeout.
 	late-commits) run_command peak "$2" --late-commit-delays 10s,15s,30s "${@:3}" ;;
 	contention) run_bench "$2" --workload contention --key-per-client "${@:3}" ;;
+	runs) measure_runs "${@:2}" ;;
+	metrics) request_path /metrics ;;
 	alternate) alternate_builds "${@:2}" ;;
 	fill) fill_cluster "${@:2}" ;;
 	growth) measure_growth "$2" "$3" ;;

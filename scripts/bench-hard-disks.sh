@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs one case of docs/performance.md on modelled hard disks. Needs root and about 30 GB in /dev/shm.
+# Runs one case of docs/reference/performance.md on modelled hard disks. Needs root and about 30 GB in /dev/shm.
 #
 # Usage: bench-hard-disks.sh peak-cold|moved|large|fio [FLAG of tools/harddisks...]
 set -euo pipefail

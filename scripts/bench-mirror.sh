@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Times `cpstore mirror` between two local clusters across an emulated link, beside plain TCP; see docs/mirror.md.
+# Times `cpstore mirror` between two local clusters across an emulated link, beside plain TCP.
+# See docs/reference/run-performance.md#mirror.
 # It needs root, /dev/net/tun, and `make build tools`. All processes run in a new network namespace.
 #
 # Usage: bench-mirror.sh DIRECTORY [MODE:FILE_COUNT:FILE_BYTES]...

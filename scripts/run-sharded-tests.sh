@@ -4,11 +4,14 @@
 #
 # Usage: run-sharded-tests.sh GO_TEST_ARGUMENT...
 #   TEST_JOBS    the number of concurrent processes; the number of cores by default
+#   TEST_ONLY    an extended regular expression; only the tests whose whole name matches it run
+#   TEST_SKIP    likewise; those tests do not run
 #   TEST_TIMES   a file that receives a line per test: wall, user and system seconds, package, name
 set -euo pipefail
 
 # The tests of these packages take longest, so they start first, in this order.
-slow_packages=(test/faults test/metadata internal/metadata/repair internal/storage/segment internal/gateway client)
+slow_packages=(test/faults test/metadata internal/metadata/repair internal/mirror internal/gateway internal/storage/segment
+	internal/expiry internal/metadata/multiraft client)
 
 # Appends the tests of a package to the queue. `go test` calls it with the test binary and its flags.
 enqueue_package() {
@@ -21,7 +24,8 @@ enqueue_package() {
 	mkdir -p "$QUEUE_DIRECTORY/$package"
 	cp "$binary" "$QUEUE_DIRECTORY/$package/binary"
 	printf '%s\n' "$@" >"$QUEUE_DIRECTORY/$package/flags"
-	"$binary" "$@" -test.list . | sed -En "s,^(Test|Fuzz|Example)\w*$,$rank $package &,p" >"$QUEUE_DIRECTORY/$package/tests"
+	"$binary" "$@" -test.list "^(${TEST_ONLY:-.*})\$" |
+		sed -En -e "/^(${TEST_SKIP-})\$/d" -e "s,^(Test|Fuzz|Example)\w*$,$rank $package &,p" >"$QUEUE_DIRECTORY/$package/tests"
 }
 
 # Runs one test, records its result, and prints its output only if it fails.

@@ -2,7 +2,7 @@ package admission
 
 import "time"
 
-// docs/overload.md documents these values.
+// docs/operations/overload.md documents these values.
 const (
 	// DefaultMaxQueueDelay is the default of Limiter.MaxQueueDelay.
 	DefaultMaxQueueDelay = time.Second

@@ -25,7 +25,7 @@ func (a *application) newBackupCommand() *cobra.Command {
 		Short: "Copy the metadata of a running cluster to a directory",
 		Long: `Copy every shard and the control group to DIR, or bring the backup in DIR up to date.
 An interrupted backup resumes. DIR holds the secrets of all access keys, so only its owner can read it.
-See docs/backup.md.`,
+See docs/operations/backup.md.`,
 		Example: "  cpstore backup /backup/cpstore --follow",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

@@ -8,6 +8,9 @@ import (
 	"sync"
 
 	"github.com/spf13/cobra"
+
+	"github.com/curlew-genomics/cpstore/client"
+	"github.com/curlew-genomics/cpstore/internal/base/buffer"
 )
 
 // The entries of a large run stay live for a whole command, and Go's default would let as much garbage accumulate.
@@ -19,6 +22,10 @@ const (
 	// A command on a run accepts runGarbageBytes at least. Its heap grows from the start, and each
 	// doubling would otherwise take a collection that frees little. See journal/run-speed.md.
 	runGarbageBytes = 64 << 20
+	// hugeHeapBytes holds the heap of a command on a run of about 100,000 files, without its largest buffers.
+	hugeHeapBytes = 256 << 20
+	// The advice takes two collections. Outside these numbers of files, they cost more than the page faults.
+	minHugeHeapFileCount, maxHugeHeapFileCount = 5_000, 250_000
 	// With commandGarbageBytes, a small get ends before the first collection. See journal/small-gets.md.
 	commandGarbageBytes = 16 << 20
 	// minHeapBytes is the heap size of Go's first collection, at defaultGarbagePercent.
@@ -31,7 +38,7 @@ func computeGarbagePercent(liveBytes, minGarbageBytes uint64) int {
 	return int(max(percent, 100*minGarbageBytes/liveBytes))
 }
 
-var clientGarbageOnce sync.Once
+var clientGarbageOnce, hugeHeapOnce sync.Once
 
 // limitClientGarbage applies those limits from now on, unless GOGC or GOMEMLIMIT is set. Only the first call counts.
 func limitClientGarbage(minGarbageBytes uint64) {
@@ -47,6 +54,16 @@ func allowRunGarbage(run runFunction) runFunction {
 	return func(command *cobra.Command, arguments []string) error {
 		limitClientGarbage(runGarbageBytes)
 		return run(command, arguments)
+	}
+}
+
+// withHugeHeap returns a report that also asks for huge pages, once the size of the run is known.
+func withHugeHeap(report func(client.Progress)) func(client.Progress) {
+	return func(progress client.Progress) {
+		if (progress.TotalFileCount >= minHugeHeapFileCount) && (progress.TotalFileCount <= maxHugeHeapFileCount) {
+			hugeHeapOnce.Do(func() { go buffer.AdviseHugeHeap(hugeHeapBytes) })
+		}
+		report(progress)
 	}
 }
 

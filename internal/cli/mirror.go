@@ -41,7 +41,7 @@ func (a *application) newMirrorCommand() *cobra.Command {
 		Long: `Copy the objects below PREFIX/ to the target's bucket of the same name, which is created if it is absent.
 A run appears there whole or not at all, and no key goes back to an older version.
 Other content at the target is reported, with exit code 4, and kept. Repeat the command to resume it.
-FILE is the client configuration of a cluster, or describes an S3 store. See docs/mirror.md.`,
+FILE is the client configuration of a cluster, or describes an S3 store. See docs/guide/mirror.md.`,
 		Example: "  cpstore mirror runs --target-config site-b.toml --follow --metrics-address :9480",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

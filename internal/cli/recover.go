@@ -45,7 +45,8 @@ func (a *application) newRecoverCommand() *cobra.Command {
 		Long: "Recover each group that lacks a majority among the running metadata servers, from its latest replica\n" +
 			"or from the backup. Any node's configuration file will do. The command is safe to interrupt and " +
 			"repeat.\n\n" +
-			recoveryWarning + "\nIf the missing disks can come back, restart them instead. See docs/operations.md.",
+			recoveryWarning + "\nIf the missing disks can come back, restart them instead.\n" +
+			"See docs/operations/recovery.md.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return a.runRecover(command.Context(), flags) },
 	}
@@ -183,7 +184,7 @@ func (a *application) recoverGroups(ctx context.Context, options recovery.Option
 		return a.printResult(result, "every group has a majority")
 	}
 	return a.printResult(result, "recovered %d groups. %s\n"+
-		"Their fragments are kept until you run 'cpstore confirm-recovery'. See docs/operations.md.",
+		"Their fragments are kept until you run 'cpstore confirm-recovery'. See docs/operations/recovery.md.",
 		groupCount, recoveryWarning)
 }
 

@@ -26,8 +26,9 @@ func (a *application) newPublishCommand() *cobra.Command {
 	var options client.PublishOptions
 	var isDryRun bool
 	publishRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
+		buffer.EnableHugePages()
 		bar := a.newProgressBar("publish")
-		options.Progress = bar.setRunProgress
+		options.Progress = withHugeHeap(bar.setRunProgress)
 		options.OnWait = a.reportPublishWait
 		options.OnWarning = func(err error) { fmt.Fprintln(a.stderr, "cpstore: warning:", err) }
 		run, err := store.Publish(ctx, arguments[0], bucket, prefix, options)
@@ -170,7 +171,7 @@ func (a *application) newDownloadCommand() *cobra.Command {
 	downloadRun := func(ctx context.Context, store *client.Client, bucket, prefix string, arguments []string) error {
 		buffer.EnableHugePages()
 		bar := a.newProgressBar("download")
-		options.Progress = bar.setRunProgress
+		options.Progress = withHugeHeap(bar.setRunProgress)
 		options.OnMissingFile = func(key string) {
 			fmt.Fprintf(a.stderr, "cpstore: the manifest is a copy; waiting for its files, such as %q\n", key)
 		}
@@ -211,7 +212,7 @@ func (a *application) newVerifyCommand() *cobra.Command {
 			}
 		}
 		bar := a.newProgressBar("verify")
-		options.Progress = bar.setRunProgress
+		options.Progress = withHugeHeap(bar.setRunProgress)
 		run, err := store.Verify(ctx, bucket, prefix, options)
 		bar.close()
 		if err != nil {

@@ -67,7 +67,8 @@ func (c *pausedCommand) closeConnections() {
 	}
 }
 
-// isProposal reports whether data begins with the frame of a request of method PROPOSE; see docs/formats/wire.md.
+// isProposal reports whether data begins with the frame of a request of method PROPOSE;
+// see docs/internals/formats/wire.md.
 func isProposal(data []byte) bool {
 	const requestKind = 1
 	return (len(data) >= 4) && (binary.BigEndian.Uint32(data) == (requestKind<<16)|uint32(protocol.Method_PROPOSE))

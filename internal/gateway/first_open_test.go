@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -102,18 +103,18 @@ func TestWholeGetThatIsNoFirstOpenReadsItsRowAgain(t *testing.T) {
 
 // Before Revision4, the row of a key that is written again does not show its deleted version.
 func TestRepeatedGetOfRecreatedKeyIsRefusedDuringAnUpgrade(t *testing.T) {
-	for isolatedIndex := range 3 {
-		t.Run(fmt.Sprint(isolatedIndex), func(t *testing.T) {
+	// The follower that misses the session becomes the next leader in about half of the runs.
+	const runCount = 10
+	for runIndex := range runCount {
+		t.Run(fmt.Sprint(runIndex), func(t *testing.T) {
 			runWithOptions(t, "http", simcluster.UseMinRevision, func(f *fixture) {
 				f.overwriteKey()
 				f.send("HEAD /runs/key", nil).requireOK()
 				time.Sleep(10 * time.Second)
 				leader := f.getLeader("key")
-				// The follower that misses the session may be the next leader.
-				isolated := f.cluster.ListNodes(config.RoleMetadata)[isolatedIndex]
-				if isolated != leader {
-					f.cluster.Network.Block(leader.Config.Name, isolated.Config.Name)
-				}
+				followers := slices.DeleteFunc(f.cluster.ListNodes(config.RoleMetadata),
+					func(node *simcluster.Node) bool { return node == leader })
+				f.cluster.Network.Block(leader.Config.Name, followers[runIndex%len(followers)].Config.Name)
 				reader := f.withUserAgent(awsCopyAgent)
 				reader.send("HEAD /runs/key", nil).requireOK()
 				leader.PowerOff()

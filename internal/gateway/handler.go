@@ -1,4 +1,4 @@
-// Package gateway is a stateless S3 front end on package client. docs/s3.md describes its behavior.
+// Package gateway is a stateless S3 front end on package client. docs/reference/s3.md describes its behavior.
 package gateway
 
 import (
@@ -176,8 +176,9 @@ func (c *call) admitRequest() error {
 	}
 	keyID := c.authorization.AccessKey
 	c.grants = keyGrants{router: c.Router, keyID: keyID}
-	c.ticket = admissionTicket{loadLimits: c.limits, request: c.request, keyID: keyID}
-	if !connlimit.Authenticate(c.ctx, keyID) {
+	rootKeyID := protocol.GetRootKeyID(keyID)
+	c.ticket = admissionTicket{loadLimits: c.limits, request: c.request, keyID: rootKeyID}
+	if !connlimit.Authenticate(c.ctx, rootKeyID) {
 		return apierror.SlowDown.Errorf("the gateway has reached its limit of authenticated connections")
 	}
 	// Server.CloseConnections may have run between the check of the key and its record in the connection.
@@ -200,7 +201,7 @@ func (c *call) serve() error {
 		c.response.prepareClose()
 		return err
 	}
-	c.ctx = admission.WithKeyID(c.ctx, c.authorization.AccessKey)
+	c.ctx = admission.WithKeyID(c.ctx, c.ticket.keyID)
 	c.ctx = protocol.WithCaller(c.ctx, c.newCaller())
 	var unansweredWrites *routing.UnansweredWrites
 	c.ctx, unansweredWrites = routing.WithProposalDeadlines(c.ctx)

@@ -12,7 +12,7 @@ import (
 // maxActiveRequests bounds the memory of a gateway.
 const maxActiveRequests = 8192
 
-// Limits of a connection. docs/s3.md states every limit in this file.
+// Limits of a connection. docs/reference/s3.md states every limit in this file.
 const (
 	// maxConnections counts those that have carried a signed request. The others share maxAnonymousBytes.
 	maxConnections     = 2 * maxActiveRequests

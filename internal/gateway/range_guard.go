@@ -10,7 +10,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// This file maps S3 requests to the readers and steps of package rangeguard. docs/s3-consistency.md states the rule.
+// This file maps S3 requests to the readers and steps of package rangeguard. docs/reference/s3-consistency.md states
+// the rule.
 
 // minChunkBytes separates the ranges of a transfer manager from a program's own read of a file's header.
 const minChunkBytes = 256 << 10

@@ -9,7 +9,7 @@ import (
 )
 
 // In a bucket with audits_reads, the server that answers a client queues the record of a read before the reply.
-// If a function of this file fails, its error must replace that reply. See docs/audit-reads.md.
+// If a function of this file fails, its error must replace that reply. See docs/reference/audit-log.md.
 
 const (
 	readAction        = "read"

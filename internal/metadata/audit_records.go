@@ -11,7 +11,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Every replica writes the audit records of the entries that it applies, so no record depends on one server.
+// Every replica writes the audit records of the committed entries, so no record depends on one server.
 
 func openAuditLog(options Options) (*auditlog.Log, error) {
 	defaultDirectory := options.FS.PathJoin(options.Directory, "audit")
@@ -47,12 +47,12 @@ func selectAuditAction(command *protocol.Command, result *protocol.CommandResult
 }
 
 // logAppliedCommand runs on the apply goroutine.
-func (s *Server) logAppliedCommand(
+func (r *auditRecorder) logAppliedCommand(
 	shardID protocol.ShardID, index uint64, memberIndex int, command *protocol.Command, result *protocol.CommandResult,
 ) {
 	outcome := result.Outcome
 	if command.AuditsCreates && isRefusedByShard(result) {
-		s.recordRefusedCommand(shardID, index, memberIndex, command)
+		r.recordRefusedCommand(shardID, index, memberIndex, command)
 	}
 	// A refused write has no version, and a retry has that of an earlier entry.
 	if outcome.GetVersion() != index {
@@ -75,24 +75,19 @@ func (s *Server) logAppliedCommand(
 	if outcome.SourceVersionId != protocol.NullVersionID {
 		record.SourceVersionID = outcome.SourceVersionId
 	}
-	s.appendAuditRecord(stream, record, s.options.Router.View())
+	r.appendAuditRecord(stream, record, r.getView())
 }
 
 // logMapChanges is the control group's OnAuditedChanges.
-func (s *Server) logMapChanges(index uint64, changes []*protocol.AuditedChange, view *clustermap.View) {
+func (r *auditRecorder) logMapChanges(index uint64, changes []*protocol.AuditedChange, view *clustermap.View) {
 	for changeIndex, change := range changes {
 		record := &auditlog.Record{
 			GroupID: protocol.ControlGroupID, LogIndex: index, ChangeIndex: changeIndex, UnixMs: change.UnixMs,
 			Action: change.Action, BucketID: change.BucketId, Bucket: change.BucketName, Request: change.RequestJson,
 		}
 		setCaller(record, change.Caller)
-		s.appendAuditRecord(auditlog.Administration, record, view)
+		r.appendAuditRecord(auditlog.Administration, record, view)
 	}
-}
-
-func (s *Server) appendAuditRecord(stream auditlog.Stream, record *auditlog.Record, view *clustermap.View) {
-	setNames(record, view)
-	s.auditLog.AppendRecord(stream, record)
 }
 
 // interfaceNames omits the native protocol, since a gateway of v0.4.0 names no interface either.
@@ -105,6 +100,9 @@ var interfaceNames = map[protocol.Interface]string{
 // setCaller accepts a nil caller.
 func setCaller(record *auditlog.Record, caller *protocol.Caller) {
 	record.AccessKey = caller.GetKeyId()
+	if protocol.IsDerivedKeyID(record.AccessKey) {
+		record.ParentAccessKey = protocol.GetRootKeyID(record.AccessKey)
+	}
 	record.ClientAddress = caller.GetAddress()
 	record.Interface = interfaceNames[caller.GetInterface()]
 }

@@ -60,7 +60,7 @@ func isRefusedByShard(result *protocol.CommandResult) bool {
 }
 
 // recordRefusedCommand runs on the apply goroutine of every replica.
-func (s *Server) recordRefusedCommand(
+func (r *auditRecorder) recordRefusedCommand(
 	shardID protocol.ShardID, index uint64, memberIndex int, command *protocol.Command,
 ) {
 	record := &auditlog.Record{
@@ -72,7 +72,7 @@ func (s *Server) recordRefusedCommand(
 		record.Operation = "delete_version"
 	}
 	setCaller(record, command.Caller)
-	s.appendAuditRecord(auditlog.Refusals, record, s.options.Router.View())
+	r.appendAuditRecord(auditlog.Refusals, record, r.getView())
 }
 
 // handleReportRefusal gives every caller the same reply, which therefore reveals no bucket.

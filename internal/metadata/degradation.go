@@ -5,11 +5,14 @@ package metadata
 // selects leaders and delays, and affects no safety rule. See journal/gray-failures.md.
 
 import (
+	"context"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -95,49 +98,54 @@ func (d *degradationDetector) extendDegradation(now time.Time) {
 	d.recoveryTime = now.Add(d.recoveryPeriod)
 }
 
-// degradedServers is the result of the last check of the links.
-type degradedServers struct {
+// linkMonitor checks the server's links, and holds the result of the last check.
+type linkMonitor struct {
+	router *routing.Router
+	// pool carries the Raft messages.
+	pool   *rpc.Pool
+	logger *slog.Logger
+
 	isSelfDegraded atomic.Bool
 	// nodeIDs is nil, or lists the degraded ones among this server and its peers.
 	nodeIDs atomic.Pointer[[]protocol.NodeID]
 }
 
-func (d *degradedServers) hasNode(nodeID protocol.NodeID) bool {
-	nodeIDs := d.nodeIDs.Load()
+func (m *linkMonitor) isDegraded(nodeID protocol.NodeID) bool {
+	nodeIDs := m.nodeIDs.Load()
 	return (nodeIDs != nil) && slices.Contains(*nodeIDs, nodeID)
 }
 
-// runLinkChecks maintains s.degraded for the server with ownNodeID, and reports its state to the peers.
-func (s *Server) runLinkChecks(ownNodeID protocol.NodeID) {
+// runLinkChecks checks the server with ownNodeID until ctx ends, and reports its state to the peers.
+func (m *linkMonitor) runLinkChecks(ctx context.Context, ownNodeID protocol.NodeID, isRefusingReads func() bool) {
 	var detector degradationDetector
-	for async.Sleep(s.ctx, linkCheckInterval) == nil {
-		links := s.transport.pool.ListLinks()
-		detector.isRefusingReads = s.auditLog.IsRefusingReads()
+	for async.Sleep(ctx, linkCheckInterval) == nil {
+		links := m.pool.ListLinks()
+		detector.isRefusingReads = isRefusingReads()
 		health := detector.checkLinks(links, time.Now())
-		s.transport.pool.SetLinkHealth(health)
-		nodeIDs := s.listDegradedPeers(links)
+		m.pool.SetLinkHealth(health)
+		nodeIDs := m.listDegradedPeers(links)
 		if health.IsDegraded {
 			nodeIDs = append(nodeIDs, ownNodeID)
 		}
-		s.degraded.nodeIDs.Store(&nodeIDs)
-		wasDegraded := s.degraded.isSelfDegraded.Swap(health.IsDegraded)
+		m.nodeIDs.Store(&nodeIDs)
+		wasDegraded := m.isSelfDegraded.Swap(health.IsDegraded)
 		if health.IsDegraded && !wasDegraded {
-			s.options.Logger.Warn("delayed links or a failing audit log make this server hand over its leaderships",
+			m.logger.Warn("delayed links or a failing audit log make this server hand over its leaderships",
 				"is_audit_log_failing", detector.isRefusingReads,
 				"delay", detector.delay, "recovery_period", detector.recoveryPeriod)
 		} else if wasDegraded && !health.IsDegraded {
-			s.options.Logger.Info("this server is no longer degraded")
+			m.logger.Info("this server is no longer degraded")
 		}
 	}
 }
 
-func (s *Server) listDegradedPeers(links []rpc.LinkState) (nodeIDs []protocol.NodeID) {
+func (m *linkMonitor) listDegradedPeers(links []rpc.LinkState) (nodeIDs []protocol.NodeID) {
 	for _, link := range links {
 		if !link.PeerHealth.GetIsDegraded() {
 			continue
 		}
-		for _, node := range s.options.Router.View().Nodes() {
-			if (node.Role == protocol.Role_ROLE_METADATA) && (s.options.Router.GetAddress(node) == link.Address) {
+		for _, node := range m.router.View().Nodes() {
+			if (node.Role == protocol.Role_ROLE_METADATA) && (m.router.GetAddress(node) == link.Address) {
 				nodeIDs = append(nodeIDs, node.Id)
 			}
 		}

@@ -2,11 +2,16 @@ package metadata
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -23,6 +28,27 @@ const (
 	maxDeletePeriod       = 20 * time.Second
 	deleteOffsetCount     = 31
 )
+
+// fragmentDeleter sends the delete queues of the shards that the server leads to the storage servers.
+type fragmentDeleter struct {
+	// ctx ends when the server stops, which then waits for workers.
+	ctx            context.Context
+	workers        *async.Gate
+	host           *multiraft.Host
+	router         *routing.Router
+	shards         shardList
+	guard          *deletionGuard
+	termStarts     *termStartSaver
+	proposeCommand proposeFunction
+	metrics        *metrics
+	logger         *slog.Logger
+
+	schedule *deleteSchedule
+	// slots has maxConcurrentDeletes units.
+	slots *semaphore.Weighted
+	// deletingDiskIDs holds the disks that a worker is draining.
+	deletingDiskIDs sync.Map
+}
 
 // deleteProgress holds, for one shard, what the disks have deleted and the log does not yet record.
 // Losing it only repeats deletes.
@@ -45,7 +71,7 @@ func (p *deleteProgress) setSequence(diskID protocol.DiskID, sequence uint64) {
 }
 
 // acknowledgeDeletes proposes one entry for all of a shard's disks. If it is lost, the next call repeats it.
-func (s *Server) acknowledgeDeletes(state *shardState) {
+func (d *fragmentDeleter) acknowledgeDeletes(state *shardState) {
 	queues := state.machine.Load().GetStats().DeleteQueues
 	acknowledgement := &protocol.AcknowledgeDeletes{}
 	state.deletes.mutex.Lock()
@@ -63,11 +89,11 @@ func (s *Server) acknowledgeDeletes(state *shardState) {
 		command := &protocol.Command{
 			Operation: &protocol.Command_AcknowledgeDeletes{AcknowledgeDeletes: acknowledgement},
 		}
-		s.proposeCommand(state.id, command, func(*protocol.CommandResult, error) {})
+		d.proposeCommand(state.id, command, func(*protocol.CommandResult, error) {})
 	}
 }
 
-// deleteSchedule limits the delete requests to one per disk and period. It belongs to runMaintenance.
+// deleteSchedule limits the delete requests to one per disk and period. It belongs to startDeletes.
 type deleteSchedule struct {
 	startTime time.Time
 	// dueTimes maps a disk ID to the start of the period after its last request.
@@ -80,35 +106,35 @@ func newDeleteSchedule() *deleteSchedule {
 
 // admitRequest reports whether a disk with fragmentCount queued deletes gets them now. A full batch does not wait,
 // nor does a disk that is being drained or is short of space.
-func (d *deleteSchedule) admitRequest(settings *protocol.Settings, disk *protocol.Disk, fragmentCount uint64) bool {
+func (s *deleteSchedule) admitRequest(settings *protocol.Settings, disk *protocol.Disk, fragmentCount uint64) bool {
 	isUrgent := disk.State != protocol.State_STATE_ACTIVE || disk.FreeBytes < disk.CapacityBytes/10
 	now := time.Now()
-	if now.Before(d.dueTimes[disk.Id]) && fragmentCount < deleteBatchFragments && !isUrgent {
+	if now.Before(s.dueTimes[disk.Id]) && fragmentCount < deleteBatchFragments && !isUrgent {
 		return false
 	}
 	period := min(getShortestTimer(settings)/deletePeriodsPerTimer, maxDeletePeriod)
 	// The disks' periods start at different times, so that neither requests nor acknowledgements come in bursts.
 	offset := period * time.Duration(disk.Id%deleteOffsetCount) / deleteOffsetCount
-	d.dueTimes[disk.Id] = now.Add(period - (now.Sub(d.startTime)+offset)%period)
+	s.dueTimes[disk.Id] = now.Add(period - (now.Sub(s.startTime)+offset)%period)
 	return true
 }
 
 // isReclamationHeld reports whether the local replica of a shard may wrongly take a fragment for dead. A recovered one
 // may lack the entry that committed the fragment, and one that a recovery has replaced lacks all later entries.
-func (s *Server) isReclamationHeld(view *clustermap.View, shardID protocol.ShardID) bool {
-	status, _ := s.host.GetStatus(shardID)
+func isReclamationHeld(host *multiraft.Host, view *clustermap.View, shardID protocol.ShardID) bool {
+	status, _ := host.GetStatus(shardID)
 	isReplaced := status.AppliedIndex < view.Group(shardID).GetRecovery().GetFirstIndex()
 	return isReplaced || view.HasUnconfirmedRecovery(shardID)
 }
 
 // startDeletes starts to drain the queues of the phase's disks that are due, each disk on its own goroutine.
 // A queued fragment is dead for good, so no confirmation of leadership is needed.
-func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, phase, phaseCount int) {
+func (d *fragmentDeleter) startDeletes(view *clustermap.View, phase, phaseCount int) {
 	var candidates []*shardState
-	for _, state := range s.shards {
+	for _, state := range d.shards {
 		// Each phase visits every shard, so the cheap conditions come first.
 		hasDeletes := state.isLeader() && (len(state.machine.Load().GetStats().DeleteQueues) > 0)
-		if hasDeletes && !s.isReclamationHeld(view, state.id) {
+		if hasDeletes && !isReclamationHeld(d.host, view, state.id) {
 			candidates = append(candidates, state)
 		}
 	}
@@ -128,22 +154,22 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 		}
 		address := view.Node(disk.NodeId).GetAddress()
 		if len(states) == 0 || disk.State == protocol.State_STATE_REMOVED ||
-			!s.options.Router.Pool().IsResponsive(address) {
+			!d.router.Pool().IsResponsive(address) {
 			continue
 		}
-		isAdmitted := schedule.admitRequest(view.Settings(), disk, fragmentCount)
+		isAdmitted := d.schedule.admitRequest(view.Settings(), disk, fragmentCount)
 		if !isAdmitted {
 			continue
 		}
-		_, isBusy := s.deletingDiskIDs.LoadOrStore(disk.Id, nil)
+		_, isBusy := d.deletingDiskIDs.LoadOrStore(disk.Id, nil)
 		if !isBusy {
-			s.workers.Go(func() {
-				defer s.deletingDiskIDs.Delete(disk.Id)
-				err := s.drainDeleteQueues(address, disk.Id, states, view.Epoch())
+			d.workers.Go(func() {
+				defer d.deletingDiskIDs.Delete(disk.Id)
+				err := d.drainDeleteQueues(address, disk.Id, states, view.Epoch())
 				if err != nil {
-					s.metrics.deleteFailures.Inc()
-					s.options.Logger.Debug("cannot delete fragments", "disk_id", disk.Id, "error", err)
-					_ = async.Sleep(s.ctx, deleteRetryInterval)
+					d.metrics.deleteFailures.Inc()
+					d.logger.Debug("cannot delete fragments", "disk_id", disk.Id, "error", err)
+					_ = async.Sleep(d.ctx, deleteRetryInterval)
 				}
 			})
 		}
@@ -151,14 +177,14 @@ func (s *Server) startDeletes(view *clustermap.View, schedule *deleteSchedule, p
 }
 
 // drainDeleteQueues sends a disk the queues of several shards, in as few requests as possible.
-func (s *Server) drainDeleteQueues(
+func (d *fragmentDeleter) drainDeleteQueues(
 	address string, diskID protocol.DiskID, states []*shardState, mapEpoch uint64,
 ) error {
-	err := s.deleteSlots.Acquire(s.ctx, 1)
+	err := d.slots.Acquire(d.ctx, 1)
 	if err != nil {
 		return err
 	}
-	defer s.deleteSlots.Release(1)
+	defer d.slots.Release(1)
 	for len(states) > 0 {
 		request := &protocol.DeleteFragmentsRequest{DiskId: diskID, MapEpoch: mapEpoch}
 		sequences := map[*shardState]uint64{}
@@ -167,10 +193,10 @@ func (s *Server) drainDeleteQueues(
 			machine := state.machine.Load()
 			afterSequence := max(sequences[state], state.deletes.getSequence(diskID))
 			fragmentIDs, sequence, err := machine.ReadDeleteQueue(
-				s.host.DB(), diskID, afterSequence, deleteBatchFragments,
+				d.host.DB(), diskID, afterSequence, deleteBatchFragments,
 			)
-			if (err == nil) && (len(fragmentIDs) > 0) && s.hasUnsavedTermStarts(state.id) {
-				err = s.saveTermStarts(state.id)
+			if (err == nil) && (len(fragmentIDs) > 0) && d.termStarts.hasUnsavedTermStarts(state.id) {
+				err = d.termStarts.saveTermStarts(state.id)
 			}
 			if err != nil {
 				return err
@@ -182,7 +208,7 @@ func (s *Server) drainDeleteQueues(
 				states = states[1:]
 			}
 		}
-		err := s.sendDeletes(address, request)
+		err := d.sendDeletes(address, request)
 		if err != nil {
 			return err
 		}
@@ -193,22 +219,22 @@ func (s *Server) drainDeleteQueues(
 	return nil
 }
 
-func (s *Server) sendDeletes(address string, request *protocol.DeleteFragmentsRequest) error {
+func (d *fragmentDeleter) sendDeletes(address string, request *protocol.DeleteFragmentsRequest) error {
 	if len(request.FragmentIds) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, deleteTimeout)
+	ctx, cancel := context.WithTimeout(d.ctx, deleteTimeout)
 	defer cancel()
-	err := s.checkGeneration(ctx, request.MapEpoch)
+	err := d.guard.checkGeneration(ctx, request.MapEpoch)
 	if err != nil {
 		return err
 	}
-	payload, err := s.options.Router.Pool().Call(ctx, address, rpc.Request{
+	payload, err := d.router.Pool().Call(ctx, address, rpc.Request{
 		Method: protocol.Method_DELETE_FRAGMENTS, Message: request,
 	})
 	payload.Release()
 	if err == nil {
-		s.metrics.deletedFragments.Add(float64(len(request.FragmentIds) / protocol.FragmentIDSize))
+		d.metrics.deletedFragments.Add(float64(len(request.FragmentIds) / protocol.FragmentIDSize))
 	}
 	return err
 }

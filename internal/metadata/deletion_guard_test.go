@@ -3,7 +3,6 @@ package metadata
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,29 +16,29 @@ const (
 	epochAfterPoll  = 6
 )
 
-// runWithGuard calls test with a server whose polls succeed, and install a map that has group.
-func runWithGuard(t *testing.T, group *protocol.Group, test func(*testing.T, *Server)) {
+// runWithGuard calls test with a guard whose polls succeed, and install a map that has group.
+func runWithGuard(t *testing.T, group *protocol.Group, test func(*testing.T, *deletionGuard)) {
 	synctest.Test(t, func(t *testing.T) {
 		router := routing.New(routing.Options{Network: simnet.New().Host("metadata")})
 		defer router.Close()
 		settings := &protocol.Settings{ShardCount: 1}
 		router.Install(&protocol.ClusterMap{Epoch: epochBeforePoll, Settings: settings})
-		server := &Server{ctx: t.Context(), options: Options{Router: router}}
-		server.guardPolls = server.startSharedRounds(func() (time.Duration, error) {
+		guard := newDeletionGuard(router, func() error {
 			groups := []*protocol.Group{group}
 			router.Install(&protocol.ClusterMap{Epoch: epochAfterPoll, Settings: settings, Groups: groups})
-			return 0, nil
+			return nil
 		})
-		test(t, server)
+		go guard.polls.runRounds(t.Context())
+		test(t, guard)
 	})
 }
 
 // requireGuardedVerdict requires what the guard makes of a DEAD verdict from the map at mapEpoch.
-func requireGuardedVerdict(t *testing.T, server *Server, mapEpoch uint64, expected protocol.Verdict) {
+func requireGuardedVerdict(t *testing.T, guard *deletionGuard, mapEpoch uint64, expected protocol.Verdict) {
 	response := &protocol.GetVerdictsResponse{
 		MapEpoch: mapEpoch, Verdicts: []byte{byte(protocol.Verdict_VERDICT_DEAD)},
 	}
-	server.holdUnconfirmedVerdicts(t.Context(), response)
+	guard.holdUnconfirmedVerdicts(t.Context(), response)
 	require.Equal(t, []byte{byte(expected)}, response.Verdicts)
 }
 
@@ -47,21 +46,22 @@ func requireGuardedVerdict(t *testing.T, server *Server, mapEpoch uint64, expect
 func TestDeletionGuardRefusesAfterItsPollFindsARecovery(t *testing.T) {
 	for _, groupID := range []protocol.GroupID{0, protocol.ControlGroupID} {
 		recovered := &protocol.Group{Id: groupID, Recovery: &protocol.Recovery{Epoch: epochAfterPoll}}
-		runWithGuard(t, recovered, func(t *testing.T, server *Server) {
+		runWithGuard(t, recovered, func(t *testing.T, guard *deletionGuard) {
 			request := &protocol.DeleteFragmentsRequest{
 				MapEpoch: epochBeforePoll, FragmentIds: make([]byte, protocol.FragmentIDSize),
 			}
-			require.ErrorContains(t, server.sendDeletes("storage:1", request), "predates a recovery")
+			deleter := &fragmentDeleter{ctx: t.Context(), router: guard.router, guard: guard}
+			require.ErrorContains(t, deleter.sendDeletes("storage:1", request), "predates a recovery")
 		})
-		runWithGuard(t, recovered, func(t *testing.T, server *Server) {
-			requireGuardedVerdict(t, server, epochBeforePoll, protocol.Verdict_VERDICT_HELD)
-			requireGuardedVerdict(t, server, epochAfterPoll, protocol.Verdict_VERDICT_DEAD)
+		runWithGuard(t, recovered, func(t *testing.T, guard *deletionGuard) {
+			requireGuardedVerdict(t, guard, epochBeforePoll, protocol.Verdict_VERDICT_HELD)
+			requireGuardedVerdict(t, guard, epochAfterPoll, protocol.Verdict_VERDICT_DEAD)
 		})
 	}
 }
 
 func TestDeletionGuardAcceptsALaterMapWithoutARecovery(t *testing.T) {
-	runWithGuard(t, &protocol.Group{}, func(t *testing.T, server *Server) {
-		requireGuardedVerdict(t, server, epochBeforePoll, protocol.Verdict_VERDICT_DEAD)
+	runWithGuard(t, &protocol.Group{}, func(t *testing.T, guard *deletionGuard) {
+		requireGuardedVerdict(t, guard, epochBeforePoll, protocol.Verdict_VERDICT_DEAD)
 	})
 }

@@ -6,15 +6,21 @@
 //
 // # Requests
 //
-//   - propose.go authorizes and validates a command, and proposes it. contention.go orders the conditional writers
-//     of one key, and space.go refuses writes that would use up the disk's reserve.
+//   - propose.go authorizes and validates a command, and spaceGuard refuses one that would use up the disk's
+//     reserve. proposalScheduler asks package quota and queues it, and commandProposer stamps and proposes it.
 //   - lookup.go reads a key once a majority has confirmed the leadership. waiters.go holds the lookups that wait for
-//     a version, and lookup_forwarding.go batches those of a hot shard for its leader; see docs/reads.md.
+//     a version, and lookup_forwarding.go batches those of a hot shard for its leader; see docs/internals/reads.md.
 //   - list.go, watch.go and usage.go answer for several shards at once.
 //   - backup_source.go serves snapshots and log ranges to package backup.
 //
 // Each replica also copies the changes that it applies to the change log, which watches read (watch_recorder.go),
 // and to the audit log (audit_records.go).
+//
+// # Components
+//
+// Server connects components that own their state: shardTicker and fragmentDeleter maintain the led shards,
+// generationLease, deletionGuard and termStartSaver fence a recovery, and linkMonitor and diskWatchdog detect this
+// server's own faults.
 //
 // # Lifetime
 //

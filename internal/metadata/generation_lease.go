@@ -7,7 +7,10 @@ import (
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/internal/cluster/agent"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/witness"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -22,8 +25,10 @@ var errGenerationUnconfirmed = protocol.Errorf(protocol.Code_UNAVAILABLE, "this 
 	"of the witnesses, so a recovery may have replaced its replicas; 'cpstore status' names them")
 
 // generationLease keeps a server that was paused or partitioned during a recovery from answering for the replicas
-// that it replaced. A recovery waits for the lease's duration before it activates a replica. See docs/recovery.md.
+// that it replaced. A recovery waits for the lease's duration before it activates a replica.
+// See docs/internals/recovery.md.
 type generationLease struct {
+	clock *agent.Clock
 	// confirmedAt is the start of the latest poll that revealed no unapplied recovery, or nil.
 	confirmedAt atomic.Pointer[leaseTime]
 }
@@ -34,47 +39,49 @@ type leaseTime struct {
 	wallUnixNs    int64
 }
 
-func (s *Server) readLeaseTime() leaseTime {
-	return leaseTime{monotonicTime: time.Now(), wallUnixNs: s.options.Clock.ReadMachineTime().UnixNano()}
+func (l *generationLease) readLeaseTime() leaseTime {
+	return leaseTime{monotonicTime: l.clock.ReadLeaseTime(), wallUnixNs: l.clock.ReadMachineTime().UnixNano()}
 }
 
 // computeLeaseAge returns the higher age on either clock. The monotonic clock stops while the machine is suspended,
 // and the wall clock can step back.
-func (s *Server) computeLeaseAge() time.Duration {
-	confirmedAt := s.generationLease.confirmedAt.Load()
+func (l *generationLease) computeLeaseAge() time.Duration {
+	confirmedAt := l.confirmedAt.Load()
 	if confirmedAt == nil {
 		return math.MaxInt64
 	}
-	wallAge := time.Duration(s.options.Clock.ReadMachineTime().UnixNano() - confirmedAt.wallUnixNs)
-	return max(time.Since(confirmedAt.monotonicTime), wallAge)
+	wallAge := time.Duration(l.clock.ReadMachineTime().UnixNano() - confirmedAt.wallUnixNs)
+	return max(l.clock.ReadLeaseTime().Sub(confirmedAt.monotonicTime), wallAge)
 }
 
 // checkGenerationLease precedes each client request whose answer depends on a replica.
-func (s *Server) checkGenerationLease() error {
-	if s.computeLeaseAge() < clustermap.GenerationLease {
+func (l *generationLease) checkGenerationLease() error {
+	if l.computeLeaseAge() < clustermap.GenerationLease {
 		return nil
 	}
 	return errGenerationUnconfirmed
 }
 
 // runLeaseRenewals polls the witnesses whenever the lease has leaseRenewalAge.
-func (s *Server) runLeaseRenewals() {
-	for retryIndex := 0; s.ctx.Err() == nil; {
-		age := s.computeLeaseAge()
+func (l *generationLease) runLeaseRenewals(
+	ctx context.Context, witnesses *witness.Client, router *routing.Router, getAppliedEpoch func() uint64,
+) {
+	for retryIndex := 0; ctx.Err() == nil; {
+		age := l.computeLeaseAge()
 		if age < leaseRenewalAge {
 			retryIndex = 0
-			_ = async.Sleep(s.ctx, leaseRenewalAge-age)
+			_ = async.Sleep(ctx, leaseRenewalAge-age)
 			continue
 		}
-		startTime := s.readLeaseTime()
-		ctx, cancel := context.WithTimeout(s.ctx, leasePollTimeout)
-		err := s.options.Agent.GetWitnessClient().FetchMaps(ctx)
+		startTime := l.readLeaseTime()
+		pollCtx, cancel := context.WithTimeout(ctx, leasePollTimeout)
+		err := witnesses.FetchMaps(pollCtx)
 		cancel()
-		if (err == nil) && !s.options.Router.View().HasRecoveryAfter(s.member.GetAppliedEpoch()) {
-			s.generationLease.confirmedAt.Store(&startTime)
+		if (err == nil) && !router.View().HasRecoveryAfter(getAppliedEpoch()) {
+			l.confirmedAt.Store(&startTime)
 			continue
 		}
-		_ = async.Sleep(s.ctx, async.ComputeBackoff(retryIndex, leaseRetryInterval, leaseRenewalAge))
+		_ = async.Sleep(ctx, async.ComputeBackoff(retryIndex, leaseRetryInterval, leaseRenewalAge))
 		retryIndex++
 	}
 }

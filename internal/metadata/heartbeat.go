@@ -36,6 +36,7 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		CapacityBytes: space.CapacityBytes, AvailableBytes: space.AvailableBytes,
 	}
 	request.DiskHangMs = uint64(s.host.GetDiskHangDuration().Milliseconds())
+	request.IsReadLogFailing = s.auditLog.IsRefusingReads()
 	request.MountPoint = s.options.Node.MountPoint
 	s.delays.addSample(s.host.GetSyncDuration() + s.transport.pool.GetTailRoundTripTime())
 	request.ReplicationDelayUs = s.delays.medianMicroseconds.Load()
@@ -57,9 +58,10 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 		report := &protocol.GroupReport{
 			GroupId: status.GroupID, Term: status.Term, ReplicaIds: status.ReplicaIDs,
 			HealthyVoterIds: status.HealthyVoterIDs, ConfigurationEpoch: status.ConfigurationEpoch,
+			OutgoingVoterIds: status.OutgoingVoterIDs,
 		}
 		if status.GroupID != protocol.ControlGroupID {
-			stats := s.getShard(status.GroupID).GetStats()
+			stats := s.shards.getMachine(status.GroupID).GetStats()
 			report.ObjectCount = stats.ObjectCount
 			report.ObjectBytes = stats.ObjectBytes
 			report.QueuedDeleteCount = countQueuedDeletes(stats)
@@ -69,7 +71,7 @@ func (s *Server) fillHeartbeat(request *protocol.HeartbeatRequest) {
 			report.IsReadOnly = isConfirmed && (stats.HorizonUnixMs > now.UnixMilli())
 			report.BackupAgeMs = computeBackupAgeMs(stats, now)
 			report.Repair = s.repair.GetReport(status.GroupID)
-			s.renewTermStarts(report)
+			s.termStarts.renewTermStarts(report)
 		}
 		request.Groups = append(request.Groups, report)
 	}

@@ -17,7 +17,8 @@ const maxForwardedReplyBytes = 1 << 20
 var errForwardedReplyTooLarge = protocol.Errorf(protocol.Code_UNAVAILABLE,
 	"the results of the forwarded lookups exceed %d bytes", maxForwardedReplyBytes)
 
-// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It has one of three orders; see docs/reads.md.
+// lookupCall is a LOOKUP or FORWARD_LOOKUPS call at a shard's leader. It has one of three orders;
+// see docs/internals/reads.md.
 //
 //	confirmed:    confirmation round, read the rows, reply
 //	provisional:  read the rows, provisional reply, confirmation round, reply
@@ -84,7 +85,7 @@ func (s *Server) validateForwardedLookups(request *protocol.ForwardLookupsReques
 	}
 	for index, forwarded := range request.Lookups {
 		r := forwarded.Request
-		if r == nil || r.WaitMs != 0 || s.computeShardID(r.BucketId, r.Key) != request.ShardId {
+		if r == nil || r.WaitMs != 0 || s.shards.computeShardID(r.BucketId, r.Key) != request.ShardId {
 			return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
 				"lookup %d must have a key of shard %d and no wait_ms", index, request.ShardId)
 		}

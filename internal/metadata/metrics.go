@@ -61,13 +61,13 @@ func (s *Server) registerMetrics() {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: prefix + "degraded", Help: "1 while this server avoids leading because most of its links are delayed.",
 	}, func() float64 {
-		if s.degraded.isSelfDegraded.Load() {
+		if s.links.isSelfDegraded.Load() {
 			return 1
 		}
 		return 0
 	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "waiters", Help: "Lookups that wait for a key."},
-		func() float64 { return float64(s.waiterCount.Load()) })
+		func() float64 { return float64(s.shardStates.waiterCount.Load()) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "watchers", Help: "Open requests of watchers."},
 		func() float64 { return float64(s.changeLog.CountSubscriptions()) })
 	s.metrics.watchScannedRows = factory.NewCounter(prometheus.CounterOpts{
@@ -77,7 +77,7 @@ func (s *Server) registerMetrics() {
 		Name: prefix + "listing_skipped_rows_total", Help: "Deleted rows that listings stepped over, in long runs.",
 	}, func() float64 { return float64(s.tombstones.GetSkippedRowCount()) })
 	if registerer != nil {
-		registerer.MustRegister(newUsageCollector(s))
+		registerer.MustRegister(newUsageCollector(s.usage, s.runQuery))
 	}
 	addShardGauge := func(name, help string, getValue func(*shard.Stats) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (sum float64) {

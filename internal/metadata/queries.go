@@ -20,7 +20,7 @@ func (s *Server) authorizeBucket(
 	view *clustermap.View, keyID string, bucketID protocol.BucketID,
 	permission clustermap.Permission, target clustermap.Target,
 ) (clustermap.Scope, error) {
-	err := s.checkGenerationLease()
+	err := s.lease.checkGenerationLease()
 	if err != nil {
 		return clustermap.Scope{}, err
 	}
@@ -50,7 +50,7 @@ func (s *Server) admitKey(
 	if err != nil {
 		return nil, err
 	}
-	return s.shards[s.computeShardID(bucketID, key)], protocol.ValidateKey(key)
+	return s.shards[s.shards.computeShardID(bucketID, key)], protocol.ValidateKey(key)
 }
 
 // queryKey runs a linearizable query on the shard of a key. It needs Create, because its subject is a write.
@@ -83,9 +83,9 @@ func (s *Server) handleGetOutcome(
 ) (rpc.Message, error) {
 	return s.queryKey(ctx, call, request.BucketId, request.Key, func(machine *shard.Shard) (rpc.Message, error) {
 		outcome, err := machine.GetOutcome(s.host.DB(), request)
-		shardID := s.computeShardID(request.BucketId, request.Key)
-		if (err == nil) && s.hasUnsavedTermStarts(shardID) {
-			err = s.saveTermStarts(shardID)
+		shardID := s.shards.computeShardID(request.BucketId, request.Key)
+		if (err == nil) && s.termStarts.hasUnsavedTermStarts(shardID) {
+			err = s.termStarts.saveTermStarts(shardID)
 		}
 		return outcome, err
 	})
@@ -165,8 +165,8 @@ func (s *Server) handleGetVerdicts(
 	if err != nil {
 		return nil, err
 	}
-	s.saveTermStartsOrHoldVerdicts(indexesByShard, response.Verdicts)
-	s.holdUnconfirmedVerdicts(ctx, response)
+	s.termStarts.saveTermStartsOrHoldVerdicts(indexesByShard, response.Verdicts)
+	s.deletionGuard.holdUnconfirmedVerdicts(ctx, response)
 	return response, nil
 }
 
@@ -180,7 +180,7 @@ func (s *Server) readVerdicts(
 	}
 	verdicts, err := read.machine.GetVerdicts(s.host.DB(), diskID, shardFragmentIDs)
 	view := s.options.Router.View()
-	isHeld := s.isReclamationHeld(view, read.shard.id) || view.Disk(diskID).IsReclamationHeld()
+	isHeld := isReclamationHeld(s.host, view, read.shard.id) || view.Disk(diskID).IsReclamationHeld()
 	err = read.checkResult(err)
 	if err != nil {
 		return err

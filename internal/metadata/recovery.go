@@ -12,7 +12,7 @@ import (
 func (s *Server) handleListNonemptyBuckets(
 	ctx context.Context, _ *rpc.Call, request *protocol.ListNonemptyBucketsRequest,
 ) (rpc.Message, error) {
-	err := s.checkShardIDs(request.ShardId)
+	err := s.shards.checkShardIDs(request.ShardId)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ func (s *Server) admitBucketSync(view *clustermap.View, keyID string, request *p
 	request.Command = newBucketSync(bucketID)
 	request.Command.GetSyncBucket().ExpiresVersions = expiresVersions
 	request.Command.GetSyncBucket().MinBucketEpoch = minBucketEpoch
-	return s.checkShardIDs(request.ShardId)
+	return s.shards.checkShardIDs(request.ShardId)
 }
 
 func newBucketSync(bucketID protocol.BucketID) *protocol.Command {

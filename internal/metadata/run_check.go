@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// These are a server's parts in the check of the runs after a recovery. See docs/recovery.md.
+// These are a server's parts in the check of the runs after a recovery. See docs/internals/recovery.md.
 
 // checkManifestAccess refuses to reveal the existing key of a manifest that may lack its files.
 func checkManifestAccess(view *clustermap.View, key string) error {
@@ -31,8 +31,9 @@ func checkListedManifests[Entry interface{ GetKey() string }](view *clustermap.V
 	return nil
 }
 
-// voidOutdatedConditions makes a manifest's commit fail if a recovery may have lost one of its files, and the removal
-// of a file if one may have restored its manifest. It is no refusal, since a retry must reach its recorded outcome.
+// voidOutdatedConditions makes a manifest's commit fail if a recovery may have lost one of its files, the removal
+// of a file if one may have restored its manifest, and a commit with a removal mark if one may have lost a removal.
+// It is no refusal, since a retry must reach its recorded outcome.
 func voidOutdatedConditions(view *clustermap.View, command *protocol.Command) {
 	isOutdated := func(mapEpoch uint64) bool { return (mapEpoch != 0) && (mapEpoch < view.GetRecoveryEpoch()) }
 	condition := cmp.Or(

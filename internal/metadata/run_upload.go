@@ -41,7 +41,7 @@ func addressesAnyShard(command *protocol.Command) bool {
 func (s *Server) runShardListing(
 	ctx context.Context, call *rpc.Call, shardID protocol.ShardID, query func(*shard.Shard) (rpc.Message, error),
 ) (response rpc.Message, err error) {
-	err = s.checkShardIDs(shardID)
+	err = s.shards.checkShardIDs(shardID)
 	if err != nil {
 		return nil, err
 	}

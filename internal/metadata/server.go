@@ -76,6 +76,8 @@ type Server struct {
 	member    *membership.Member
 	transport raftTransport
 	auditLog  *auditlog.Log
+	lease     *generationLease
+	links     *linkMonitor
 	// done is closed when run has returned runErr.
 	done      chan struct{}
 	runErr    error
@@ -84,7 +86,15 @@ type Server struct {
 
 	// These are set before isServing, and before any handler is registered.
 	host           *multiraft.Host
-	shards         []*shardState
+	shards         shardList
+	space          *spaceGuard
+	termStarts     *termStartSaver
+	deletionGuard  *deletionGuard
+	ticker         *shardTicker
+	proposer       *commandProposer
+	scheduler      *proposalScheduler
+	deleter        *fragmentDeleter
+	usage          *usageReader
 	metrics        metrics
 	repair         *repair.Service
 	controlService *control.Service
@@ -99,42 +109,31 @@ type Server struct {
 	isOpen        atomic.Bool
 	isServing     atomic.Bool
 	isHandingOver atomic.Bool
-	// hasLostLeadership is set when a leadership ends, and cleared by runWatchdog.
-	hasLostLeadership atomic.Bool
+	watchdog      diskWatchdog
 
 	controlMachine atomic.Pointer[control.StateMachine]
-	shardMutex     sync.Mutex
-	shardsByID     map[protocol.ShardID]*shardState
+	shardStates    shardRegistry
 
 	// workers counts the goroutines that use the database, running queries included.
-	workers         async.Gate
-	lookupQueue     lookupQueue
-	forwarding      lookupForwarding
-	rangeGuard      *rangeguard.Guard
-	swaps           swapScheduler
-	changeLog       *changelog.Log
-	waiterCount     atomic.Int64
-	deleteSlots     *semaphore.Weighted
-	guardPolls      *sharedRounds
-	generationLease generationLease
-	abortTerms      abortTerms
-	deletingDiskIDs sync.Map
-	tombstones      shard.TombstoneRanges
-	delays          delayHistory
-	degraded        degradedServers
-	backupTransfers backupTransfers
+	workers     async.Gate
+	lookupQueue lookupQueue
+	forwarding  lookupForwarding
+	rangeGuard  *rangeguard.Guard
+	changeLog   *changelog.Log
+	tombstones  shard.TombstoneRanges
+	delays      delayHistory
 }
 
 // Start recovers the local store and returns. The server then forms or joins the cluster in the background.
 func Start(ctx context.Context, options Options) (*Server, error) {
 	s := &Server{
-		options:     options,
-		transport:   raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
-		done:        make(chan struct{}),
-		announcer:   announcer{changed: make(chan struct{}, 1)},
-		shardsByID:  map[protocol.ShardID]*shardState{},
-		deleteSlots: semaphore.NewWeighted(maxConcurrentDeletes),
+		options:   options,
+		transport: raftTransport{router: options.Router, pool: options.Router.Pool().Fork()},
+		done:      make(chan struct{}),
+		announcer: announcer{changed: make(chan struct{}, 1)},
+		lease:     &generationLease{clock: options.Clock},
 	}
+	s.links = &linkMonitor{router: options.Router, pool: s.transport.pool, logger: options.Logger}
 	s.lookupQueue.wakeUp.L = &s.lookupQueue.mutex
 	s.fullDiskLog.Interval = time.Minute
 	s.options.FS = filesystem.RetryWhileFull(options.FS, s.waitForSpace)
@@ -156,7 +155,7 @@ func Start(ctx context.Context, options Options) (*Server, error) {
 	s.member, err = membership.Open(membership.Options{
 		Node: options.Node, Directory: options.Directory, FS: s.options.FS,
 		InitialAddresses: options.InitialAddresses, Settings: options.Settings, AdminKey: options.AdminKey,
-		OnAuditedChanges: s.logMapChanges,
+		OnAuditedChanges: s.newAuditRecorder().logMapChanges,
 		OpenHost:         s.openHost, Router: options.Router, Server: options.Server, Agent: options.Agent,
 		Logger: options.Logger,
 	})
@@ -190,12 +189,13 @@ func (s *Server) openHost(directory string, getGenesis func() *protocol.ClusterM
 			return s.newStateMachine(groupID, getGenesis())
 		},
 		AllowsFollowerLag: func(groupID protocol.GroupID) bool { return groupID != protocol.ControlGroupID },
+		OnElection:        func(groupID protocol.GroupID) { s.announcer.recordChange(groupID, true) },
 		OnLeaderChange:    s.handleLeaderChange,
 		SaveTermStarts:    s.saveStartOfTerm,
 		IsStoreListed:     s.isStoreListed,
 		Witnesses:         raftWitnesses{s.options.Agent.GetWitnessClient(), s.options.Router},
-		HasLease:          func() bool { return s.checkGenerationLease() == nil },
-		IsDegraded:        s.degraded.hasNode,
+		HasLease:          func() bool { return s.lease.checkGenerationLease() == nil },
+		IsDegraded:        s.links.isDegraded,
 		IsSlow:            func(id protocol.NodeID) bool { return s.options.Router.View().Node(id).GetIsSlow() },
 		GetRevision:       func() uint32 { return s.options.Router.View().Settings().GetEffectiveRevision() },
 		Logger:            s.options.Logger, Registerer: s.options.Registerer,
@@ -212,37 +212,39 @@ func (s *Server) run() error {
 	s.proposals.WaitForProcessor = host.WaitForEventLoop
 	s.listings = newScanQueue("listings", &s.clientActivity)
 	s.verdicts = newScanQueue("verdict requests", &s.clientActivity)
-	for shardID := range protocol.ShardID(s.options.Router.View().Settings().ShardCount) {
-		s.shards = append(s.shards, s.getShardState(shardID))
-	}
+	s.createComponents()
 	s.registerMetrics()
 	host.Start(nodeID)
 	s.controlService = control.Start(control.Options{
 		Host: host, Router: s.options.Router, Server: s.options.Server, GetStateMachine: s.controlMachine.Load,
 		ReadRecentTime: s.options.Clock.ReadRecentTime, RefreshExpiredClock: s.options.Agent.RefreshExpiredClock,
-		CheckGenerationLease: s.checkGenerationLease, Witnesses: s.options.Agent.GetWitnessClient(),
+		CheckGenerationLease: s.lease.checkGenerationLease, Witnesses: s.options.Agent.GetWitnessClient(),
 		OnRefusal: s.recordRefusedChange,
 		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer s.controlService.Close()
 	s.repair = repair.Start(repair.Options{
-		Host: host, Router: s.options.Router, Server: s.options.Server, GetShard: s.getShard,
+		Host: host, Router: s.options.Router, Server: s.options.Server, GetShard: s.shards.getMachine,
 		WallClock: s.options.Clock.ReadTime, Logger: s.options.Logger, Registerer: s.options.Registerer,
 	})
 	defer s.repair.Close()
 
-	s.guardPolls = s.startSharedRounds(s.pollForDeletions)
-	s.abortTerms.saves = s.startSharedRounds(s.saveAllTermStarts)
+	s.workers.Go(func() { s.deletionGuard.polls.runRounds(s.ctx) })
+	s.workers.Go(func() { s.termStarts.saves.runRounds(s.ctx) })
 	for range maxLookupWorkers {
 		s.workers.Go(s.runLookupWorker)
 	}
+	s.workers.Go(func() { s.scheduler.quotas.RunRounds(s.ctx) })
 	s.workers.Go(s.runMaintenance)
-	s.workers.Go(s.runWatchdog)
-	s.workers.Go(func() { s.runLinkChecks(nodeID) })
+	s.workers.Go(func() { s.watchdog.runPolls(s.ctx, host, s.options.Server, s.options.Logger) })
+	s.workers.Go(func() { s.links.runLinkChecks(s.ctx, nodeID, s.auditLog.IsRefusingReads) })
 	s.workers.Go(s.runListingCompactions)
 	s.workers.Go(s.rangeGuard.Run)
 	s.startLookupForwarding()
-	s.workers.Go(s.runLeaseRenewals)
+	s.workers.Go(func() {
+		witnesses := s.options.Agent.GetWitnessClient()
+		s.lease.runLeaseRenewals(s.ctx, witnesses, s.options.Router, s.member.GetAppliedEpoch)
+	})
 	s.registerHandlers()
 	s.registerBackupHandlers(nodeID)
 	s.workers.Go(func() { s.announcer.runAnnouncements(s.ctx, s.options.Server) })
@@ -258,6 +260,44 @@ func (s *Server) run() error {
 	s.lookupQueue.close()
 	s.workers.Wait()
 	return err
+}
+
+// createComponents creates the parts of the server that need its host and the shard count. It starts none.
+func (s *Server) createComponents() {
+	router := s.options.Router
+	witnesses := s.options.Agent.GetWitnessClient()
+	s.shards = s.shardStates.listStates(router.View().Settings().ShardCount)
+	s.space = newSpaceGuard(s.host, router, s.shards)
+	s.usage = &usageReader{host: s.host, router: router, shards: s.shards}
+	s.deletionGuard = newDeletionGuard(router, func() error { return witnesses.FetchMaps(s.ctx) })
+	s.termStarts = &termStartSaver{
+		ctx: s.ctx, host: s.host, router: router, witnesses: witnesses, shards: s.shards,
+		getAppliedEpoch: s.member.GetAppliedEpoch,
+	}
+	s.termStarts.saves = newSharedRounds(s.termStarts.saveAllTermStarts)
+	s.ticker = &shardTicker{ctx: s.ctx, host: s.host, router: router, shards: s.shards}
+	s.proposer = &commandProposer{
+		host: s.host, router: router, clock: s.options.Clock, shards: s.shards, ticker: s.ticker,
+		termStarts: s.termStarts, rangeGuard: s.rangeGuard, metrics: &s.metrics, logger: s.options.Logger,
+	}
+	s.ticker.proposeCommand = s.proposer.proposeCommand
+	s.scheduler = &proposalScheduler{
+		proposer: s.proposer, proposals: &s.proposals, clientActivity: &s.clientActivity, recordRead: s.recordRead,
+		quotas: newQuotaLedger(router),
+	}
+	s.deleter = &fragmentDeleter{
+		ctx: s.ctx, workers: &s.workers, host: s.host, router: router, shards: s.shards, guard: s.deletionGuard,
+		termStarts: s.termStarts, proposeCommand: s.proposer.proposeCommand, metrics: &s.metrics,
+		logger: s.options.Logger, schedule: newDeleteSchedule(), slots: semaphore.NewWeighted(maxConcurrentDeletes),
+	}
+}
+
+// saveStartOfTerm is multiraft.Options.SaveTermStarts, which the host may call before the server serves.
+func (s *Server) saveStartOfTerm(shardID protocol.ShardID, term uint64) error {
+	if !s.isServing.Load() {
+		return errLeadershipChanged
+	}
+	return s.termStarts.saveStartOfTerm(shardID, term)
 }
 
 func (s *Server) registerHandlers() {
@@ -295,6 +335,15 @@ func (s *Server) beginQuery() (isAdmitted bool) {
 	return (s.ctx.Err() == nil) && s.workers.TryEnter()
 }
 
+// runQuery calls query while the database stays open, unless the server is stopping.
+func (s *Server) runQuery(query func()) {
+	isAdmitted := s.beginQuery()
+	if isAdmitted {
+		defer s.workers.Done()
+		query()
+	}
+}
+
 // trackHandler keeps the database open while handle runs, and ends its context when the server stops.
 func trackHandler[Request any](
 	s *Server, handle func(context.Context, *rpc.Call, *Request) (rpc.Message, error),
@@ -329,7 +378,7 @@ func (s *Server) IsReady() bool {
 
 // IsShardLeader reports whether the server leads a shard, without confirming that with a quorum.
 func (s *Server) IsShardLeader(shardID protocol.ShardID) bool {
-	return s.isServing.Load() && s.getShardState(shardID).isLeader()
+	return s.isServing.Load() && s.shardStates.getState(shardID).isLeader()
 }
 
 // HandOver transfers the leadership of every group to other servers, for as long as ctx allows,

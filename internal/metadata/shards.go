@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/metadata/control"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
@@ -23,8 +22,6 @@ type shardState struct {
 	lookups               shardLookups
 	clock                 shardClock
 	deletes               deleteProgress
-	// fullSinceTime is when a command first found the shard full, or nil if the latest one found space.
-	fullSinceTime atomic.Pointer[time.Time]
 }
 
 func (state *shardState) isLeader() bool { return state.leadershipChangeCount.Load()%2 == 1 }
@@ -52,31 +49,24 @@ func (r shardRead) checkResult(readErr error) error {
 	return readErr
 }
 
-// getShardState creates the state on first use. The host creates its machines before the shard count is known.
-func (s *Server) getShardState(shardID protocol.ShardID) *shardState {
-	s.shardMutex.Lock()
-	defer s.shardMutex.Unlock()
-	if s.shardsByID[shardID] == nil {
-		s.shardsByID[shardID] = &shardState{
-			id:      shardID,
-			waiters: waiterSet{serverWaiterCount: &s.waiterCount, waiters: map[objectName]map[*waiter]struct{}{}},
-			deletes: deleteProgress{sequences: map[protocol.DiskID]uint64{}},
-		}
-	}
-	return s.shardsByID[shardID]
+// auditedControlMachine makes the control group's state machine a multiraft.EffectDeferrer.
+type auditedControlMachine struct {
+	*control.StateMachine
+	*auditRecorder
 }
 
 func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.ClusterMap) multiraft.StateMachine {
+	audit := s.newAuditRecorder()
 	if groupID == protocol.ControlGroupID {
 		machine := control.NewStateMachine(genesis, s.options.Router.Install)
-		machine.OnAuditedChanges = s.logMapChanges
+		machine.OnAuditedChanges = audit.logMapChanges
 		s.controlMachine.Store(machine)
-		return machine
+		return auditedControlMachine{StateMachine: machine, auditRecorder: audit}
 	}
-	state := s.getShardState(groupID)
+	state := s.shardStates.getState(groupID)
 	cacheBytes := int(cmp.Or(s.options.CacheBytes, multiraft.DefaultBlockCacheBytes))
 	shardCount := s.getShardCount(genesis)
-	recorder := &changeRecorder{state: state, changeLog: s.changeLog}
+	recorder := &changeRecorder{auditRecorder: audit, state: state, changeLog: s.changeLog}
 	recorder.Shard = shard.New(groupID, shard.Options{
 		KeyPrefix: multiraft.KeyPrefix(groupID), OnKeysChanged: recorder.recordKeys, Tombstones: &s.tombstones,
 		CachedRowCount:    s.computeCachedRowCount(shardCount, shardCount),
@@ -85,7 +75,7 @@ func (s *Server) newStateMachine(groupID protocol.GroupID, genesis *protocol.Clu
 			return s.options.Router.View().Bucket(bucketID)
 		},
 		OnApplied: func(index uint64, memberIndex int, command *protocol.Command, result *protocol.CommandResult) {
-			s.logAppliedCommand(groupID, index, memberIndex, command, result)
+			audit.logAppliedCommand(groupID, index, memberIndex, command, result)
 		},
 	})
 	state.machine.Store(recorder.Shard)
@@ -107,39 +97,16 @@ func (s *Server) handleLeaderChange(groupID protocol.GroupID, isLeader bool) {
 	if groupID == protocol.ControlGroupID {
 		return
 	}
-	state := s.getShardState(groupID)
+	state := s.shardStates.getState(groupID)
 	if state.isLeader() != isLeader {
 		state.leadershipChangeCount.Add(1)
 		state.waiters.wakeAll()
 		s.changeLog.SetLeader(groupID, isLeader)
 		s.rangeGuard.ReportLeaderChange(groupID)
 		if !isLeader {
-			s.hasLostLeadership.Store(true)
+			s.watchdog.hasLostLeadership.Store(true)
 		}
 	}
-}
-
-// getShard returns the machine of the shard's latest local replica, or nil.
-func (s *Server) getShard(shardID protocol.ShardID) *shard.Shard {
-	if s.checkShardIDs(shardID) != nil {
-		return nil
-	}
-	return s.shards[shardID].machine.Load()
-}
-
-func (s *Server) computeShardID(bucketID protocol.BucketID, key string) protocol.ShardID {
-	return protocol.ComputeShardID(bucketID, key, uint32(len(s.shards)))
-}
-
-func (s *Server) checkShardIDs(shardIDs ...protocol.ShardID) error {
-	for _, shardID := range shardIDs {
-		if int(shardID) >= len(s.shards) {
-			return protocol.Errorf(
-				protocol.Code_INVALID_ARGUMENT, "shard ID %d is not below shard_count %d", shardID, len(s.shards),
-			)
-		}
-	}
-	return nil
 }
 
 // confirmShards confirms distinct shards together. Each of them is in either reads or redirects.
@@ -162,7 +129,7 @@ func (s *Server) confirmReads(_ context.Context, shardIDs []protocol.ShardID, do
 func (s *Server) confirmShardsWith(ctx context.Context, shardIDs []protocol.ShardID, confirm confirmFunction) (
 	reads []shardRead, redirects []*protocol.Redirect, err error,
 ) {
-	err = s.checkShardIDs(shardIDs...)
+	err = s.shards.checkShardIDs(shardIDs...)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -24,9 +24,7 @@ func TestRowCacheIsDividedAmongShardsWithoutGenesis(t *testing.T) {
 	require.NoError(t, err)
 	defer db.Close()
 
-	server := &Server{
-		options: Options{Router: router}, shardsByID: map[protocol.ShardID]*shardState{}, changeLog: changelog.New(0),
-	}
+	server := &Server{options: Options{Router: router}, changeLog: changelog.New(0)}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for shardID := range protocol.ShardID(shardCount) {

@@ -25,11 +25,9 @@ type sharedRound struct {
 	err  error
 }
 
-// startSharedRounds returns rounds that end with the server.
-func (s *Server) startSharedRounds(run func() (time.Duration, error)) *sharedRounds {
-	r := &sharedRounds{run: run, requested: make(chan struct{}, 1)}
-	s.workers.Go(func() { r.runRounds(s.ctx) })
-	return r
+// newSharedRounds returns rounds that begin once the caller runs runRounds.
+func newSharedRounds(run func() (time.Duration, error)) *sharedRounds {
+	return &sharedRounds{run: run, requested: make(chan struct{}, 1)}
 }
 
 // waitForRound returns the result of a round that begins after the call. ctx must end when the server stops.

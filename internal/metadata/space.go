@@ -3,12 +3,15 @@ package metadata
 import (
 	"cmp"
 	"crypto/rand"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -24,12 +27,26 @@ const (
 	retryGracePeriod = 10 * time.Second
 )
 
+// spaceGuard admits commands by the free space of a shard's disks.
+type spaceGuard struct {
+	host   *multiraft.Host
+	router *routing.Router
+	shards shardList
+	// fullSinceTimes holds, by shard ID, when a command first found the shard full, or nil if the latest found space.
+	fullSinceTimes []atomic.Pointer[time.Time]
+}
+
+func newSpaceGuard(host *multiraft.Host, router *routing.Router, shards shardList) *spaceGuard {
+	fullSinceTimes := make([]atomic.Pointer[time.Time], len(shards))
+	return &spaceGuard{host: host, router: router, shards: shards, fullSinceTimes: fullSinceTimes}
+}
+
 // checkSpace refuses a command that adds rows to a shard whose disks are full. It delays deletes, which copy
 // their object to a garbage row, so that they cannot outrun the compactions.
-func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
-	fullSinceTime := &s.shards[request.ShardId].fullSinceTime
+func (g *spaceGuard) checkSpace(request *protocol.ProposeRequest) error {
+	fullSinceTime := &g.fullSinceTimes[request.ShardId]
 	startTime := fullSinceTime.Load()
-	if s.host.HasSpaceQuorum(request.ShardId) {
+	if g.host.HasSpaceQuorum(request.ShardId) {
 		if startTime != nil {
 			fullSinceTime.Store(nil)
 		}
@@ -41,14 +58,14 @@ func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
 	}
 	// A refusal would leave the outcome of the earlier try unknown. Only the writes in progress have such retries.
 	isAcceptedRetry := request.FollowsUnansweredTry &&
-		(!s.host.GetSpace().IsSlackLow || (time.Since(*startTime) < retryGracePeriod))
-	if !isAcceptedRetry && !s.mayUseReserve(request) {
+		(!g.host.GetSpace().IsSlackLow || (time.Since(*startTime) < retryGracePeriod))
+	if !isAcceptedRetry && !g.mayUseReserve(request) {
 		return protocol.Errorf(protocol.Code_DISK_FULL,
 			"the metadata disks of shard %d are full: delete objects or add metadata servers", request.ShardId)
 	}
 	command := request.Command
 	isDelete := (command.GetDelete() != nil) || (command.GetDeleteBatch() != nil) || (command.GetDeleteVersion() != nil)
-	if isDelete && s.host.IsWaitingForCompaction(request.ShardId) {
+	if isDelete && g.host.IsWaitingForCompaction(request.ShardId) {
 		return protocol.Errorf(protocol.Code_OVERLOADED,
 			"the metadata disks of shard %d are full, and are compacting earlier deletes", request.ShardId)
 	}
@@ -56,10 +73,10 @@ func (s *Server) checkSpace(request *protocol.ProposeRequest) error {
 }
 
 // mayUseReserve reports whether a full shard accepts a command.
-func (s *Server) mayUseReserve(request *protocol.ProposeRequest) bool {
+func (g *spaceGuard) mayUseReserve(request *protocol.ProposeRequest) bool {
 	command := request.Command
 	for range command.SelectMembers() {
-		if !s.mayUseReserve(request) {
+		if !g.mayUseReserve(request) {
 			return false
 		}
 	}
@@ -69,25 +86,25 @@ func (s *Server) mayUseReserve(request *protocol.ProposeRequest) bool {
 		*protocol.Command_OpenIntent, *protocol.Command_RenewVersion:
 		return false
 	case *protocol.Command_Delete, *protocol.Command_DeleteVersion, *protocol.Command_ResolveWrite:
-		return !s.host.GetSpace().IsSlackLow || !s.addsOnlyOutcome(s.shards[request.ShardId], command)
+		return !g.host.GetSpace().IsSlackLow || !g.addsOnlyOutcome(g.shards[request.ShardId], command)
 	}
 	return true
 }
 
 // addsOnlyOutcome predicts whether a delete or a resolve would add a row and delete no object.
 // Its reads are unconfirmed, since a wrong prediction costs only one row or one refusal.
-func (s *Server) addsOnlyOutcome(state *shardState, command *protocol.Command) bool {
+func (g *spaceGuard) addsOnlyOutcome(state *shardState, command *protocol.Command) bool {
 	if !state.isLeader() {
 		return false
 	}
 	machine := state.machine.Load()
 	write := cmp.Or(command.GetWrite(), command.GetResolveWrite().GetWrite())
 	outcomeRequest := &protocol.GetOutcomeRequest{BucketId: command.BucketId, Key: command.Key, Write: write}
-	outcome, err := machine.GetOutcome(s.host.DB(), outcomeRequest)
+	outcome, err := machine.GetOutcome(g.host.DB(), outcomeRequest)
 	if (err != nil) || (outcome.Kind != protocol.OutcomeKind_OUTCOME_KIND_UNRECORDED) {
 		return false
 	}
-	policy := s.options.Router.View().Bucket(command.BucketId).GetRetentionPolicy()
+	policy := g.router.View().Bucket(command.BucketId).GetRetentionPolicy()
 	permanent := command.GetDeleteVersion()
 	mayFreeRow := ((command.GetDelete() != nil) && !policy.RetainsVersions()) ||
 		((permanent != nil) && (permanent.BypassesRetention || (policy.GetRetentionMs() == 0)))
@@ -95,7 +112,7 @@ func (s *Server) addsOnlyOutcome(state *shardState, command *protocol.Command) b
 		return true
 	}
 	lookup := &protocol.LookupRequest{BucketId: command.BucketId, Key: command.Key, VersionId: permanent.GetVersionId()}
-	selected, err := machine.Lookup(s.host.DB(), lookup)
+	selected, err := machine.Lookup(g.host.DB(), lookup)
 	return (err != nil) || !cmp.Or(command.GetDelete().GetCondition(), permanent.GetCondition()).IsMet(selected.Object)
 }
 

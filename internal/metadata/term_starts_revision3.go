@@ -18,11 +18,11 @@ type hashedView struct {
 var storageServersSeed = maphash.MakeSeed()
 
 // hashStorageServers changes when a storage server joins, restarts or is removed. It is 0 once the group exists.
-func (a *abortTerms) hashStorageServers(view *clustermap.View) uint64 {
+func (t *termStartSaver) hashStorageServers(view *clustermap.View) uint64 {
 	if view.HasWitnessGroup() {
 		return 0
 	}
-	cached := a.hashedView.Load()
+	cached := t.hashedView.Load()
 	if (cached != nil) && (cached.view == view) {
 		return cached.serversHash
 	}
@@ -31,25 +31,25 @@ func (a *abortTerms) hashStorageServers(view *clustermap.View) uint64 {
 	for _, node := range view.ListWitnessMembers() {
 		maphash.WriteComparable(&hash, [...]uint64{uint64(node.Id), node.StartId})
 	}
-	a.hashedView.Store(&hashedView{view: view, serversHash: hash.Sum64()})
+	t.hashedView.Store(&hashedView{view: view, serversHash: hash.Sum64()})
 	return hash.Sum64()
 }
 
 // renewTermStarts starts a save if a replica is behind and the storage servers have changed. It also removes the
 // drained disks from report while a replica is behind, so that no server with term starts leaves. It never blocks.
-func (s *Server) renewTermStarts(report *protocol.GroupReport) {
-	view := s.options.Router.View()
+func (t *termStartSaver) renewTermStarts(report *protocol.GroupReport) {
+	view := t.router.View()
 	if view.HasWitnessGroup() {
 		return
 	}
 	shardID := report.GroupId
-	current := termStartsSave{serversHash: s.abortTerms.hashStorageServers(view)}
-	previous, _ := s.abortTerms.savedTerms.LoadOrStore(shardID, current)
+	current := termStartsSave{serversHash: t.hashStorageServers(view)}
+	previous, _ := t.savedTerms.LoadOrStore(shardID, current)
 	saved, _ := previous.(termStartsSave)
-	status, _ := s.host.GetStatus(shardID)
+	status, _ := t.host.GetStatus(shardID)
 	if hasOnlyHealthyReplicas(status) {
 		if saved.serversHash != current.serversHash {
-			s.abortTerms.savedTerms.CompareAndSwap(shardID, saved, current)
+			t.savedTerms.CompareAndSwap(shardID, saved, current)
 		}
 		return
 	}
@@ -58,6 +58,6 @@ func (s *Server) renewTermStarts(report *protocol.GroupReport) {
 		report.Repair.DrainedDiskIds = nil
 	}
 	if saved.serversHash != current.serversHash {
-		go func() { _ = s.saveTermStarts(shardID) }() // The next heartbeat repeats a failed save.
+		go func() { _ = t.saveTermStarts(shardID) }() // The next heartbeat repeats a failed save.
 	}
 }

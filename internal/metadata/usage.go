@@ -2,9 +2,12 @@ package metadata
 
 import (
 	"context"
+	"math"
 	"slices"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
+	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
@@ -28,18 +31,56 @@ func (s *Server) handleGetBucketUsage(
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.GetBucketUsageResponse{Redirects: redirects}
-	for range request.BucketIds {
-		response.Usages = append(response.Usages, &protocol.BucketUsage{})
+	usages, err := s.usage.sumUsage(reads, request.BucketIds)
+	return &protocol.GetBucketUsageResponse{Usages: usages, Redirects: redirects}, err
+}
+
+// usageReader sums the counters of buckets over the local shards.
+type usageReader struct {
+	host   *multiraft.Host
+	router *routing.Router
+	shards shardList
+}
+
+// sumUsage returns the usage of each of bucketIDs in the shards of reads.
+func (u *usageReader) sumUsage(reads []shardRead, bucketIDs []protocol.BucketID) ([]*protocol.BucketUsage, error) {
+	var sums []*protocol.BucketUsage
+	for range bucketIDs {
+		sums = append(sums, &protocol.BucketUsage{})
 	}
 	for _, read := range reads {
-		usages, err := read.machine.ReadUsage(s.host.DB(), slices.Min(request.BucketIds), slices.Max(request.BucketIds))
+		usages, err := read.machine.ReadUsage(u.host.DB(), slices.Min(bucketIDs), slices.Max(bucketIDs))
 		if err != nil {
 			return nil, read.checkResult(err)
 		}
-		for index, bucketID := range request.BucketIds {
-			response.Usages[index].AddUsage(usages[bucketID])
+		for index, bucketID := range bucketIDs {
+			sums[index].AddUsage(usages[bucketID])
 		}
 	}
-	return response, checkResults(reads, nil)
+	return sums, checkResults(reads, nil)
+}
+
+// sumLedUsage returns the usage by bucket name. It omits a shard that cannot be read.
+func (u *usageReader) sumLedUsage() map[string]*protocol.BucketUsage {
+	view := u.router.View()
+	sums := map[string]*protocol.BucketUsage{}
+	for _, state := range u.shards {
+		if !state.isLeader() {
+			continue
+		}
+		read := state.beginRead()
+		usages, err := read.machine.ReadUsage(u.host.DB(), 0, math.MaxUint32)
+		if read.checkResult(err) != nil {
+			continue
+		}
+		for bucketID, usage := range usages {
+			bucket := view.Bucket(bucketID)
+			if (bucket == nil) || bucket.IsDeleted {
+				continue
+			}
+			usage.AddUsage(sums[bucket.Name])
+			sums[bucket.Name] = usage
+		}
+	}
+	return sums
 }

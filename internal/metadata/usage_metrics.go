@@ -1,8 +1,6 @@
 package metadata
 
 import (
-	"math"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -16,12 +14,15 @@ type usageGauge struct {
 
 // usageCollector reports each bucket's usage in the shards that the server leads.
 type usageCollector struct {
-	server *Server
-	gauges []usageGauge
+	usage *usageReader
+	// runQuery calls its argument while the database stays open, unless the server is stopping.
+	runQuery func(func())
+	gauges   []usageGauge
+	quota    *prometheus.Desc
 }
 
-func newUsageCollector(server *Server) *usageCollector {
-	c := &usageCollector{server: server}
+func newUsageCollector(usage *usageReader, runQuery func(func())) *usageCollector {
+	c := &usageCollector{usage: usage, runQuery: runQuery}
 	addGauge := func(name, help string, getValue func(*protocol.BucketUsage) uint64) {
 		description := prometheus.NewDesc("cpstore_metadata_bucket_"+name, help, []string{"bucket"}, nil)
 		c.gauges = append(c.gauges, usageGauge{description: description, getValue: getValue})
@@ -33,11 +34,16 @@ func newUsageCollector(server *Server) *usageCollector {
 		(*protocol.BucketUsage).GetRetainedCount)
 	addGauge("retained_bytes", "Size of a bucket's retained versions in the led shards.",
 		(*protocol.BucketUsage).GetRetainedBytes)
+	addGauge("staged_bytes", "Size of a bucket's unfinished uploads in the led shards.",
+		(*protocol.BucketUsage).GetStagedBytes)
+	c.quota = prometheus.NewDesc("cpstore_metadata_bucket_quota_bytes", "A bucket's quota, if it has one.",
+		[]string{"bucket"}, nil)
 	return c
 }
 
 // Describe implements prometheus.Collector.
 func (c *usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- c.quota
 	for _, gauge := range c.gauges {
 		descriptions <- gauge.description
 	}
@@ -45,40 +51,18 @@ func (c *usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (c *usageCollector) Collect(metrics chan<- prometheus.Metric) {
-	isAdmitted := c.server.beginQuery()
-	if !isAdmitted {
-		return
+	for _, bucket := range c.usage.router.View().Buckets() {
+		if (bucket.QuotaBytes > 0) && !bucket.IsDeleted {
+			metrics <- prometheus.MustNewConstMetric(
+				c.quota, prometheus.GaugeValue, float64(bucket.QuotaBytes), bucket.Name)
+		}
 	}
-	defer c.server.workers.Done()
-	for name, usage := range c.server.sumLedUsage() {
+	var usages map[string]*protocol.BucketUsage
+	c.runQuery(func() { usages = c.usage.sumLedUsage() })
+	for name, usage := range usages {
 		for _, gauge := range c.gauges {
 			value := float64(gauge.getValue(usage))
 			metrics <- prometheus.MustNewConstMetric(gauge.description, prometheus.GaugeValue, value, name)
 		}
 	}
-}
-
-// sumLedUsage returns the usage by bucket name. It omits a shard that cannot be read.
-func (s *Server) sumLedUsage() map[string]*protocol.BucketUsage {
-	view := s.options.Router.View()
-	sums := map[string]*protocol.BucketUsage{}
-	for _, state := range s.shards {
-		if !state.isLeader() {
-			continue
-		}
-		read := state.beginRead()
-		usages, err := read.machine.ReadUsage(s.host.DB(), 0, math.MaxUint32)
-		if read.checkResult(err) != nil {
-			continue
-		}
-		for bucketID, usage := range usages {
-			bucket := view.Bucket(bucketID)
-			if (bucket == nil) || bucket.IsDeleted {
-				continue
-			}
-			usage.AddUsage(sums[bucket.Name])
-			sums[bucket.Name] = usage
-		}
-	}
-	return sums
 }

@@ -19,7 +19,7 @@ import (
 const maxWatchPageBytes = 128 << 10
 
 // watchQuery is one WATCH_OBJECTS request. It advances the request's positions in place, each together with the
-// events that it passes. docs/watch.md has the safety argument.
+// events that it passes. docs/internals/watch.md has the safety argument.
 type watchQuery struct {
 	server  *Server
 	call    *rpc.Call

@@ -17,6 +17,7 @@ const cacheBytesPerChangeLogByte = 32
 // changeRecorder is a shard's state machine that also copies its commits to the server's change log.
 type changeRecorder struct {
 	*shard.Shard
+	*auditRecorder
 	state        *shardState
 	changeLog    *changelog.Log
 	appliedIndex uint64

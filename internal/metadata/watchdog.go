@@ -1,11 +1,15 @@
 package metadata
 
 import (
+	"context"
+	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
 const (
@@ -14,15 +18,20 @@ const (
 	blockedLoopPollCount = int(multiraft.DiskTimeout / watchdogInterval)
 )
 
-// runWatchdog ends the calls that a hung disk blocks. The server still answers pings, so their callers would try no
+// diskWatchdog ends the calls that a hung disk blocks. The server still answers pings, so their callers would try no
 // other replica. A system call cannot be interrupted, so it closes their connections, as a crash would.
-func (s *Server) runWatchdog() {
-	server := s.options.Server
+type diskWatchdog struct {
+	// hasLostLeadership is set when a leadership ends, and cleared by runPolls.
+	hasLostLeadership atomic.Bool
+}
+
+// runPolls watches host until ctx ends.
+func (w *diskWatchdog) runPolls(ctx context.Context, host *multiraft.Host, server *rpc.Server, logger *slog.Logger) {
 	var previousTickCount int64
 	var idlePollCount, previousTimeoutCount int
-	for async.Sleep(s.ctx, watchdogInterval) == nil {
+	for async.Sleep(ctx, watchdogInterval) == nil {
 		idlePollCount++
-		tickCount := s.host.GetTickCount()
+		tickCount := host.GetTickCount()
 		if tickCount != previousTickCount {
 			previousTickCount = tickCount
 			idlePollCount = 0
@@ -30,7 +39,7 @@ func (s *Server) runWatchdog() {
 		}
 		var electedCount, timeoutCount int
 		if idlePollCount >= blockedLoopPollCount-multiraft.ProbeTimeoutPollCount {
-			electedCount, timeoutCount = s.host.ProbeReads()
+			electedCount, timeoutCount = host.ProbeReads()
 		}
 		switch {
 		// While quorums confirm all of this server's leaderships, no other replica can answer their requests.
@@ -38,10 +47,10 @@ func (s *Server) runWatchdog() {
 			(idlePollCount > blockedLoopPollCount) && (timeoutCount > previousTimeoutCount):
 			server.SetMethodFilter(refuseGroupMethod)
 			server.AbortOpenCalls()
-			s.options.Logger.Warn("refusing requests while the Raft event loop is blocked; the disk may be hung")
-		case s.host.IsDatabaseStalled() && s.hasLostLeadership.Load():
+			logger.Warn("refusing requests while the Raft event loop is blocked; the disk may be hung")
+		case host.IsDatabaseStalled() && w.hasLostLeadership.Load():
 			// A server that has kept its leaderships lets slow queries finish, since no other can answer them.
-			s.hasLostLeadership.Store(false)
+			w.hasLostLeadership.Store(false)
 			server.AbortOpenCalls()
 		}
 		previousTimeoutCount = timeoutCount

@@ -70,9 +70,13 @@ func selectLookupError(err error) error {
 func (m *Mirror) lookUpBothSites(
 	ctx context.Context, keys []string, isChangeExpected bool,
 ) ([]objectio.KeyState, []targetObject, error) {
+	startTime := time.Now()
 	objects, err := m.target.lookUpObjects(ctx, keys)
 	if err != nil {
 		return nil, nil, lookupError{wrapSiteError("target", err)}
+	}
+	for index := range objects {
+		objects[index].observedAt = startTime
 	}
 	// A comparison of keys that are all mirrored needs no inline data.
 	options := objectio.LookupBatchOptions{

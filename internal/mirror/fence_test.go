@@ -49,6 +49,20 @@ func TestPausedProcessCreatesNoDeletedKey(t *testing.T) {
 	})
 }
 
+func TestLongPauseWithoutDeleteDelayCreatesNoDeletedKey(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("key", "1")
+		p := newPause()
+		target.beforeWrite = p.waitAtKey("key")
+		runPausedMirror(source, target, mirror.Options{}, p, func() {
+			overwriteAndDeleteKey(source, target)
+			time.Sleep(time.Minute)
+		})
+		require.Empty(t, target.listKeys())
+	})
+}
+
 func TestLateCompletionCreatesNoDeletedKey(t *testing.T) {
 	runWithSites(t, func(t *testing.T, source, target *site) {
 		target.usesS3 = true
@@ -57,6 +71,37 @@ func TestLateCompletionCreatesNoDeletedKey(t *testing.T) {
 		target.pauseRequests(map[string]*pause{completionRequest: p})
 		runPausedMirror(source, target, newDeleteOptions(t), p, func() { overwriteAndDeleteKey(source, target) })
 		require.Empty(t, target.listKeys())
+	})
+}
+
+// pauseDelete runs a sweep of an S3 target, and calls meanwhile before its delete of key arrives.
+func pauseDelete(source, target *site, key string, meanwhile func()) {
+	options := newDeleteOptions(source.t)
+	requireCatchUp(source, target, options)
+	time.Sleep(options.DeleteDelay)
+	p := newPause()
+	target.pauseRequests(map[string]*pause{"DELETE /runs/" + key: p})
+	runPausedMirror(source, target, options, p, meanwhile)
+}
+
+// The completion arrives between the delete and the sweep's next request.
+func TestDeleteFollowsAbortOfLateCreation(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("key", "1")
+		completion := newPause()
+		target.pauseRequests(map[string]*pause{completionRequest: completion})
+		waitForOlder := startCatchUp("older", source, target, newDeleteOptions(t))
+		<-completion.reached
+		source.putText("key", "later")
+		requireCatchUp(source, target, mirror.Options{})
+		source.deleteKey("key")
+		pauseDelete(source, target, "key?x-id", func() {
+			target.deleteKey("key")
+			close(completion.released)
+			waitForOlder()
+			require.Empty(t, target.listKeys())
+		})
 	})
 }
 
@@ -153,31 +198,170 @@ func TestLateManifestFollowsNoChangeOfItsFiles(t *testing.T) {
 	}
 }
 
-// breakRunByLateOverwrite completes an overwrite of 42/a after another share has copied a run with its earlier content.
-func breakRunByLateOverwrite(source, target *site) {
-	target.usesS3 = true
-	source.putText("42/a", "1")
-	requireCatchUp(source, target, mirror.Options{})
-	source.putText("42/a", "2")
-	p := newPause()
-	target.pauseRequests(map[string]*pause{"POST /runs/42/a?uploadId": p})
-	runPausedMirror(source, target, mirror.Options{}, p, func() {
+// The overwrite of 42/a is completed after another share has copied a run with the file's earlier content.
+func TestLateOverwriteChangesNoFileOfRun(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
 		source.putText("42/a", "1")
-		_, err := source.PublishInPlace(source.t.Context(), bucket, "42", client.PublishInPlaceOptions{})
-		require.NoError(source.t, err)
-		// This share has the manifest, and not the file.
-		requireCatchUp(source, target, mirror.Options{ShareIndex: 1, ShareCount: 2})
-		require.Contains(source.t, target.listKeys(), "42/manifest.json")
+		requireCatchUp(source, target, mirror.Options{})
+		source.putText("42/a", "2")
+		p := newPause()
+		target.pauseRequests(map[string]*pause{"POST /runs/42/a?uploadId": p})
+		runPausedMirror(source, target, mirror.Options{}, p, func() {
+			source.putText("42/a", "1")
+			_, err := source.PublishInPlace(t.Context(), bucket, "42", client.PublishInPlaceOptions{})
+			require.NoError(t, err)
+			// This share has the manifest, and not the file.
+			requireCatchUp(source, target, mirror.Options{ShareIndex: 1, ShareCount: 2})
+			require.Contains(t, target.listKeys(), "42/manifest.json")
+		})
+		target.requireText("42/a", "1")
 	})
 }
 
-func TestComparisonRepairsRunAfterLateOverwrite(t *testing.T) {
-	runWithSites(t, func(_ *testing.T, source, target *site) {
-		breakRunByLateOverwrite(source, target)
-		target.requireText("42/a", "2")
+// The overwrite is completed between the lookup of the manifest's writer and its abort.
+func TestManifestFollowsNoOverwriteThatPrecedesItsAbort(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("42/a", "1")
+		requireCatchUp(source, target, mirror.Options{})
+		source.putText("42/a", "2")
+		completion, abort := newPause(), newPause()
+		target.pauseRequests(map[string]*pause{"POST /runs/42/a?uploadId": completion})
+		waitForOlder := startCatchUp("older", source, target, mirror.Options{})
+		<-completion.reached
+		source.putText("42/a", "1")
+		_, err := source.PublishInPlace(t.Context(), bucket, "42", client.PublishInPlaceOptions{})
+		require.NoError(t, err)
+		target.pauseRequests(map[string]*pause{"DELETE /runs/42/a?uploadId": abort})
+		runPausedMirror(source, target, mirror.Options{ShareIndex: 1, ShareCount: 2}, abort, func() {
+			close(completion.released)
+			waitForOlder()
+		})
+		require.Contains(t, target.listKeys(), "42/manifest.json")
+		target.requireText("42/a", "1")
+	})
+}
+
+func TestComparisonRepairsFileOfRun(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		target.usesS3 = true
+		source.putText("42/a", "2")
+		requireCatchUp(source, target, mirror.Options{})
+		earlier, err := target.Stat(t.Context(), bucket, "42/a")
+		require.NoError(t, err)
+		directory := writeDirectory(t, map[string]string{"a": "1"})
+		source.deleteKey("42/a")
+		_, err = source.Publish(t.Context(), directory, bucket, "42", client.PublishOptions{})
+		require.NoError(t, err)
+		requireCatchUp(source, target, mirror.Options{})
+		options := client.PutOptions{UserMetadata: earlier.UserMetadata}
+		_, err = target.Put(t.Context(), bucket, "42/a", strings.NewReader("2"), options)
+		require.NoError(t, err)
 		requireCatchUp(source, target, mirror.Options{})
 		target.requireText("42/a", "1")
 	})
+}
+
+// startCatchUp runs a mirror concurrently.
+func startCatchUp(host string, source, target *site, options mirror.Options) (waitForEnd func()) {
+	m, closeAll := newMirror(host, source, target, options)
+	result := make(chan error)
+	go func() { result <- m.CatchUp(source.t.Context()) }()
+	return func() {
+		defer closeAll()
+		require.NoError(source.t, <-result)
+	}
+}
+
+// delayedOverwrite is a replacement that has created its upload between a sweep's first aborts and its delete.
+type delayedOverwrite struct {
+	deletedETag string
+	// The sweep is paused after its delete, and the replacement before its completion.
+	finishSweep, complete func()
+}
+
+func delayOverwriteBeyondDelete(source, target *site) delayedOverwrite {
+	target.usesS3 = true
+	source.putText("key", "a")
+	requireCatchUp(source, target, newDeleteOptions(source.t))
+	deleted, err := target.Stat(source.t.Context(), bucket, "key")
+	require.NoError(source.t, err)
+	source.putText("key", "b")
+	creation, completion := newPause(), newPause()
+	target.pauseRequests(map[string]*pause{"POST /runs/key?uploads": creation, completionRequest: completion})
+	waitForOlder := startCatchUp("older", source, target, newDeleteOptions(source.t))
+	<-creation.reached
+
+	source.deleteKey("key")
+	options := newDeleteOptions(source.t)
+	requireCatchUp(source, target, options)
+	time.Sleep(options.DeleteDelay)
+	deletion, abort := newPause(), newPause()
+	target.pauseRequests(map[string]*pause{"DELETE /runs/key?x-id": deletion, "DELETE /runs/key?uploadId": abort})
+	waitForSweep := startCatchUp("sweeper", source, target, options)
+	<-deletion.reached
+	close(creation.released)
+	<-completion.reached
+	close(deletion.released)
+	time.Sleep(time.Second)
+	require.Empty(source.t, target.listKeys())
+	return delayedOverwrite{
+		deletedETag: deleted.ETag,
+		finishSweep: func() {
+			close(abort.released)
+			waitForSweep()
+		},
+		complete: func() {
+			close(completion.released)
+			waitForOlder()
+		},
+	}
+}
+
+func TestCreationAbortsOverwriteOfDeletedObject(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		overwrite := delayOverwriteBeyondDelete(source, target)
+		defer overwrite.finishSweep()
+		source.putText("key", "a")
+		requireCatchUp(source, target, newDeleteOptions(t))
+		overwrite.complete()
+		target.requireText("key", "a")
+	})
+}
+
+func TestDeleteAbortsOverwriteThatHasFollowedItsFirstAborts(t *testing.T) {
+	runWithSites(t, func(t *testing.T, source, target *site) {
+		overwrite := delayOverwriteBeyondDelete(source, target)
+		overwrite.finishSweep()
+		// MinIO would accept the completion on the absent key. The gateway needs an object with the deleted ETag.
+		options := client.PutOptions{ETag: overwrite.deletedETag}
+		_, err := target.Put(t.Context(), bucket, "key", strings.NewReader("a"), options)
+		require.NoError(t, err)
+		overwrite.complete()
+		target.requireText("key", "a")
+	})
+}
+
+// The recovery loses the record of the removal.
+func TestPausedProcessCreatesNoDeletedKeyAfterRecoveryOfTarget(t *testing.T) {
+	t.Parallel()
+	for name, sizeBytes := range map[string]int{"member of a pack": 1, "single object": 5 << 20} {
+		t.Run(name, func(t *testing.T) {
+			runWithSites(t, func(t *testing.T, source, target *site) {
+				requireCatchUp(source, target, mirror.Options{})
+				restore := target.recoverFromBackup()
+				source.putText("key", generateContent(sizeBytes))
+				p := newPause()
+				target.beforeWrite = p.waitAtKey("key")
+				runPausedMirror(source, target, mirror.Options{}, p, func() {
+					overwriteAndDeleteKey(source, target)
+					restore()
+				})
+				require.Empty(t, target.listKeys())
+			})
+		})
+	}
 }
 
 func TestChangesAtSiteOfOriginalAreReported(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -20,20 +19,10 @@ func TestKnownIssueLatePutWithoutDeleteDelayCreatesDeletedKey(t *testing.T) {
 		target.usesS3 = true
 		source.putText("key", "1")
 		p := newPause()
-		target.beforeWrite = p.waitAtKey("key")
+		target.pauseRequests(map[string]*pause{"PUT /runs/key": p})
 		runPausedMirror(source, target, mirror.Options{}, p, func() { overwriteAndDeleteKey(source, target) })
 		testutil.RequireKnownIssue(t, slices.Contains(target.listKeys(), "key"), "the deleted key has returned")
 	})
-}
-
-// pauseDelete runs a sweep of an S3 target, and calls meanwhile before its delete of key arrives.
-func pauseDelete(source, target *site, key string, meanwhile func()) {
-	options := newDeleteOptions(source.t)
-	requireCatchUp(source, target, options)
-	time.Sleep(options.DeleteDelay)
-	p := newPause()
-	target.pauseRequests(map[string]*pause{"DELETE /runs/" + key: p})
-	runPausedMirror(source, target, options, p, meanwhile)
 }
 
 // The gateway checks If-Match, so the other object has the same content. MinIO would delete any.
@@ -75,40 +64,16 @@ func TestKnownIssueLateDeleteRemovesFileOfRestoredRun(t *testing.T) {
 	})
 }
 
-// The replacement creates its upload after the sweep's aborts, and confirms the target's object before the delete.
-func TestKnownIssueLateDeleteLeavesUploadOfOlderVersion(t *testing.T) {
+// MinIO needs no such object: it accepts the completion on the absent key, and so restores a deleted one.
+func TestKnownIssuePausedSweepLeavesUploadOfOlderVersion(t *testing.T) {
 	runWithSites(t, func(t *testing.T, source, target *site) {
-		target.usesS3 = true
-		source.putText("key", "a")
-		requireCatchUp(source, target, newDeleteOptions(t))
-		source.putText("key", "b")
-		creation, completion := newPause(), newPause()
-		target.pauseRequests(map[string]*pause{"POST /runs/key?uploads": creation, completionRequest: completion})
-		older, closeAll := newMirror("older", source, target, newDeleteOptions(t))
-		defer closeAll()
-		result := make(chan error)
-		go func() { result <- older.CatchUp(t.Context()) }()
-		<-creation.reached
-
-		source.deleteKey("key")
-		pauseDelete(source, target, "key", func() {
-			close(creation.released)
-			<-completion.reached
-		})
-		source.putText("key", "a")
-		requireCatchUp(source, target, newDeleteOptions(t))
-		target.requireText("key", "a")
-		close(completion.released)
-		require.NoError(t, <-result)
+		overwrite := delayOverwriteBeyondDelete(source, target)
+		defer overwrite.finishSweep()
+		options := client.PutOptions{ETag: overwrite.deletedETag}
+		_, err := target.Put(t.Context(), bucket, "key", strings.NewReader("a"), options)
+		require.NoError(t, err)
+		overwrite.complete()
 		content, _ := target.readText("key")
-		testutil.RequireKnownIssue(t, content == "b", "the key has returned to an older version")
-	})
-}
-
-func TestKnownIssueLateOverwriteChangesFileOfRun(t *testing.T) {
-	runWithSites(t, func(t *testing.T, source, target *site) {
-		breakRunByLateOverwrite(source, target)
-		content, _ := target.readText("42/a")
-		testutil.RequireKnownIssue(t, content == "2", "the file differs from its manifest")
+		testutil.RequireKnownIssue(t, content == "b", "the key has a version that the source has deleted")
 	})
 }

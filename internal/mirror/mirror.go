@@ -1,4 +1,4 @@
-// Package mirror copies a bucket to another cluster or to an S3 store; see docs/mirror.md.
+// Package mirror copies a bucket to another cluster or to an S3 store; see docs/guide/mirror.md.
 //
 // It keeps no record of its progress. Listings and watches only name the keys to compare. For each key, it reads the
 // target's state, then the source's, and writes on the condition that the target is unchanged. So any number of

@@ -276,6 +276,9 @@ func TestCreateGrantAndWriteOnceBucketSuffice(t *testing.T) {
 		directory := source.publishFiles("lab/42", map[string]string{"a": "1", "b/c": generateContent(2 << 20)})
 		source.putText("lab/changed", "1")
 		source.putText("lab/repeated", "1")
+		// The mirror's key may not abort this upload.
+		_, err = target.CreateUpload(t.Context(), bucket, "lab/42/manifest.json", client.UploadOptions{})
+		require.NoError(t, err)
 		options := mirror.Options{Prefix: "lab"}
 		requireCatchUp(source, target, options)
 		target.requireRun("lab/42", directory)
@@ -285,7 +288,7 @@ func TestCreateGrantAndWriteOnceBucketSuffice(t *testing.T) {
 	})
 }
 
-// This follows "Failover and failback" in docs/mirror.md.
+// This follows "Failover and failback" in docs/guide/mirror.md.
 func TestFailoverAndFailback(t *testing.T) {
 	runWithSites(t, func(t *testing.T, siteA, siteB *site) {
 		mirrored := siteA.publishFiles("41", map[string]string{"a": "1"})

@@ -170,25 +170,69 @@ func (r *runCopy) listKeys(files []runs.ManifestFile) []string {
 }
 
 // findMissingFiles returns the files whose content the target lacks, and records the versions of the others.
-func (r *runCopy) findMissingFiles(
+func (r *runCopy) findMissingFiles(ctx context.Context, files []runs.ManifestFile) ([]runs.ManifestFile, error) {
+	stored, missing, err := r.compareFiles(ctx, files)
+	if (err != nil) || r.isTargetCluster() {
+		return missing, err
+	}
+	// An S3 store has no renewals. Only a copy that is not of the source's version can have a replacement in transit
+	// whose writer has not seen the manifest's upload.
+	outdated, err := r.selectOutdatedCopies(ctx, stored)
+	if (err != nil) || (len(outdated) == 0) {
+		return missing, err
+	}
+	err = r.target.abortReplacements(ctx, r.listKeys(outdated))
+	if err != nil {
+		return nil, wrapSiteError("target", err)
+	}
+	_, replaced, err := r.compareFiles(ctx, outdated)
+	return append(missing, replaced...), err
+}
+
+// storedFile is a file whose content the target has.
+type storedFile struct {
+	*runs.ManifestFile
+	object *targetObject
+}
+
+// selectOutdatedCopies returns the files whose objects are no copies of the source's current versions.
+func (r *runCopy) selectOutdatedCopies(
+	ctx context.Context, files []storedFile,
+) (outdated []runs.ManifestFile, _ error) {
+	keys := make([]string, len(files))
+	for index, file := range files {
+		keys[index] = r.directory + file.Path
+	}
+	states, err := r.lookUpSource(ctx, keys, objectio.LookupBatchOptions{})
+	for index, state := range states {
+		if !r.isCopyOf(*files[index].object, state.Info) {
+			outdated = append(outdated, *files[index].ManifestFile)
+		}
+	}
+	return outdated, err
+}
+
+// compareFiles looks files up at the target, and records the versions of those that it has.
+func (r *runCopy) compareFiles(
 	ctx context.Context, files []runs.ManifestFile,
-) (missing []runs.ManifestFile, _ error) {
+) (stored []storedFile, missing []runs.ManifestFile, _ error) {
 	objects, err := r.target.lookUpContents(ctx, r.listKeys(files))
 	if err != nil {
-		return nil, lookupError{wrapSiteError("target", err)}
+		return nil, nil, lookupError{wrapSiteError("target", err)}
 	}
 	for index, file := range files {
 		isStored, err := r.hasContent(ctx, objects[index], file.Size, file.Checksum)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if isStored {
+			stored = append(stored, storedFile{&files[index], &objects[index]})
 			r.windowVersions[file.Path] = objects[index].Version
 		} else {
 			missing = append(missing, file)
 		}
 	}
-	return missing, nil
+	return stored, missing, nil
 }
 
 func (r *runCopy) recordDirectories(_ context.Context, files []runs.ManifestFile) error {

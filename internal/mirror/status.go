@@ -184,15 +184,20 @@ func (s *status) describeProblems() error {
 		return nil
 	}
 	failure := &runs.RunError{Err: fmt.Errorf("%d keys are not mirrored", len(items)+s.droppedCount)}
-	hasOnlyConflicts, hasOutage := s.droppedTime.IsZero(), false
+	hasOnlyConflicts := s.droppedTime.IsZero()
+	var hasOutage, exceedsQuota bool
 	for _, it := range items {
 		failure.Problems = append(failure.Problems, runs.RunProblem{Path: it.key, Err: it.err})
 		hasOnlyConflicts = hasOnlyConflicts && (isConflict(it.err) || errors.Is(it.err, objectio.ErrPreconditionFailed))
 		hasOutage = hasOutage || isOutage(it.err)
+		exceedsQuota = exceedsQuota || errors.Is(it.err, objectio.ErrQuotaExceeded)
 	}
-	if hasOnlyConflicts {
+	switch {
+	case hasOnlyConflicts:
 		failure.Err = fmt.Errorf("%w: %w", objectio.ErrPreconditionFailed, failure.Err)
-	} else if hasOutage {
+	case exceedsQuota:
+		failure.Err = fmt.Errorf("%w: %w", objectio.ErrQuotaExceeded, failure.Err)
+	case hasOutage:
 		failure.Err = fmt.Errorf("%w: %w", objectio.ErrUnavailable, failure.Err)
 	}
 	return failure

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -22,6 +23,7 @@ type Target interface {
 	// lookUpObjects returns the linearizable state of each of some distinct keys.
 	lookUpObjects(ctx context.Context, keys []string) ([]targetObject, error)
 	// lookUpContents is lookUpObjects for a caller that needs only the content of each object.
+	// A stamp may have an earlier version than the stored one.
 	lookUpContents(ctx context.Context, keys []string) ([]targetObject, error)
 	// openObject fails with ErrPreconditionFailed if object has been replaced.
 	openObject(ctx context.Context, object targetObject) (io.ReadCloser, error)
@@ -36,6 +38,8 @@ type Target interface {
 	runWithIntent(
 		ctx context.Context, manifest *write, files []runs.ManifestFile, commit func(objectio.Condition, renewer) error,
 	) error
+	// abortReplacements fails the replacements of keys that are in transit, unless the store has renewals.
+	abortReplacements(ctx context.Context, keys []string) error
 	// deleteObjects is runs.Client.DeleteUnlisted.
 	deleteObjects(ctx context.Context, objects []targetObject) (errorsByKey map[string]error, _ error)
 }
@@ -61,6 +65,8 @@ type targetObject struct {
 	stamp        stamp
 	// ifStillAbsent is that of objectio.KeyState.
 	ifStillAbsent objectio.Condition
+	// observedAt precedes the lookups at both sites.
+	observedAt time.Time
 	// err is set if the store refuses this key alone.
 	err error
 }

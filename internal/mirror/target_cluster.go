@@ -22,6 +22,7 @@ import (
 )
 
 // maxAbsenceAge is the duration of a transfer after which targetObject.ifStillAbsent is renewed, since that expires.
+// A single put to an S3 store then confirms its source.
 const maxAbsenceAge = time.Minute
 
 // clusterTarget is another cpstore cluster.
@@ -229,6 +230,8 @@ func (t *clusterTarget) runWithIntent(
 		return commit(condition, t.renewObjects)
 	})
 }
+
+func (*clusterTarget) abortReplacements(context.Context, []string) error { return nil }
 
 func (t *clusterTarget) renewObjects(ctx context.Context, keys []string, versions []uint64) error {
 	members := make([]*protocol.RenewMember, len(keys))

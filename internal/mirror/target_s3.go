@@ -160,7 +160,11 @@ func (t *s3Target) deleteObject(ctx context.Context, object targetObject) error 
 	}
 	input := &s3.DeleteObjectInput{Bucket: &t.bucket, Key: &object.Key, IfMatch: &object.ETag}
 	_, err = t.client.DeleteObject(ctx, input)
-	return convertS3Error(err)
+	if err != nil {
+		return convertS3Error(err)
+	}
+	// A replacement may have confirmed object since the first aborts, and MinIO accepts If-Match on an absent key.
+	return t.abortUploads(ctx, object.Key, nil)
 }
 
 func (t *s3Target) deleteObjects(ctx context.Context, objects []targetObject) (map[string]error, error) {

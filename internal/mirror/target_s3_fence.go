@@ -21,6 +21,7 @@ import (
 //
 //   - A writer creates its upload, then confirms what it has decided on, and then completes the upload.
 //   - A process that replaces or deletes an object first aborts the uploads of its key and of the manifests above it.
+//   - A creation aborts the other uploads of its key, and a manifest's writer those of its files' outdated copies.
 
 // runWithUpload calls use while w has an upload, which it aborts after an error.
 func (t *s3Target) runWithUpload(ctx context.Context, w *write, use func() error) error {
@@ -87,16 +88,21 @@ func (t *s3Target) completeUpload(ctx context.Context, w *write) error {
 		Bucket: &t.bucket, Key: &w.key, UploadId: w.uploadID, IfNoneMatch: new("*"),
 		MultipartUpload: &types.CompletedMultipartUpload{Parts: w.parts},
 	}
-	if !w.previous.isAbsent() {
+	var err error
+	switch {
+	case !w.previous.isAbsent():
 		input.IfNoneMatch, input.IfMatch = nil, &w.previous.ETag
-		err := t.fenceReplacement(ctx, w)
-		if err != nil {
-			return err
-		}
+		err = t.fenceReplacement(ctx, w)
+	case w.isFenced:
+		// The replacement of a deleted object with the same ETag may be in transit.
+		err = t.abortReplacement(ctx, w.key, w.uploadID)
+	}
+	if err != nil {
+		return err
 	}
 	output, err := t.client.CompleteMultipartUpload(ctx, input)
 	if err == nil {
-		t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp.checksum)
+		t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp)
 	}
 	return convertS3Error(err)
 }
@@ -188,6 +194,22 @@ func (t *s3Target) markListedKeys(
 		}
 		return nil
 	})
+	return err
+}
+
+func (t *s3Target) abortReplacements(ctx context.Context, keys []string) error {
+	return t.forEachRequest(ctx, len(keys), func(ctx context.Context, index int) error {
+		return t.abortReplacement(ctx, keys[index], nil)
+	})
+}
+
+// abortReplacement is abortUploads for a caller that may have only a create grant. That cannot abort the uploads of
+// another access key, but it starts no replacement either.
+func (t *s3Target) abortReplacement(ctx context.Context, key string, ownUploadID *string) error {
+	err := t.abortUploads(ctx, key, ownUploadID)
+	if errors.Is(err, objectio.ErrPermissionDenied) {
+		return nil
+	}
 	return err
 }
 

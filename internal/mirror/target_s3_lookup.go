@@ -30,29 +30,29 @@ const (
 	maxCreatedCount     = 1_000_000
 )
 
-// createdObjects remembers the checksums of the objects that this process has created, by key and ETag.
-// An entry never becomes wrong, since other content has another ETag.
+// createdObjects remembers the stamps of the objects that this process has created, by key and ETag. The checksum of an
+// entry never becomes wrong, since other content has another ETag. A rewrite can have a later version than its entry.
 type createdObjects struct {
-	mutex     sync.Mutex
-	checksums map[xxh3.Uint128]objectio.Checksum
+	mutex  sync.Mutex
+	stamps map[xxh3.Uint128]stamp
 }
 
 func hashETag(key, etag string) xxh3.Uint128 { return xxh3.HashString128(etag + " " + key) }
 
-func (c *createdObjects) addObject(key, etag string, checksum objectio.Checksum) {
+func (c *createdObjects) addObject(key, etag string, s stamp) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if (c.checksums == nil) || (len(c.checksums) == maxCreatedCount) {
-		c.checksums = map[xxh3.Uint128]objectio.Checksum{}
+	if (c.stamps == nil) || (len(c.stamps) == maxCreatedCount) {
+		c.stamps = map[xxh3.Uint128]stamp{}
 	}
-	c.checksums[hashETag(key, etag)] = checksum
+	c.stamps[hashETag(key, etag)] = s
 }
 
-func (c *createdObjects) findChecksum(key, etag string) (_ objectio.Checksum, isFound bool) {
+func (c *createdObjects) findStamp(key, etag string) (_ stamp, isFound bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	checksum, isFound := c.checksums[hashETag(key, etag)]
-	return checksum, isFound && (etag != "")
+	s, isFound := c.stamps[hashETag(key, etag)]
+	return s, isFound && (etag != "")
 }
 
 // s3Lookup is the state of one lookup of many keys.
@@ -190,9 +190,9 @@ func (l *s3Lookup) decideKey(index int, listed map[string]types.Object) (isDecid
 	object, isListed := listed[key]
 	l.isDecided[index] = !isListed
 	if isListed && !l.needsStamps {
-		info := objectio.ObjectInfo{Key: key, Version: 1, Size: aws.ToInt64(object.Size)}
-		info.Checksum, l.isDecided[index] = l.created.findChecksum(key, aws.ToString(object.ETag))
-		l.objects[index].ObjectInfo = info
+		s, isCreated := l.created.findStamp(key, aws.ToString(object.ETag))
+		info := objectio.ObjectInfo{Key: key, Version: 1, Size: aws.ToInt64(object.Size), Checksum: s.checksum}
+		l.objects[index], l.isDecided[index] = targetObject{ObjectInfo: info, stamp: s}, isCreated
 	}
 	return l.isDecided[index]
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -71,16 +72,23 @@ func (t *s3Target) createObject(ctx context.Context, w *write, content []byte) e
 		if w.isFenced {
 			return t.uploadObject(ctx, w, bytes.NewReader(content))
 		}
+		// No process can revoke this put, and another may have copied and deleted the key since the lookups.
+		if time.Since(w.previous.observedAt) > maxAbsenceAge {
+			err := w.confirmSource(ctx, w.source)
+			if err != nil {
+				return err
+			}
+		}
 		input := t.buildPutInput(w)
 		input.Body, input.ContentMD5, input.IfNoneMatch = bytes.NewReader(content), computeContentMD5(content), new("*")
 		etag, isStored := t.putDirectly(ctx, input, content)
 		if isStored {
-			t.created.addObject(w.key, etag, w.stamp.checksum)
+			t.created.addObject(w.key, etag, w.stamp)
 			return nil
 		}
 		output, err := t.client.PutObject(ctx, input)
 		if err == nil {
-			t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp.checksum)
+			t.created.addObject(w.key, aws.ToString(output.ETag), w.stamp)
 		}
 		return objectio.WrapError("put", t.bucket, w.key, convertS3Error(err))
 	}

@@ -7,7 +7,7 @@ import (
 
 // descriptorShares divides the process's file descriptors, so that peers cannot take those that a node needs for its
 // files. Over a quarter is left for the connections between nodes and for files outside the caches.
-// docs/operations.md states the shares.
+// docs/operations/deploy.md states the shares.
 type descriptorShares struct {
 	// clientCount limits the authenticated connections of access keys. With its reserve it is half of the limit.
 	clientCount    int

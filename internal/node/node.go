@@ -45,6 +45,8 @@ type Environment struct {
 	// Revision, unless 0, replaces protocol.LatestRevision as the one that the node announces. Tests set it to keep a
 	// cluster in the state of a rolling upgrade.
 	Revision uint32
+	// LeaseClock, unless nil, replaces the monotonic clock of the generation lease, so that a test can pause it.
+	LeaseClock func() time.Time
 	// RefusesTunnels keeps a metadata server from forwarding, so that a test can cut a client off from one leader.
 	RefusesTunnels bool
 	// Reloads, which may be nil, delivers the configurations that Run passes to Node.Reload.
@@ -134,6 +136,9 @@ func Start(nodeConfig config.Node, environment Environment) (*Node, error) {
 		handOver: func(context.Context) {}, started: make(chan struct{}),
 	}
 	n.clock = agent.NewClock(environment.WallClock)
+	if environment.LeaseClock != nil {
+		n.clock.ReadLeaseTime = environment.LeaseClock
+	}
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	startRole := map[string]func() error{
 		config.RoleStorage: n.startStorage, config.RoleMetadata: n.startMetadata, config.RoleGateway: n.startGateway,
@@ -285,6 +290,7 @@ func (n *Node) connect() (err error) {
 		MaxConnections: shares.clientCount, MaxHandshakes: shares.handshakeCount,
 		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.router.IsAdmin,
 		Logger: logger, TicketSecrets: n.config.NodeSecrets, GetGenesisID: n.router.GetGenesisID,
+		AdmitDerivedKey: n.admitDerivedKey,
 	})
 	registerRPCMetrics(n.registry, n.server)
 	n.onClose(n.server.Close)
@@ -304,7 +310,17 @@ func (n *Node) getSecrets(ctx context.Context, keyID string) ([]string, error) {
 	if keyID == protocol.NodeKeyID {
 		return n.config.NodeSecrets, nil
 	}
-	return n.router.GetSecrets(ctx, keyID)
+	secrets, err := n.router.GetSecrets(ctx, keyID)
+	// admitDerivedKey must not block, and a storage server polls no clocks in the background.
+	if (err == nil) && protocol.IsDerivedKeyID(keyID) && !n.clock.HasClusterTime() {
+		n.agent.RefreshExpiredClock()
+	}
+	return secrets, err
+}
+
+func (n *Node) admitDerivedKey(keyID string) (remainingLifetime time.Duration, _ error) {
+	err := n.router.CheckDerivedKey(keyID, n.clock.HasClusterTime())
+	return protocol.GetKeyExpiry(keyID).Sub(n.clock.ReadTime()), err
 }
 
 // serveRPC starts the native listener. The role must have registered its handlers.

@@ -250,7 +250,7 @@ type ReadBackupLogResponse struct {
 	Latest *BackupPoint `protobuf:"bytes,1,opt,name=latest,proto3" json:"latest,omitempty"`
 	// The log does not continue the copy.
 	NeedsSnapshot bool `protobuf:"varint,2,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
-	// The entries up to last_index, as in docs/formats/backup.md. Empty if there are none.
+	// The entries up to last_index, as in docs/internals/formats/backup.md. Empty if there are none.
 	Entries   []byte `protobuf:"bytes,3,opt,name=entries,proto3" json:"entries,omitempty"`
 	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Of the entries at after.index and at last_index.
@@ -421,7 +421,7 @@ type ReadBackupSnapshotResponse struct {
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The state that the transfer's rows make up.
 	Point *BackupPoint `protobuf:"bytes,4,opt,name=point,proto3" json:"point,omitempty"`
-	// As in docs/formats/backup.md.
+	// As in docs/internals/formats/backup.md.
 	Rows   []byte `protobuf:"bytes,5,opt,name=rows,proto3" json:"rows,omitempty"`
 	IsLast bool   `protobuf:"varint,6,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
 	// Of the entry at point.index.

@@ -37,9 +37,17 @@ func (s *Settings) ComputeStoredBounds() *CodingBounds {
 	return bounds
 }
 
-// GetMinStoredParityCount returns the number of fragments that every stored stripe can lose.
+// GetMinStoredParityCount returns the lowest parity count of the stored codings that the map records.
 func (s *Settings) GetMinStoredParityCount() uint32 {
 	return cmp.Or(s.GetStoredCodings().GetBounds().GetMinParityCount(), s.GetParityFragmentCount())
+}
+
+// GetGuaranteedParityCount returns the number of fragments that every stored stripe is known to be able to lose.
+func (s *Settings) GetGuaranteedParityCount() uint32 {
+	if s.GetStoredCodings().GetMayOmitCodings() {
+		return 1 // No valid coding has fewer.
+	}
+	return s.GetMinStoredParityCount()
 }
 
 // GetMinAcceptedParityCount returns the fewest parity fragments that a new stripe may have.
@@ -59,11 +67,12 @@ func (s *Settings) MayHaveEarlierCodings() bool {
 	return !stored.IsCounted || !stored.Bounds.EqualVT(NewCodingBounds(s.DataFragmentCount, s.ParityFragmentCount))
 }
 
-// HasReplicaCount reports whether a group has replica_count caught-up voters and no other replica. report may be nil.
+// HasReplicaCount reports whether a group has replica_count caught-up voters, no other replica and no joint
+// configuration. report may be nil.
 func (s *Settings) HasReplicaCount(group *Group, report *GroupReport) bool {
 	count := int(s.ReplicaCount)
 	return (len(group.Replicas) == count) && (len(report.GetReplicaIds()) == count) &&
-		(len(report.GetHealthyVoterIds()) == count)
+		(len(report.GetHealthyVoterIds()) == count) && (len(report.GetOutgoingVoterIds()) == 0)
 }
 
 // CheckParityCount refuses a new stripe with too few parity fragments. Its writer can stage it again with a later map.

@@ -82,7 +82,7 @@ func (x *CodingBounds) GetMaxFragmentCount() uint32 {
 	return 0
 }
 
-// StoredCodings describes the stripes that earlier settings have left. See docs/settings.md.
+// StoredCodings describes the stripes that earlier settings have left. See docs/operations/settings.md.
 type StoredCodings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// They include the present coding.
@@ -95,8 +95,10 @@ type StoredCodings struct {
 	IsCounted bool `protobuf:"varint,4,opt,name=is_counted,json=isCounted,proto3" json:"is_counted,omitempty"`
 	// The lowest parity_fragment_count that the cluster has ever had. A recovery may restore such stripes.
 	HistoricMinParityCount uint32 `protobuf:"varint,5,opt,name=historic_min_parity_count,json=historicMinParityCount,proto3" json:"historic_min_parity_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// A recovery may have left stripes outside bounds, of a coding that the map has lost. The next count clears it.
+	MayOmitCodings bool `protobuf:"varint,6,opt,name=may_omit_codings,json=mayOmitCodings,proto3" json:"may_omit_codings,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredCodings) Reset() {
@@ -162,6 +164,13 @@ func (x *StoredCodings) GetHistoricMinParityCount() uint32 {
 		return x.HistoricMinParityCount
 	}
 	return 0
+}
+
+func (x *StoredCodings) GetMayOmitCodings() bool {
+	if x != nil {
+		return x.MayOmitCodings
+	}
+	return false
 }
 
 // CodingCensus is the result of a scan of all stripes of a shard.
@@ -269,7 +278,7 @@ const file_coding_proto_rawDesc = "" +
 	"\fCodingBounds\x12(\n" +
 	"\x10min_parity_count\x18\x01 \x01(\rR\x0eminParityCount\x12$\n" +
 	"\x0emax_data_count\x18\x02 \x01(\rR\fmaxDataCount\x12,\n" +
-	"\x12max_fragment_count\x18\x03 \x01(\rR\x10maxFragmentCount\"\xe4\x01\n" +
+	"\x12max_fragment_count\x18\x03 \x01(\rR\x10maxFragmentCount\"\x8e\x02\n" +
 	"\rStoredCodings\x12-\n" +
 	"\x06bounds\x18\x01 \x01(\v2\x15.cpstore.CodingBoundsR\x06bounds\x12)\n" +
 	"\x11grace_end_unix_ms\x18\x02 \x01(\x03R\x0egraceEndUnixMs\x12\x1f\n" +
@@ -277,7 +286,8 @@ const file_coding_proto_rawDesc = "" +
 	"fenceEpoch\x12\x1d\n" +
 	"\n" +
 	"is_counted\x18\x04 \x01(\bR\tisCounted\x129\n" +
-	"\x19historic_min_parity_count\x18\x05 \x01(\rR\x16historicMinParityCount\"\x8c\x02\n" +
+	"\x19historic_min_parity_count\x18\x05 \x01(\rR\x16historicMinParityCount\x12(\n" +
+	"\x10may_omit_codings\x18\x06 \x01(\bR\x0emayOmitCodings\"\x8c\x02\n" +
 	"\fCodingCensus\x12\x1f\n" +
 	"\vfence_epoch\x18\x01 \x01(\x04R\n" +
 	"fenceEpoch\x12-\n" +

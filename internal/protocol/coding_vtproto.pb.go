@@ -48,6 +48,7 @@ func (m *StoredCodings) CloneVT() *StoredCodings {
 	r.FenceEpoch = m.FenceEpoch
 	r.IsCounted = m.IsCounted
 	r.HistoricMinParityCount = m.HistoricMinParityCount
+	r.MayOmitCodings = m.MayOmitCodings
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -126,6 +127,9 @@ func (this *StoredCodings) EqualVT(that *StoredCodings) bool {
 		return false
 	}
 	if this.HistoricMinParityCount != that.HistoricMinParityCount {
+		return false
+	}
+	if this.MayOmitCodings != that.MayOmitCodings {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -252,6 +256,16 @@ func (m *StoredCodings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayOmitCodings {
+		i--
+		if m.MayOmitCodings {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.HistoricMinParityCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoricMinParityCount))
@@ -404,6 +418,9 @@ func (m *StoredCodings) SizeVT() (n int) {
 	}
 	if m.HistoricMinParityCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoricMinParityCount))
+	}
+	if m.MayOmitCodings {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -691,6 +708,26 @@ func (m *StoredCodings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayOmitCodings", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayOmitCodings = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

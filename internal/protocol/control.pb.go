@@ -363,9 +363,11 @@ type HeartbeatRequest struct {
 	// Storage servers: why the node cannot save the state of a witness, or empty.
 	WitnessFailure string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
 	// The node had this map before it built its reports. 0 before Revision4.
-	MapEpoch      uint64 `protobuf:"varint,141,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MapEpoch uint64 `protobuf:"varint,141,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// Metadata servers: the log of reads fails or is blocked, so reads of audited buckets are refused.
+	IsReadLogFailing bool `protobuf:"varint,142,opt,name=is_read_log_failing,json=isReadLogFailing,proto3" json:"is_read_log_failing,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -522,6 +524,13 @@ func (x *HeartbeatRequest) GetMapEpoch() uint64 {
 		return x.MapEpoch
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetIsReadLogFailing() bool {
+	if x != nil {
+		return x.IsReadLogFailing
+	}
+	return false
 }
 
 // MetadataSpace describes the file system of a metadata server's directory.
@@ -874,6 +883,8 @@ type GroupReport struct {
 	ReplicaIds []uint64 `protobuf:"varint,3,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
 	// The voters that are reachable and caught up.
 	HealthyVoterIds []uint64 `protobuf:"varint,4,rep,packed,name=healthy_voter_ids,json=healthyVoterIds,proto3" json:"healthy_voter_ids,omitempty"`
+	// The previous voters while the configuration is joint. The group then also needs a majority of these.
+	OutgoingVoterIds []uint64 `protobuf:"varint,10,rep,packed,name=outgoing_voter_ids,json=outgoingVoterIds,proto3" json:"outgoing_voter_ids,omitempty"`
 	// The Group.epoch that the Raft configuration has reached.
 	ConfigurationEpoch uint64        `protobuf:"varint,5,opt,name=configuration_epoch,json=configurationEpoch,proto3" json:"configuration_epoch,omitempty"`
 	ObjectCount        uint64        `protobuf:"varint,6,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
@@ -944,6 +955,13 @@ func (x *GroupReport) GetReplicaIds() []uint64 {
 func (x *GroupReport) GetHealthyVoterIds() []uint64 {
 	if x != nil {
 		return x.HealthyVoterIds
+	}
+	return nil
+}
+
+func (x *GroupReport) GetOutgoingVoterIds() []uint64 {
+	if x != nil {
+		return x.OutgoingVoterIds
 	}
 	return nil
 }
@@ -1172,6 +1190,7 @@ type CreateBucketRequest struct {
 	RetentionMs          uint64     `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	Versioning           Versioning `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning" json:"versioning,omitempty"`
 	AuditsReads          bool       `protobuf:"varint,720,opt,name=audits_reads,json=auditsReads,proto3" json:"audits_reads,omitempty"`
+	QuotaBytes           uint64     `protobuf:"varint,730,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// For the audit log. The gateway has checked the grant.
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// As in ProposeRequest.
@@ -1266,6 +1285,13 @@ func (x *CreateBucketRequest) GetAuditsReads() bool {
 	return false
 }
 
+func (x *CreateBucketRequest) GetQuotaBytes() uint64 {
+	if x != nil {
+		return x.QuotaBytes
+	}
+	return 0
+}
+
 func (x *CreateBucketRequest) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
@@ -1302,6 +1328,8 @@ type UpdateBucketRequest struct {
 	Recoding  *RecodeUpdate           `protobuf:"bytes,500,opt,name=recoding,proto3" json:"recoding,omitempty"`
 	// Needs an administrator key.
 	AuditsReads *bool `protobuf:"varint,720,opt,name=audits_reads,json=auditsReads,proto3,oneof" json:"audits_reads,omitempty"`
+	// 0 removes the quota. Needs an administrator key.
+	QuotaBytes *uint64 `protobuf:"varint,730,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	// As in ProposeRequest.
 	Deadline      *ClockReading `protobuf:"bytes,191,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1420,6 +1448,13 @@ func (x *UpdateBucketRequest) GetAuditsReads() bool {
 		return *x.AuditsReads
 	}
 	return false
+}
+
+func (x *UpdateBucketRequest) GetQuotaBytes() uint64 {
+	if x != nil && x.QuotaBytes != nil {
+		return *x.QuotaBytes
+	}
+	return 0
 }
 
 func (x *UpdateBucketRequest) GetDeadline() *ClockReading {
@@ -2370,9 +2405,10 @@ type NodeStatus struct {
 	// As in HeartbeatRequest. 0 without a recent heartbeat.
 	EnforcedEpoch uint64 `protobuf:"varint,90,opt,name=enforced_epoch,json=enforcedEpoch,proto3" json:"enforced_epoch,omitempty"`
 	// As in HeartbeatRequest.
-	WitnessFailure string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	WitnessFailure   string `protobuf:"bytes,140,opt,name=witness_failure,json=witnessFailure,proto3" json:"witness_failure,omitempty"`
+	IsReadLogFailing bool   `protobuf:"varint,142,opt,name=is_read_log_failing,json=isReadLogFailing,proto3" json:"is_read_log_failing,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2487,6 +2523,13 @@ func (x *NodeStatus) GetWitnessFailure() string {
 		return x.WitnessFailure
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetIsReadLogFailing() bool {
+	if x != nil {
+		return x.IsReadLogFailing
+	}
+	return false
 }
 
 type GroupStatus struct {
@@ -2830,7 +2873,7 @@ const file_control_proto_rawDesc = "" +
 	"\x13missing_mount_point\x18\x05 \x01(\tR\x11missingMountPoint\"<\n" +
 	"\tSyncCount\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x04R\x05count\"\xe0\x05\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\"\x90\x06\n" +
 	"\x10HeartbeatRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12)\n" +
 	"\x05disks\x18\x02 \x03(\v2\x13.cpstore.DiskReportR\x05disks\x12,\n" +
@@ -2853,7 +2896,8 @@ const file_control_proto_rawDesc = "" +
 	"\fdisk_hang_ms\x18_ \x01(\x04R\n" +
 	"diskHangMs\x12(\n" +
 	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\x12\x1c\n" +
-	"\tmap_epoch\x18\x8d\x01 \x01(\x04R\bmapEpoch\"\xb0\x01\n" +
+	"\tmap_epoch\x18\x8d\x01 \x01(\x04R\bmapEpoch\x12.\n" +
+	"\x13is_read_log_failing\x18\x8e\x01 \x01(\bR\x10isReadLogFailing\"\xb0\x01\n" +
 	"\rMetadataSpace\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x04R\rcapacityBytes\x12'\n" +
 	"\x0favailable_bytes\x18\x02 \x01(\x04R\x0eavailableBytes\x12#\n" +
@@ -2886,13 +2930,15 @@ const file_control_proto_rawDesc = "" +
 	"\x11unreclaimed_bytes\x18\n" +
 	" \x01(\x04R\x10unreclaimedBytes\x12(\n" +
 	"\x05class\x18< \x01(\x0e2\x12.cpstore.DiskClassR\x05class\x12!\n" +
-	"\fis_unaudited\x18= \x01(\bR\visUnaudited\"\xcb\x03\n" +
+	"\fis_unaudited\x18= \x01(\bR\visUnaudited\"\xf9\x03\n" +
 	"\vGroupReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vreplica_ids\x18\x03 \x03(\x04R\n" +
 	"replicaIds\x12*\n" +
-	"\x11healthy_voter_ids\x18\x04 \x03(\x04R\x0fhealthyVoterIds\x12/\n" +
+	"\x11healthy_voter_ids\x18\x04 \x03(\x04R\x0fhealthyVoterIds\x12,\n" +
+	"\x12outgoing_voter_ids\x18\n" +
+	" \x03(\x04R\x10outgoingVoterIds\x12/\n" +
 	"\x13configuration_epoch\x18\x05 \x01(\x04R\x12configurationEpoch\x12!\n" +
 	"\fobject_count\x18\x06 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\a \x01(\x04R\vobjectBytes\x12.\n" +
@@ -2920,7 +2966,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
 	"\x11GetLatenciesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9d\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbf\x03\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\ris_write_once\x18\x02 \x01(\bR\visWriteOnce\x12\x1d\n" +
@@ -2933,9 +2979,11 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
 	"versioning\x12\"\n" +
-	"\faudits_reads\x18\xd0\x05 \x01(\bR\vauditsReads\x12'\n" +
+	"\faudits_reads\x18\xd0\x05 \x01(\bR\vauditsReads\x12 \n" +
+	"\vquota_bytes\x18\xda\x05 \x01(\x04R\n" +
+	"quotaBytes\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
-	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xb9\x05\n" +
+	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xf0\x05\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2951,12 +2999,15 @@ const file_control_proto_rawDesc = "" +
 	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12=\n" +
 	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x122\n" +
 	"\brecoding\x18\xf4\x03 \x01(\v2\x15.cpstore.RecodeUpdateR\brecoding\x12'\n" +
-	"\faudits_reads\x18\xd0\x05 \x01(\bH\x03R\vauditsReads\x88\x01\x01\x122\n" +
+	"\faudits_reads\x18\xd0\x05 \x01(\bH\x03R\vauditsReads\x88\x01\x01\x12%\n" +
+	"\vquota_bytes\x18\xda\x05 \x01(\x04H\x04R\n" +
+	"quotaBytes\x88\x01\x01\x122\n" +
 	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadlineB\x1a\n" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
 	"\v_versioningB\x0f\n" +
-	"\r_audits_reads\"\xce\x01\n" +
+	"\r_audits_readsB\x0e\n" +
+	"\f_quota_bytes\"\xce\x01\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -3036,7 +3087,7 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"get_p50_us\x18\a \x01(\x04R\bgetP50Us\x12\x1c\n" +
 	"\n" +
-	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xf8\x03\n" +
+	"get_p99_us\x18\b \x01(\x04R\bgetP99Us\"\xa8\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12(\n" +
@@ -3051,7 +3102,8 @@ const file_control_proto_rawDesc = "" +
 	"\aversion\x18F \x01(\tR\aversion\x12=\n" +
 	"\x0emetadata_space\x18G \x01(\v2\x16.cpstore.MetadataSpaceR\rmetadataSpace\x12%\n" +
 	"\x0eenforced_epoch\x18Z \x01(\x04R\renforcedEpoch\x12(\n" +
-	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\"\xac\x01\n" +
+	"\x0fwitness_failure\x18\x8c\x01 \x01(\tR\x0ewitnessFailure\x12.\n" +
+	"\x13is_read_log_failing\x18\x8e\x01 \x01(\bR\x10isReadLogFailing\"\xac\x01\n" +
 	"\vGroupStatus\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\rR\fleaderNodeId\x12,\n" +

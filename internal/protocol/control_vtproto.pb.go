@@ -130,6 +130,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.DiskHangMs = m.DiskHangMs
 	r.WitnessFailure = m.WitnessFailure
 	r.MapEpoch = m.MapEpoch
+	r.IsReadLogFailing = m.IsReadLogFailing
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -289,6 +290,11 @@ func (m *GroupReport) CloneVT() *GroupReport {
 		copy(tmpContainer, rhs)
 		r.HealthyVoterIds = tmpContainer
 	}
+	if rhs := m.OutgoingVoterIds; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutgoingVoterIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -374,6 +380,7 @@ func (m *CreateBucketRequest) CloneVT() *CreateBucketRequest {
 	r.RetentionMs = m.RetentionMs
 	r.Versioning = m.Versioning
 	r.AuditsReads = m.AuditsReads
+	r.QuotaBytes = m.QuotaBytes
 	r.Caller = m.Caller.CloneVT()
 	r.Deadline = m.Deadline.CloneVT()
 	if rhs := m.RequestId; rhs != nil {
@@ -421,6 +428,10 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	if rhs := m.AuditsReads; rhs != nil {
 		tmpVal := *rhs
 		r.AuditsReads = &tmpVal
+	}
+	if rhs := m.QuotaBytes; rhs != nil {
+		tmpVal := *rhs
+		r.QuotaBytes = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -730,6 +741,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.MetadataSpace = m.MetadataSpace.CloneVT()
 	r.EnforcedEpoch = m.EnforcedEpoch
 	r.WitnessFailure = m.WitnessFailure
+	r.IsReadLogFailing = m.IsReadLogFailing
 	if rhs := m.Disks; rhs != nil {
 		tmpContainer := make([]*DiskReport, len(rhs))
 		for k, v := range rhs {
@@ -1084,6 +1096,9 @@ func (this *HeartbeatRequest) EqualVT(that *HeartbeatRequest) bool {
 	if this.MapEpoch != that.MapEpoch {
 		return false
 	}
+	if this.IsReadLogFailing != that.IsReadLogFailing {
+		return false
+	}
 	if this.Zone != that.Zone {
 		return false
 	}
@@ -1295,6 +1310,15 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 	if !this.Repair.EqualVT(that.Repair) {
 		return false
 	}
+	if len(this.OutgoingVoterIds) != len(that.OutgoingVoterIds) {
+		return false
+	}
+	for i, vx := range this.OutgoingVoterIds {
+		vy := that.OutgoingVoterIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	if this.RequestCount != that.RequestCount {
 		return false
 	}
@@ -1442,6 +1466,9 @@ func (this *CreateBucketRequest) EqualVT(that *CreateBucketRequest) bool {
 	if this.AuditsReads != that.AuditsReads {
 		return false
 	}
+	if this.QuotaBytes != that.QuotaBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1495,6 +1522,9 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if p, q := this.AuditsReads, that.AuditsReads; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.QuotaBytes, that.QuotaBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1998,6 +2028,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.WitnessFailure != that.WitnessFailure {
 		return false
 	}
+	if this.IsReadLogFailing != that.IsReadLogFailing {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2405,6 +2438,18 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2b
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.IsReadLogFailing {
+		i--
+		if m.IsReadLogFailing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.MapEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapEpoch))
@@ -2908,6 +2953,26 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.OutgoingVoterIds) > 0 {
+		var pksize2 int
+		for _, num := range m.OutgoingVoterIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OutgoingVoterIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
+	}
 	if m.Repair != nil {
 		size, err := m.Repair.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2939,33 +3004,13 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x28
 	}
 	if len(m.HealthyVoterIds) > 0 {
-		var pksize2 int
-		for _, num := range m.HealthyVoterIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.HealthyVoterIds {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x22
-	}
-	if len(m.ReplicaIds) > 0 {
 		var pksize4 int
-		for _, num := range m.ReplicaIds {
+		for _, num := range m.HealthyVoterIds {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.ReplicaIds {
+		for _, num := range m.HealthyVoterIds {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -2975,6 +3020,26 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			j3++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
+		i--
+		dAtA[i] = 0x22
+	}
+	if len(m.ReplicaIds) > 0 {
+		var pksize6 int
+		for _, num := range m.ReplicaIds {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.ReplicaIds {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x1a
 	}
@@ -3187,6 +3252,13 @@ func (m *CreateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QuotaBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaBytes))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.AuditsReads {
 		i--
 		if m.AuditsReads {
@@ -3308,6 +3380,13 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QuotaBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuotaBytes))
+		i--
+		dAtA[i] = 0x2d
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.AuditsReads != nil {
 		i--
@@ -4293,6 +4372,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReadLogFailing {
+		i--
+		if m.IsReadLogFailing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.WitnessFailure) > 0 {
 		i -= len(m.WitnessFailure)
 		copy(dAtA[i:], m.WitnessFailure)
@@ -4841,6 +4932,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.MapEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MapEpoch))
 	}
+	if m.IsReadLogFailing {
+		n += 3
+	}
 	l = len(m.Zone)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5009,6 +5103,13 @@ func (m *GroupReport) SizeVT() (n int) {
 		l = m.Repair.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.OutgoingVoterIds) > 0 {
+		l = 0
+		for _, e := range m.OutgoingVoterIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	if m.RequestCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestCount))
 	}
@@ -5130,6 +5231,9 @@ func (m *CreateBucketRequest) SizeVT() (n int) {
 	if m.AuditsReads {
 		n += 3
 	}
+	if m.QuotaBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5183,6 +5287,9 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	}
 	if m.AuditsReads != nil {
 		n += 3
+	}
+	if m.QuotaBytes != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QuotaBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5556,6 +5663,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.WitnessFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsReadLogFailing {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6673,6 +6783,26 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadLogFailing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadLogFailing = bool(v != 0)
 		case 700:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
@@ -7800,6 +7930,82 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OutgoingVoterIds = append(m.OutgoingVoterIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.OutgoingVoterIds) == 0 {
+					m.OutgoingVoterIds = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OutgoingVoterIds = append(m.OutgoingVoterIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingVoterIds", wireType)
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestCount", wireType)
@@ -8730,6 +8936,25 @@ func (m *CreateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AuditsReads = bool(v != 0)
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			m.QuotaBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QuotaBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9111,6 +9336,26 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.AuditsReads = &b
+		case 730:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.QuotaBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11381,6 +11626,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WitnessFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 142:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReadLogFailing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReadLogFailing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

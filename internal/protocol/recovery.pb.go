@@ -128,7 +128,7 @@ func (x *GetCachedMapResponse) GetRevision() uint32 {
 	return 0
 }
 
-// BallotState is a witness's durable part in the agreement on recovered maps. See docs/recovery.md.
+// BallotState is a witness's durable part in the agreement on recovered maps. See docs/internals/recovery.md.
 type BallotState struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	GenesisId      uint64                 `protobuf:"fixed64,1,opt,name=genesis_id,json=genesisId,proto3" json:"genesis_id,omitempty"`

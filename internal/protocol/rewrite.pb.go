@@ -103,7 +103,7 @@ func (x *ReplaceStripe) GetMayDropLiveRanges() bool {
 }
 
 // StripeHeader describes a stripe that a rewrite has staged, and begins each of its fragments.
-// See docs/formats/stripe.md.
+// See docs/internals/formats/stripe.md.
 type StripeHeader struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	PackId              []byte                 `protobuf:"bytes,1,opt,name=pack_id,json=packId,proto3" json:"pack_id,omitempty"`

@@ -2,7 +2,7 @@ package protocol
 
 import "bytes"
 
-// Object layouts, the values of Settings.object_layout. See docs/formats/stripe.md.
+// Object layouts, the values of Settings.object_layout. See docs/internals/formats/stripe.md.
 const (
 	// ObjectLayout1 stores each stripe's bytes in plaintext. Clients of v0.4.0 read no other layout.
 	ObjectLayout1 uint32 = 1

@@ -837,9 +837,11 @@ type CountOrphansResponse struct {
 	// Stored fragments whose verdict is pending or dead.
 	OrphanFragmentCount uint64 `protobuf:"varint,2,opt,name=orphan_fragment_count,json=orphanFragmentCount,proto3" json:"orphan_fragment_count,omitempty"`
 	// Empty after the last page.
-	Cursor        []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The concatenated IDs of the orphans. Servers before v0.5.0 omit them.
+	OrphanFragmentIds []byte `protobuf:"bytes,4,opt,name=orphan_fragment_ids,json=orphanFragmentIds,proto3" json:"orphan_fragment_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CountOrphansResponse) Reset() {
@@ -889,6 +891,13 @@ func (x *CountOrphansResponse) GetOrphanFragmentCount() uint64 {
 func (x *CountOrphansResponse) GetCursor() []byte {
 	if x != nil {
 		return x.Cursor
+	}
+	return nil
+}
+
+func (x *CountOrphansResponse) GetOrphanFragmentIds() []byte {
+	if x != nil {
+		return x.OrphanFragmentIds
 	}
 	return nil
 }
@@ -1091,11 +1100,12 @@ const file_storage_proto_rawDesc = "" +
 	"\tis_staged\x18\x01 \x03(\bR\bisStaged\"F\n" +
 	"\x13CountOrphansRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\x89\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\"\xb9\x01\n" +
 	"\x14CountOrphansResponse\x12%\n" +
 	"\x0efragment_count\x18\x01 \x01(\x04R\rfragmentCount\x122\n" +
 	"\x15orphan_fragment_count\x18\x02 \x01(\x04R\x13orphanFragmentCount\x12\x16\n" +
-	"\x06cursor\x18\x03 \x01(\fR\x06cursor\"b\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12.\n" +
+	"\x13orphan_fragment_ids\x18\x04 \x01(\fR\x11orphanFragmentIds\"b\n" +
 	"\x14ListFragmentsRequest\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x19\n" +
 	"\bshard_id\x18\x02 \x01(\rR\ashardId\x12\x16\n" +

@@ -325,6 +325,11 @@ func (m *CountOrphansResponse) CloneVT() *CountOrphansResponse {
 		copy(tmpBytes, rhs)
 		r.Cursor = tmpBytes
 	}
+	if rhs := m.OrphanFragmentIds; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OrphanFragmentIds = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -762,6 +767,9 @@ func (this *CountOrphansResponse) EqualVT(that *CountOrphansResponse) bool {
 		return false
 	}
 	if string(this.Cursor) != string(that.Cursor) {
+		return false
+	}
+	if string(this.OrphanFragmentIds) != string(that.OrphanFragmentIds) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1617,6 +1625,13 @@ func (m *CountOrphansResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OrphanFragmentIds) > 0 {
+		i -= len(m.OrphanFragmentIds)
+		copy(dAtA[i:], m.OrphanFragmentIds)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OrphanFragmentIds)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if len(m.Cursor) > 0 {
 		i -= len(m.Cursor)
 		copy(dAtA[i:], m.Cursor)
@@ -2028,6 +2043,10 @@ func (m *CountOrphansResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OrphanFragmentCount))
 	}
 	l = len(m.Cursor)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.OrphanFragmentIds)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4000,6 +4019,40 @@ func (m *CountOrphansResponse) UnmarshalVT(dAtA []byte) error {
 			m.Cursor = append(m.Cursor[:0], dAtA[iNdEx:postIndex]...)
 			if m.Cursor == nil {
 				m.Cursor = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrphanFragmentIds", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OrphanFragmentIds = append(m.OrphanFragmentIds[:0], dAtA[iNdEx:postIndex]...)
+			if m.OrphanFragmentIds == nil {
+				m.OrphanFragmentIds = []byte{}
 			}
 			iNdEx = postIndex
 		default:

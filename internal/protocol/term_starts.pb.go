@@ -21,12 +21,14 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// SavedTermStarts answers MERGE_TERM_STARTS. Only a request without starts gets the first two fields.
+// SavedTermStarts answers MERGE_TERM_STARTS. Only a request without starts gets the first three fields.
 type SavedTermStarts struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Starts []*TermStart           `protobuf:"bytes,1,rep,name=starts,proto3" json:"starts,omitempty"`
 	// The server may have lost starts whose save it has acknowledged.
 	IsIncomplete bool `protobuf:"varint,4,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	// No transfer has completed the server's starts since its process started, so its directory may be an old copy.
+	MayBeOldCopy bool `protobuf:"varint,7,opt,name=may_be_old_copy,json=mayBeOldCopy,proto3" json:"may_be_old_copy,omitempty"`
 	// As in WitnessResponse. v0.4.0 sends neither.
 	NodeName      string      `protobuf:"bytes,5,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	Changes       *ClusterMap `protobuf:"bytes,6,opt,name=changes,proto3" json:"changes,omitempty"`
@@ -74,6 +76,13 @@ func (x *SavedTermStarts) GetStarts() []*TermStart {
 func (x *SavedTermStarts) GetIsIncomplete() bool {
 	if x != nil {
 		return x.IsIncomplete
+	}
+	return false
+}
+
+func (x *SavedTermStarts) GetMayBeOldCopy() bool {
+	if x != nil {
+		return x.MayBeOldCopy
 	}
 	return false
 }
@@ -159,10 +168,11 @@ var File_term_starts_proto protoreflect.FileDescriptor
 
 const file_term_starts_proto_rawDesc = "" +
 	"\n" +
-	"\x11term_starts.proto\x12\acpstore\x1a\x11cluster_map.proto\"\xae\x01\n" +
+	"\x11term_starts.proto\x12\acpstore\x1a\x11cluster_map.proto\"\xd5\x01\n" +
 	"\x0fSavedTermStarts\x12*\n" +
 	"\x06starts\x18\x01 \x03(\v2\x12.cpstore.TermStartR\x06starts\x12#\n" +
-	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\x12\x1b\n" +
+	"\ris_incomplete\x18\x04 \x01(\bR\fisIncomplete\x12%\n" +
+	"\x0fmay_be_old_copy\x18\a \x01(\bR\fmayBeOldCopy\x12\x1b\n" +
 	"\tnode_name\x18\x05 \x01(\tR\bnodeName\x12-\n" +
 	"\achanges\x18\x06 \x01(\v2\x13.cpstore.ClusterMapR\achanges\"\x89\x01\n" +
 	"\x0eTermStartIndex\x12\x1d\n" +

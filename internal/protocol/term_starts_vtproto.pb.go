@@ -26,6 +26,7 @@ func (m *SavedTermStarts) CloneVT() *SavedTermStarts {
 	}
 	r := new(SavedTermStarts)
 	r.IsIncomplete = m.IsIncomplete
+	r.MayBeOldCopy = m.MayBeOldCopy
 	r.NodeName = m.NodeName
 	r.Changes = m.Changes.CloneVT()
 	if rhs := m.Starts; rhs != nil {
@@ -105,6 +106,9 @@ func (this *SavedTermStarts) EqualVT(that *SavedTermStarts) bool {
 	if !this.Changes.EqualVT(that.Changes) {
 		return false
 	}
+	if this.MayBeOldCopy != that.MayBeOldCopy {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -181,6 +185,16 @@ func (m *SavedTermStarts) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeOldCopy {
+		i--
+		if m.MayBeOldCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Changes != nil {
 		size, err := m.Changes.MarshalToSizedBufferVT(dAtA[:i])
@@ -325,6 +339,9 @@ func (m *SavedTermStarts) SizeVT() (n int) {
 	if m.Changes != nil {
 		l = m.Changes.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MayBeOldCopy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -508,6 +525,26 @@ func (m *SavedTermStarts) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeOldCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeOldCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

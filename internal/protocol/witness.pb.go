@@ -216,8 +216,10 @@ type WitnessResponse struct {
 	// As in BallotState.
 	PromisedBallot uint64 `protobuf:"varint,7,opt,name=promised_ballot,json=promisedBallot,proto3" json:"promised_ballot,omitempty"`
 	DecidedBallot  uint64 `protobuf:"varint,8,opt,name=decided_ballot,json=decidedBallot,proto3" json:"decided_ballot,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in SavedTermStarts.
+	MayBeOldCopy  bool `protobuf:"varint,9,opt,name=may_be_old_copy,json=mayBeOldCopy,proto3" json:"may_be_old_copy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WitnessResponse) Reset() {
@@ -306,6 +308,13 @@ func (x *WitnessResponse) GetDecidedBallot() uint64 {
 	return 0
 }
 
+func (x *WitnessResponse) GetMayBeOldCopy() bool {
+	if x != nil {
+		return x.MayBeOldCopy
+	}
+	return false
+}
+
 // TermStartFile is a storage server's state file with the term starts of all shards.
 type TermStartFile struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +398,7 @@ const file_witness_proto_rawDesc = "" +
 	"\x0efirst_shard_id\x18\x05 \x01(\rR\ffirstShardId\x12%\n" +
 	"\x0edecided_ballot\x18\x06 \x01(\x04R\rdecidedBallot\x120\n" +
 	"\x14completed_node_names\x18\a \x03(\tR\x12completedNodeNames\x12\x1b\n" +
-	"\tnode_name\x18\b \x01(\tR\bnodeName\"\xe3\x02\n" +
+	"\tnode_name\x18\b \x01(\tR\bnodeName\"\x8a\x03\n" +
 	"\x0fWitnessResponse\x12\x1b\n" +
 	"\tnode_name\x18\x01 \x01(\tR\bnodeName\x12-\n" +
 	"\achanges\x18\x02 \x01(\v2\x13.cpstore.ClusterMapR\achanges\x12+\n" +
@@ -399,7 +408,8 @@ const file_witness_proto_rawDesc = "" +
 	"\rnext_shard_id\x18\x05 \x01(\rR\vnextShardId\x12-\n" +
 	"\x13has_all_term_starts\x18\x06 \x01(\bR\x10hasAllTermStarts\x12'\n" +
 	"\x0fpromised_ballot\x18\a \x01(\x04R\x0epromisedBallot\x12%\n" +
-	"\x0edecided_ballot\x18\b \x01(\x04R\rdecidedBallot\"|\n" +
+	"\x0edecided_ballot\x18\b \x01(\x04R\rdecidedBallot\x12%\n" +
+	"\x0fmay_be_old_copy\x18\t \x01(\bR\fmayBeOldCopy\"|\n" +
 	"\rTermStartFile\x12\x1d\n" +
 	"\n" +
 	"genesis_id\x18\x01 \x01(\x06R\tgenesisId\x12+\n" +

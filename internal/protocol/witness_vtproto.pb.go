@@ -91,6 +91,7 @@ func (m *WitnessResponse) CloneVT() *WitnessResponse {
 	r.HasAllTermStarts = m.HasAllTermStarts
 	r.PromisedBallot = m.PromisedBallot
 	r.DecidedBallot = m.DecidedBallot
+	r.MayBeOldCopy = m.MayBeOldCopy
 	if rhs := m.Counts; rhs != nil {
 		tmpContainer := make([]*StoreCount, len(rhs))
 		for k, v := range rhs {
@@ -299,6 +300,9 @@ func (this *WitnessResponse) EqualVT(that *WitnessResponse) bool {
 		return false
 	}
 	if this.DecidedBallot != that.DecidedBallot {
+		return false
+	}
+	if this.MayBeOldCopy != that.MayBeOldCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -527,6 +531,16 @@ func (m *WitnessResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MayBeOldCopy {
+		i--
+		if m.MayBeOldCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.DecidedBallot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecidedBallot))
@@ -761,6 +775,9 @@ func (m *WitnessResponse) SizeVT() (n int) {
 	}
 	if m.DecidedBallot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DecidedBallot))
+	}
+	if m.MayBeOldCopy {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1398,6 +1415,26 @@ func (m *WitnessResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeOldCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeOldCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,8 +21,8 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// MarkStripes updates the shard's set of concentrated stripes; see docs/zones.md. It needs Revision4, and fails with
-// STALE_MAP if the command's placement_epoch is below the shard's minimum.
+// MarkStripes updates the shard's set of concentrated stripes; see docs/operations/zones.md. It needs Revision4, and
+// fails with STALE_MAP if the command's placement_epoch is below the shard's minimum.
 type MarkStripes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Marks []*StripeMark          `protobuf:"bytes,1,rep,name=marks,proto3" json:"marks,omitempty"`

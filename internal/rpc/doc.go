@@ -1,6 +1,6 @@
 // Package rpc multiplexes authenticated calls over TCP or TLS connections. A frame holds a protobuf message and a
-// raw payload; docs/formats/wire.md specifies the format. The package never retries a call, and knows nothing about
-// leaders or the cluster map.
+// raw payload; docs/internals/formats/wire.md specifies the format. The package never retries a call, and knows nothing
+// about leaders or the cluster map.
 //
 // # Layers
 //

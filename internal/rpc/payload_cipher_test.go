@@ -139,7 +139,8 @@ func connectTLS(t *testing.T) (client, server *tls.Conn) {
 	return client, server
 }
 
-// TestSegmentsFollowTheSpecification opens them as docs/formats/wire.md says, without the constants of this package.
+// TestSegmentsFollowTheSpecification opens them as docs/internals/formats/wire.md says, without the constants of this
+// package.
 func TestSegmentsFollowTheSpecification(t *testing.T) {
 	client, server := connectTLS(t)
 	sealer := newPayloadCipher(client, clientPayloadLabel)

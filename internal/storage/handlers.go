@@ -2,7 +2,7 @@ package storage
 
 import (
 	"context"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
@@ -255,11 +255,14 @@ func (s *Server) countOrphans(
 	if err != nil {
 		return nil, err
 	}
-	var orphanCount atomic.Uint64
+	var mutex sync.Mutex
+	var orphanIDs []protocol.FragmentID
 	err = fetchVerdicts(ctx, s.options.Router, request.DiskId, d.store.ID(), ids, func(answers []answer) {
+		mutex.Lock()
+		defer mutex.Unlock()
 		for _, a := range answers {
 			if a.verdict != protocol.Verdict_VERDICT_KEEP {
-				orphanCount.Add(1)
+				orphanIDs = append(orphanIDs, a.id)
 			}
 		}
 	})
@@ -267,6 +270,7 @@ func (s *Server) countOrphans(
 		return nil, err
 	}
 	return &protocol.CountOrphansResponse{
-		FragmentCount: uint64(len(ids)), OrphanFragmentCount: orphanCount.Load(), Cursor: cursor,
+		FragmentCount: uint64(len(ids)), OrphanFragmentCount: uint64(len(orphanIDs)), Cursor: cursor,
+		OrphanFragmentIds: protocol.EncodeFragmentIDs(orphanIDs),
 	}, nil
 }

@@ -52,6 +52,7 @@ type registrar struct {
 }
 
 func (r *registrar) run(ctx context.Context) {
+	r.waitForDisksOfNewNode(ctx)
 	for ctx.Err() == nil {
 		listing := r.server.listSlotStates()
 		epoch, err := r.registerSlots(ctx, listing)
@@ -65,6 +66,19 @@ func (r *registrar) run(ctx context.Context) {
 			r.server.options.Logger.Error("cannot register with the cluster", "error", err)
 			_ = async.Sleep(ctx, registrationRetryDelay)
 		}
+	}
+}
+
+// waitForDisksOfNewNode delays the first registration of a node that the map may lack, for up to maxReadinessDelay.
+// Only an open disk shows whether the node has fragments of a cluster whose metadata is lost.
+func (r *registrar) waitForDisksOfNewNode(ctx context.Context) {
+	s := r.server
+	view := s.options.Router.View()
+	if (view != nil) && (view.NodeByName(s.options.Node.Name) != nil) {
+		return
+	}
+	for _, slot := range s.getSlots() {
+		_ = async.WaitForSignal(ctx, slot.firstAttemptDone, maxReadinessDelay-time.Since(s.startTime))
 	}
 }
 

@@ -112,6 +112,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [Publishers of different directories at one path left a write-once prefix unusable](same-path-publishers-block-prefix.md)
 - [A second publisher of a nested directory released the first one's claim](second-publisher-releases-live-claim.md)
 - [`Publish` with `Until` reported a refusal after it had committed](until-forgets-unanswered-commit.md)
+- [A publish waited for the quota that its own removed files held](obsolete-members-fill-quota.md)
 
 ## The run check and removal of runs
 
@@ -212,6 +213,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Recovery from a lost majority
 
+- [`recover` kept refusing after a silent witness had returned](recover-refuses-after-witness-returns.md)
 - [The map of a failed `recover` later replaced the live map](abandoned-recover-reverts-map.md)
 - [An aborted write appeared after a recovery](aborted-write-appears.md)
 - [An adoption preferred a stripe of an omitted history, and lost a live file](adoption-prefers-omitted-history.md)
@@ -234,6 +236,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [With one replica, a returning server's later commits were deleted](single-replica-commits-deleted.md)
 - [A survivor waited for storage servers that had been drained](survivor-waits-for-drained-servers.md)
 - [An unreadable map was replaced by that of a cluster that had formed again](unreadable-map-adopts-other-genesis.md)
+- [A storage server with a slow disk joined a cluster that had formed again](slow-disk-joins-empty-cluster.md)
 
 ## Backup
 
@@ -304,6 +307,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [The spelling of a rack or machine cannot be corrected](respelled-rack-is-refused.md)
 - [The rolling restart's load was refused on shared cores](rolling-restart-refused-without-cpu.md)
 - [A status page whose URL had a fragment never reloaded](status-page-never-reloads.md)
+- [Status overstated the tolerance, and missed a failing record of reads](status-overstates-tolerance.md)
 - [The status page showed wrong figures and conditions](status-page-wrong-figures.md)
 - [A server that only sent heartbeats counted as up](unreachable-server-counts-as-up.md)
 
@@ -323,6 +327,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A replaced disk took the node's state directory with it](replaced-disk-loses-state-directory.md)
 - [Under sustained writes, the scrubber never returned to old data](scrub-never-wraps.md)
 - [A second loss of flash took the hard disks offline](second-flash-failure.md)
+- [A slow server made puts exceed the limit on provisional disks](slow-server-exceeds-provisional-limit.md)
 - [A metadata disk on which each sync took 15 s was never replaced](stalling-disk-is-never-replaced.md)
 - [A transient read error during recovery destroyed intact data](transient-read-error-destroys-data.md)
 - [A transient read error of a summary destroyed intact fragments](transient-summary-error-destroys-fragments.md)
@@ -353,12 +358,15 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 ## Keys, grants and the audit log
 
 - [A crash lost the audit records of acknowledged deletes](audit-log-loses-deletes.md)
+- [The audit log recorded changes that never committed](fence-logs-uncommitted-changes.md)
 - [Stopping a server with a full audit disk lost records of served reads](stop-loses-read-records.md)
 - [One full audit disk made a third of an audited bucket unreadable](full-audit-disk-stops-reads.md)
 - [A key without a grant could try to watch or delete an audited bucket without a record](refusal-without-grant-unrecorded.md)
 - [A create grant changed another key's upload](create-grant-alters-foreign-upload.md)
 - [An administrator's completion got the 403 of another key](create-grant-refusal-replayed-to-admin.md)
 - [CRLF line ends accumulated in certificates](crlf-breaks-certificates.md)
+- [A storage server that restarted without the control group refused derived keys](derived-key-needs-control-group.md)
+- [A derived key with many grants exhausted the metadata servers' CPU](derived-key-check-is-quadratic.md)
 - [A form's field forged the audited address](form-field-forges-audit-address.md)
 - [One IPv6 host made a gateway close every new connection](ipv6-host-locks-out-gateway.md)
 - [A key whose secret was not printed stayed active](key-create-leaves-unprinted-key.md)
@@ -438,6 +446,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 ## Connections and overload
 
+- [A nearly full bucket slowed the other buckets of its gateway](quota-wait-shrinks-windows.md)
 - [Behind a TCP load balancer, one client closed the connections of others](balancer-shares-anonymous-budget.md)
 - [A put waited 5 s for a paused server after its hedge had failed](failed-hedge-stalls-put.md)
 - [Idle clients crashed all metadata servers at the descriptor limit](connections-crash-metadata-servers.md)
@@ -472,7 +481,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 
 - [A key of an S3 target went back to an older version](mirror-rewrite-keeps-etag.md)
 - [A sweep deleted a current copy in MinIO](mirror-sweep-deletes-newer-copy.md)
-- [A delayed overwrite broke a run in an S3 store (open; now repaired by a comparison)](mirror-late-overwrite-breaks-run.md)
+- [A delayed overwrite broke a run in an S3 store](mirror-late-overwrite-breaks-run.md)
 - [A late batch erased the conflict or failure of a key](mirror-late-batch-erases-failure.md)
 - [The manual's failover left a permanent conflict](mirror-failover-leaves-conflict.md)
 
@@ -493,6 +502,7 @@ List a new entry under the mechanism that failed. [Smaller bugs](../bugs.md), fo
 - [A test of full metadata disks raced with a compaction](full-disk-test-races-compaction.md)
 - [The history IDs masked the mutant for appends](history-ids-mask-append-mutant.md)
 - [`sync.Once` around a request hung simulated tests](once-stops-simulated-time.md)
+- [The orphan check took a rebalance for a leak](orphan-check-counts-rebalancing.md)
 - [The test of a busy Raft link's packets was flaky](packet-count-test.md)
 - [`TestRandomFaults` read a removed replica](raft-test-reads-removed-replica.md)
 - [The shard's model test fails for rare seeds](shard-model-fails-for-rare-seeds.md)

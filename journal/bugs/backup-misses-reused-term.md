@@ -10,7 +10,7 @@ A model found it by reading [the fix for spliced histories](backup-splices-histo
 
 **Cause.** Nothing that outlasts the log identified a history. The checksum of an entry does while the log has it, because shard commands carry the leader's time.
 
-**Fix.** From revision 3 on, a leader appends a random ID before its first proposal, and the replicas keep the resulting [history IDs](../../docs/formats/raft.md#history-ids).
+**Fix.** From revision 3 on, a leader appends a random ID before its first proposal, and the replicas keep the resulting [history IDs](../../docs/internals/formats/raft.md#history-ids).
 The backup compares the one at its copy's index, also after a truncation, and once more before a snapshot replaces the copy.
 A checksum chained over all entries was rejected: replicas that are upgraded at different times have no common start for it, and it says nothing about a truncated index.
 

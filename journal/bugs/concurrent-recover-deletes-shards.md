@@ -7,7 +7,7 @@ then installed a map that lacked the new generations. All three metadata servers
 the coordinator's wall clock chose the winner. Three other bugs have this cause: [a split map](concurrent-recover-splits-map.md),
 [an abandoned map](abandoned-recover-reverts-map.md), and [one from a fast clock](failed-recover-with-fast-clock.md).
 
-**Fix.** The witnesses agree on each recovered map by Paxos, in package `ballot`; [the manual](../../docs/recovery.md#ballots) has the rules.
+**Fix.** The witnesses agree on each recovered map by Paxos, in package `ballot`; [the manual](../../docs/internals/recovery.md#ballots) has the rules.
 The control group also skips the assignment of a shard whose record, or that of one of its servers, has changed since the survey began.
 
 ## Safety argument

@@ -7,7 +7,7 @@ Found by the tester of the metadata service, a model.
 **Cause.** No limit on connections or cached files depended on `RLIMIT_NOFILE`. On a storage server, the same error in an
 index takes the disk offline.
 
-**Fix.** A node [divides its limit](../../docs/operations.md#file-descriptors) among clients, handshakes, the HTTP port and
+**Fix.** A node [divides its limit](../../docs/operations/deploy.md#file-descriptors) among clients, handshakes, the HTTP port and
 its file caches. The Raft log kept one reader for each segment that a lagging replica had needed; it now keeps 32. Since the
 limit on clients can now be low, it has the gateway's reserve for keys that hold little. Connections of nodes have no share:
 refusing them would split the cluster, and its size bounds them.

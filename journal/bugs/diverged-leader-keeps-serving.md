@@ -6,7 +6,7 @@ had reported the divergence, that leader still answered 404 for the key, and acc
 Followers compared their checksums with the leader's only, and recorded a difference. Nobody learned which side was wrong.
 
 From revision 3 on, all replicas exchange their checksums, and one that differs from an agreeing quorum
-[resigns for good](../../docs/formats/raft.md#the-minority). That also keeps a diverged follower from becoming the leader. Discarding its
+[resigns for good](../../docs/internals/formats/raft.md#the-minority). That also keeps a diverged follower from becoming the leader. Discarding its
 state was rejected: two replicas can share an error through a snapshot.
 
 ## Safety argument

@@ -11,7 +11,7 @@ between the fence and the activation.
 
 **Safety argument.** The wait starts once a majority of the storage servers and every metadata server that answers have the map. A poll that starts later reaches
 one of them, so it renews nothing until the replicas are fenced. The lease counts from the start of its poll, so an earlier one ends before the activation. The lease only
-adds refusals, and outside a recovery no answer depends on it. [Recovery](../../docs/recovery.md#why-it-is-safe) lists what it does not cover.
+adds refusals, and outside a recovery no answer depends on it. [Recovery](../../docs/internals/recovery.md#why-it-is-safe) lists what it does not cover.
 
 **Cost.** One request a second between each pair of metadata servers. Nothing is served while a metadata server and more than half of the storage servers are silent.
 `recover` waits once for the control group and once for the shards.

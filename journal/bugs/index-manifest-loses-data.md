@@ -43,7 +43,7 @@ Independently, the store no longer trusts derived state when it returns space (`
 
 Limits: step 5 misses a record whose header is unreadable in a segment without a summary. A database that v0.3.0 opened with this
 damage, and has since written past its old sequence numbers, passes the open; the checks above and the
-[state comparison](../../docs/formats/raft.md#state-comparison) remain for it.
+[state comparison](../../docs/internals/formats/raft.md#state-comparison) remain for it.
 
 ## Cost
 

@@ -24,3 +24,7 @@ v0.4.0, but `status` and `recover` need that map.
 It is then a new cluster in every respect. Refusing it despite a bucket was tried, and blocked the deletion of that bucket, which `recover` requires.
 
 Tests: `TestRemainderOfEmptyClusterServesNoMap`, `TestNewClientGetsNoAnswerFromEmptyCluster`, `TestClientWaitsForTheFirstStorageServer`.
+
+**A client that waited kept the empty cluster's genesis.** It did not use that map, but had installed it, so the restored cluster refused it: `publish --until` retried with "formed twice" for ever.
+A client's router now installs no first map that is not in use. Its genesis still changes once, from 0, so [that argument](gateway-uses-empty-cluster.md#safety-argument) holds.
+The first version of this fix refreshed without a pause, since the refusal follows a successful call. Test: `TestPublishThatStartsOnAnEmptyClusterContinuesAfterTheRecovery`.

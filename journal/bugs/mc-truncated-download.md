@@ -11,6 +11,6 @@ Found by the tester of the S3 gateway, a model. mc cuts a whole GET to the size 
 | `mc mirror` | HEAD and listings of the prefix; an overwrite; GET | 412 |
 | `mc mirror` with nothing to copy, and after the overwrite `mc get` | HEAD and listings of the prefix; an overwrite; GET | 200 |
 
-A refusal would hit reads that start after the overwrite. [The manual](../../docs/s3.md#reads-with-several-requests) names the case.
+A refusal would hit reads that start after the overwrite. [The manual](../../docs/reference/s3-consistency.md#the-range-guard) names the case.
 
 **Tests.** The known issue `s3/mc_truncated_download`.

@@ -7,8 +7,7 @@ had committed the manifest. The run then had B, and each later mirror reported a
 
 **Fix.** A replacement may write the size and the checksum that each manifest above it lists. That cannot break a run. So the next comparison of the key repairs it.
 
-**Open.** The run is broken until then. If B was immutable, its copy stays a conflict. To prevent both, the manifest's writer would have to abort the uploads of each file, or require a copy of its current version.
+That left the run broken meanwhile, and for good if B was immutable. So the manifest's writer now also aborts the uploads of each file whose copy is not of the source's current version.
+[The journal](../mirror.md#uploads-as-the-intents-of-s3) has the argument and the cost.
 
-**Cost.** No request.
-
-**Tests.** `TestComparisonRepairsRunAfterLateOverwrite` fails without the fix. `TestKnownIssueLateOverwriteChangesFileOfRun` shows what remains.
+**Tests.** `TestLateOverwriteChangesNoFileOfRun`, `TestManifestFollowsNoOverwriteThatPrecedesItsAbort` and `TestComparisonRepairsFileOfRun`.

@@ -7,7 +7,7 @@ returns and suspends nothing. The shard lacks an acknowledged put of either hist
 
 **Cause.** Raft and the check for lost commits take equal terms at an index as proof of equal logs.
 
-**Fix.** From revision 3 on, every message carries the sender's [history ID](../../docs/formats/raft.md#history-ids), which each replica now also computes for its unapplied entries.
+**Fix.** From revision 3 on, every message carries the sender's [history ID](../../docs/internals/formats/raft.md#history-ids), which each replica now also computes for its unapplied entries.
 A message or snapshot that contradicts the receiver's log never reaches Raft. The leader then commits an empty entry, and tells the other replica that it is the holder.
 That one suspends the group, as for other lost commits. A configuration change now also follows an ID, and a follower confirms no read for a second leader of its term.
 

@@ -4,7 +4,7 @@
 
 **Cause.** No server refused anything in the reproductions. The test is an open loop of 300 operations a second, and its processes need about half a core,
 or 0.8 during the restarts. With less, the client's queue keeps growing for over 3 s, and its limiter returns `ErrOverloaded`, as
-[documented](../../docs/overload.md#the-queue-bound). The slow operations spent milliseconds in the servers' queues and handlers, and seconds in transit,
+[documented](../../docs/internals/admission.md#the-queue-bound). The slow operations spent milliseconds in the servers' queues and handlers, and seconds in transit,
 while the client's threads waited over 8 times as long for a processor as they ran.
 
 All runs used `taskset` on 2 cores of a loaded machine. A busy loop in its own scheduler autogroup has the weight of the whole test.

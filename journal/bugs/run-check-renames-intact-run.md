@@ -11,7 +11,7 @@
   - A long key gets a name that is no longer than `manifest.json`.
 - **Safety argument.** A recovery separates a file from its manifest in three ways. If it lost the file's put, the published version is not retained. If it lost the file's
   undelete, that version was retired before the manifest's undelete. Otherwise it lost the manifest's delete or overwrite. That shows if a fenced deleter has removed the file,
-  which its marker records, or if the key was written again. After unfenced deletes alone it [does not show](run-check-keeps-manifest-above-other-run.md#still-open).
+  which its marker records, or if the key was written again. After unfenced deletes alone it [does not show](run-check-keeps-manifest-above-other-run.md).
   A wrong clock can only rename a manifest, or keep an undeleted one whose run downloads. No write bypasses a tombstone any more.
 - **Rejected.** To count every retained file revives the manifest of a removed run, whose files then expire. To compare the manifest's versions with the lost
   range of the log misjudges copies, whose versions belong to other shards.

@@ -19,7 +19,7 @@ So `short_rollback_loses_commits` in `test/known` still fails. It also expects t
 
 ## Fix
 
-A returning replica [finds the contradiction and suspends its group](../../docs/formats/raft.md#lost-commits). `status` names it, and `recover` continues from it.
+A returning replica [finds the contradiction and suspends its group](../../docs/internals/formats/raft.md#lost-commits). `status` names it, and `recover` continues from it.
 While a replica is down, the others record their commit index at the next tick, since a shard's last commit would otherwise leave no evidence.
 
 ## Safety argument

@@ -4,7 +4,7 @@ Found by the tester of the S3 gateway, a model. A poller missed an overwrite in 
 
 **Cause.** The date has whole seconds, and a promoted version keeps its time.
 
-**Fix.** From revision 3, a version records an [upper bound](../../docs/formats/shard.md#earlier-contents) of the dates of the key's other
+**Fix.** From revision 3, a version records an [upper bound](../../docs/internals/formats/shard.md#earlier-contents) of the dates of the key's other
 contents. A date up to that bound gets 200. For an absent key the bound is the newest time of any version that the shard has removed.
 
 **Safety.** The bound is at least the time and the bound of the replaced version, so by induction it covers all earlier versions. It is

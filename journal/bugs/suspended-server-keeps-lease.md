@@ -11,7 +11,7 @@ suspended during `recover` could serve old versions, and acknowledge puts that a
 
 **Cost.** One more clock reading per request. After a forward step of over 4 s, a server refuses requests until its next poll, for up to 1 s. Clients retry them.
 
-**Limit.** A hypervisor can pause all of a guest's clocks. Only a poll of the witnesses for each request would cover that.
+**Limit.** A hypervisor can pause all of a guest's clocks. `TestKnownIssuePausedClocksKeepGenerationLease` shows the result, and [the review of the known issues](../known-issues.md#a-pause-of-all-clocks) has the options.
 
 **Test.** `TestGenerationLeaseEndsDuringSuspension`.
 

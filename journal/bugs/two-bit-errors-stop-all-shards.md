@@ -10,7 +10,7 @@ met the second error, and that server did the same.
 
 ## Fix
 
-A damaged table now costs only the replicas whose rows cannot be read ([design](../../docs/formats/raft.md#damaged-tables)). The others
+A damaged table now costs only the replicas whose rows cannot be read ([design](../../docs/internals/formats/raft.md#damaged-tables)). The others
 are copied to a new database. Excising the damaged ranges in place was rejected: an excision reads the neighbouring blocks, and a
 block that no scan visits would still fail a later compaction.
 

@@ -7,7 +7,7 @@ Found by the tester of the command line, a model. After `rm runs/42 --recursive`
 **Fix.** It calls `UndeleteWithRunCheck`, which refuses unless every listed file is current. The command exits with 4 and prints the recursive one.
 `Undelete` in Go, S3 requests and the delete of a marker by its version ID still disregard runs.
 
-**Safety.** The call is a [committer](../../docs/formats/manifest.md#commit-and-removal): it opens the intent, renews each file, and commits on that intent.
+**Safety.** The call is a [committer](../../docs/internals/formats/manifest.md#commit-and-removal): it opens the intent, renews each file, and commits on that intent.
 The write names the version that was read. A write ID with a recorded outcome skips the check, since its repetition changes nothing.
 
 **Cost.** An undelete of a `manifest.json` needs a read grant, and a lookup and a renewal per file. A refusal leaves its intent to time out, which delays

@@ -28,3 +28,7 @@ watcher reports only what v0.4.0 did. That includes an incomplete copy whose ver
 | 0.48, 0.20, 0.25 | 3.11, 2.23, 2.44 | 0.31, 0.38, 0.16 |
 
 **Tests.** `TestWatchOfRunsReportsRunsFromBeforeTheUpgrade` and `TestWatchOfRunsWarnsOfAnImmutableManifestWithoutFiles` fail without the fix.
+
+**Narrowed.** One chance match among 100 files made an immutable copy a run, although the other 99 versions contradicted it. The matches must now also outnumber the stored files with other versions.
+The sample ends at a lead of eight, so an earlier run takes eight lookups instead of one. A published run is now checked like a copy if half of its sample has been restored or rewritten; it stays pending, with a warning if it is immutable, only if it has also lost a file.
+`TestWatchOfRunsReportsNoEarlierCopyWhoseVersionsOftenDiffer` shows the change. What remains has the same stored state as a published run that has lost a file.

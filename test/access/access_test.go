@@ -119,10 +119,7 @@ func (f *fixture) requireCode(expected protocol.Code, err error) {
 	require.NotContains(f, err.Error(), f.user.Secret)
 }
 
-// newHTTPGetter returns a function that sends GET requests over persistent connections, and returns their status.
-func (f *fixture) newHTTPGetter(
-	authenticate func(*http.Request, rpc.Credential),
-) func(target string, credential rpc.Credential) int {
+func (f *fixture) newHTTPTransport() (_ *http.Transport, scheme string) {
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return f.clientConfig.Dial(ctx, address)
@@ -130,10 +127,18 @@ func (f *fixture) newHTTPGetter(
 		TLSClientConfig: f.tlsConfig,
 	}
 	f.Cleanup(transport.CloseIdleConnections)
-	scheme := "http://"
+	scheme = "http://"
 	if f.tlsConfig != nil {
 		scheme = "https://"
 	}
+	return transport, scheme
+}
+
+// newHTTPGetter returns a function that sends GET requests over persistent connections, and returns their status.
+func (f *fixture) newHTTPGetter(
+	authenticate func(*http.Request, rpc.Credential),
+) func(target string, credential rpc.Credential) int {
+	transport, scheme := f.newHTTPTransport()
 	return func(target string, credential rpc.Credential) int {
 		request, err := http.NewRequest(http.MethodGet, scheme+target, nil)
 		require.NoError(f, err)

@@ -269,6 +269,17 @@ func TestReadsContinueWhileOneServersLogFails(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.NotSame(f, leader, f.cluster.GetLeader(f.getShardID("key")))
+
+		status, err := f.cluster.GetStatus()
+		require.NoError(f, err)
+		require.Equal(f, admin.LevelDegraded, status.Verdict.Level)
+		require.Regexp(f, "audit_log_directory.*: "+leader.Config.Name+"$", status.Verdict.Warnings[0])
+		require.Regexp(f, leader.Config.Name+".* record of reads", status.ListProblems())
+		leader.GetFileSystem().SetFaultHook(nil)
+		time.Sleep(5 * time.Second)
+		status, err = f.cluster.GetStatus()
+		require.NoError(f, err)
+		require.Empty(f, status.Verdict.Warnings)
 	})
 }
 

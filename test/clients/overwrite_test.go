@@ -74,7 +74,7 @@ type transfer struct {
 	script string
 	// outputKey is set if the output is an object.
 	outputKey string
-	// sendsIfMatch is what docs/s3.md says of the tool's ranges.
+	// sendsIfMatch is what docs/reference/s3.md says of the tool's ranges.
 	sendsIfMatch bool
 	// generateVersion returns a content and the output for it. By default both are the same random bytes.
 	generateVersion func(f *fixture, index int) (content, output []byte)

@@ -1,4 +1,4 @@
-// Package compatibility opens the data directories that each release has written; see docs/formats.md.
+// Package compatibility opens the data directories that each release has written; see docs/internals/formats.md.
 package compatibility
 
 import (
@@ -24,7 +24,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
-// The released fixtures depend on these constants, on phase, on startCluster and on generateContent.
+// The released fixtures depend on these constants, on phase, on startCluster, on generateContent and on
+// createRunDirectory.
 const (
 	expectationsDirectory = "expectations"
 	expectationsPath      = "/phases.json"
@@ -36,7 +37,7 @@ const (
 
 var fixtureName = flag.String("write-fixture", "", "write testdata/`RELEASE`.tar.gz")
 
-// phase is what a fixture must hold in two buckets.
+// phase is what a fixture must hold in its buckets.
 type phase struct {
 	Bucket, WriteOnceBucket string
 	Objects                 []object
@@ -45,6 +46,8 @@ type phase struct {
 	OpenUploadID         string
 	// FailedWriteID has the outcome precondition_failed for deletedKey.
 	FailedWriteID client.WriteID
+	// Runs is nil before v0.5.0.
+	Runs *runBucket
 }
 
 type object struct {
@@ -98,7 +101,7 @@ func createArchive(t *testing.T) (archive []byte) {
 func TestCurrentVersionOpensItsOwnFixture(t *testing.T) {
 	archive := createArchive(t)
 	// Half of it is ciphertext, which does not compress.
-	require.Less(t, len(archive), 2<<20)
+	require.Less(t, len(archive), 3<<20)
 	synctest.Test(t, func(t *testing.T) { verifyFixture(t, archive) })
 	if *fixtureName != "" {
 		require.NoError(t, os.MkdirAll("testdata", 0o755))
@@ -142,6 +145,10 @@ func verifyFixture(t *testing.T, archive []byte) {
 	for _, expected := range phases {
 		verifyPhase(t, cluster, expected)
 		objectCount += len(expected.Objects) + 1
+		if expected.Runs != nil {
+			verifyRunBucket(t, cluster, expected.Runs)
+			objectCount += 2 * runObjectCount
+		}
 	}
 
 	// The garbage of the unflushed phase is reclaimed, and nothing else.

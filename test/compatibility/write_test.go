@@ -85,6 +85,7 @@ func writePhase(t *testing.T, cluster *simcluster.Cluster, name string) phase {
 	_, err = w.store.Put(ctx, w.Bucket, deletedKey, bytes.NewReader([]byte("refused")), options)
 	require.Error(t, err)
 
+	w.Runs = writeRunBucket(t, w.store, name+"-runs")
 	w.recordObject(w.WriteOnceBucket, "final")
 	for entry, err := range w.store.List(ctx, w.Bucket, client.ListOptions{}) {
 		require.NoError(t, err)

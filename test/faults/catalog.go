@@ -14,6 +14,9 @@ import (
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 
+// hiddenSuccessorKind is not among the default kinds, whose list decides the faults of each seed.
+const hiddenSuccessorKind = "hidden-successor"
+
 // plansByKind holds every kind of fault.
 var plansByKind = map[string]func(*fault){
 	"kill":                func(f *fault) { f.planStop(f.pickTargets(diskRoles...), (*host).stopServer) },
@@ -31,6 +34,7 @@ var plansByKind = map[string]func(*fault){
 	"storage-partition":   func(f *fault) { f.planRolePartition(config.RoleStorage) },
 	"isolate-leader":      (*fault).planLeaderIsolation,
 	"depose-leader":       (*fault).planLeaderDeposition,
+	hiddenSuccessorKind:   (*fault).planHiddenSuccessor,
 	"delay":               (*fault).planDelay,
 	"packet-loss":         (*fault).planPacketLoss,
 	"duplicate":           (*fault).planDuplicates,
@@ -186,6 +190,25 @@ func (f *fault) planLeaderDeposition() {
 		time.Sleep(electionDuration)
 		f.workload.StartBurst(10 * burstCallCount)
 		time.Sleep(electionDuration)
+		return err
+	}
+}
+
+// planHiddenSuccessor is planLeaderDeposition while half of the clients receive nothing from the other metadata
+// servers. Those clients miss the successors' announcements, and keep sending their lookups to the deposed leader.
+func (f *fault) planHiddenSuccessor() {
+	// The block begins just before the election, so that the clients still consider the followers responsive.
+	const blockDelay, burstDelay = 300 * time.Millisecond, 250 * time.Millisecond
+	leader := f.pickHosts(config.RoleMetadata, 1)
+	peers := slices.DeleteFunc(f.listHosts(config.RoleMetadata), func(peer *host) bool { return peer == leader[0] })
+	clients := f.pickHosts(roleClient, len(f.listHosts(roleClient))/2)
+	f.inject = func() error {
+		err := f.addTwoWayRules(leader, peers, func(rule *netfault.Rule) { rule.Batches.LossProbability = 1 })
+		time.Sleep(blockDelay)
+		err = errors.Join(err, f.addLinkRules(clients, peers, blockReceive))
+		time.Sleep(burstDelay)
+		f.workload.StartBurst(10 * burstCallCount)
+		time.Sleep(blockDelay + burstDelay)
 		return err
 	}
 }

@@ -21,6 +21,8 @@ func (f *fault) changeFiles(target *host, change func(filesystem.FS) error) erro
 		defer target.machine.setPaused(false)
 		// A simulated pause stops no timer, but none expires in the same random nanosecond as this one.
 		time.Sleep(drawLogUniform(f.random, time.Millisecond, 10*time.Millisecond))
+		// A batch that is being written may go to a file that change replaces.
+		defer target.updateReadLog(func(m *auditedMachine) { m.excuseUnsyncedReads(time.Now()) })
 		return change(target.machine.getFileSystem())
 	})
 }

@@ -55,6 +55,9 @@ func (n *nemesis) hasCorruptedHost() bool {
 // markDamaged requires mayDamage(target).
 func (f *fault) markDamaged(target *host, isCorrupting bool) {
 	target.wasEverDamaged = true
+	if isCorrupting {
+		target.updateReadLog((*auditedMachine).prepareCorruption)
+	}
 	target.updateState(func() {
 		target.damageTime = time.Now()
 		target.isCorrupted = target.isCorrupted || isCorrupting

@@ -72,6 +72,7 @@ func requireNoViolation(t *testing.T, report Report) {
 }
 
 func TestSimulatedCluster(t *testing.T) {
+	t.Parallel()
 	count := *seedCount
 	if testing.Short() {
 		count = 1
@@ -96,11 +97,7 @@ func runShortSimulation(t *testing.T, seed uint64) {
 
 func TestTieredCluster(t *testing.T) {
 	t.Parallel()
-	var options Options
-	for !options.getTopology().hasFlash {
-		options.Seed++
-	}
-	synctest.Test(t, func(t *testing.T) { runSimulation(t, options.Seed) })
+	synctest.Test(t, func(t *testing.T) { runSimulation(t, findTieredSeed(0)) })
 }
 
 func TestSimulatedRecovery(t *testing.T) {
@@ -122,6 +119,7 @@ func TestSimulatedRewrites(t *testing.T) {
 		report := simulateFaults(t, options, shortLease)
 		require.Positive(t, report.Counts["coding changed"])
 		require.Positive(t, report.Counts["file read after its neighbours' deletes"])
+		require.Positive(t, report.Counts["put refused by a quota"])
 	})
 }
 
@@ -167,6 +165,9 @@ func runSimulation(t *testing.T, seed uint64) {
 	report := simulateFaults(t, options, lease)
 	if (options.Duration >= time.Minute) && (len(report.Violations) == 0) {
 		require.Positive(t, report.Counts[workload.PackedRunEvent])
+	}
+	if (options.Duration >= 5*time.Minute) && (len(report.Violations) == 0) {
+		require.Positive(t, report.Counts[workload.ExpiredKeyEvent])
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/filesystem"
 	"github.com/curlew-genomics/cpstore/internal/config"
 	"github.com/curlew-genomics/cpstore/test/faults/netfault"
+	"github.com/curlew-genomics/cpstore/test/history"
 )
 
 const roleClient = "client"
@@ -51,6 +52,10 @@ type host struct {
 }
 
 func newHost(server config.Server, controlled machine, setRules func(rules) error) *host {
+	if server.Role == config.RoleMetadata {
+		controlled = &auditedMachine{machine: controlled, recordsByID: map[string]history.ReadRecord{}}
+		setRules = controlled.setRules
+	}
 	return &host{Server: server, machine: controlled, setRules: setRules, turn: make(chan struct{}, 1)}
 }
 
@@ -152,6 +157,7 @@ func setPaused(servers []*host, isPaused bool) (err error) {
 
 // emptyDirectory replaces a directory of the stopped server with an empty one.
 func (h *host) emptyDirectory(path string) error {
+	h.updateReadLog((*auditedMachine).endCorruption)
 	fileSystem := h.machine.getFileSystem()
 	err := fileSystem.RemoveAll(path)
 	if err != nil {

@@ -118,6 +118,9 @@ func runWithFaults(
 	if !skipsFinalChecks {
 		n.finishRun()
 	}
+	if options.auditsReads() {
+		n.checkReadAudit()
+	}
 	if hasRecovery {
 		n.runRecoveries(ctx, recoveryDuration)
 	}
@@ -172,7 +175,7 @@ func (n *nemesis) startWorkload(ctx context.Context, options Options) (err error
 		S3Endpoints: listEndpoints(n.cluster.newClientConfig("admin"), gatewayAddresses),
 		WorkerCount: options.WorkerCount, ThinkTime: options.ThinkTime, ColdGroupCount: 4 * options.WorkerCount,
 		MayBeUnreadable: n.mayBeUnreadable, MayHaveDrainedDisk: n.mayHaveDrainedDisk,
-		OutputDirectory: options.Directory,
+		OutputDirectory: options.Directory, AuditsReads: options.auditsReads(),
 	})
 	return err
 }

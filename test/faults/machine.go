@@ -1,5 +1,5 @@
 // Package faults runs the workload against a cluster while it injects faults, and then
-// checks that the cluster heals and frees its space. docs/testing.md describes it.
+// checks that the cluster heals and frees its space. docs/internals/fault-harness.md describes it.
 package faults
 
 import (
@@ -33,6 +33,8 @@ type machine interface {
 	saveDisk() error
 	restoreDisk() error
 	getFileSystem() filesystem.FS
+	// getMaxSyncDuration bounds two syncs of a log without a fault, with the waits for a CPU.
+	getMaxSyncDuration() time.Duration
 	measureBytes() (int64, error)
 	// listSteps returns the names that netfault.NewLinks has reported in all runs of the server.
 	// It may overlap any call.

@@ -37,6 +37,8 @@ func (m *processMachine) getConfig() config.Server { return m.server }
 
 func (*processMachine) getFileSystem() filesystem.FS { return filesystem.NewOS() }
 
+func (*processMachine) getMaxSyncDuration() time.Duration { return 3 * time.Second }
+
 func (m *processMachine) writeControl() error {
 	encoded, err := json.Marshal(m.control)
 	if err != nil {

@@ -125,6 +125,8 @@ func (m *simulatedMachine) getFileSystem() filesystem.FS { return m.node.GetFile
 func (m *simulatedMachine) kill()                        { m.node.Kill() }
 func (m *simulatedMachine) shutDown()                    { _ = m.node.Shutdown() } // Injected faults make it fail.
 
+func (*simulatedMachine) getMaxSyncDuration() time.Duration { return time.Millisecond }
+
 func (m *simulatedMachine) start() error {
 	m.node.Config.Machine = m.getMachineLabel()
 	return m.node.Start()

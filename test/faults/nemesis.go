@@ -23,7 +23,9 @@ const burstCallCount = 60
 func ListFaultKinds() []string { return append(slices.Sorted(maps.Keys(plansByKind)), recoverKind) }
 
 func listRoundKinds() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(plansByKind)), isZoneKind)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(plansByKind)), func(kind string) bool {
+		return isZoneKind(kind) || (kind == hiddenSuccessorKind)
+	})
 }
 
 // listDefaultKinds repeats the replica moves, whose steps need many draws. Two seeds in seven end with a recovery.
@@ -66,9 +68,13 @@ func (n *nemesis) listServers() []*host {
 }
 
 // injectFaults runs rounds until duration has passed, ctx ends or a promise is broken.
-// Short rounds follow if long ones have left fewer than minRoundCount.
+// Short rounds follow if long ones have left fewer than minRoundCount. A duration of 0 selects injectEachKind.
 func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 	const minRoundCount = 10
+	if duration == 0 {
+		n.injectEachKind(ctx)
+		return
+	}
 	deadline := time.Now().Add(duration)
 	var lastingClock lastingClockFault
 	growing := &growth{startTime: time.Now()}
@@ -87,6 +93,27 @@ func (n *nemesis) injectFaults(ctx context.Context, duration time.Duration) {
 			n.healDamage()
 		}
 		time.Sleep(drawLogUniform(n.random, n.maxShortDuration/50, n.maxShortDuration/2))
+	}
+}
+
+// injectEachKind runs short rounds that draw from the kinds which have not been injected yet.
+// It gives up on a kind that the topology does not allow.
+func (n *nemesis) injectEachKind(ctx context.Context) {
+	allKinds := slices.Clone(n.kinds)
+	defer func() { n.kinds = allKinds }()
+	for range 2 * len(allKinds) {
+		if (len(n.kinds) == 0) || (ctx.Err() != nil) || n.workload.HasViolation() {
+			return
+		}
+		n.runRound(false)
+		n.recoverCluster()
+		if n.replaceLostServers() {
+			n.recoverCluster()
+		}
+		n.healAllDamage()
+		n.faultCountsMutex.Lock()
+		n.kinds = slices.DeleteFunc(n.kinds, func(kind string) bool { return n.faultCounts[kind] > 0 })
+		n.faultCountsMutex.Unlock()
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"github.com/curlew-genomics/cpstore/test/history"
 )
 
-// This file does what docs/operations.md leaves to an operator. Its functions run between rounds.
+// This file does what docs/operations/operations.md leaves to an operator. Its functions run between rounds.
 
 // addServer adds a server to the inventory without starting it.
 func (n *nemesis) addServer(role string) (*host, error) {

@@ -28,7 +28,7 @@ const (
 	maxLagTime = 8 * time.Second
 )
 
-// majorityLoss loses a metadata majority under load, and follows the procedure of docs/operations.md.
+// majorityLoss loses a metadata majority under load, and follows the procedure of docs/operations/recovery.md.
 type majorityLoss struct {
 	*fault
 	load   *workload.RecoveryLoad
@@ -79,7 +79,7 @@ func (m *majorityLoss) loseAndRecover() (err error) {
 	}
 	m.confirmRecovery()
 	// The fragments of the lost puts must go, and no others.
-	m.waitForFsck(func(result *admin.CheckResult) bool { return result.OrphanFragmentCount == 0 })
+	m.waitForOrphans()
 	m.load.RetireLoad()
 	m.waitForEmptyDisks()
 	return nil

@@ -45,7 +45,7 @@ type Report struct {
 	FaultCount         int            `json:"fault_count"`
 	FaultCounts        map[string]int `json:"fault_counts"`
 	MaxRecoverySeconds float64        `json:"max_recovery_seconds"`
-	// ReclamationSeconds is the time from the end of the workload until no orphan was left.
+	// ReclamationSeconds is the time from the end of the workload until waitForOrphans ended.
 	ReclamationSeconds float64 `json:"reclamation_seconds"`
 }
 
@@ -172,28 +172,6 @@ func countReplicasAddedAfter(epoch uint64, clusterMap *protocol.ClusterMap) (rep
 // getReclamationLimit returns the 15 minutes of the promise at the default timers.
 func (r *run) getReclamationLimit() time.Duration {
 	return max(3*max(r.settings.StageTimeout.Duration, r.settings.ReadLease.Duration), timerSlack)
-}
-
-// waitForFsck requires that isClean accepts an fsck of every disk within the reclamation limit.
-func (r *run) waitForFsck(isClean func(*admin.CheckResult) bool) {
-	r.waitUntil(history.Reclamation, r.getReclamationLimit(), func(ctx context.Context) error {
-		result, err := admin.CheckCluster(ctx, r.router, admin.CheckOptions{})
-		if err == nil && (!isClean(result) || len(result.UnreachableDisks) > 0) {
-			err = fmt.Errorf("fsck found %+v", *result)
-		}
-		return err
-	})
-}
-
-// watchOrphans starts to wait for the aborted writes' space. Call it when the workload stops.
-func (r *run) watchOrphans() (wait func()) {
-	var watcher sync.WaitGroup
-	start := time.Now()
-	watcher.Go(func() {
-		r.waitForFsck(func(result *admin.CheckResult) bool { return result.OrphanFragmentCount == 0 })
-		r.reclamationTime = time.Since(start)
-	})
-	return watcher.Wait
 }
 
 // requireCoverage fails a run in which a basic kind of call never succeeded.

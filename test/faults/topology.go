@@ -87,6 +87,9 @@ func (o Options) getTopology() topology {
 // Its connections are not wrapped, so on real processes the shared poller reads them.
 func (o Options) hasDirectClient() bool { return o.Seed%4 == 3 }
 
+// auditsReads omits the odd seeds, since an audited bucket gets no provisional replies.
+func (o Options) auditsReads() bool { return o.Seed%2 == 0 }
+
 func (t topology) applyTo(settings *config.Settings) {
 	settings.ShardCount = t.shardCount
 	settings.ReplicaCount = t.replicaCount

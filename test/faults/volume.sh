@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the fault harness for many seeds in parallel, and prints the totals. docs/testing.md lists the variables.
+# Runs the fault harness for many seeds in parallel, and prints the totals. docs/internals/fault-harness.md lists the variables.
 # shellcheck disable=SC2317 # xargs calls the exported functions.
 set -euo pipefail
 cd "$(dirname "$0")/../.."

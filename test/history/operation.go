@@ -84,7 +84,7 @@ type Operation struct {
 // Promise names a property that the store must have.
 type Promise string
 
-// The promises. docs/testing.md says how each is checked.
+// The promises. docs/internals/fault-harness.md says how each is checked.
 const (
 	Durability      Promise = "durability"
 	Integrity       Promise = "integrity"
@@ -102,6 +102,12 @@ const (
 	Progress        Promise = "progress"
 	// Runs covers the promises of publish, download, verify and the removal of a prefix.
 	Runs Promise = "runs"
+	// ReadAudit means that each read of an audited bucket has a record, unless a crash followed within its sync.
+	ReadAudit Promise = "read-audit"
+	// Quota covers the bound of a bucket's usage, and the reasons for which its quota may refuse a call.
+	Quota Promise = "quota"
+	// Access means that a derived key has exactly its grants, and none after its expiry.
+	Access Promise = "access"
 	// ClockTolerance means that the wrong clock of one server makes no valid write fail.
 	ClockTolerance Promise = "clock-tolerance"
 	// Contract covers undocumented errors and crashes.

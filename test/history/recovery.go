@@ -55,8 +55,9 @@ func (r Recovery) ConvertRunHistory(operations []RunOperation) (converted []RunO
 	return converted
 }
 
-// CheckKey checks the history of a key across the recovery, and returns the first violation of docs/recovery.md or nil.
-// The key was absent at first. Each write ID has one try, and any number of resolves.
+// CheckKey checks the history of a key across the recovery, and returns the first violation of
+// docs/internals/recovery.md or nil. The key was absent at first. Each write ID has one try, and any number of
+// resolves.
 func (r Recovery) CheckKey(operations []Operation) *Violation {
 	writes := map[client.WriteID]Operation{}
 	for _, operation := range operations {

@@ -50,7 +50,7 @@ func (o RunOperation) isRemovalOf(prefix string) bool {
 	return (o.Kind == Remove) && strings.HasPrefix(prefix+"/", o.Prefix+"/")
 }
 
-// CheckRun returns the first violation of docs/runs.md, or nil. A timeout of 0 is unlimited.
+// CheckRun returns the first violation of docs/guide/runs.md, or nil. A timeout of 0 is unlimited.
 func CheckRun(run Run, timeout time.Duration) *Violation {
 	run.Operations = slices.DeleteFunc(slices.Clone(run.Operations), func(operation RunOperation) bool {
 		return (operation.Prefix != run.Prefix) && !operation.isRemovalOf(run.Prefix)

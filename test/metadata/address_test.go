@@ -55,11 +55,10 @@ func TestEmptyServersAtNewAddressesAreNoWitnesses(t *testing.T) {
 	})
 }
 
-func changeMetadataAddresses(t *testing.T, f *fixture, movedCount int) {
-	f.putObjects()
-	nodes := append(f.listMetadataNodes(), f.ListNodes(config.RoleStorage)...)
+// moveMetadataServers stops every server, and changes the addresses of the first metadata servers.
+func (f *fixture) moveMetadataServers(movedCount int) (nodes []*simcluster.Node, addresses []string) {
+	nodes = append(f.listMetadataNodes(), f.ListNodes(config.RoleStorage)...)
 	powerOffNodes(nodes)
-	var addresses []string
 	for index, node := range f.listMetadataNodes() {
 		if index < movedCount {
 			node.Config.Address = node.Config.Name + ":7999"
@@ -70,6 +69,12 @@ func changeMetadataAddresses(t *testing.T, f *fixture, movedCount int) {
 	for _, node := range nodes {
 		node.Config.MetadataAddresses = addresses
 	}
+	return nodes, addresses
+}
+
+func changeMetadataAddresses(t *testing.T, f *fixture, movedCount int) {
+	f.putObjects()
+	nodes, addresses := f.moveMetadataServers(movedCount)
 	f.startNodes(nodes...)
 
 	clientConfig := f.NewClientConfig("client")

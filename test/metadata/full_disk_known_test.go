@@ -19,7 +19,7 @@ func TestKnownIssueBurstOfDeletesFillsDisksWithSmallCache(t *testing.T) {
 	const freeBytes = 20 << 20
 	configure := func(options *simcluster.Options) {
 		configureShortTimers(options)
-		options.ConfigureServer = func(server *config.Server) { server.CacheSize = 256 << 10 }
+		options.ConfigureServer = func(server *config.Server) { server.CacheSize = 128 << 10 }
 	}
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {
 		nodes := f.listMetadataNodes()

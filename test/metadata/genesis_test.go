@@ -1,6 +1,9 @@
 package metadata_test
 
 import (
+	"os"
+	"path"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -185,5 +188,55 @@ func TestClientWaitsForTheFirstStorageServer(t *testing.T) {
 		removeDisks(storage)
 		f.startNodes(storage...)
 		require.NoError(t, creation.Wait())
+	})
+}
+
+func TestPublishThatStartsOnAnEmptyClusterContinuesAfterTheRecovery(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		source := f.copyMetadata()
+		f.formEmptyCluster()
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "done"), nil, 0o600))
+		store := f.NewClient("new-client")
+		var publication errgroup.Group
+		publication.Go(func() error {
+			options := client.PublishOptions{Until: "done"}
+			_, err := store.Publish(f.newContext(10*time.Minute), directory, bucketName, "run", options)
+			return err
+		})
+		time.Sleep(5 * time.Second)
+		require.NoError(t, f.recoverGroups(source))
+		require.NoError(t, publication.Wait())
+	})
+}
+
+func TestStorageServerWithSlowDiskDoesNotJoinEmptyCluster(t *testing.T) {
+	runSimulation(t, nil, func(t *testing.T, f *fixture) {
+		f.putObjects()
+		storageNodes := f.ListNodes(config.RoleStorage)
+		for _, node := range storageNodes {
+			node.Kill()
+		}
+		f.formEmptyCluster()
+		for _, node := range storageNodes {
+			// This is longer than Start waits, and too short for the disk to count as hung.
+			openTime := time.Now().Add(4 * time.Second)
+			disk := node.GetFileSystem()
+			require.NoError(t, disk.RemoveAll(path.Join(simcluster.DataDirectory, "agent")))
+			disk.SetFaultHook(func(_ filesystem.Operation, filePath string) error {
+				if strings.Contains(filePath, "segments") {
+					time.Sleep(time.Until(openTime))
+				}
+				return nil
+			})
+			require.NoError(t, node.Start())
+		}
+		time.Sleep(time.Minute)
+		view, err := f.NewRouter("new-client").Refresh(t.Context())
+		require.NoError(t, err)
+		for _, node := range storageNodes {
+			require.Nil(t, view.NodeByName(node.Config.Name), node.Config.Name)
+		}
 	})
 }

@@ -72,6 +72,8 @@ func TestClaimedLookupTakesOneRoundTrip(t *testing.T) {
 
 				f.Network.SetDelay(follower.Config.Name, "reader", 0)
 				f.Network.SetDefaultDelay(0)
+				// The next lookups take no simulated time, so a round that is still in flight would never end.
+				time.Sleep(linkRoundTrip)
 				for range 2000 {
 					f.timeStat(reader)
 				}
@@ -101,44 +103,67 @@ func TestSmallGetFetchesWhileItWaitsForAFollower(t *testing.T) {
 	})
 }
 
+// readAfterDeposition isolates the leader of "key", writes that at its successor, and requires the new version from a
+// reader that still prefers the old leader. It returns the claims that the old leader has made for that read.
 // The reader reaches all servers. With five replicas, one follower stays in the old leader's term.
+func (f *fixture) readAfterDeposition(replicaCount uint32) (claimCount float64, failoverDuration time.Duration) {
+	t := f.t
+	reader := f.newClaimingReader()
+	leader := f.GetLeader(f.computeShardID("key"))
+	minority := []string{leader.Config.Name}
+	majority := []string{"writer"}
+	for index, follower := range f.listFollowers(leader) {
+		if (index == 0) && (replicaCount == 5) {
+			minority = append(minority, follower.Config.Name)
+		} else {
+			majority = append(majority, follower.Config.Name)
+		}
+	}
+	staged, err := f.NewClient("writer").
+		Stage(t.Context(), bucketName, "key", bytes.NewReader(nil), client.PutOptions{})
+	require.NoError(t, err)
+	// The reader gets the new leader's announcement only after its lookup has begun.
+	for _, name := range majority {
+		f.Network.Block(name, "reader")
+	}
+	f.Network.Partition(minority, majority)
+	partitionTime := time.Now()
+	written, err := staged.Commit(t.Context(), client.CommitOptions{})
+	require.NoError(t, err)
+	failoverDuration = time.Since(partitionTime)
+	earlierClaimCount := f.readMetric(leader, claimsMetric)
+	time.AfterFunc(linkRoundTrip+linkDelay/2, f.Network.Heal)
+	info, err := reader.Stat(t.Context(), bucketName, "key")
+	require.NoError(t, err)
+	require.Equal(t, written.Version, info.Version)
+	return f.readMetric(leader, claimsMetric) - earlierClaimCount, failoverDuration
+}
+
 func TestClaimOfDeposedLeaderIsNotDelivered(t *testing.T) {
+	// The old leader steps down 750 to 850 ms after the partition, and then claims nothing. One failover in 50 takes
+	// longer than maxFailoverDuration, so its read may not meet a claim, and the scenario is repeated.
+	const maxFailoverDuration = 650 * time.Millisecond
+	const maxDepositionCount = 5
 	for _, test := range []struct {
 		replicaCount uint32
 		isKeyPresent bool
 	}{{3, true}, {3, false}, {5, true}} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			runWithFiveServers(t, test.replicaCount, func(t *testing.T, f *fixture) {
-				if test.isKeyPresent {
-					f.putObject("key", 10)
-				}
-				reader := f.newClaimingReader()
-				leader := f.GetLeader(f.computeShardID("key"))
-				minority := []string{leader.Config.Name}
-				majority := []string{"writer"}
-				for index, follower := range f.listFollowers(leader) {
-					if (index == 0) && (test.replicaCount == 5) {
-						minority = append(minority, follower.Config.Name)
-					} else {
-						majority = append(majority, follower.Config.Name)
+				for range maxDepositionCount {
+					if test.isKeyPresent {
+						f.putObject("key", 10)
 					}
+					claimCount, failoverDuration := f.readAfterDeposition(test.replicaCount)
+					if failoverDuration <= maxFailoverDuration {
+						require.EqualValues(t, 1, claimCount)
+						return
+					}
+					t.Logf("the failover took %s, and the read met %.0f claims", failoverDuration, claimCount)
+					_, err := f.store.Delete(t.Context(), bucketName, "key", client.DeleteOptions{})
+					require.NoError(t, err)
 				}
-				staged, err := f.NewClient("writer").
-					Stage(t.Context(), bucketName, "key", bytes.NewReader(nil), client.PutOptions{})
-				require.NoError(t, err)
-				// The reader gets the new leader's announcement only after its lookup has begun.
-				for _, name := range majority {
-					f.Network.Block(name, "reader")
-				}
-				f.Network.Partition(minority, majority)
-				written, err := staged.Commit(t.Context(), client.CommitOptions{})
-				require.NoError(t, err)
-				claimCount := f.readMetric(leader, claimsMetric)
-				time.AfterFunc(linkRoundTrip+linkDelay/2, f.Network.Heal)
-				info, err := reader.Stat(t.Context(), bucketName, "key")
-				require.NoError(t, err)
-				require.Equal(t, written.Version, info.Version)
-				require.Equal(t, claimCount+1, f.readMetric(leader, claimsMetric))
+				t.Fatalf("each of %d failovers took longer than %s", maxDepositionCount, maxFailoverDuration)
 			})
 		})
 	}

@@ -24,7 +24,7 @@ func (f *fixture) listOmittedCommits(node *simcluster.Node) []string {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "omitted-commits-") })
 }
 
-// restoreOmittedCommits follows "A server returns with later commits" in docs/operations.md.
+// restoreOmittedCommits follows "A server returns with later commits" in docs/operations/recovery.md.
 func (f *fixture) restoreOmittedCommits(backupDisk *filesystem.Memory) {
 	for _, node := range f.listMetadataNodes() {
 		for _, name := range f.listOmittedCommits(node) {

@@ -82,6 +82,12 @@ func TestLargeStripeGetsTheLowestDataCountThatHoldsIt(t *testing.T) {
 		require.Equal(t, []string{"2+2"}, f.listCodings("key"))
 		f.waitForRedundancy(func(r admin.Redundancy) bool { return (r.StripeCount == 1) && (r.DueStripeCount == 0) })
 		f.requireContents()
+
+		// A stripe that is too large for the cluster's k must not keep the cluster's tolerance low.
+		f.changeCoding(1, 3, true)
+		f.waitForMinStoredParityCount(3)
+		require.Equal(t, []string{"2+3"}, f.listCodings("key"))
+		f.requireContents()
 	})
 }
 
@@ -104,6 +110,7 @@ func TestRecodedFullStripeSurvivesTheLossOfAZone(t *testing.T) {
 				f.changeCoding(coding.DataFragments, coding.ParityFragments, true)
 				time.Sleep(compactionTime)
 				require.Equal(t, []string{name}, f.listCodings("key"))
+				f.waitForMinStoredParityCount(coding.ParityFragments)
 				f.requireEachZoneLossIsSurvived()
 			})
 		})

@@ -229,6 +229,70 @@ func TestRecoveryThatLosesAHigherRackLimitChecksTheStripes(t *testing.T) {
 	})
 }
 
+// The shards' copies have 4+1 stripes, and the control group's earlier copy records only 4+2.
+func TestRecoveryThatLosesACodingChangeOverstatesNoTolerance(t *testing.T) {
+	runSimulation(t, configureSettingsChange, func(t *testing.T, f *fixture) {
+		f.waitForHealthyStatus()
+		backup := f.copySkewedGroups(func() {
+			f.changeCoding(4, 1, false)
+			time.Sleep(5 * time.Second)
+			f.putFullStripes("key-", 3)
+		}, func(groupID protocol.GroupID) bool { return groupID == protocol.ControlGroupID })
+		f.restoreWithoutCachedMaps(backup)
+		f.WaitUntil(time.Minute, func() error {
+			status, err := f.GetStatus()
+			if err != nil {
+				return err
+			}
+			require.EqualValues(t, 2, status.Redundancy.ParityFragmentCount)
+			require.EqualValues(t, 1, status.Redundancy.MinStoredParityCount)
+			require.LessOrEqual(t, status.Survival.StorageMachineCount, 1)
+			if !status.Details.Map.Settings.StoredCodings.IsCounted {
+				return errors.New("the shards have not yet counted their codings")
+			}
+			return nil
+		})
+		require.NoError(t, f.confirmRecovery(false))
+		f.changeCoding(4, 2, true)
+		f.waitForMinStoredParityCount(2)
+	})
+}
+
+func TestJointConfigurationToleratesWhatTheOutgoingVotersDo(t *testing.T) {
+	configure := func(options *simcluster.Options) { options.MetadataCount = 5 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		f.waitForHealthyStatus()
+		// The delay makes each joint configuration outlast several polls.
+		for _, sender := range f.listMetadataNodes() {
+			for _, receiver := range f.listMetadataNodes() {
+				f.Network.SetDelay(sender.Config.Name, receiver.Config.Name, 20*time.Millisecond)
+			}
+		}
+		f.changeSettings(func(settings *protocol.Settings) { settings.ReplicaCount = 5 })
+		nodes := f.refreshView().Nodes()
+		var jointGroup *protocol.GroupStatus
+		for deadline := time.Now().Add(time.Minute); jointGroup == nil; time.Sleep(10 * time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "no leader has reported a joint configuration")
+			for _, result := range admin.PollServers(t.Context(), f.router.Pool(), nodes) {
+				for _, report := range result.Heartbeat.GetGroups() {
+					if (len(report.OutgoingVoterIds) == 3) && (len(report.HealthyVoterIds) == 5) {
+						jointGroup = &protocol.GroupStatus{GroupId: report.GroupId, Report: report}
+					}
+				}
+			}
+		}
+		status := f.waitForHealthyStatus()
+		require.Equal(t, 2, status.Survival.MetadataMachineCount)
+
+		// In a status of that moment, the groups that still had three voters could hide this one's tolerance.
+		status.Details.Groups = []*protocol.GroupStatus{jointGroup}
+		status.Details.Map.Settings.IsChangingReplicaCount = true
+		status = admin.Summarize(status.Details)
+		require.Equal(t, 1, status.Survival.MetadataMachineCount)
+		require.EqualValues(t, 1, status.Redundancy.PendingGroupCount)
+	})
+}
+
 func TestReplicaCountRisesAndFalls(t *testing.T) {
 	configure := func(options *simcluster.Options) { options.MetadataCount = 5 }
 	runSimulation(t, configure, func(t *testing.T, f *fixture) {

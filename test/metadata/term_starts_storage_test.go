@@ -301,6 +301,88 @@ func TestOldCopyOfWitnessLetsNoAbortedWriteCommit(t *testing.T) {
 	}
 }
 
+// cloneWitnessDisks returns a function that restarts witnesses with their present term starts.
+func (f *fixture) cloneWitnessDisks() (rollBack func(members []*simcluster.Node)) {
+	oldDisks := map[*simcluster.Node]*filesystem.Memory{}
+	for _, member := range f.listWitnessNodes() {
+		oldDisks[member] = member.GetFileSystem().Clone()
+	}
+	return func(members []*simcluster.Node) {
+		powerOffNodes(members)
+		for _, member := range members {
+			f.restoreTermStarts(member, oldDisks[member])
+		}
+	}
+}
+
+// One holder is down, and all others are old copies.
+func TestSeveralOldCopiesOfWitnessesLetNoAbortedWriteCommit(t *testing.T) {
+	t.Run("after the loss of the majority", func(t *testing.T) {
+		runSimulation(t, nil, func(t *testing.T, f *fixture) {
+			rollBack := f.cloneWitnessDisks()
+			survivor, holders := f.abortWriteWithBareQuorum()
+			f.loseAllMetadataExcept(survivor)
+			f.clearStorageFaults()
+			holders[0].PowerOff()
+			rollBack(holders[1:])
+			require.ErrorContains(t, f.recoverGroups(nil), "--accept-unverified-writes")
+			f.startNodes(holders[0])
+			f.requireRecoveryWithoutAbortedKey()
+		})
+	})
+	t.Run("before a transfer", func(t *testing.T) {
+		runSimulation(t, nil, func(t *testing.T, f *fixture) {
+			rollBack := f.cloneWitnessDisks()
+			survivor, holders := f.abortWriteWithBareQuorum()
+			// A running leader would save its term starts again.
+			others := f.listOtherMetadataNodes(survivor)
+			powerOffNodes(others)
+			f.clearStorageFaults()
+			holders[0].PowerOff()
+			rollBack(holders[1:])
+			witnesses := witness.NewClient(f.NewNodeRouter(operatorHost))
+			transfer, err := witnesses.TransferState(t.Context(), f.router.View())
+			require.NoError(t, err)
+			require.True(t, transfer.MayLackTermStarts)
+		})
+	})
+}
+
+// After its transfer, a restarted witness no longer counts as an old copy.
+func TestRecoveryAcceptsSilentWitnessAfterEarlierRestarts(t *testing.T) {
+	runSimulation(t, nil, func(_ *testing.T, f *fixture) {
+		members := f.listWitnessNodes()
+		powerOffNodes(members)
+		f.startNodes(members...)
+		time.Sleep(time.Minute)
+		survivor, _ := f.stopFollowers()
+		f.putWithoutQuorum()
+		survivor.PowerOff()
+		f.loseAllMetadataExcept(survivor)
+		members[0].PowerOff()
+		require.NoError(f.t, f.recoverGroups(nil))
+	})
+}
+
+// After a power failure, one witness starts only after the first run of recover.
+func TestRefusedRecoverySucceedsOnceTheSilentWitnessRuns(t *testing.T) {
+	// A group of six would keep its silent member.
+	configure := func(options *simcluster.Options) { options.StorageCount = 8 }
+	runSimulation(t, configure, func(t *testing.T, f *fixture) {
+		members := f.listWitnessNodes()
+		survivor, _ := f.stopFollowers()
+		f.putWithoutQuorum()
+		survivor.PowerOff()
+		powerOffNodes(members)
+		f.startNodes(members[1:]...)
+		f.loseAllMetadataExcept(survivor)
+		require.ErrorContains(t, f.recoverGroups(nil), "start those that are down")
+		time.Sleep(time.Minute) // A control group would replace the witness, and record a loss of term starts.
+		f.startNodes(members[0])
+		require.NoError(t, f.recoverGroups(nil))
+	})
+}
+
 func TestRecoveryRefusesWithoutAnyHolderOfTermStarts(t *testing.T) {
 	runWithAndWithoutGroup(t, func(t *testing.T, f *fixture) {
 		survivor, holders := f.abortWriteWithBareQuorum()

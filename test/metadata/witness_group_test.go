@@ -340,6 +340,18 @@ func TestFenceSucceedsWhileAWitnessHasTheAddressOfAnother(t *testing.T) {
 		f.startNodes(moved)
 		time.Sleep(30 * time.Second)
 		members[2].Kill()
+
+		// In a fence, the order of the two requests to the moved server depends on the scheduler. So send one alone.
+		request := &protocol.WitnessRequest{
+			NodeName: dead.Config.Name, MapEpoch: f.refreshView().Epoch(),
+			Counts: []*protocol.StoreCount{{StoreId: fencedStoreID, ReservedStartNumber: 100}},
+		}
+		_, err := f.NewNodeRouter("sender").Pool().Call(t.Context(), dead.Config.Address, rpc.Request{
+			Method: protocol.Method_MERGE_COUNTS, Message: request, Response: new(protocol.WitnessResponse),
+		})
+		require.ErrorContains(t, err,
+			fmt.Sprintf("node %q answers at the address of node %q", moved.Config.Name, dead.Config.Name))
+
 		witnesses := f.newWitnessClient("caller")
 		for expectedNumber := uint64(1); expectedNumber <= 20; expectedNumber++ {
 			startNumber, _, err := witnesses.FenceStore(f.newContext(time.Minute), fencedStoreID, 0)

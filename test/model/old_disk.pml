@@ -1,6 +1,6 @@
 /*
  * Three Raft voters. Server 0 may return with an old copy of its store, or resume after a copy has run in its place.
- * See docs/formats/raft.md#old-disks.
+ * See docs/internals/formats/raft.md#old-disks.
  *
  * Each leader appends one entry. The witness group is one register here; witness_group.pml checks that its quorums
  * behave as one. A request and its response are one step, but a candidate or leader may use the response at any later

@@ -1,7 +1,7 @@
 /*
  * A change of the witness group's members, concurrent with one RecordCounts and the last round of one FenceStore.
  * One member is replaced. Any one member may return to its initial state, at any time.
- * See docs/witnesses.md.
+ * See docs/internals/witnesses.md.
  *
  * FENCE_SEES_RECORD: if the count is recorded without a refusal, the fence returns it.
  *

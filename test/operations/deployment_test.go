@@ -1,4 +1,4 @@
-// Package operations runs the procedures of docs/operations.md on real processes, with TLS, under a verified load.
+// Package operations runs the procedures of docs/operations/ on real processes, with TLS, under a verified load.
 package operations
 
 import (

@@ -17,7 +17,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
-// The step numbers in this file are those of "A metadata majority is lost" in docs/operations.md.
+// The step numbers in this file are those of "A metadata majority is lost" in docs/operations/recovery.md.
 
 func (d *deployment) fetchView() *clustermap.View {
 	clientConfig, err := config.LoadClient(d.getClientPath())

@@ -129,7 +129,7 @@ func TestAllMetadataIsRestoredFromAFollowedBackup(t *testing.T) {
 	writer.Wait()
 	d.processes["backup"].Signal(syscall.SIGCONT)
 
-	// "A metadata majority is lost" of docs/operations.md, by an operator who has not stopped the follower.
+	// "A metadata majority is lost" of docs/operations/recovery.md, by an operator who has not stopped the follower.
 	d.startNodes(metadataNames...)
 	backupTime := d.verifyBackup()
 	require.Contains(t, d.runRecover("--backup", d.joinPath("backup"), "--dry-run"), "5 groups lack a majority")

@@ -34,7 +34,7 @@ const (
 
 var alarmingLogLine = regexp.MustCompile(`(?im)^.*(level=ERROR|quarantin|diverge|panic).*$`)
 
-// TestRollingUpgrade follows "Upgrade" in docs/operations.md, from the previous release to the working tree.
+// TestRollingUpgrade follows docs/operations/upgrade.md, from the previous release to the working tree.
 func TestRollingUpgrade(t *testing.T) {
 	releasedSource := extractReleasedSource(t, previousCommit)
 	releasedExecutable := testcluster.BuildProgram(t, releasedSource, "./cmd/cpstore")

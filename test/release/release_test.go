@@ -105,7 +105,7 @@ func TestArchivesAreStatic(t *testing.T) {
 			require.NotContains(t, []elf.ProgType{elf.PT_INTERP, elf.PT_DYNAMIC}, program.Type)
 		}
 		require.NoError(t, binary.Close())
-		for _, name := range []string{"LICENSE", "CHANGELOG.md", "docs/operations.md", "deploy/cpstore@.service"} {
+		for _, name := range []string{"LICENSE", "CHANGELOG.md", "docs/README.md", "deploy/cpstore@.service"} {
 			require.FileExists(t, filepath.Join(directory, name))
 		}
 	}

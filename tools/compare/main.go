@@ -1,5 +1,5 @@
 // Command compare measures cpstore, MinIO and SeaweedFS alternately on one
-// machine, and writes a table and a plot. See docs/comparison.md.
+// machine, and writes a table and a plot. See docs/internals/comparison.md.
 package main
 
 import (

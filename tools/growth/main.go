@@ -1,5 +1,5 @@
 // Command growth fills a cluster with small objects, and times what may depend on their number.
-// scripts/bench-growth.sh runs it on a fleet. See docs/scale.md.
+// scripts/bench-growth.sh runs it on a fleet. See docs/reference/scale.md.
 package main
 
 import (

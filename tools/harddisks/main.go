@@ -1,5 +1,5 @@
 // Command harddisks runs `cpstore bench` on a local cluster whose servers have modelled hard disks and flash.
-// It needs root, FUSE and loop devices. docs/performance.md describes the model.
+// It needs root, FUSE and loop devices. docs/reference/performance.md describes the model.
 package main
 
 import (

@@ -1,4 +1,5 @@
-// Command instrument writes a run directory as a sequencer does, and then its marker. See docs/benchmarking.md.
+// Command instrument writes a run directory as a sequencer does, and then its marker.
+// See docs/internals/benchmarking.md.
 package main
 
 import (

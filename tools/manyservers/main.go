@@ -1,5 +1,5 @@
 // Command manyservers runs a large cluster as processes on one machine, and measures it under a verified load through
-// restarts and the loss of a rack or a zone. Its data is on a private tmpfs. See docs/scale.md.
+// restarts and the loss of a rack or a zone. Its data is on a private tmpfs. See docs/reference/scale.md.
 package main
 
 import (

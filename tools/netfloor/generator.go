@@ -17,6 +17,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/tools/internal/group"
 )
 
 const (
@@ -34,7 +35,7 @@ type generator struct {
 	metadataAddresses, storageAddresses []string
 	dataCount, parityCount              int
 	confirmsReads                       bool
-	group                               group
+	group                               group.Group[*bench.Report]
 
 	clients      []clientPools
 	firstErr     error
@@ -61,13 +62,13 @@ func (g *generator) runLoad(ctx context.Context, output io.Writer) error {
 	if err == nil {
 		err = g.connectClients(ctx)
 	}
-	g.group.index = g.options.GeneratorIndex
-	g.group.count = g.options.GeneratorCount
-	startTime, err := g.group.negotiateStartTime(ctx, err)
+	g.group.Index = g.options.GeneratorIndex
+	g.group.Count = g.options.GeneratorCount
+	startTime, err := g.group.NegotiateStartTime(ctx, err)
 	if err != nil {
 		return fmt.Errorf("before the load: %w", err)
 	}
-	if g.group.index == 0 {
+	if g.group.Index == 0 {
 		fmt.Fprintln(os.Stderr, "measuring") // bench-fleet.sh waits for this line, as from cpstore bench.
 	}
 	report, err := bench.MeasureExternal(ctx, g.options, startTime, bench.ExternalOperations{
@@ -77,13 +78,9 @@ func (g *generator) runLoad(ctx context.Context, output io.Writer) error {
 		return errors.Join(g.firstErr, fmt.Errorf("the load was interrupted after %s of %s: %w",
 			time.Since(startTime).Round(time.Second), g.options.Warmup+g.options.Duration, context.Cause(ctx)))
 	}
-	results, err := g.group.collectResults(message{Report: report})
-	if results == nil {
+	reports, err := g.group.CollectResults(report)
+	if reports == nil {
 		return err
-	}
-	var reports []*bench.Report
-	for _, collected := range results {
-		reports = append(reports, collected.Report)
 	}
 	result := bench.Summarize(g.options, reports)
 	result.Workload = "netfloor"
@@ -231,14 +228,14 @@ func (g *generator) sendStripes(ctx context.Context, fragmentCount int, full req
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	client := pickElement(g.clients)
-	var group errgroup.Group
+	var requests errgroup.Group
 	for remainingBytes := uint32(int(g.options.Size) / g.dataCount); remainingBytes > 0; {
 		fragmentBytes := min(remainingBytes, protocol.MaxFragmentBytes)
 		remainingBytes -= fragmentBytes
 		sent := request{bodyBytes: min(full.bodyBytes, fragmentBytes), replyBytes: min(full.replyBytes, fragmentBytes)}
-		group.Go(func() error { return sendToDistinctServers(ctx, client.storage, fragmentCount, sent) })
+		requests.Go(func() error { return sendToDistinctServers(ctx, client.storage, fragmentCount, sent) })
 	}
-	return group.Wait()
+	return requests.Wait()
 }
 
 func newMetadataRequest(needsQuorum bool) request {
@@ -248,9 +245,9 @@ func newMetadataRequest(needsQuorum bool) request {
 func pickElement[Element any](elements []Element) Element { return elements[rand.N(len(elements))] }
 
 func sendToDistinctServers(ctx context.Context, pools []*pool, serverCount int, sent request) error {
-	var group errgroup.Group
+	var requests errgroup.Group
 	for _, index := range rand.Perm(len(pools))[:serverCount] {
-		group.Go(func() error { return pools[index].sendRequest(ctx, sent) })
+		requests.Go(func() error { return pools[index].sendRequest(ctx, sent) })
 	}
-	return group.Wait()
+	return requests.Wait()
 }

@@ -1,5 +1,5 @@
 // Command netfloor sends the messages of peak or large with no store behind them, which gives the lowest latency
-// and the highest rate that a network allows. It has no TLS, no disk and no key skew. See docs/scale.md.
+// and the highest rate that a network allows. It has no TLS, no disk and no key skew. See docs/reference/scale.md.
 package main
 
 import (
@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
+	"github.com/curlew-genomics/cpstore/tools/internal/group"
 )
 
 func main() {
@@ -34,7 +34,7 @@ func newServeCommand() *cobra.Command {
 		Short: "Answer requests on a metadata or storage machine",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			listener, err := listenConfig.Listen(command.Context(), "tcp", listenAddress)
+			listener, err := group.ListenForAddress(command.Context(), listenAddress)
 			if err != nil {
 				return err
 			}
@@ -75,7 +75,7 @@ func newGenerateCommand() *cobra.Command {
 	flags.IntVar(&g.options.Concurrency, "concurrency", 0, "operations in flight (default: as in cpstore bench)")
 	flags.IntVar(&g.options.GeneratorCount, "generator-count", 1, "number of generators, each with the same flags")
 	flags.IntVar(&g.options.GeneratorIndex, "generator-index", 0, "this generator's index; 0 prints the result")
-	addGroupFlags(flags, &g.group)
+	g.group.AddFlags(flags)
 	flags.BoolVar(&g.output.IsJSON, "json", false, "print one JSON object per line")
 	flags.BoolVar(&g.output.HasTimeline, "timeline", false, "also print a line for each second")
 	command.MarkFlagsRequiredTogether("generator-count", "collector")
@@ -85,7 +85,7 @@ func newGenerateCommand() *cobra.Command {
 }
 
 func newProbeCommand() *cobra.Command {
-	var machines group
+	var machines group.Group[[]linkResult]
 	var addresses []string
 	command := &cobra.Command{
 		Use:   "probe --addresses LIST --index I --collector ADDRESS",
@@ -96,8 +96,8 @@ func newProbeCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringSliceVar(&addresses, "addresses", nil, "HOST:PORT of every machine")
-	command.Flags().IntVar(&machines.index, "index", 0, "this machine's index in --addresses; 0 prints the result")
-	addGroupFlags(command.Flags(), &machines)
+	command.Flags().IntVar(&machines.Index, "index", 0, "this machine's index in --addresses; 0 prints the result")
+	machines.AddFlags(command.Flags())
 	return command
 }
 
@@ -112,9 +112,9 @@ func newMonitorCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.IntVar(&m.machines.count, "count", 1, "number of machines")
-	flags.IntVar(&m.machines.index, "index", 0, "this machine's index; 0 prints the result")
-	addGroupFlags(flags, &m.machines)
+	flags.IntVar(&m.machines.Count, "count", 1, "number of machines")
+	flags.IntVar(&m.machines.Index, "index", 0, "this machine's index; 0 prints the result")
+	m.machines.AddFlags(flags)
 	flags.StringVar(&m.host, "host", "", "this machine's name in the result")
 	flags.StringVar(&m.role, "role", "", "this machine's role in the result")
 	flags.DurationVar(&m.warmup, "warmup", 0, "delay before the measurement")
@@ -123,23 +123,18 @@ func newMonitorCommand() *cobra.Command {
 }
 
 func newBarrierCommand() *cobra.Command {
-	var processes group
+	var processes group.Group[struct{}]
 	command := &cobra.Command{
 		Use:   "barrier --count N --index I --collector ADDRESS",
 		Short: "Wait until N processes have run this command",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := processes.negotiateStartTime(command.Context(), nil)
+			_, err := processes.NegotiateStartTime(command.Context(), nil)
 			return err
 		},
 	}
-	command.Flags().IntVar(&processes.count, "count", 1, "number of processes")
-	command.Flags().IntVar(&processes.index, "index", 0, "this process's index")
-	addGroupFlags(command.Flags(), &processes)
+	command.Flags().IntVar(&processes.Count, "count", 1, "number of processes")
+	command.Flags().IntVar(&processes.Index, "index", 0, "this process's index")
+	processes.AddFlags(command.Flags())
 	return command
-}
-
-func addGroupFlags(flags *pflag.FlagSet, processes *group) {
-	flags.StringVar(&processes.collectorAddress, "collector", "", "HOST:PORT at which the process of index 0 listens")
-	flags.DurationVar(&processes.timeout, "timeout", 10*time.Minute, "how long to wait for the other processes")
 }

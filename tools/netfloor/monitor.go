@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/curlew-genomics/cpstore/internal/base/async"
+	"github.com/curlew-genomics/cpstore/tools/internal/group"
 )
 
 const (
@@ -32,7 +33,7 @@ type machineUsage struct {
 
 // monitor is one machine's part of the monitor command.
 type monitor struct {
-	machines         group
+	machines         group.Group[*machineUsage]
 	host, role       string
 	warmup, duration time.Duration
 }
@@ -41,12 +42,12 @@ type monitor struct {
 func (m *monitor) recordUsage(ctx context.Context, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	startTime, err := m.machines.negotiateStartTime(ctx, nil)
+	startTime, err := m.machines.NegotiateStartTime(ctx, nil)
 	if err != nil {
 		return err
 	}
-	// The load began when the last machine joined, which is startDelay before startTime.
-	err = async.Sleep(ctx, time.Until(startTime.Add(m.warmup-startDelay)))
+	// The load began when the last machine joined, which is group.StartDelay before startTime.
+	err = async.Sleep(ctx, time.Until(startTime.Add(m.warmup-group.StartDelay)))
 	usage := &machineUsage{Host: m.host, Role: m.role}
 	for second := 0; (err == nil) && (second < int(m.duration/time.Second)); second++ {
 		err = usage.measureSecond(ctx)
@@ -54,10 +55,10 @@ func (m *monitor) recordUsage(ctx context.Context, output io.Writer) error {
 	if err != nil {
 		return err
 	}
-	results, err := m.machines.collectResults(message{Usage: usage})
+	results, err := m.machines.CollectResults(usage)
 	encoder := json.NewEncoder(output)
 	for index := 0; (err == nil) && (index < len(results)); index++ {
-		err = encoder.Encode(results[index].Usage)
+		err = encoder.Encode(results[index])
 	}
 	return err
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/curlew-genomics/cpstore/tools/internal/group"
 )
 
 func TestStealTimeIsNeitherBusyNorIdle(t *testing.T) {
@@ -29,7 +31,9 @@ func TestFirstMonitorPrintsEveryMachine(t *testing.T) {
 	require.NoError(t, listener.Close())
 	hosts := []string{"first", "second"}
 	recordUsage := func(index int, output io.Writer) error {
-		machines := group{collectorAddress: address, index: index, count: len(hosts), timeout: time.Minute}
+		machines := group.Group[*machineUsage]{
+			CollectorAddress: address, Index: index, Count: len(hosts), Timeout: time.Minute,
+		}
 		m := monitor{machines: machines, host: hosts[index], duration: time.Second}
 		return m.recordUsage(t.Context(), output)
 	}

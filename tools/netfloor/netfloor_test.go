@@ -15,6 +15,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/bench"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
+	"github.com/curlew-genomics/cpstore/tools/internal/group"
 )
 
 // startServers runs serve on each of serverCount loopback listeners, and returns their addresses.
@@ -33,7 +34,7 @@ func newTestGenerator(addresses []string) *generator {
 		options:           bench.Options{Workload: "peak", Duration: time.Second, ClientCount: 2},
 		output:            bench.OutputOptions{IsJSON: true},
 		metadataAddresses: addresses[:1], storageAddresses: addresses[1:],
-		group:     group{timeout: time.Minute},
+		group:     group.Group[*bench.Report]{Timeout: time.Minute},
 		dataCount: 2, parityCount: 3, confirmsReads: true,
 	}
 }
@@ -111,7 +112,7 @@ func runTwoGenerators(t *testing.T, output io.Writer, configureSecond func(*gene
 		g.options.Rate = 500
 		g.options.GeneratorCount = 2
 		g.options.GeneratorIndex = index
-		g.group.collectorAddress = replaceHost(t, addresses[0], "127.0.0.2")
+		g.group.CollectorAddress = replaceHost(t, addresses[0], "127.0.0.2")
 		if index == 1 {
 			configureSecond(g)
 		}

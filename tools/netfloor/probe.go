@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/curlew-genomics/cpstore/tools/internal/group"
 )
 
 const (
@@ -24,20 +26,20 @@ type linkResult struct {
 	Failure   string
 }
 
-// probeLinks serves at addresses[machines.index], and measures the link to every address.
+// probeLinks serves at addresses[machines.Index], and measures the link to every address.
 // The first machine prints the result, and returns an error if a link failed.
-func probeLinks(ctx context.Context, machines *group, addresses []string, output io.Writer) error {
+func probeLinks(ctx context.Context, machines *group.Group[[]linkResult], addresses []string, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if (machines.index < 0) || (machines.index >= len(addresses)) {
-		return fmt.Errorf("--index is %d, but --addresses has %d elements", machines.index, len(addresses))
+	if (machines.Index < 0) || (machines.Index >= len(addresses)) {
+		return fmt.Errorf("--index is %d, but --addresses has %d elements", machines.Index, len(addresses))
 	}
-	machines.count = len(addresses)
-	listener, err := listenForAddress(ctx, addresses[machines.index])
+	machines.Count = len(addresses)
+	listener, err := group.ListenForAddress(ctx, addresses[machines.Index])
 	if err == nil {
 		go serveRequests(ctx, listener, "")
 	}
-	_, err = machines.negotiateStartTime(ctx, err)
+	_, err = machines.NegotiateStartTime(ctx, err)
 	if err != nil {
 		return err
 	}
@@ -54,7 +56,7 @@ func probeLinks(ctx context.Context, machines *group, addresses []string, output
 	if err != nil {
 		return err
 	}
-	results, err := machines.collectResults(message{Links: links})
+	results, err := machines.CollectResults(links)
 	if results == nil {
 		return err
 	}
@@ -82,14 +84,14 @@ func computeMedian(durations []time.Duration) time.Duration {
 }
 
 // reportLinks prints the first failed links, and the machines with the highest median round trip from the others.
-func reportLinks(output io.Writer, addresses []string, results []message) error {
+func reportLinks(output io.Writer, addresses []string, results [][]linkResult) error {
 	var failedLinks [][2]int
 	var roundTrips []time.Duration
 	var indexes []int
 	for target := range addresses {
 		var incoming []time.Duration
 		for source, result := range results {
-			link := result.Links[target]
+			link := result[target]
 			incoming = append(incoming, link.RoundTrip)
 			if link.Failure == "" {
 				continue

@@ -16,20 +16,6 @@ const (
 	acceptRetryDelay     = 100 * time.Millisecond
 )
 
-// listenForAddress binds the port of address on every interface, unless its host is an IP address.
-func listenForAddress(ctx context.Context, address string) (net.Listener, error) {
-	host, port, err := net.SplitHostPort(address)
-	if err != nil {
-		return nil, err
-	}
-	if net.ParseIP(host) == nil {
-		address = ":" + port
-	}
-	return listenConfig.Listen(ctx, "tcp", address)
-}
-
-var listenConfig = net.ListenConfig{KeepAlive: noKeepAlive}
-
 // serveRequests answers requests until ctx ends, and then closes listener.
 func serveRequests(ctx context.Context, listener net.Listener, peerAddress string) {
 	quorumWaiters := make(chan chan error, maxQuorumWaiterCount)

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -46,6 +47,8 @@ type cluster struct {
 	t testing.TB
 	options
 	devcluster.Cluster
+	// latestClientID is the process ID of the latest command of runClient.
+	latestClientID atomic.Int64
 }
 
 // startCluster returns a cluster that stops when t ends.
@@ -116,6 +119,7 @@ func (c *cluster) runClient(arguments ...string) (clientResult, error) {
 	if err != nil {
 		return clientResult{}, err
 	}
+	c.latestClientID.Store(int64(command.Process.Pid))
 	exited := make(chan error, 1)
 	go func() { exited <- command.Wait() }()
 	peakBytes, err := samplePeakBytes(command.Process.Pid, exited)

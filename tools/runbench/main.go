@@ -1,7 +1,8 @@
-// Command runbench measures the commands that publish and consume whole runs. See docs/benchmarking.md.
+// Command runbench measures the commands that publish and consume whole runs. See docs/internals/benchmarking.md.
 package main
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/curlew-genomics/cpstore/tools/internal/runner"
+	"github.com/curlew-genomics/cpstore/tools/internal/runshape"
 )
 
 const mebibyte = 1 << 20
@@ -29,6 +31,8 @@ type options struct {
 	serverCores, clientCores string
 	// cycleInterval is the minimum duration of a cycle of the instrument.
 	cycleInterval time.Duration
+	// timelineInterval is 0 for no timelines.
+	timelineInterval time.Duration
 	// gatewayCount has no flag. Only the S3 mounts need a gateway.
 	gatewayCount int
 	// fileSystemNames selects among fileSystems, and roundCount is the number of measurements of each.
@@ -52,16 +56,17 @@ func main() {
 	pflag.IntVar(&o.roundCount, "rounds", 3, "measurements of each file system")
 	pflag.StringVar(&o.rclonePath, "rclone", ".tools/clients/bin/rclone", "the rclone program")
 	pflag.DurationVar(&o.cycleInterval, "cycle-interval", 200*time.Millisecond, "minimum duration of a cycle")
+	pflag.DurationVar(&o.timelineInterval, "timeline", 0, "also print the busy cores in each such interval of a step")
 
 	benchmarks := []runner.Benchmark{{Name: "Instrument", F: func(b *testing.B) {
 		reportInstrumentResult(b, measureInstrument(b, o))
 	}}}
-	for _, shape := range shapes {
+	for _, shape := range runshape.Shapes {
 		benchmarks = append(benchmarks,
-			runner.Benchmark{Name: shape.name + "/Run", F: func(b *testing.B) {
+			runner.Benchmark{Name: shape.Name + "/Run", F: func(b *testing.B) {
 				reportResults(b, measureRuns(b, o, shape))
 			}},
-			runner.Benchmark{Name: shape.name + "/OneObject", F: func(b *testing.B) {
+			runner.Benchmark{Name: shape.Name + "/OneObject", F: func(b *testing.B) {
 				reportResults(b, measureOneObject(b, o, shape))
 			}},
 		)
@@ -91,5 +96,8 @@ func reportResults(b *testing.B, results []stepResult) {
 				b.ReportMetric(float64(result.space.metadataBytes)/logicalBytes, "metadata/logical")
 			}
 		})
+		if result.timeline != nil {
+			fmt.Print(result.timeline.formatSeries(result.name))
+		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/bench/payload"
 	"github.com/curlew-genomics/cpstore/tools/internal/payloadfile"
+	"github.com/curlew-genomics/cpstore/tools/internal/runshape"
 )
 
 const (
@@ -45,9 +46,9 @@ var mountWorkloads = []mountWorkload{
 	{"RegionsInOneProcess", func(m *measurement, source string) mountJob {
 		return m.createRegionJob(source, regionCount)
 	}},
-	{"TarTiles", func(m *measurement, source string) mountJob { return m.createTarJob(source, addTiles) }},
-	{"TarChunks", func(m *measurement, source string) mountJob { return m.createTarJob(source, addChunks) }},
-	{"TarMedium", func(m *measurement, source string) mountJob { return m.createTarJob(source, addMediumFiles) }},
+	{"TarTiles", func(m *measurement, source string) mountJob { return m.createTarJob(source, "Tiles") }},
+	{"TarChunks", func(m *measurement, source string) mountJob { return m.createTarJob(source, "Chunks") }},
+	{"TarMedium", func(m *measurement, source string) mountJob { return m.createTarJob(source, "Medium") }},
 	{"Sequential", (*measurement).createSequentialJob},
 }
 
@@ -111,9 +112,11 @@ func writeAlignments(output io.Writer, count int) error {
 }
 
 // createTarJob writes a run into an archive, without a sync.
-func (m *measurement) createTarJob(source string, addFiles func(*generator)) mountJob {
-	files := shape{addFiles: addFiles}.generateRuns(m.seed, m.scale)[0]
-	require.NoError(m.t, createFiles(source, files))
+func (m *measurement) createTarJob(source, shapeName string) mountJob {
+	shape, err := runshape.FindShape(shapeName)
+	require.NoError(m.t, err)
+	files := shape.GenerateRuns(m.seed, m.scale)[0]
+	require.NoError(m.t, runshape.CreateFiles(source, files))
 	archive := filepath.Join(m.localDirectory, "run.tar")
 	destination := filepath.Join(m.localDirectory, "extracted")
 	return mountJob{
@@ -124,7 +127,7 @@ func (m *measurement) createTarJob(source string, addFiles func(*generator)) mou
 		verifyResult: func(string) {
 			require.NoError(m.t, os.Mkdir(destination, 0o700))
 			m.runProgram(nil, "tar", "-xmf", archive, "-C", destination)
-			require.NoError(m.t, verifyDirectory(destination, files))
+			require.NoError(m.t, runshape.VerifyDirectory(destination, files))
 			require.NoError(m.t, os.RemoveAll(destination))
 			require.NoError(m.t, os.Remove(archive))
 		},
@@ -134,15 +137,15 @@ func (m *measurement) createTarJob(source string, addFiles func(*generator)) mou
 // createSequentialJob discards one large file. The check reads it again.
 func (m *measurement) createSequentialJob(source string) mountJob {
 	const name = "sample.fastq.gz"
-	files := []file{{path: name, value: payload.NewValue(name, int64(sequentialBytes*m.scale))}}
-	require.NoError(m.t, createFiles(source, files))
+	files := []runshape.File{{Path: name, Value: payload.NewValue(name, int64(sequentialBytes*m.scale))}}
+	require.NoError(m.t, runshape.CreateFiles(source, files))
 	return mountJob{
 		readRun: func(directory string) {
 			m.runProgram(nil, "dd", "if="+filepath.Join(directory, name), "of="+os.DevNull, "bs=1M", "status=none")
 		},
 		verifyResult: func(directory string) {
-			for offset := int64(0); offset < files[0].value.Size; offset += payloadfile.SectionBytes {
-				require.NoError(m.t, payloadfile.VerifySection(filepath.Join(directory, name), files[0].value, offset))
+			for offset := int64(0); offset < files[0].Value.Size; offset += payloadfile.SectionBytes {
+				require.NoError(m.t, payloadfile.VerifySection(filepath.Join(directory, name), files[0].Value, offset))
 			}
 		},
 		getKey: name,

@@ -2,4 +2,7 @@
 
 package buffer
 
+// AdviseHugeHeap has an effect only on Linux.
+func AdviseHugeHeap(int) {}
+
 func adviseHugePages([]byte) {}

@@ -157,6 +157,9 @@ func (s State) IsChangedSince(earlier State) bool {
 // HasChangeTime is false if a write may leave the state equal, provided that its writer restores the modification time.
 func (s State) HasChangeTime() bool { return s.hasChangeTime }
 
+// IsSettled reports whether the conclusive time of s is that of its observation.
+func (s State) IsSettled() bool { return s.isSettled }
+
 // GetInodeNumber returns 0 if the system has none.
 func (s State) GetInodeNumber() uint64 { return s.number }
 

@@ -4,10 +4,11 @@ package rangeset
 import (
 	"fmt"
 	"iter"
+	"slices"
 )
 
 // Set holds the start and the exclusive end of each of its ranges, in strictly ascending order. So a set has only one
-// representation, and nil is the empty set. No method modifies a Set.
+// representation, and nil is the empty set. Only RemoveRange modifies a Set.
 type Set []uint32
 
 // New returns the set of the offsets in [offset, offset+size).
@@ -52,6 +53,32 @@ func (s Set) CountBytes() (byteCount uint32) {
 
 // Subtract returns the offsets of s that other lacks.
 func (s Set) Subtract(other Set) Set { return s.selectOffsets(other, false) }
+
+// RemoveRange is Subtract for the offsets in [offset, offset+size). It reuses the array of s, and leaves that
+// unmodified unless hasChanged.
+func (s Set) RemoveRange(offset, size uint32) (_ Set, hasChanged bool) {
+	// The boundaries in [offset, offset+size] are s[first:last]. An odd index is within a range.
+	first, startsAtBoundary := slices.BinarySearch(s, offset)
+	last, endsAtBoundary := slices.BinarySearch(s, offset+size)
+	firstAbove := first
+	if startsAtBoundary {
+		firstAbove++
+	}
+	if (size == 0) || ((firstAbove == last) && (last%2 == 0)) {
+		return s, false
+	}
+	if endsAtBoundary {
+		last++
+	}
+	boundaries := make([]uint32, 0, 2)
+	if first%2 == 1 {
+		boundaries = append(boundaries, offset)
+	}
+	if last%2 == 1 {
+		boundaries = append(boundaries, offset+size)
+	}
+	return slices.Replace(s, first, last, boundaries...), true
+}
 
 // Intersect returns the offsets that both sets have.
 func (s Set) Intersect(other Set) Set { return s.selectOffsets(other, true) }

@@ -2,6 +2,7 @@ package rangeset
 
 import (
 	"math/bits"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -32,6 +33,9 @@ func TestOperationsAgreeWithBitMasks(t *testing.T) {
 			if len(other) != 2 {
 				continue
 			}
+			remaining, hasChanged := slices.Clone(set).RemoveRange(other[0], other.CountBytes())
+			require.True(t, slices.Equal(set.Subtract(other), remaining), "%v without %v is %v", set, other, remaining)
+			require.Equal(t, mask&otherMask != 0, hasChanged)
 			position, isFound := set.LocateRange(other[0], other.CountBytes())
 			require.Equal(t, set.Contains(other), isFound)
 			if isFound {

@@ -1,7 +1,7 @@
 // Package statefile encodes the small files that a server replaces as a whole, such as its identity.
 //
 // A file is one line of JSON: an object whose first member is format_version, and whose last member is crc32c, the
-// checksum of the bytes before that member. See docs/formats.md.
+// checksum of the bytes before that member. See docs/internals/formats.md.
 package statefile
 
 import (

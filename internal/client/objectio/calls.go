@@ -42,13 +42,7 @@ func (c *Client) newAttemptID(t Target) protocol.AttemptID {
 	return protocol.NewAttemptID(t.bucketID, protocol.HashKey(t.bucketID, t.Key), c.wallClock())
 }
 
-// errNoDisks replaces every answer of a cluster that is not in use. Metadata servers without their data may have formed
-// it beside the original one, whose storage servers never join it.
-var errNoDisks = protocol.Errorf(protocol.Code_UNAVAILABLE, "no storage server has joined the cluster; "+
-	"unless it is new, its metadata servers have started without their data")
-
-// isInUse also accepts a cluster without disks if it has had a bucket, which a client of v0.4.0 can create there.
-func isInUse(view *clustermap.View) bool { return (len(view.Disks()) > 0) || (len(view.Buckets()) > 0) }
+func isInUse(view *clustermap.View) bool { return routing.IsInUse(view.Disks(), view.Buckets()) }
 
 // RefreshView returns a map that reflects every change made before the call. It waits until the cluster is in use.
 func (c *Client) RefreshView(ctx context.Context) (*clustermap.View, error) {
@@ -66,7 +60,7 @@ func (c *Client) RefreshView(ctx context.Context) (*clustermap.View, error) {
 			return view, nil
 		}
 		if (err != nil) || !SleepBeforeRetry(ctx, retryIndex) {
-			return nil, ConvertError(ctx, errors.Join(err, errNoDisks), ErrUnavailable)
+			return nil, ConvertError(ctx, errors.Join(err, routing.ErrNoDisks), ErrUnavailable)
 		}
 	}
 }

@@ -26,7 +26,8 @@ type KeyState struct {
 	// HasTombstone is set for a deleted key of a write-once bucket, if the call detects those.
 	HasTombstone bool
 	// IfStillAbsent is set for an absent key, with IncludesMetadata and from Revision4. It fails a put if the key has
-	// had a version since the lookup. After an hour, the removal of any key of its shard may fail it too.
+	// had a version since the lookup, or a shard has been recovered. After an hour, the removal of any key of its shard
+	// may fail it too.
 	IfStillAbsent Condition
 
 	// inlineData or located may hold the content. The read lease of located lasts from requestedAt.
@@ -52,6 +53,8 @@ type batchLookup struct {
 	keys    []string
 	options LookupBatchOptions
 	visit   func(index int, state KeyState)
+	// mapEpoch is that of the client's map before the first request.
+	mapEpoch uint64
 
 	mutex sync.Mutex
 	// omittedIndexes holds the keys whose metadata did not fit into their reply.
@@ -77,7 +80,9 @@ func (c *Client) LookUpBatch(
 			c.transfer.PreconnectServers()
 		}
 		target := Target{bucket: bucket, Incarnation: current}
-		lookup := &batchLookup{client: c, target: target, keys: keys, options: options, visit: visit}
+		lookup := &batchLookup{
+			client: c, target: target, keys: keys, options: options, visit: visit, mapEpoch: c.router.View().Epoch(),
+		}
 		err := lookup.lookUpAll(ctx)
 		if err != nil {
 			return err
@@ -229,7 +234,7 @@ func (l *batchLookup) visitResult(
 		requestedAt: requestedAt, RenewalIndex: result.Object.GetRenewalIndex(),
 	}
 	if result.RemovalMark != nil {
-		state.IfStillAbsent = Condition{IfAbsent: true, removalMark: result.RemovalMark}
+		state.IfStillAbsent = Condition{IfAbsent: true, removalMark: result.RemovalMark, fenceMapEpoch: l.mapEpoch}
 	}
 	if (result.Object != nil) && l.options.IncludesMetadata && !result.HasMetadata {
 		l.mutex.Lock()

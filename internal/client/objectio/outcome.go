@@ -23,7 +23,7 @@ type Condition struct {
 	checksRenewal                                            bool
 	// keepsHistory fails a Delete or an Undelete that would destroy a version.
 	keepsHistory bool
-	// removalMark, if set, fails a put if a version of its key has been removed since.
+	// removalMark, if set, fails a put if a version of its key has been removed since. It needs fenceMapEpoch.
 	removalMark *protocol.RemovalMark
 	// selectedChecksum fails an Undelete of NullVersionID with ErrNotFound if other content has reused that ID.
 	selectedChecksum Checksum
@@ -36,11 +36,10 @@ func (c Condition) encode() *protocol.Condition {
 	condition := &protocol.Condition{
 		IfAbsent: c.IfAbsent, IfVersion: c.IfVersion, IfExists: c.IfExists, IfEtag: c.IfETag, IfNotEtag: c.IfNotETag,
 		IfIntentIndex: c.intentIndex, IntentMapEpoch: c.intentMapEpoch, IfHistoryKept: c.keepsHistory,
-		IfNotRemovedSince: c.removalMark,
+		IfNotRemovedSince: c.removalMark, FenceMapEpoch: c.fenceMapEpoch,
 	}
 	if c.checksRenewal {
 		condition.IfRenewalIndex = new(c.renewalIndex)
-		condition.FenceMapEpoch = c.fenceMapEpoch
 	}
 	return condition
 }
@@ -114,6 +113,8 @@ func (c *Client) proposeWrite(
 		result, err = c.ProposeCommand(ctx, t, command, ErrOutcomeUnknown)
 	}
 	outcome := newOutcome(write, result.GetOutcome())
+	// All buckets share the window, so the wait for one bucket's quota must not shrink it.
+	step = step.ExcludeDelay(time.Duration(result.GetQuotaWaitMs()) * time.Millisecond)
 	// A leader delays contended conditional writes on purpose.
 	condition := command.GetCommit().GetCondition()
 	switch {
@@ -150,6 +151,8 @@ func (c *Client) convertWriteResult(
 		outcome.isReplayed = result.IsReplayed
 		outcome.isImmutable = result.IsImmutable
 		return outcome, nil
+	case result.GetOutcome().GetQuotaExcess() != nil:
+		err = newQuotaError(result.Outcome.QuotaExcess)
 	case outcome.Kind == OutcomeAborted:
 		err = ErrWriteAborted
 	case result.GetOutcome().GetRequiredContent() != nil:

@@ -14,6 +14,8 @@ const (
 	// A speculative sequence that has consumed minSequentialBytes gets a read-ahead of at least minReadAheadBytes.
 	minSequentialBytes = 16 << 10
 	minReadAheadBytes  = 256 << 10
+	// maxPredictedBytes lasts until such a read-ahead has arrived.
+	maxPredictedBytes = 2 * minReadAheadBytes
 )
 
 // readAheadWindow decides what a sequence of reads fetches. It grows with the bytes that the sequence has consumed,
@@ -23,6 +25,8 @@ type readAheadWindow struct {
 	start, end int64
 	// isSpeculative means that nothing suggests that the sequence will reach end.
 	isSpeculative bool
+	// predictedBytes are fetched from start on, with the first read. An earlier sequence has consumed that many.
+	predictedBytes int64
 	// maxBytes, if larger, replaces maxReadAheadBytes for a sequence that is not speculative.
 	maxBytes int64
 }
@@ -53,7 +57,8 @@ func (w readAheadWindow) computeSize(position int64) int64 {
 
 // computeEnd returns the offset below which extents may start.
 func (w readAheadWindow) computeEnd(position, requiredEnd int64) int64 {
-	return min(max(position, requiredEnd)+w.computeSize(position), w.end)
+	end := max(position, requiredEnd) + w.computeSize(position)
+	return min(max(end, w.start+w.predictedBytes), w.end)
 }
 
 // selectExtentBounds returns a range that holds offset, in the span that begins at spanOffset.
@@ -68,6 +73,9 @@ func (w readAheadWindow) selectExtentBounds(spanOffset, offset, position, requir
 	}
 	// Aligned extents of a power of two become those of a whole read, which the caches of hot objects hold.
 	size := min(max(w.computeSize(position), protocol.ChunkBytes), BaseTransferBytes)
+	if (offset >= requiredEnd) && (w.predictedBytes > 0) {
+		size = max(size, minReadAheadBytes)
+	}
 	size = 1 << (bits.Len64(uint64(size)) - 1)
 	lastOffset := max(offset, requiredEnd-1) - spanOffset
 	return start, min(spanOffset+lastOffset-lastOffset%size+size, w.end)

@@ -13,6 +13,8 @@ type sequenceTable struct {
 	mutex sync.Mutex
 	// sequences is ordered from the least to the most recently used.
 	sequences []*sequence
+	// newest is nil, or the sequence that was added last.
+	newest *sequence
 }
 
 // sequence is a series of nearly consecutive reads.
@@ -72,7 +74,12 @@ func (t *sequenceTable) acquireSequence(reader *Reader, window readAheadWindow, 
 		}
 	}
 	if found == nil {
+		if (t.newest != nil) && (t.newest.byteCount >= minReadAheadBytes) {
+			// A program that reads regions of a file reads one like another.
+			window.predictedBytes = min(t.newest.byteCount, maxPredictedBytes)
+		}
 		found = &sequence{extentReader: extentReader{reader: reader, window: window}}
+		t.newest = found
 	}
 	t.sequences = append(t.sequences, found)
 	found.nextOffset = max(found.nextOffset, end)

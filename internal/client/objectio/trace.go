@@ -21,7 +21,7 @@ type Trace struct {
 }
 
 // TraceStage is the time that an operation spent in one kind of step, waiting for one server or for none.
-// docs/monitoring.md lists the names.
+// docs/operations/monitoring.md lists the names.
 type TraceStage struct {
 	Name string
 	// Server is the name of the node that the steps waited for longest. It is empty for time spent in the client.

@@ -76,7 +76,12 @@ func (c *Client) downloadRun(
 			return RunInfo{}, err
 		}
 	}
-	run, err := c.readSelectedEntries(ctx, bucket, prefix, options.ManifestVersionID, include, nil)
+	manifestKey := joinKey(prefix, ManifestName)
+	run, err := c.readManifestSelection(ctx, bucket, manifestKey, options.ManifestVersionID, include, nil)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	err = checkSelection(run.Manifest, options.Include)
 	if err != nil {
 		return RunInfo{}, err
 	}
@@ -109,19 +114,12 @@ func isTransient(err error) bool {
 		errors.Is(err, context.DeadlineExceeded)
 }
 
-// readSelectedEntries is readManifest followed by selectEntries. It fails if include selects nothing.
-func (c *Client) readSelectedEntries(
-	ctx context.Context, bucket, prefix string, manifestVersionID objectio.VersionID, include, exclude globSet,
-) (RunInfo, error) {
-	key := joinKey(prefix, ManifestName)
-	run, err := c.readManifestSelection(ctx, bucket, key, manifestVersionID, include, exclude)
-	if err != nil {
-		return RunInfo{}, err
+// checkSelection fails if includeGlobs have left no entry in the selected manifest.
+func checkSelection(selected Manifest, includeGlobs []string) error {
+	if (len(includeGlobs) > 0) && (selected.countEntries() == 0) {
+		return fmt.Errorf("%w: no entry of the run matches %q", objectio.ErrNotFound, includeGlobs)
 	}
-	if len(include) > 0 && run.Manifest.countEntries() == 0 {
-		return RunInfo{}, fmt.Errorf("%w: no entry of the run matches %q", objectio.ErrNotFound, include)
-	}
-	return run, nil
+	return nil
 }
 
 // checkLocalNames fails if this operating system reserves or would alter a name, as Windows does with "a:b" or "a.".

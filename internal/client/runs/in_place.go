@@ -170,7 +170,7 @@ func (p *inPlacePublication) commitRun(ctx context.Context) (RunInfo, error) {
 			err = p.protectObjects(ctx)
 		}
 		if err == nil {
-			run, err = publisher.commitManifest(ctx, condition)
+			run, err = publisher.commitManifest(ctx, condition, func() error { return nil })
 		}
 		return err
 	}

@@ -88,8 +88,13 @@ func (p *inPlacePublication) isSelected(key string) bool {
 		}
 	}
 	isExcluded := !strings.HasSuffix(keyPath, "/") && p.exclude.matchesPath(getLocalPathOfKey(keyPath), false)
-	// As in a scan, the recovery directory belongs to the run only if it has entries.
-	return !isExcluded && !slices.Contains([]string{"", ManifestName, localfile.RecoveryDirectoryName + "/"}, keyPath)
+	return !isExcluded && (keyPath != "") && (keyPath != ManifestName)
+}
+
+// isRecoveryDirectory reports whether info is the empty object of a directory that, as in a scan, belongs to the run
+// only if it has entries.
+func (p *inPlacePublication) isRecoveryDirectory(info objectio.ObjectInfo) bool {
+	return (info.Size == 0) && (p.getPath(info.Key) == localfile.RecoveryDirectoryName+"/")
 }
 
 // getLocalPathOfKey maps only the key of a run's own manifest.json, since every other key is a valid local path.
@@ -102,7 +107,7 @@ func (p *inPlacePublication) listObjects(ctx context.Context) iter.Seq2[objectio
 	options := objectio.NewCompleteListOptions(joinKey(p.publisher.prefix, ""))
 	return func(yield func(objectio.ObjectInfo, error) bool) {
 		for entry, err := range p.publisher.client.objects.List(ctx, p.publisher.bucket, options) {
-			if (err == nil) && !p.isSelected(entry.Key) {
+			if (err == nil) && (!p.isSelected(entry.Key) || p.isRecoveryDirectory(entry.ObjectInfo)) {
 				continue
 			}
 			if !yield(entry.ObjectInfo, err) {

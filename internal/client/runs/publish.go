@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/async"
@@ -33,8 +34,8 @@ type PublishOptions struct {
 	// OnWait is called once, if the call must wait for a Publish of other files to the same or an overlapping prefix.
 	OnWait func()
 	// Until, if set, is a glob like those of Exclude. The call uploads the directory while it is being written,
-	// and publishes its final state once a matching file exists. It outlasts outages and changes, until its
-	// context ends. Progress may then decrease. PlanPublish ignores it.
+	// and publishes its final state once a matching file exists. It outlasts outages, changes and a full
+	// quota, until its context ends. Progress may then decrease. PlanPublish ignores it.
 	Until string
 	// TrustsModificationTimes asserts that no writer restores a file's modification time. Without it, a call
 	// with Until reads each file again after the marker, if the file system has no change time.
@@ -86,6 +87,7 @@ type publication struct {
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.
+// It fails with ErrQuotaExceeded if the run does not fit in the bucket's quota, if possible before any upload.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
@@ -138,11 +140,13 @@ func (p *publication) publishScan(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
+	var fingerprinter sync.WaitGroup
+	fingerprinter.Go(func() { p.fingerprint = p.scan.computeFingerprint() })
 	p.sourceID, err = p.computeSourceID()
+	fingerprinter.Wait()
 	if err != nil {
 		return RunInfo{}, err
 	}
-	p.fingerprint = p.scan.computeFingerprint()
 	p.scan.waitUntilConclusive()
 	var run RunInfo
 	err = p.client.retryCommit(ctx, func() (err error) {
@@ -180,6 +184,9 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 		p.scan.resetFiles()
 		// An enclosing publisher waits for the intent of the prefix, so a try must not open or prolong that.
 		err = p.checkEnclosingIntents(ctx)
+		if err == nil {
+			err = p.checkQuota(ctx)
+		}
 		if err != nil {
 			return RunInfo{}, err
 		}
@@ -223,11 +230,16 @@ func (p *publication) createRun(ctx context.Context, condition objectio.Conditio
 		}
 		p.isStored = true
 	}
-	err := p.verifyRun(ctx)
+	err := p.protectFiles(ctx)
 	if err != nil {
 		return RunInfo{}, err
 	}
-	return p.commitManifest(ctx, condition)
+	// This is verifyRun, during whose second step the manifest is staged.
+	var verifier errgroup.Group
+	if !p.isDirectoryVerified {
+		verifier.Go(func() error { return p.verifyDirectory(ctx) })
+	}
+	return p.commitManifest(ctx, condition, verifier.Wait)
 }
 
 // storeFiles completes p.manifest, or finds conflicts.
@@ -571,9 +583,16 @@ func (p *publication) newConflictError(stored ManifestFile, advice string) error
 	return &objectio.Error{Operation: "publish", Bucket: p.bucket, Key: key, CurrentVersion: stored.Version, Err: err}
 }
 
-func (p *publication) commitManifest(ctx context.Context, condition objectio.Condition) (RunInfo, error) {
+// commitManifest commits nothing unless waitForCheck succeeds, and returns only after that. It may call it repeatedly.
+func (p *publication) commitManifest(
+	ctx context.Context, condition objectio.Condition, waitForCheck func() error,
+) (RunInfo, error) {
 	condition.IfAbsent = true
-	info, putErr := p.putManifest(ctx, condition)
+	info, putErr := p.putManifest(ctx, condition, waitForCheck)
+	err := waitForCheck()
+	if err != nil {
+		return RunInfo{}, err
+	}
 	if !isKeyOccupied(putErr) {
 		if errors.Is(putErr, objectio.ErrPreconditionFailed) {
 			// The intent was aborted, or else the next try finds a removed run in a write-once bucket.

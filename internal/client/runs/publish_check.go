@@ -8,6 +8,8 @@ import (
 	"path"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/curlew-genomics/cpstore/internal/base/localfile"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -50,6 +52,8 @@ func (p *publication) scanAndValidate(ctx context.Context, directory string) err
 // validateScan reports everything about the directory that would make the call fail later.
 func (p *publication) validateScan() error {
 	manifest := p.scan.manifest
+	var planner errgroup.Group
+	planner.Go(func() error { return p.scan.manifest.planFormatVersion(p.options.Digests) })
 	for _, file := range manifest.Files {
 		err := protocol.ValidateKey(joinKey(p.prefix, file.Path))
 		if err != nil {
@@ -68,7 +72,7 @@ func (p *publication) validateScan() error {
 			p.scan.addProblem(localPath, errReservedPath)
 		}
 	}
-	p.scan.addProblem(".", p.scan.manifest.planFormatVersion(p.options.Digests))
+	p.scan.addProblem(".", planner.Wait())
 	if len(manifest.Files) == 0 && len(p.scan.problems) == 0 {
 		return fmt.Errorf("%w: directory %s is empty: it holds no files to publish",
 			objectio.ErrInvalidArgument, p.scan.directory)

@@ -123,7 +123,12 @@ func (p *publication) waitForOverlappingRuns(ctx context.Context) error {
 	prefix := joinKey(p.prefix, "")
 	var members []*protocol.FenceMember
 	previousKey := prefix
+	previousParent := ""
 	for _, file := range p.scan.manifest.Files {
+		if getParentPath(file.Path) == previousParent {
+			continue
+		}
+		previousParent = getParentPath(file.Path)
 		key := prefix + file.Path
 		for directory := range runfence.ListDirectories(key) {
 			// The keys below a directory are adjacent.

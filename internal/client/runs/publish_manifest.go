@@ -8,7 +8,9 @@ import (
 
 // putManifest stores p.manifest, and sets its FormatVersion to the lowest one that can represent it.
 // It encodes the manifest twice, since the size and the index must precede the content.
-func (p *publication) putManifest(ctx context.Context, condition objectio.Condition) (objectio.ObjectInfo, error) {
+func (p *publication) putManifest(
+	ctx context.Context, condition objectio.Condition, beforeCommit func() error,
+) (objectio.ObjectInfo, error) {
 	manifest := &p.manifest
 	sizeBytes, index, err := manifest.computeIndex()
 	if (err == nil) && (manifest.FormatVersion != manifest.selectFormatVersion(sizeBytes)) {
@@ -28,5 +30,6 @@ func (p *publication) putManifest(ctx context.Context, condition objectio.Condit
 	}
 	key := joinKey(p.prefix, ManifestName)
 	options := objectio.PutOptions{Condition: condition, Size: sizeBytes, IsImmutable: true, SystemMetadata: metadata}
+	options.BeforeCommit = func(*objectio.StagedObject) error { return beforeCommit() }
 	return p.client.objects.Put(ctx, p.bucket, key, &manifestEncoder{manifest: *manifest}, options)
 }

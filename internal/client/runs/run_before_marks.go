@@ -10,13 +10,14 @@ import (
 const (
 	// manifestSampleCount bounds the files whose versions isPublishedBeforeMarks compares.
 	manifestSampleCount = 100
-	// mutableVersionMatchCount applies to the manifests of v0.2.0, and to copies. A version is an index in the log
-	// of one shard, so a single copied file may have the listed one by chance.
-	mutableVersionMatchCount = 8
+	// conclusiveMatchCount is the least number of matches for a mutable manifest, as of v0.2.0 or of a copy. A version
+	// is an index in the log of one shard, so a single copied file may have the listed one by chance.
+	conclusiveMatchCount = 8
 )
 
 // isPublishedBeforeMarks replaces Object.is_run_commit for a manifest that became current before Revision4.
-// It reports whether the versions of its first files indicate that Publish wrote it for its prefix, as v0.4.0 did.
+// It reports whether the versions of its first files indicate that Publish wrote it for its prefix: most of those
+// that are stored have the listed one. It stops once the matches exceed the others by conclusiveMatchCount.
 // For an immutable manifest, it also suffices that the caller may read none of those files.
 func (m *ManifestCheck) isPublishedBeforeMarks(ctx context.Context, manifest objectio.ObjectInfo) (bool, error) {
 	files, err := m.readFiles(ctx, manifest, manifestSampleCount)
@@ -24,6 +25,7 @@ func (m *ManifestCheck) isPublishedBeforeMarks(ctx context.Context, manifest obj
 		return false, err
 	}
 	matchCount := 0
+	mismatchCount := 0
 	deniedCount := 0
 	for _, file := range files {
 		info, err := m.statFile(ctx, manifest, file)
@@ -35,10 +37,15 @@ func (m *ManifestCheck) isPublishedBeforeMarks(ctx context.Context, manifest obj
 			return false, err
 		case info.Version == file.Version:
 			matchCount++
-			if manifest.IsImmutable || (matchCount == mutableVersionMatchCount) {
+			if matchCount-mismatchCount == conclusiveMatchCount {
 				return true, nil
 			}
+		default:
+			mismatchCount++
 		}
 	}
-	return manifest.IsImmutable && (deniedCount == len(files)), nil
+	if manifest.IsImmutable && (deniedCount == len(files)) {
+		return true, nil
+	}
+	return (matchCount > mismatchCount) && (manifest.IsImmutable || (matchCount >= conclusiveMatchCount)), nil
 }

@@ -59,7 +59,11 @@ func (v *verification) verifyRun(ctx context.Context) (RunInfo, error) {
 	if err != nil {
 		return RunInfo{}, err
 	}
-	run, err := v.client.readSelectedEntries(ctx, v.bucket, v.prefix, 0, include, exclude)
+	run, err := v.client.readManifestSelection(ctx, v.bucket, joinKey(v.prefix, ManifestName), 0, include, exclude)
+	if err != nil {
+		return RunInfo{}, err
+	}
+	err = checkSelection(run.Manifest, v.options.Include)
 	if err != nil {
 		return RunInfo{}, err
 	}

@@ -91,33 +91,40 @@ func (r localRun) scanDirectory(ctx context.Context) (*directoryScan, error) {
 	s.fileIndex = newPathIndex(len(paths), func(index int) (string, bool) {
 		return paths[index], isEscaped[paths[index]]
 	})
-	s.fileIndex.addHashTable()
+	s.manifest.Files = make([]ManifestFile, len(paths))
+	var indexer sync.WaitGroup
+	defer indexer.Wait()
+	indexer.Go(s.fileIndex.addHashTable)
 	err = forEachIndex(ctx, len(paths), func(index int) {
 		var earlier localfile.State
 		if r.getEarlierState != nil {
 			earlier = r.getEarlierState(paths[index])
 		}
 		s.states[index] = w.readState(earlier, unescapeText(s.fileIndex.getPath(index)))
+		s.resetFile(index)
 	})
 	err = w.convertScanError(ctx, err)
 	if err != nil {
 		return nil, err
 	}
 	s.problems = w.problems
-	s.manifest.Files = make([]ManifestFile, len(paths))
-	s.resetFiles()
 	s.manifest.FormatVersion = s.manifest.selectFormatVersion(0)
 	return s, nil
 }
 
 // resetFiles gives each entry exactly its path, and the size and the attributes of its state.
 func (s *directoryScan) resetFiles() {
-	for index, state := range s.states {
-		file := ManifestFile{Size: state.Size}
-		file.Path, file.IsEscaped = s.fileIndex.getPath(index)
-		file.recordAttributes(state.Mode, state.ModifiedAt)
-		s.manifest.Files[index] = file
+	for index := range s.states {
+		s.resetFile(index)
 	}
+}
+
+func (s *directoryScan) resetFile(index int) {
+	state := &s.states[index]
+	file := ManifestFile{Size: state.Size}
+	file.Path, file.IsEscaped = s.fileIndex.getPath(index)
+	file.recordAttributes(state.Mode, state.ModifiedAt)
+	s.manifest.Files[index] = file
 }
 
 // formattedModes holds EntryAttributes.Mode by its value, so that entries share the strings.
@@ -166,7 +173,9 @@ func (s *directoryScan) getState(localPath string) localfile.State {
 // waitUntilConclusive returns once a write to any scanned file would change its timestamps.
 func (s *directoryScan) waitUntilConclusive() {
 	for _, state := range s.states {
-		time.Sleep(time.Until(state.GetConclusiveTime()))
+		if !state.IsSettled() {
+			time.Sleep(time.Until(state.GetConclusiveTime()))
+		}
 	}
 }
 

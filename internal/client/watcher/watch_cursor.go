@@ -22,7 +22,7 @@ const (
 	maxWatchCursorBytes = (8 * objectio.MaxKeyBytes * protocol.MaxShardCount) + (16 << 20)
 )
 
-// watchCursor is the format in docs/watch.md.
+// watchCursor is the format in docs/internals/watch.md.
 type watchCursor struct {
 	FormatVersion int    `json:"format_version"`
 	Bucket        string `json:"bucket"`

@@ -36,9 +36,12 @@ type CheckOptions struct {
 	Progress func(doneCount, totalCount int)
 	// OnUnreadable, if set, receives every unreadable version, in no order. It is serialized with Progress.
 	OnUnreadable func(*protocol.UnreadableVersion)
+	// OnOrphans, if set, receives the orphans of each page. It is serialized with Progress.
+	OnOrphans func(protocol.DiskID, []protocol.FragmentID)
 }
 
-// CheckResult is the outcome of CheckCluster. It is not a snapshot: writes in progress count as orphans.
+// CheckResult is the outcome of CheckCluster. It is not a snapshot: writes, moves and deletes in progress count as
+// orphans.
 type CheckResult struct {
 	ObjectCount           uint64 `json:"object_count"`
 	RetainedObjectCount   uint64 `json:"retained_object_count"`
@@ -151,11 +154,18 @@ func (c *checker) checkDisk(ctx context.Context, node *protocol.Node, disk *prot
 			(ctx.Err() != nil || code == protocol.Code_PERMISSION_DENIED || code == protocol.Code_UNAUTHENTICATED) {
 			return fmt.Errorf("count orphans on disk %d: %w", disk.Id, err)
 		}
+		orphanIDs, parseErr := protocol.ParseFragmentIDs(page.GetOrphanFragmentIds())
+		if parseErr != nil {
+			return fmt.Errorf("list orphans on disk %d: %w", disk.Id, parseErr)
+		}
 		cursor = page.GetCursor()
 		isLast = len(page.GetCursor()) == 0
 		c.record(isLast, func(result *CheckResult) {
 			result.FragmentCount += page.GetFragmentCount()
 			result.OrphanFragmentCount += page.GetOrphanFragmentCount()
+			if c.options.OnOrphans != nil {
+				c.options.OnOrphans(disk.Id, orphanIDs)
+			}
 			if err != nil {
 				unreachable := UnreachableDisk{
 					ID: disk.Id, Node: node.Name, Path: disk.Path, State: formatEnum(disk.State.String()),

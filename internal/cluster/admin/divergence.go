@@ -24,7 +24,7 @@ func (d Divergence) String() string {
 	}
 	if d.HasLostCommits {
 		return fmt.Sprintf("%s has diverged and is suspended: only %q has commits that a rollback of another server "+
-			"has lost; see 'Commits were lost' in docs/operations.md", groupName, d.Node)
+			"has lost; see 'Commits were lost' in docs/operations/divergence.md", groupName, d.Node)
 	}
 	return fmt.Sprintf("%s has diverged: %q differs from %q", groupName, d.Node, d.OtherNode)
 }

@@ -81,6 +81,9 @@ func (s *Status) ListProblems() (problems []string) {
 		if node.MetadataDisk.IsFull() {
 			problems = append(problems, fmt.Sprintf("metadata server %q has a full disk", node.Name))
 		}
+		if node.IsReadLogFailing {
+			problems = append(problems, fmt.Sprintf("metadata server %q cannot write its record of reads", node.Name))
+		}
 		for _, disk := range node.Disks {
 			if disk.State == stateMissing {
 				problems = append(problems, fmt.Sprintf("disk %q of node %q is missing", disk.Path, node.Name))

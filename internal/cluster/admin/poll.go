@@ -149,6 +149,7 @@ func ConvertHeartbeat(nodeID protocol.NodeID, heartbeat *protocol.HeartbeatReque
 		MetadataSpace:      heartbeat.GetMetadataSpace(),
 		EnforcedEpoch:      heartbeat.GetEnforcedEpoch(),
 		WitnessFailure:     heartbeat.GetWitnessFailure(),
+		IsReadLogFailing:   heartbeat.GetIsReadLogFailing(),
 	}
 }
 

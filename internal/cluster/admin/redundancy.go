@@ -37,7 +37,7 @@ func summarizeRedundancy(view *clustermap.View, groups []*protocol.GroupStatus) 
 	settings := view.Settings()
 	r := Redundancy{
 		DataFragmentCount: settings.GetDataFragmentCount(), ParityFragmentCount: settings.GetParityFragmentCount(),
-		MinStoredParityCount: settings.GetMinStoredParityCount(), ReplicaCount: settings.GetReplicaCount(),
+		MinStoredParityCount: settings.GetGuaranteedParityCount(), ReplicaCount: settings.GetReplicaCount(),
 		IsChangingReplicaCount: settings.GetIsChangingReplicaCount(),
 		shardCount:             settings.GetShardCount(), recodesAllBuckets: settings.GetRecodesAllBuckets(),
 	}

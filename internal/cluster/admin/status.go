@@ -144,6 +144,8 @@ type NodeStatus struct {
 	MaintenanceEnd time.Time `json:"maintenance_end,omitzero"`
 	// MetadataDisk is set for a metadata server that reports it.
 	MetadataDisk *MetadataDisk `json:"metadata_disk,omitempty"`
+	// IsReadLogFailing means that the metadata server cannot record reads, and refuses those of audited buckets.
+	IsReadLogFailing bool `json:"is_read_log_failing,omitempty"`
 	// RecommendedSysctls has NAME=VALUE for each kernel setting that should change on the machine.
 	RecommendedSysctls []string `json:"recommended_sysctls,omitempty"`
 }
@@ -263,7 +265,7 @@ func Summarize(details *protocol.ClusterStatus) *Status {
 			State: formatEnum(node.State.String()), IsDown: reported.IsDown, HeartbeatAgeMs: reported.HeartbeatAgeMs,
 			ClockSkewMs: reported.ClockSkewMs, RecommendedSysctls: reported.RecommendedSysctls,
 			IsSlow: node.IsSlow, Version: reported.Version, MaintenanceEnd: maintenanceEnd,
-			MetadataDisk: newMetadataDisk(reported.MetadataSpace),
+			MetadataDisk: newMetadataDisk(reported.MetadataSpace), IsReadLogFailing: reported.IsReadLogFailing,
 			ReplicaCount: replicaCounts[node.Id], LeaderCount: leaderCounts[node.Id], Disks: disks[node.Id],
 		})
 	}

@@ -1,6 +1,6 @@
 package admin
 
-// This file computes which further loss a cluster survives. Each result is a lower bound. See docs/zones.md.
+// This file computes which further loss a cluster survives. Each result is a lower bound. See docs/operations/zones.md.
 
 import (
 	"fmt"
@@ -106,7 +106,7 @@ func PredictSurvival(genesis *protocol.ClusterMap, storageNodes []*protocol.Node
 		storageNodes, settings.MaxFragmentsPerRack, settings.DataFragmentCount, settings.ParityFragmentCount,
 	)
 	for _, group := range view.Groups() {
-		b.addGroup(view, group, func(*protocol.Replica) bool { return true })
+		b.addGroup(view, group, nil, func(*protocol.Replica) bool { return true })
 	}
 	var candidates []placement.WitnessCandidate
 	for index, node := range storageNodes {
@@ -120,9 +120,12 @@ func PredictSurvival(genesis *protocol.ClusterMap, storageNodes []*protocol.Node
 	return b.computeSurvival()
 }
 
-// addGroup adds the voters that isWorking accepts, which needs the majority of the group's size after any move.
-func (b *survivalBasis) addGroup(view *clustermap.View, group *protocol.Group, isWorking func(*protocol.Replica) bool) {
-	var nodes, memberNodes []*protocol.Node
+// addGroup adds the voters that isWorking accepts, which needs the majority of the group's size after any move, and
+// that of outgoingVoterIDs in a joint configuration.
+func (b *survivalBasis) addGroup(
+	view *clustermap.View, group *protocol.Group, outgoingVoterIDs []uint64, isWorking func(*protocol.Replica) bool,
+) {
+	var nodes, memberNodes, outgoingNodes []*protocol.Node
 	memberCount := 0
 	for _, replica := range group.GetReplicas() {
 		if !replica.IsLeaving {
@@ -134,6 +137,12 @@ func (b *survivalBasis) addGroup(view *clustermap.View, group *protocol.Group, i
 		if isWorking(replica) && !replica.IsLeaving {
 			memberNodes = append(memberNodes, view.Node(replica.NodeID()))
 		}
+		if isWorking(replica) && slices.Contains(outgoingVoterIDs, replica.Id) {
+			outgoingNodes = append(outgoingNodes, view.Node(replica.NodeID()))
+		}
+	}
+	if len(outgoingVoterIDs) > 0 {
+		b.groups = append(b.groups, quorum{nodes: outgoingNodes, size: len(outgoingVoterIDs)/2 + 1})
 	}
 	b.groups = append(b.groups, quorum{nodes: nodes, size: max(memberCount, len(nodes))/2 + 1})
 	// Surplus voters may have left since the report, also while a member is down.
@@ -167,9 +176,10 @@ func (s *Status) summarizeSurvival(view *clustermap.View) Survival {
 		}
 	}
 	for _, group := range s.Details.Groups {
-		b.addGroup(view, view.Group(group.GroupId), func(replica *protocol.Replica) bool {
+		isWorking := func(replica *protocol.Replica) bool {
 			return (upNodes[replica.NodeID()] != nil) && slices.Contains(group.Report.GetHealthyVoterIds(), replica.Id)
-		})
+		}
+		b.addGroup(view, view.Group(group.GroupId), group.Report.GetOutgoingVoterIds(), isWorking)
 		report := group.Report.GetRepair()
 		for _, diskID := range report.GetSuspectDiskIds() {
 			isSuspect[diskID] = true
@@ -233,7 +243,7 @@ func (b *survivalBasis) computeSurvival() Survival {
 }
 
 func (b *survivalBasis) countSpareFragments() int {
-	return int(b.settings.GetMinStoredParityCount()) - b.missingCount
+	return int(b.settings.GetGuaranteedParityCount()) - b.missingCount
 }
 
 // countMaxFragments bounds the fragments of a stripe in one domain, by the rules that every commit obeys.

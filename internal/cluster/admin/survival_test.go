@@ -21,12 +21,12 @@ func TestLeavingReplicasDoNotRaiseTheTolerance(t *testing.T) {
 			group.Replicas = append(group.Replicas, replica)
 		}
 		basis := &survivalBasis{}
-		basis.addGroup(clustermap.New(clusterMap), group, func(*protocol.Replica) bool { return true })
+		basis.addGroup(clustermap.New(clusterMap), group, nil, func(*protocol.Replica) bool { return true })
 		require.Equal(t, expectedLossCount, countToleratedLosses(basis.groups, (*protocol.Node).GetName))
 
 		basis = &survivalBasis{}
 		isWorking := func(replica *protocol.Replica) bool { return replica != group.Replicas[4] }
-		basis.addGroup(clustermap.New(clusterMap), group, isWorking)
+		basis.addGroup(clustermap.New(clusterMap), group, nil, isWorking)
 		require.Equal(t, expectedLossCount-1, countToleratedLosses(basis.groups, (*protocol.Node).GetName))
 	}
 }

@@ -184,6 +184,8 @@ func (s *Status) listWarnings() (warnings []string) {
 	addNodes("down", func(node NodeStatus) bool { return node.IsDown && node.MaintenanceEnd.IsZero() })
 	addNodes("too slow to lead", func(node NodeStatus) bool { return node.IsSlow })
 	addNodes("with a full metadata disk", func(node NodeStatus) bool { return node.MetadataDisk.IsFull() })
+	addNodes("refusing reads of audited buckets, since audit_log_directory cannot be written",
+		func(node NodeStatus) bool { return node.IsReadLogFailing })
 	addNodes("with a wrong clock", func(node NodeStatus) bool { return node.DescribeClockSkew() != "" })
 	addNodes("with a failed disk", func(node NodeStatus) bool { return !node.IsDown && node.HasFailedDisk() })
 	addWarningIf(s.Capacity.FullDiskCount > 0, "%s", english.Plural(s.Capacity.FullDiskCount, "full disk", ""))

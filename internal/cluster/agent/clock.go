@@ -16,6 +16,8 @@ const (
 // Clock tells the cluster's time, the median of its machines' clocks, so that no single wrong clock has an effect.
 // Heartbeats supply that time, and the monotonic clock carries it forward. Clock is safe for concurrent use.
 type Clock struct {
+	// ReadLeaseTime is the monotonic clock of the generation lease. Tests may replace it before the first use.
+	ReadLeaseTime    func() time.Time
 	readMachineClock func() time.Time
 	// sample is nil until the control leader has sent the cluster's time, or a poll has supplied one.
 	sample atomic.Pointer[clockSample]
@@ -56,7 +58,9 @@ func (s *clockSample) agreesWith(other *clockSample) bool {
 func NewClock(readMachineClock func() time.Time) *Clock {
 	sampled := make(chan struct{})
 	signalSample := sync.OnceFunc(func() { close(sampled) })
-	return &Clock{readMachineClock: readMachineClock, sampled: sampled, signalSample: signalSample}
+	return &Clock{
+		ReadLeaseTime: time.Now, readMachineClock: readMachineClock, sampled: sampled, signalSample: signalSample,
+	}
 }
 
 // ReadMachineTime returns the machine's time, even if it is wrong.

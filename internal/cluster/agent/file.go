@@ -19,7 +19,7 @@ import (
 
 const formatVersion = 2
 
-// fileContents is the value of a state file; see docs/formats/control.md.
+// fileContents is the value of a state file; see docs/internals/formats/control.md.
 type fileContents struct {
 	ClusterID string `json:"cluster_id"`
 	// Message is a protobuf message.

@@ -1,7 +1,7 @@
 package agent
 
 // This file is a storage server's part as a member of the witness group. Every storage server answers, because its
-// own map may not show yet that it is a member, and an emptied one has no map. See docs/witnesses.md.
+// own map may not show yet that it is a member, and an emptied one has no map. See docs/internals/witnesses.md.
 
 import (
 	"context"
@@ -92,6 +92,7 @@ func (a *Agent) readWitnessState(
 			response.NextShardId = pages[1][0].GroupId
 		}
 		response.HasAllTermStarts = saved.isComplete
+		response.MayBeOldCopy = !saved.isTransferred
 		return nil
 	})
 }

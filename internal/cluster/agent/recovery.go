@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// A recovery of lost metadata reads and writes the nodes' cached maps. See docs/recovery.md.
+// A recovery of lost metadata reads and writes the nodes' cached maps. See docs/internals/recovery.md.
 
 func (a *Agent) handleGetCachedMap(
 	_ context.Context, _ *rpc.Call, request *protocol.SurveyRequest,

@@ -21,6 +21,8 @@ type savedTermStarts struct {
 	shards    witness.TermStartSet
 	// isComplete means that the node has every start whose save it has acknowledged.
 	isComplete bool
+	// isTransferred means that this process has been completed. Until then, its directory may be an old copy.
+	isTransferred bool
 	// isDurable is false until this process has written the present content.
 	isDurable     bool
 	hasFailedSave bool
@@ -75,6 +77,7 @@ func (a *Agent) mergeTermStarts(
 		isChanged := merged.Merge(shards...)
 		isComplete := saved.isComplete || isCompleted
 		if saved.isDurable && !isChanged && (isComplete == saved.isComplete) {
+			saved.isTransferred = saved.isTransferred || isCompleted
 			return nil
 		}
 		// Reads wait for this save after a failover, so a full disk must not fail it.
@@ -84,6 +87,7 @@ func (a *Agent) mergeTermStarts(
 		if err == nil {
 			saved.shards = merged
 			saved.isComplete = isComplete
+			saved.isTransferred = saved.isTransferred || isCompleted
 		}
 		if (err == nil) && !saved.isDurable {
 			err = a.invalidateRevision3TermStarts()
@@ -115,6 +119,7 @@ func (a *Agent) handleMergeTermStarts(
 		return response, a.useTermStarts(ctx, request.GenesisId, func(saved *savedTermStarts) error {
 			response.Starts = saved.shards[request.GroupId]
 			response.IsIncomplete = !saved.isComplete
+			response.MayBeOldCopy = !saved.isTransferred
 			return nil
 		})
 	}

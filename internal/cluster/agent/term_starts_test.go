@@ -40,7 +40,9 @@ func TestTermStartsOfRevision3AreImportedOnce(t *testing.T) {
 				file := &protocol.TermStarts{GenesisId: genesisID, Starts: []*protocol.TermStart{start}}
 				require.NoError(t, agent.saveFile("term-starts-12", file))
 				require.NoError(t, agent.saveFile("term-start-index", test.index))
-				expected := &protocol.SavedTermStarts{Starts: file.Starts, IsIncomplete: test.isIncomplete}
+				expected := &protocol.SavedTermStarts{
+					Starts: file.Starts, IsIncomplete: test.isIncomplete, MayBeOldCopy: true,
+				}
 				require.True(t, expected.EqualVT(readAfterRestart()))
 				require.NoError(t, agent.mergeTermStarts(t.Context(), genesisID, nil, false))
 				require.True(t, expected.EqualVT(readAfterRestart()))
@@ -73,7 +75,7 @@ func TestTermStartsSurviveARollbackToRevision3(t *testing.T) {
 		file := &protocol.TermStarts{GenesisId: genesisID, Starts: []*protocol.TermStart{second}}
 		require.NoError(t, agent.saveFile("term-starts-12", file))
 
-		expected := &protocol.SavedTermStarts{Starts: []*protocol.TermStart{second, first}}
+		expected := &protocol.SavedTermStarts{Starts: []*protocol.TermStart{second, first}, MayBeOldCopy: true}
 		for range 2 {
 			disk = disk.CrashClone()
 			agent, _ = startNode(t, simnet.New(), disk)

@@ -1,6 +1,6 @@
 // Package ballot makes the witnesses agree on the latest recovered map, so that none takes effect unless every later
 // quorum finds it. It is Paxos on one register. The proposers are the runs of a recovery, and the metadata servers that
-// find an open ballot. Package agent has the acceptor, and docs/recovery.md the safety argument.
+// find an open ballot. Package agent has the acceptor, and docs/internals/recovery.md the safety argument.
 package ballot
 
 import (

@@ -133,9 +133,13 @@ func (v *View) GetOldestWitnessSet() WitnessSet {
 	return sets[len(sets)-1]
 }
 
-// MayHideSave reports whether the members that are silent or have lost state, and one old copy, suffice for a save.
-// It is false if there is no such member, although a set of one or two then depends on a single copy.
-func (s WitnessSet) MayHideSave(isSilentOrIncomplete func(protocol.NodeID) bool) bool {
+// MayHideSave reports whether the members that are silent or have lost state, and the old copies, suffice for a save.
+// It assumes at least one old copy, since a machine can resume from an old memory image without a restart.
+// It is false if all members answer and are complete, since any of them may be an old copy after a power failure.
+func (s WitnessSet) MayHideSave(isSilentOrIncomplete, mayBeOldCopy func(protocol.NodeID) bool) bool {
 	memberCount := s.CountMembers(isSilentOrIncomplete)
-	return (memberCount > 0) && (memberCount+1 >= s.basicQuorumSize)
+	oldCopyCount := s.CountMembers(func(nodeID protocol.NodeID) bool {
+		return !isSilentOrIncomplete(nodeID) && mayBeOldCopy(nodeID)
+	})
+	return (memberCount > 0) && (memberCount+max(oldCopyCount, 1) >= s.basicQuorumSize)
 }

@@ -174,7 +174,8 @@ func (p *Picker) pickDisks(
 }
 
 // PickSubstitute returns a disk that can replace diskID in a stripe with otherDiskIDs, in a rack and a zone that hold
-// no more of those than the ones of diskID. It returns diskID, which must be in the map, if there is none.
+// no more of those than the ones of diskID, and within the limit of CheckReturned.
+// It returns diskID, which must be in the map, if there is none.
 func (p *Picker) PickSubstitute(
 	diskID protocol.DiskID, otherDiskIDs []protocol.DiskID, isExcluded func(diskID protocol.DiskID) bool,
 ) protocol.DiskID {
@@ -185,7 +186,7 @@ func (p *Picker) PickSubstitute(
 		node := p.view.NodeByDisk(candidateID)
 		rackCount, _ := countNeighbors(otherNodes, node)
 		return (rackCount > maxRackCount) || (countZoneNeighbors(otherNodes, node) > maxZoneCount) ||
-			isExcluded(candidateID)
+			isExcluded(candidateID) || ExceedsHideableLimit(p.view, candidateID, otherDiskIDs)
 	})
 	if chosen == nil {
 		return diskID

@@ -76,6 +76,12 @@ func CountExcessHideableDisks(view *clustermap.View, diskIDs []protocol.DiskID) 
 	return max(int(countHideableDisks(view, diskIDs))-int(view.Settings().GetMinStoredParityCount()), 0)
 }
 
+// ExceedsHideableLimit reports whether diskID may be hidden, although otherDiskIDs reach the limit of CheckReturned.
+func ExceedsHideableLimit(view *clustermap.View, diskID protocol.DiskID, otherDiskIDs []protocol.DiskID) bool {
+	limit := view.Settings().GetMinStoredParityCount()
+	return mayBeHidden(view, diskID) && (countHideableDisks(view, otherDiskIDs) >= limit)
+}
+
 // HideableDiskAdvice tells an operator how to lift the limit of CheckReturned.
 const HideableDiskAdvice = "mount the replaced disks that 'cpstore status' lists, " +
 	"or give them up with 'cpstore drain disk'"

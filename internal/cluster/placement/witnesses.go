@@ -1,6 +1,6 @@
 package placement
 
-// This file chooses the members of the witness group. docs/witnesses.md states the rule.
+// This file chooses the members of the witness group. docs/internals/witnesses.md states the rule.
 
 import (
 	"cmp"

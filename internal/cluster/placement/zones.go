@@ -1,7 +1,8 @@
 package placement
 
 // A stripe is concentrated if one zone has more of its fragments than it has parity fragments. Unlike the limits of
-// ValidateStripe, that refuses no commit: the shard records the stripe, and spreads it later. See docs/zones.md.
+// ValidateStripe, that refuses no commit: the shard records the stripe, and spreads it later.
+// See docs/operations/zones.md.
 
 import (
 	"slices"

@@ -1,7 +1,8 @@
 package routing
 
 // A lookup takes one round trip if the client asks the followers for their terms while the leader reads the row.
-// docs/reads.md has the proof. Only protocol.LeadershipClaim.IsConfirmedBy decides; the rest selects servers and times.
+// docs/internals/reads.md has the proof. Only protocol.LeadershipClaim.IsConfirmedBy decides; the rest selects servers
+// and times.
 
 import (
 	"context"

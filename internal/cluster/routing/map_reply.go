@@ -7,8 +7,23 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
+// ErrNoDisks replaces every answer of a cluster that is not in use. Metadata servers without their data may have formed
+// it beside the original one, whose storage servers never join it.
+var ErrNoDisks = &protocol.Error{
+	Code: protocol.Code_UNAVAILABLE, IsClusterUnformed: true,
+	Message: "no storage server has joined the cluster; " +
+		"unless it is new, its metadata servers have started without their data",
+}
+
+// IsInUse takes the records of a map. A cluster without disks is in use if it has had a bucket, which a client of
+// v0.4.0 can create there.
+func IsInUse(disks []*protocol.Disk, buckets []*protocol.Bucket) bool {
+	return (len(disks) > 0) || (len(buckets) > 0)
+}
+
 // UseCompactMap makes the router fetch the map of clustermap.View.GetCompactDelta, which suffices for objects and
 // buckets. Unless cacheDirectory is empty, it keeps a copy there. The call must precede every other.
+// The router then accepts no first map that is not in use, whose genesis would keep it from a restored cluster.
 func (r *Router) UseCompactMap(cacheDirectory string) {
 	r.isCompact = true
 	r.mapCache.path = getCachePath(cacheDirectory, r.options)
@@ -44,6 +59,9 @@ func (r *Router) installReply(query mapQuery, reply *protocol.ClusterMap) error 
 	delta, err := r.mapCache.completeMap(query.cached, reply)
 	if err != nil {
 		return err
+	}
+	if r.isCompact && (r.view.Load() == nil) && (delta.Epoch > 0) && !IsInUse(delta.Disks, delta.Buckets) {
+		return ErrNoDisks
 	}
 	r.recordClusterTime(reply, query.sentAt)
 	r.Install(delta)

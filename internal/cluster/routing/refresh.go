@@ -51,6 +51,9 @@ func (r *Router) refresh(ctx context.Context, requiresLease bool) (*clustermap.V
 			err = errGenerationUnconfirmed
 			trigger = r.lazyRefresh
 		}
+		if protocol.FindUnformedClusterError(err) != nil {
+			trigger = r.lazyRefresh // ErrNoDisks ends a round without any backoff.
+		}
 		switch {
 		case err == nil:
 			return r.View(), nil

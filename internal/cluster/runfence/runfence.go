@@ -1,5 +1,5 @@
 // Package runfence orders the deletes of a run's files against the commit of its manifest, although each key may
-// belong to another shard. docs/formats/manifest.md has the safety argument.
+// belong to another shard. docs/internals/formats/manifest.md has the safety argument.
 //
 // A committer opens an intent on the manifest's key, then writes or renews each file, and then commits the manifest on
 // the condition that the intent is still open. A Deleter observes an object, then fences each manifest key that could

@@ -1,5 +1,6 @@
 // Package witness calls the witness group: the few storage servers whose quorums safeguard the metadata. Package agent
-// has a member's handlers, package control chooses the members, and docs/witnesses.md has the safety argument.
+// has a member's handlers, package control chooses the members, and docs/internals/witnesses.md has the safety
+// argument.
 //
 // A member's state only grows by merging, and is durable before the member answers. A member reads its map after it has
 // handled a request, and attaches that map if the group has changed. Such an answer counts toward no quorum.

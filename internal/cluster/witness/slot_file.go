@@ -13,7 +13,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// See docs/formats/control.md.
+// See docs/internals/formats/control.md.
 const (
 	countFormatVersion = 1
 	slotBytes          = 8 * filesystem.PageSize

@@ -81,7 +81,9 @@ func (s *groupState) addPage(
 		}
 	}
 	isSilentOrIncomplete := func(nodeID protocol.NodeID) bool { return !responses[nodeID].GetHasAllTermStarts() }
-	s.mayLackTermStarts = s.mayLackTermStarts || view.GetOldestWitnessSet().MayHideSave(isSilentOrIncomplete)
+	mayBeOldCopy := func(nodeID protocol.NodeID) bool { return responses[nodeID].GetMayBeOldCopy() }
+	mayHideSave := view.GetOldestWitnessSet().MayHideSave(isSilentOrIncomplete, mayBeOldCopy)
+	s.mayLackTermStarts = s.mayLackTermStarts || mayHideSave
 	s.hasSilentMembers = s.hasSilentMembers || (len(responses) < len(view.ListWitnessMembers()))
 	return nextShardID
 }

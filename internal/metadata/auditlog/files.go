@@ -33,6 +33,7 @@ type fileSeries struct {
 
 	// file is the newest one, or nil if the next write must create one.
 	file       vfs.File
+	fileID     filesystem.FileID
 	fileNumber int64
 	fileBytes  int64
 	// createdPaths lists the files that the latest batch has started.
@@ -70,10 +71,10 @@ func (s *fileSeries) closeFile() {
 	}
 }
 
-// closeIfRotatedExternally closes a file that another program has moved, removed or truncated.
+// closeIfRotatedExternally closes a file that another program has moved, removed, replaced or truncated.
 func (s *fileSeries) closeIfRotatedExternally() {
 	info, err := s.fs.Stat(s.formatPath(s.fileNumber))
-	if (err != nil) || (info.Size() != s.fileBytes) {
+	if (err != nil) || (filesystem.GetFileID(info) != s.fileID) || (info.Size() != s.fileBytes) {
 		s.closeFile()
 	}
 }
@@ -97,7 +98,12 @@ func (s *fileSeries) rotateFile() error {
 	if err != nil {
 		return err
 	}
+	info, err := file.Stat()
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
 	s.file = file
+	s.fileID = filesystem.GetFileID(info)
 	s.fileBytes = 0
 	s.createdPaths = append(s.createdPaths, s.formatPath(s.fileNumber))
 	return filesystem.SyncDirectory(s.fs, s.directory)

@@ -5,7 +5,7 @@
 // Each Stream has a bounded queue and one goroutine, which owns the stream's files. It takes the whole queue, encodes
 // it, and syncs once. Appenders share only the queue's mutex with it, and that is never held during I/O.
 // Only a flush of the database waits for records; see Log.GuardFlushes.
-// Package metadata decides what is recorded; docs/access.md gives the fields and the guarantee.
+// Package metadata decides what is recorded; docs/reference/audit-log.md has the fields and the guarantee.
 package auditlog
 
 import (

@@ -144,6 +144,17 @@ func TestContinuesAfterExternalRotation(t *testing.T) {
 	})
 }
 
+func TestContinuesAfterItsFileIsReplacedWithACopy(t *testing.T) {
+	runWithLog(t, func(f *fixture) {
+		f.writeKeys(Deletes, "first")
+		path := f.listPaths(Deletes)[0]
+		require.NoError(f, vfs.Copy(f.fs, path, "/copy"))
+		require.NoError(f, f.fs.Rename("/copy", path))
+		f.writeKeys(Deletes, "second")
+		require.Equal(f, []string{"first", "second"}, f.readKeys(Deletes))
+	})
+}
+
 func TestFailedWritesAreCountedAndEvictNothing(t *testing.T) {
 	runWithLog(t, func(f *fixture) {
 		f.writeKeys(Deletes, "before")

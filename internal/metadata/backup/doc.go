@@ -2,7 +2,7 @@
 //
 // Each group's copy is a snapshot of its rows and the log entries that were committed after it, so it is the group's
 // state at one log index. The package interprets neither rows nor entries: a [Reader] replays them through the
-// group's state machine. docs/formats/backup.md specifies the directory.
+// group's state machine. docs/internals/formats/backup.md specifies the directory.
 //
 // # Invariants
 //

@@ -1,7 +1,8 @@
 package backup
 
 // A metadata server that has missed a recovery saves its later replicas in the format of a backup. Such a directory
-// extends the backup into which an operator copies it. See docs/operations.md#a-server-returns-with-later-commits.
+// extends the backup into which an operator copies it.
+// See docs/operations/recovery.md#a-server-returns-with-later-commits.
 
 import (
 	"cmp"

@@ -79,7 +79,8 @@ func handleChange[Request any, Pointer interface {
 			if err != nil {
 				return nil, err
 			}
-			err = cmp.Or(s.authorizeRecoding(call, request), s.authorizeReadAuditChange(call, request))
+			err = cmp.Or(s.authorizeRecoding(call, request), s.authorizeReadAuditChange(call, request),
+				s.authorizeQuotaChange(call, request))
 			if err != nil {
 				return nil, err
 			}
@@ -122,6 +123,9 @@ func (s *Service) handleSetMaintenance(
 // authorizeChange requires the least that any change needs: an administrator key, or a write grant on every bucket.
 func (s *Service) authorizeChange(keyID string) error {
 	view, _, err := s.getLeaderView()
+	if err == nil {
+		err = protocol.CheckKeyExpiry(keyID, s.options.WallClock)
+	}
 	if err != nil {
 		return err
 	}

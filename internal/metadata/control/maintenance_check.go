@@ -80,10 +80,10 @@ func (d *draft) checkStripesDuring(isStopping, isRemaining map[protocol.NodeID]b
 		return nil
 	}
 	fragmentCount := d.countStoredFragments(unavailableDisks)
-	if fragmentCount > d.Settings.GetMinStoredParityCount() {
+	if fragmentCount > d.Settings.GetGuaranteedParityCount() {
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"objects could become unreadable: a stripe tolerates %d unavailable machines and could have %d, %s",
-			d.Settings.GetMinStoredParityCount(), fragmentCount, maintenanceAdvice)
+			d.Settings.GetGuaranteedParityCount(), fragmentCount, maintenanceAdvice)
 	}
 	return nil
 }

@@ -13,11 +13,7 @@ func (s *Service) authorizeReadAuditChange(call *rpc.Call, request any) error {
 	if !isUpdate || (update.AuditsReads == nil) {
 		return nil
 	}
-	view, _, err := s.getLeaderView()
-	if (err == nil) && !view.IsAdmin(call.GetCaller(update.Caller).KeyId) {
-		return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "only an administrator may change audits_reads")
-	}
-	return err
+	return s.requireAdministrator(call, update, "audits_reads")
 }
 
 // reportRefusal does nothing unless err is PERMISSION_DENIED.

@@ -1,6 +1,7 @@
 package control
 
-// This file starts and ends changes of the coding, the rack rule and the replica count. See docs/settings.md.
+// This file starts and ends changes of the coding, the rack rule and the replica count.
+// See docs/operations/settings.md.
 
 import (
 	"cmp"
@@ -51,6 +52,7 @@ func (d *draft) startGracePeriod(previous *protocol.Settings, now time.Time) {
 	d.Settings.StoredCodings = &protocol.StoredCodings{
 		Bounds: bounds, GraceEndUnixMs: now.Add(gracePeriod).UnixMilli(),
 		HistoricMinParityCount: min(historicCount, bounds.MinParityCount),
+		MayOmitCodings:         previous.StoredCodings.GetMayOmitCodings(),
 	}
 }
 
@@ -81,6 +83,8 @@ func (d *draft) recountCodings(groupID protocol.GroupID) {
 	switch {
 	case stored != nil:
 		stored.IsCounted = false
+		// A shard's copy may also hold stripes of a change that an earlier recovery of the control group has lost.
+		stored.MayOmitCodings = d.findGroup(protocol.ControlGroupID).GetRecovery() != nil
 		stored.Bounds.MinParityCount = stored.HistoricMinParityCount
 		if stored.FenceEpoch != 0 {
 			stored.FenceEpoch = d.Epoch
@@ -88,7 +92,7 @@ func (d *draft) recountCodings(groupID protocol.GroupID) {
 	case (groupID == protocol.ControlGroupID) && (d.Settings.Revision >= protocol.Revision4):
 		d.Settings.StoredCodings = &protocol.StoredCodings{
 			Bounds: d.Settings.ComputeStoredBounds(), FenceEpoch: d.Epoch,
-			HistoricMinParityCount: d.Settings.ParityFragmentCount,
+			HistoricMinParityCount: d.Settings.ParityFragmentCount, MayOmitCodings: true,
 		}
 	}
 }
@@ -123,6 +127,7 @@ func (d *draft) applyCensus(reports map[protocol.ShardID]*protocol.GroupReport) 
 	}
 	stored.Bounds = bounds
 	stored.IsCounted = true
+	stored.MayOmitCodings = false
 	stored.HistoricMinParityCount = min(stored.HistoricMinParityCount, bounds.MinParityCount)
 }
 

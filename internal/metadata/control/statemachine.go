@@ -14,7 +14,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// formatVersion is the first byte of each log entry and row value; see docs/formats/control.md.
+// formatVersion is the first byte of each log entry and row value; see docs/internals/formats/control.md.
 const formatVersion = 1
 
 // The byte that follows the group's key prefix.

@@ -1,6 +1,6 @@
 package control
 
-// This file chooses the members of the witness group. See docs/witnesses.md.
+// This file chooses the members of the witness group. See docs/internals/witnesses.md.
 
 import (
 	"slices"

@@ -1,6 +1,7 @@
 package control
 
-// This file keeps Settings.zone_epoch, and has the checks that protect the spread over zones. See docs/zones.md.
+// This file keeps Settings.zone_epoch, and has the checks that protect the spread over zones.
+// See docs/operations/zones.md.
 
 import (
 	"fmt"

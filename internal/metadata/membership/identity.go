@@ -13,7 +13,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// This file decides which store may act under a server's name, and in which cluster. See docs/formats/membership.md.
+// This file decides which store may act under a server's name, and in which cluster.
+// See docs/internals/formats/membership.md.
 
 // errReleasedStore marks a store that the map lists neither for a node nor for a replica.
 var errReleasedStore = errors.New("the cluster no longer uses this metadata store")

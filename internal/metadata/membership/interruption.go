@@ -2,7 +2,7 @@ package membership
 
 // While a server is paused or partitioned, a copy of its store may run in its place. The original then lacks votes and
 // entries as a rolled-back store does, but passes through no start. So the rollback check is repeated whenever Raft
-// batches arrive again after an interruption. See docs/formats/membership.md.
+// batches arrive again after an interruption. See docs/internals/formats/membership.md.
 
 import (
 	"context"

@@ -142,7 +142,7 @@ func (m *Member) saveReplica(ctx context.Context, view *clustermap.View, report 
 		return err
 	}
 	m.options.Logger.Error("saved commits that a recovery has omitted; before 'cpstore confirm-recovery', see "+
-		"'A server returns with later commits' in docs/operations.md", "group_id", report.GroupId,
+		"'A server returns with later commits' in docs/operations/recovery.md", "group_id", report.GroupId,
 		"last_index", report.LastIndex, "surveyed_index", recovery.SurveyedIndex, "directory", path)
 	return nil
 }

@@ -1,7 +1,7 @@
 package membership
 
 // A quarantined store shares the disk with its successor. It is deleted if the successor needs its space, and each
-// commit that it may hold is also elsewhere. See docs/formats/membership.md#space-of-a-quarantined-store.
+// commit that it may hold is also elsewhere. See docs/internals/formats/membership.md#space-of-a-quarantined-store.
 
 import (
 	"context"

@@ -16,7 +16,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/rpc"
 )
 
-// This file is a metadata server's part in a recovery, which package recovery coordinates. See docs/recovery.md.
+// This file is a metadata server's part in a recovery, which package recovery coordinates.
+// See docs/internals/recovery.md.
 
 const recoveryPollInterval = 5 * time.Second
 

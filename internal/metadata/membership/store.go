@@ -18,7 +18,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// The layout and the record's encoding are specified in docs/formats/membership.md.
+// The layout and the record's encoding are specified in docs/internals/formats/membership.md.
 const (
 	storeDirectoryName      = "store"
 	quarantineDirectoryName = "quarantine"

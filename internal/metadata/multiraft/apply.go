@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -12,17 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/base/invariants"
-)
-
-const (
-	// applierTargetEntries is the backlog at which the next applier is woken.
-	// Below it, one shared Pebble batch costs less than a second goroutine.
-	applierTargetEntries = 64
-	// applierTargetDelay does the same for a few expensive entries, such as the tick of a hot shard.
-	applierTargetDelay = 2 * time.Millisecond
-	maxBatchEntries    = 1024
 )
 
 // applyTask is a run of one group's committed entries. It is applied atomically.
@@ -33,6 +22,7 @@ type applyTask struct {
 	configuration *configuration // after the last entry
 	response      *raftpb.Message
 	dispatchTime  time.Time
+	cost          int
 	// isUrgent: the event loop has work that waits for this task.
 	isUrgent, hasConfigurationChange bool
 
@@ -45,18 +35,14 @@ type applyTask struct {
 // applier is a goroutine that applies the tasks of any groups in shared batches.
 type applier struct {
 	host *Host
+	// wake receives one value each time that isAwake is set.
 	wake chan struct{}
+	// isAwake and batchStartTime are guarded by applyQueue.mutex.
+	isAwake        bool
+	batchStartTime time.Time
 
-	mutex     sync.Mutex
-	queue     []*applyTask
-	isStopped bool
-
-	// Owned by the event loop.
-	unsubmitted       []*applyTask
-	pendingEntryCount int
-	// progressTime is when the applier last finished a task, or received one while idle.
-	progressTime time.Time
-
+	// tasks are those of the present batch.
+	tasks        []*applyTask
 	encodedState []byte
 }
 
@@ -74,6 +60,7 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 		group: g, node: g.node, entries: entries, response: response, isUrgent: lastIndex < g.log.HardState().Commit,
 	}
 	task.dispatchTime = l.wakeTime
+	task.cost = task.estimateCost()
 	for _, entry := range entries {
 		if isConfigurationChange(entry) {
 			l.applyConfigurationChange(g, entry)
@@ -94,43 +81,13 @@ func (l *eventLoop) dispatchEntries(g *group, entries []*raftpb.Entry, response 
 	task.configuration = g.configuration
 	task.proposals = g.takeProposals(count)
 
-	if len(g.applyTasks) == 0 {
-		g.applier = l.chooseApplier()
-	}
-	if g.applier.pendingEntryCount == 0 {
-		g.applier.progressTime = l.wakeTime
-	}
 	g.applying.Add(1)
 	g.applyTasks = append(g.applyTasks, task)
-	g.applier.unsubmitted = append(g.applier.unsubmitted, task)
-	g.applier.pendingEntryCount += len(entries)
-}
-
-func (l *eventLoop) chooseApplier() *applier {
-	best := l.appliers[0]
-	for _, worker := range l.appliers {
-		if l.estimateBacklog(worker) < applierTargetEntries {
-			return worker
-		}
-		if l.estimateBacklog(worker) < l.estimateBacklog(best) {
-			best = worker
-		}
-	}
-	return best
-}
-
-// estimateBacklog returns the applier's pending entries, plus applierTargetEntries if it is slow to finish them.
-func (l *eventLoop) estimateBacklog(worker *applier) int {
-	if (worker.pendingEntryCount > 0) && (l.wakeTime.Sub(worker.progressTime) > applierTargetDelay) {
-		return worker.pendingEntryCount + applierTargetEntries
-	}
-	return worker.pendingEntryCount
+	l.applyQueue.unsubmitted = append(l.applyQueue.unsubmitted, task)
 }
 
 func (l *eventLoop) finishApply(task *applyTask) {
 	g := task.group
-	g.applier.pendingEntryCount -= len(task.entries)
-	g.applier.progressTime = l.wakeTime
 	g.applyTasks = slices.Delete(g.applyTasks, 0, 1)
 	if g.node != task.node {
 		return
@@ -159,68 +116,63 @@ func (h *Host) abandonTask(task *applyTask, reason string) {
 	}
 }
 
-func (a *applier) submitTasks() {
-	if len(a.unsubmitted) == 0 {
-		return
-	}
-	a.mutex.Lock()
-	a.queue = append(a.queue, a.unsubmitted...)
-	a.mutex.Unlock()
-	a.unsubmitted = resetSlice(a.unsubmitted)
-	async.Notify(a.wake)
-}
-
-func (a *applier) stop() {
-	a.submitTasks()
-	a.mutex.Lock()
-	a.isStopped = true
-	a.mutex.Unlock()
-	async.Notify(a.wake)
-}
-
-func (a *applier) run() {
-	var tasks []*applyTask
-	for isStopped := false; !isStopped; {
-		<-a.wake
-		a.mutex.Lock()
-		tasks, a.queue, isStopped = a.queue, resetSlice(tasks), a.isStopped
-		a.mutex.Unlock()
-		for remaining := tasks; len(remaining) > 0; {
-			taskCount := 0
-			for entryCount := 0; taskCount < len(remaining) && entryCount < maxBatchEntries; taskCount++ {
-				entryCount += len(remaining[taskCount].entries)
-			}
-			a.processTasks(remaining[:taskCount])
-			remaining = remaining[taskCount:]
+func (a *applier) run(queue *applyQueue) {
+	for range a.wake {
+		for hasReadyGroup := true; hasReadyGroup; {
+			a.processBatch(queue)
+			hasReadyGroup = queue.finishBatch(a, a.tasks)
+			a.tasks = resetSlice(a.tasks)
 		}
 	}
 }
 
-func (a *applier) processTasks(tasks []*applyTask) {
+// processBatch takes tasks from queue into a.tasks, and completes them.
+func (a *applier) processBatch(queue *applyQueue) {
 	h := a.host
-	if h.ctx.Err() == nil {
-		err := a.commitTasks(tasks)
-		if err != nil {
-			h.fail(err)
-		} else {
-			a.deliverResults(tasks)
+	batch := h.db.NewIndexedBatch()
+	defer batch.Close()
+	err := a.fillBatch(queue, batch)
+	if (err == nil) && (len(a.tasks) > 0) {
+		err = a.commitBatch(batch)
+		if err == nil {
+			a.deliverResults(a.tasks)
 		}
 	}
-	for _, task := range tasks {
+	// The batch is discarded, so no later entry of its groups may be applied.
+	if (err != nil) && (h.ctx.Err() == nil) {
+		h.fail(err)
+	}
+	for _, task := range a.tasks {
 		h.abandonTask(task, "the Raft host stopped")
 		task.group.applying.Done()
 	}
 }
 
-func (a *applier) commitTasks(tasks []*applyTask) error {
-	batch := a.host.db.NewIndexedBatch()
-	defer batch.Close()
-	for _, task := range tasks {
-		err := a.applyEntries(batch, task)
-		if err != nil {
-			return err
+// fillBatch applies the tasks of ready groups until batch is full or old. Their results wait for its commit.
+func (a *applier) fillBatch(queue *applyQueue, batch *pebble.Batch) error {
+	startTime := time.Now()
+	for cost := 0; cost < maxBatchCost; {
+		appliedCount := len(a.tasks)
+		a.tasks = queue.takeTasks(a.tasks, startTime)
+		// Another applier may have failed in an earlier task of that group.
+		if a.host.ctx.Err() != nil {
+			return errStopped
+		}
+		for _, task := range a.tasks[appliedCount:] {
+			err := a.applyEntries(batch, task)
+			if err != nil {
+				return err
+			}
+			cost += task.cost
+		}
+		if (len(a.tasks) == appliedCount) || (time.Since(startTime) > applierTargetDelay) {
+			break
 		}
 	}
+	return nil
+}
+
+func (a *applier) commitBatch(batch *pebble.Batch) error {
 	defer a.host.databaseMonitor.BeginWrite().Add(-1) // Pebble blocks commits while its flushes hang.
 	err := batch.Commit(pebble.NoSync)
 	if err != nil {

@@ -1,13 +1,18 @@
 package multiraft
 
 import (
+	"context"
+	"log/slog"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -95,4 +100,112 @@ func TestSlowEntryDelaysNoOtherGroup(t *testing.T) {
 		duration := c.measureDuringApply(0, func() error { return c.propose(c.getHost(1), 1, 0) })
 		require.Less(t, duration, slowApplyDuration/10)
 	})
+}
+
+// proposeToEachGroup proposes one entry to each group of node 1 at once, and returns the latencies in ascending order.
+func (c *testCluster) proposeToEachGroup(groupCount, entryBytes int) []time.Duration {
+	startTime := time.Now()
+	results := make(chan time.Duration, groupCount)
+	for groupID := range protocol.GroupID(groupCount) {
+		c.getHost(1).Propose(groupID, make([]byte, entryBytes), func(any, error) { results <- time.Since(startTime) })
+	}
+	latencies := make([]time.Duration, groupCount)
+	for index := range latencies {
+		latencies[index] = <-results
+	}
+	return latencies
+}
+
+func TestBurstOfSlowEntriesUsesAllAppliers(t *testing.T) {
+	for _, entryBytes := range []int{1, applierTargetCost * entryBytesPerCost} {
+		synctest.Test(t, func(t *testing.T) {
+			const groupCount = 16
+			c := startCluster(t, 1, 1, groupCount)
+			c.moveLeaders(1)
+			for groupID := range protocol.GroupID(groupCount) {
+				c.setApplyDuration(1, groupID, slowApplyDuration)
+			}
+			latencies := c.proposeToEachGroup(groupCount, entryBytes)
+			roundCount := 1 + (groupCount-1)/len(c.getHost(1).loop.applyQueue.appliers)
+			require.Less(t, latencies[0], 2*slowApplyDuration, "the first result waits for other groups")
+			require.Less(t, latencies[groupCount-1], time.Duration(roundCount+3)*slowApplyDuration)
+		})
+	}
+}
+
+func TestGroupHasOneApplierAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var queue applyQueue
+		first, second := &applyTask{group: &group{}}, &applyTask{}
+		second.group = first.group
+		submitAndTake := func(tasks ...*applyTask) []*applyTask {
+			queue.unsubmitted = tasks
+			queue.submitTasks(time.Now())
+			return queue.takeTasks(nil, time.Now())
+		}
+		owned := submitAndTake(first)
+		require.Len(t, owned, 1)
+		require.Empty(t, submitAndTake(second))
+		require.True(t, queue.finishBatch(&applier{}, owned))
+		require.Same(t, second, submitAndTake()[0])
+	})
+}
+
+// stoppingMachine stops its host during Apply, as the failure of another applier would.
+type stoppingMachine struct {
+	StateMachine
+	host *Host
+}
+
+func (m stoppingMachine) Apply(*pebble.Batch, uint64, []byte) (any, error) {
+	m.host.cancel()
+	return struct{}{}, nil
+}
+
+func TestBatchTakesNoTaskAfterTheHostHasStopped(t *testing.T) {
+	host := &Host{}
+	host.ctx, host.cancel = context.WithCancel(t.Context())
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	later := &sequenceMachine{prefix: KeyPrefix(0)}
+	var queue applyQueue
+	for _, machine := range []StateMachine{stoppingMachine{host: host}, later} {
+		queue.unsubmitted = append(queue.unsubmitted, &applyTask{
+			group: &group{stateMachine: machine}, entries: []*raftpb.Entry{{Data: []byte{1}}},
+			configuration: &configuration{},
+		})
+	}
+	batch := db.NewIndexedBatch()
+	defer func() { require.NoError(t, batch.Close()) }()
+	synctest.Test(t, func(*testing.T) {
+		queue.submitTasks(time.Now())
+		err = (&applier{host: host}).fillBatch(&queue, batch)
+	})
+	require.ErrorIs(t, err, errStopped)
+	require.Zero(t, later.count)
+}
+
+// failingMachine returns err from Apply.
+type failingMachine struct {
+	StateMachine
+	err error
+}
+
+func (m failingMachine) Apply(*pebble.Batch, uint64, []byte) (any, error) { return nil, m.err }
+
+// errors.Is compares only the codes of protocol errors, so this one matches errStopped.
+func TestUnavailableErrorOfApplyFailsTheHost(t *testing.T) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, db.Close()) }()
+	host := &Host{db: db, failed: make(chan struct{}), options: Options{Logger: slog.New(slog.DiscardHandler)}}
+	host.ctx, host.cancel = context.WithCancel(t.Context())
+	machine := failingMachine{err: protocol.Errorf(protocol.Code_UNAVAILABLE, "injected failure")}
+	task := &applyTask{group: &group{stateMachine: machine}, entries: []*raftpb.Entry{{Data: []byte{1}}}}
+	task.group.applying.Add(1)
+	queue := applyQueue{unsubmitted: []*applyTask{task}}
+	queue.submitTasks(time.Now())
+	(&applier{host: host}).processBatch(&queue)
+	require.ErrorContains(t, host.Err(), "injected failure")
 }

@@ -3,7 +3,7 @@ package multiraft
 // This file decides which commit index a replica tells its peers, and which one it accepts from them.
 //
 // Raft activates a configuration when its entry is applied, so a replica that does not know the commit index uses
-// an outdated quorum. Two rules bound that; see docs/formats/raft.md.
+// an outdated quorum. Two rules bound that; see docs/internals/formats/raft.md.
 //
 //   - Safety: a log holds at most one configuration change above its commit index. Only the quorums of
 //     consecutive configurations intersect.

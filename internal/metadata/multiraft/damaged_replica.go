@@ -1,7 +1,7 @@
 package multiraft
 
 // A damaged replica has lost its rows in a salvage, and has kept its log, term and vote. It runs no Raft node until a
-// peer has sent it a snapshot that its log continues. See docs/formats/raft.md#damaged-tables.
+// peer has sent it a snapshot that its log continues. See docs/internals/formats/raft.md#damaged-tables.
 
 import (
 	"math"

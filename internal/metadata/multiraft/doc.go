@@ -2,7 +2,7 @@
 //
 // A [Host] holds at most one replica of each group. All groups share one log and its fsyncs (package raftlog), one
 // Pebble database, and one message batch per peer. The package knows nothing about objects: each group has a
-// [StateMachine], and a [Transport] carries the batches. docs/formats/raft.md specifies the formats.
+// [StateMachine], and a [Transport] carries the batches. docs/internals/formats/raft.md specifies the formats.
 //
 // # A proposal
 //
@@ -20,7 +20,7 @@
 // Reads bypass the event loop and the disk. [Host.ConfirmRead] queues a callback, and a confirmation round asks each
 // peer once, for all groups with queued reads, whether its replicas have entered a higher term. The callback runs
 // once a quorum has not, and the group has applied what was dispatched before the round. [Host.ConfirmRowRead] omits
-// that last wait. There are no leader leases. docs/reads.md proves these reads linearizable.
+// that last wait. There are no leader leases. docs/internals/reads.md proves these reads linearizable.
 //
 // # Goroutines and ownership
 //
@@ -29,8 +29,8 @@
 //     Other goroutines send it work through the inbox, and read a group through its immutable groupView and atomics.
 //   - The log writer (writeFrames) writes and syncs one sealed frame at a time, which it owns meanwhile. Records that
 //     arrive during a sync form the next frame.
-//   - Two to eight appliers (apply.go) run the state machines. While a group has unfinished tasks, they all go to one
-//     applier, which owns the group's state machine and comparison.
+//   - Two to eight appliers (apply.go) run the state machines. They take groups from one queue (apply_queue.go). An
+//     applier owns a group's state machine and comparison until it has delivered the results of its batch.
 //   - The callers of ConfirmRead and [Host.Receive] start, answer and finish rounds under readTracker.mutex. They run
 //     up to maxInlineCallbacks callbacks themselves, and pass more to the runCallbacks goroutines.
 //   - Background tasks send snapshots, flush and compact the database, watch the free space, call the witnesses, and
@@ -44,7 +44,7 @@
 //
 // closeLock, lifecycleLock and rangeScanLock are held across I/O, and come before every mutex. The event loop takes
 // none of them, since their holders may wait for it. readTracker.mutex is held during Transport.Send, which therefore
-// must not call the host. The mutexes of inbox, peerTable, applier, heldRedirects and snapshotTransfers are leaves.
+// must not call the host. The mutexes of inbox, peerTable, applyQueue, heldRedirects and snapshotTransfers are leaves.
 //
 // # Invariants
 //
@@ -67,7 +67,7 @@
 //
 // # Departures from etcd raft
 //
-// docs/formats/raft.md lists every message that is changed, dropped or made up. These need more than Raft's
+// docs/internals/formats/raft.md lists every message that is changed, dropped or made up. These need more than Raft's
 // tolerance of lost and delayed messages:
 //
 //   - Rounds replace ReadIndex (confirmation.go). They prove the same: at some moment after the read arrived, a

@@ -95,6 +95,9 @@ func (l *eventLoop) updateRole(g *group) {
 	if hasLeaderChanged && (status.Lead != raft.None) {
 		l.releaseRedirects(g)
 	}
+	if hasLeaderChanged && isLeader {
+		l.host.options.OnElection(g.GroupID)
+	}
 	if hasLeaderChanged && !isLeader {
 		l.host.reads.abandonGroup(g)
 	}

@@ -41,5 +41,9 @@ func ApplyExportedEntries(db *pebble.DB, machine StateMachine, encoded []byte) e
 	}
 	batch := db.NewIndexedBatch()
 	defer batch.Close()
-	return commitEntries(batch, machine, entries)
+	err := applyCommands(batch, machine, entries...)
+	if err != nil {
+		return err
+	}
+	return commitAndPublish(batch, machine)
 }

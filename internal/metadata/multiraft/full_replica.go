@@ -2,7 +2,7 @@ package multiraft
 
 // A group grows while a quorum of its voters has space. Its other replicas stop following it before their disks have
 // no free byte, since such a host could no longer compact, install a snapshot or remove a replica.
-// See docs/formats/raft.md#full-disks.
+// See docs/internals/formats/raft.md#full-disks.
 
 import (
 	"slices"

@@ -35,6 +35,7 @@ type group struct {
 	announcedTerm atomic.Uint64
 	applying      sync.WaitGroup // counts unfinished applyTasks
 	reads         groupReads     // guarded by readTracker.mutex
+	queued        queuedTasks    // guarded by applyQueue.mutex
 	redirects     heldRedirects
 	comparison    groupComparison
 	// isInMinority is set once this replica has differed from an agreeing majority. It then must not lead.
@@ -63,7 +64,6 @@ type group struct {
 	lastControlEntryIndex uint64
 	// peerCommit is an entry that a peer reported as committed. It is zero between iterations.
 	peerCommit logPosition
-	applier    *applier // runs all of applyTasks
 	applyTasks []*applyTask
 
 	// leaderIncarnation is the incarnation of the host that sent the last append or heartbeat.
@@ -121,6 +121,8 @@ type GroupStatus struct {
 	// ReplicaIDs holds every replica in the configuration, learners included.
 	ReplicaIDs []uint64
 	VoterIDs   []uint64
+	// OutgoingVoterIDs is empty unless the configuration is joint.
+	OutgoingVoterIDs []uint64
 	// HealthyVoterIDs holds the voters that are reachable and caught up. Only a leader sets it.
 	HealthyVoterIDs []uint64
 	// ConfigurationEpoch is the last epoch of SetMembership that was carried out completely.
@@ -163,7 +165,7 @@ func (g *group) getStatus() GroupStatus {
 		ReplicaIDs: view.configuration.replicaIDs, VoterIDs: view.configuration.voters,
 		HealthyVoterIDs: view.healthyVoterIDs, ConfigurationEpoch: view.configuration.completedEpoch,
 		Divergence: g.getDivergence(view.configuration), HasLostCommits: g.hasLostCommits.Load(),
-		IsDamaged: view.isDamaged, IsElected: view.isElected,
+		IsDamaged: view.isDamaged, IsElected: view.isElected, OutgoingVoterIDs: view.configuration.outgoingVoters,
 	}
 }
 

@@ -3,7 +3,7 @@ package multiraft
 // Raft takes equal terms at an index as proof of equal logs, which is false once a rollback has reused a term. So each
 // message also carries the sender's history ID, and one that contradicts the receiver's log never reaches Raft. Terms
 // do not order such histories: the replica whose history a quorum contradicts is the one with the lost commits.
-// See docs/formats/raft.md#history-ids.
+// See docs/internals/formats/raft.md#history-ids.
 
 import (
 	"bytes"

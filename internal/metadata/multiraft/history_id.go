@@ -2,7 +2,8 @@ package multiraft
 
 // A rollback can forget a vote, so two leaders can use one term, and a term and an index no longer identify a log.
 // From Revision3 on, each leader therefore appends a random ID before its first proposal. The history ID at an index
-// derives from the last of these, and outlasts the truncation of the log. See docs/formats/raft.md#history-ids.
+// derives from the last of these, and outlasts the truncation of the log.
+// See docs/internals/formats/raft.md#history-ids.
 
 import (
 	"bytes"

@@ -116,8 +116,8 @@ func Open(options Options) (*Host, error) {
 	h.metrics = newMetrics(options.Registerer)
 	for range min(max(runtime.NumCPU(), 2), 8) {
 		worker := &applier{host: h, wake: make(chan struct{}, 1)}
-		h.loop.appliers = append(h.loop.appliers, worker)
-		h.tasks.Go(worker.run)
+		h.loop.applyQueue.appliers = append(h.loop.applyQueue.appliers, worker)
+		h.tasks.Go(func() { worker.run(&h.loop.applyQueue) })
 		h.tasks.Go(h.reads.runCallbacks)
 	}
 	h.tasks.Go(h.loop.writeFrames)

@@ -1,7 +1,7 @@
 package multiraft
 
 // A client can replace a confirmation round by asking the followers for their terms itself.
-// docs/reads.md has the proof.
+// docs/internals/reads.md has the proof.
 
 import (
 	"slices"

@@ -21,7 +21,7 @@ type eventLoop struct {
 	wakeTime    time.Time // when the present iteration began
 	events      events
 	dirtyGroups []*group
-	appliers    []*applier
+	applyQueue  applyQueue
 
 	peers         map[protocol.NodeID]*peer
 	queuedPeers   []*peer
@@ -91,9 +91,7 @@ func (l *eventLoop) runUntilStopped() (err error) {
 		l.startWitnessRequest()
 		l.startWrite()
 		l.sendQueuedBatches()
-		for _, worker := range l.appliers {
-			worker.submitTasks()
-		}
+		l.applyQueue.submitTasks(l.wakeTime)
 	}
 }
 
@@ -146,9 +144,7 @@ func (l *eventLoop) failRequests() {
 			l.host.abandonTask(task, "the Raft host stopped")
 		}
 	}
-	for _, worker := range l.appliers {
-		worker.stop()
-	}
+	l.applyQueue.stop()
 	l.host.reads.stop()
 }
 

@@ -2,7 +2,8 @@ package multiraft
 
 // After a rollback that no node witnessed, a quorum can commit other entries in place of those that a stopped replica
 // has committed. Both histories may then hold acknowledged writes, so only an operator can choose. The replica that
-// finds this keeps its state, and suspends its group for as long as it runs. See docs/formats/raft.md#lost-commits.
+// finds this keeps its state, and suspends its group for as long as it runs.
+// See docs/internals/formats/raft.md#lost-commits.
 
 import (
 	"bytes"

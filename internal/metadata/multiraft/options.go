@@ -106,6 +106,9 @@ type Options struct {
 	// The call with true precedes the term's first confirmed read, and the call
 	// with false precedes the removal or replacement of the group's keys.
 	OnLeaderChange func(groupID protocol.GroupID, isLeader bool)
+	// OnElection, if set, is called like OnLeaderChange when GroupStatus.IsElected becomes true. The replica then
+	// accepts proposals and reads.
+	OnElection func(groupID protocol.GroupID)
 	// SaveTermStarts, if set, returns once the witnesses have the ListTermStarts of a shard in term. It may block.
 	// A shard commits nothing in a term until this has succeeded, or every replica has an entry of that term.
 	SaveTermStarts func(groupID protocol.GroupID, term uint64) error
@@ -160,6 +163,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.Witnesses == nil {
 		o.Witnesses = absentWitnesses{}
+	}
+	if o.OnElection == nil {
+		o.OnElection = func(protocol.GroupID) {}
 	}
 	if o.OnLeaderChange == nil {
 		o.OnLeaderChange = func(protocol.GroupID, bool) {}

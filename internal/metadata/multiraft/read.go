@@ -109,7 +109,8 @@ func (h *Host) ConfirmRowRead(groupID protocol.GroupID, done func(err error)) {
 
 // AllowsProvisionalRead reports whether this host is the established leader of a group whose reads need a round.
 // Rows that the caller then reads are valid only if a ConfirmRowRead that it starts afterwards succeeds within the
-// same leadership. It is false unless Options.AllowsFollowerLag selects the group. docs/reads.md has the proof.
+// same leadership. It is false unless Options.AllowsFollowerLag selects the group. docs/internals/reads.md has the
+// proof.
 func (h *Host) AllowsProvisionalRead(groupID protocol.GroupID) bool {
 	g := h.getGroup(groupID)
 	if (g == nil) || !g.allowsFollowerLag || h.hasProbeTimedOut(g) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,7 +16,7 @@ import (
 
 // A group that has lost its majority continues from a passive replica: one that has state, but that no configuration
 // lists, not even its own. It receives no Raft message and never campaigns. FenceGroup makes a survivor passive,
-// a RowImport fills an empty replica, and ActivateGroup makes either the only voter. See docs/recovery.md.
+// a RowImport fills an empty replica, and ActivateGroup makes either the only voter. See docs/internals/recovery.md.
 
 const replayBatchBytes = 4 << 20
 
@@ -141,6 +142,7 @@ func (h *Host) readUnappliedEntries(g *group) ([]*raftpb.Entry, error) {
 // It first applies the whole log, since other replicas may have committed entries that this one holds as uncommitted.
 // So after a crash during the call, the caller must repeat it before Start. It skips the entries that starts exclude.
 // If starts do not show whether a command was overwritten, it applies the command and sets HasUnverifiedWrites.
+// It defers the effects of the entries above the commit index until ActivateGroup; see EffectDeferrer.
 // A damaged replica keeps its ID and log, and ignores its peers. The caller must repeat that call before each Start.
 func (h *Host) FenceGroup(groupID protocol.GroupID, passiveID uint64, starts ...*protocol.TermStart) error {
 	return h.changeLifecycle(func() error {
@@ -194,8 +196,15 @@ func (h *Host) replayLog(g *group, members *configuration, commitIndex uint64, s
 		if err == nil {
 			err = g.recordUnverifiedWrites(batch, entries, commitIndex, starts)
 		}
+		committedCount := sort.Search(len(entries), func(i int) bool { return entries[i].GetIndex() > commitIndex })
 		if err == nil {
-			err = commitEntries(batch, g.stateMachine, entries)
+			err = applyCommands(batch, g.stateMachine, entries[:committedCount]...)
+		}
+		if err == nil {
+			err = h.applyUncommittedEntries(batch, g, entries[committedCount:])
+		}
+		if err == nil {
+			err = commitAndPublish(batch, g.stateMachine)
 		}
 		err = errors.Join(err, batch.Close())
 		if err != nil {
@@ -205,8 +214,8 @@ func (h *Host) replayLog(g *group, members *configuration, commitIndex uint64, s
 	}
 }
 
-// commitEntries applies the commands among entries to batch, commits it and publishes the result.
-func commitEntries(batch *pebble.Batch, machine StateMachine, entries []*raftpb.Entry) error {
+// applyCommands applies the commands among entries to batch.
+func applyCommands(batch *pebble.Batch, machine StateMachine, entries ...*raftpb.Entry) error {
 	for _, entry := range entries {
 		if !isCommand(entry) {
 			continue
@@ -216,6 +225,10 @@ func commitEntries(batch *pebble.Batch, machine StateMachine, entries []*raftpb.
 			return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 		}
 	}
+	return nil
+}
+
+func commitAndPublish(batch *pebble.Batch, machine StateMachine) error {
 	err := batch.Commit(pebble.NoSync)
 	if err != nil {
 		return err
@@ -238,6 +251,9 @@ func (h *Host) ActivateGroup(
 				"replica %#x of group %d is damaged", replicaID, groupID)
 		}
 		err := rewriteRows(h.db)
+		if err == nil {
+			err = h.performDeferredEffects(g)
+		}
 		if err == nil {
 			// The other replicas will copy these rows.
 			err = errors.Join(h.db.Delete(makeMinorityKey(groupID), pebble.NoSync), deleteHistoryRecords(h.db, groupID))

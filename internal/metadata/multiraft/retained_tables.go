@@ -1,7 +1,7 @@
 package multiraft
 
 // A salvage cannot know whether any peer can read its own copy of a damaged replica. So the tables of that replica stay
-// in the former database until a snapshot has replaced them. See docs/formats/raft.md#damaged-tables.
+// in the former database until a snapshot has replaced them. See docs/internals/formats/raft.md#damaged-tables.
 
 import (
 	"slices"

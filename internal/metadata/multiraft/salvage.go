@@ -1,7 +1,7 @@
 package multiraft
 
 // A damaged table costs only the replicas whose rows cannot be read. The next Open copies all others to a new database.
-// See docs/formats/raft.md#damaged-tables, and damaged_replica.go for the replicas that were not copied.
+// See docs/internals/formats/raft.md#damaged-tables, and damaged_replica.go for the replicas that were not copied.
 
 import (
 	"errors"

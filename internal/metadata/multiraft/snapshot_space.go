@@ -1,7 +1,7 @@
 package multiraft
 
 // A snapshot's size is not known in advance, so its receiver checks the space at each chunk.
-// See docs/formats/raft.md#full-disks.
+// See docs/internals/formats/raft.md#full-disks.
 
 import (
 	"slices"

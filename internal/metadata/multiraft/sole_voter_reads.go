@@ -1,7 +1,7 @@
 package multiraft
 
 // A sole voter has no peer that would know of a later term. A copy of its store fences this start number on the
-// witnesses before it commits, so they confirm its reads instead. See docs/formats/raft.md#old-disks.
+// witnesses before it commits, so they confirm its reads instead. See docs/internals/formats/raft.md#old-disks.
 
 import (
 	"github.com/curlew-genomics/cpstore/internal/base/async"

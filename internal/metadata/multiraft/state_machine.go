@@ -18,7 +18,7 @@ type StateMachine interface {
 	// which is indexed and may be shared with other groups, and only under the
 	// group's KeyPrefix. It must not modify data. An error stops the host.
 	// Replicas compare their writes, so all must make the same ones in the same order,
-	// whatever they have cached.
+	// whatever they have cached. FenceGroup also applies uncommitted entries; see EffectDeferrer.
 	Apply(batch *pebble.Batch, index uint64, data []byte) (result any, err error)
 	// Publish is called once the writes of the preceding Apply calls are readable
 	// in the database, before their results are delivered and before reads at

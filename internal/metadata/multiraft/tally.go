@@ -7,7 +7,7 @@ package multiraft
 //   - Or the witnesses have recorded a sync count of its store that covers it. An older copy then fails its
 //     verification.
 //
-// See docs/formats/raft.md#old-disks.
+// See docs/internals/formats/raft.md#old-disks.
 
 import (
 	"math"

@@ -1,7 +1,8 @@
 package multiraft
 
 // A store is unverified from each start or interruption until the witnesses have shown that it has every response
-// which they have recorded. Meanwhile it takes part only in unanimous decisions. See docs/formats/raft.md#old-disks.
+// which they have recorded. Meanwhile it takes part only in unanimous decisions.
+// See docs/internals/formats/raft.md#old-disks.
 
 import (
 	"context"

@@ -8,6 +8,6 @@
 // Sessions are not in the log. A majority of the replicas holds each in memory before its request is answered. If an
 // eviction, a restart or a recovery may have lost a session with other content, the continuation is refused too.
 //
-// The rules are frozen: docs/s3-consistency.md states them, and journal/range-guard-limits.md shows why no further rule
-// can end the remaining cases.
+// The rules are frozen: docs/reference/s3-consistency.md states them, and journal/range-guard-limits.md shows why no
+// further rule can end the remaining cases.
 package rangeguard

@@ -195,7 +195,7 @@ func (c *coordinator) checkUnverifiedWrites(plan *Plan) error {
 // checkLostCommits fails if the replicas with lost commits contradict the map. That map continues the other history,
 // since every node has followed it after the rollback.
 func (c *coordinator) checkLostCommits(s *survey) error {
-	const advice = "see 'Commits were lost' in docs/operations.md"
+	const advice = "see 'Commits were lost' in docs/operations/divergence.md"
 	holders := s.listLostCommitHolders(protocol.ControlGroupID)
 	if len(holders) > 0 {
 		return fmt.Errorf("the control group cannot be recovered from %q: the cluster map has lost its commits, and "+

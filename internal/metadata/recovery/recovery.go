@@ -7,7 +7,7 @@
 //  3. If the assigned server has the best copy after the fence, or once it has the backup, its replica is activated.
 //
 // The control group comes first, since it records the shards' assignments. The coordinator keeps no state that
-// a later run needs. docs/recovery.md has the safety argument.
+// a later run needs. docs/internals/recovery.md has the safety argument.
 package recovery
 
 import (
@@ -186,6 +186,10 @@ func (c *coordinator) runStep(ctx context.Context) (isDone bool, err error) {
 	case unassigned[0].GroupID != protocol.ControlGroupID:
 		return false, c.assignShards(ctx, s, unassigned)
 	case round == nil:
+		err = c.checkWitnessesOfShards(ctx, s, plan.Groups[1:])
+		if err != nil {
+			return true, err
+		}
 		c.preparedRound, err = c.prepareRound(ctx, s)
 		return false, err
 	}

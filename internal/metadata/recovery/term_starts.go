@@ -17,13 +17,22 @@ import (
 // recentTermStartCount bounds the term starts that the map holds for the replicas that a survey has missed.
 const recentTermStartCount = 32
 
+// witnessState is what the answers of a witness say about its term starts.
+type witnessState int
+
+const (
+	witnessSilentOrIncomplete witnessState = iota
+	witnessMayBeOldCopy
+	witnessComplete
+)
+
 // readTermStarts merges the term starts of groups from a quorum, which intersects the servers of every leader's save.
-// completeNames holds the witnesses that have answered and have lost none.
+// states has each witness that has answered, by name.
 func (c *coordinator) readTermStarts(
 	ctx context.Context, s *survey, groups []GroupPlan,
-) (starts witness.TermStartSet, completeNames []string, _ error) {
+) (starts witness.TermStartSet, states map[string]witnessState, _ error) {
 	starts = witness.TermStartSet{}
-	hasAnswered := map[string]bool{}
+	states = map[string]witnessState{}
 	var mutex sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(maxConcurrentNodes)
@@ -33,7 +42,7 @@ func (c *coordinator) readTermStarts(
 			continue
 		}
 		calls.Go(func() error {
-			isComplete := true
+			state := witnessComplete
 			for _, group := range groups {
 				request := &protocol.TermStarts{GenesisId: s.view.GenesisID(), GroupId: group.GroupID}
 				saved := new(protocol.SavedTermStarts)
@@ -44,42 +53,69 @@ func (c *coordinator) readTermStarts(
 				mutex.Lock()
 				starts[group.GroupID] = protocol.MergeTermStarts(starts[group.GroupID], saved.Starts)
 				mutex.Unlock()
-				isComplete = isComplete && !saved.IsIncomplete
+				state = min(state, getWitnessState(s.view, saved))
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			hasAnswered[answered.name] = true
-			if isComplete {
-				completeNames = append(completeNames, answered.name)
-			}
+			states[answered.name] = state
 			return nil
 		})
 	}
 	callErr := calls.Wait()
-	isCounted := func(nodeID protocol.NodeID) bool { return hasAnswered[s.view.Node(nodeID).Name] }
+	isCounted := func(nodeID protocol.NodeID) bool {
+		_, hasAnswered := states[s.view.Node(nodeID).Name]
+		return hasAnswered
+	}
 	if !s.view.IsWitnessQuorum(clustermap.MajorityQuorum, isCounted) {
 		return nil, nil, errors.Join(errors.New("too few witnesses answer"), callErr)
 	}
-	return starts, completeNames, nil
+	return starts, states, nil
+}
+
+func getWitnessState(view *clustermap.View, saved *protocol.SavedTermStarts) witnessState {
+	switch {
+	case saved.IsIncomplete:
+		return witnessSilentOrIncomplete
+	// Only a group has transfers.
+	case saved.MayBeOldCopy && view.HasWitnessGroup():
+		return witnessMayBeOldCopy
+	}
+	return witnessComplete
 }
 
 // readCompleteTermStarts is readTermStarts, but fails if a start that a source needs may be missing.
 func (c *coordinator) readCompleteTermStarts(
 	ctx context.Context, s *survey, groups []GroupPlan,
 ) (witness.TermStartSet, error) {
-	starts, completeNames, err := c.readTermStarts(ctx, s, groups)
+	starts, states, err := c.readTermStarts(ctx, s, groups)
 	if err != nil {
 		return nil, err
 	}
 	for _, group := range groups {
 		if !c.AcceptsUnverifiedWrites && mayHaveOverwrittenEntries(group, starts[group.GroupID]) {
-			err := checkTermStartsAreComplete(group, completeNames)
+			err := checkTermStartsAreComplete(group, states)
 			if err != nil {
 				return nil, err
 			}
 		}
 	}
 	return starts, nil
+}
+
+// checkWitnessesOfShards is the refusal of readCompleteTermStarts, before the control group is recovered. That group
+// would replace a silent witness and record a loss of term starts, after which starting the witness would not help.
+func (c *coordinator) checkWitnessesOfShards(ctx context.Context, s *survey, shards []GroupPlan) error {
+	shards = slices.DeleteFunc(slices.Clone(shards), func(shard GroupPlan) bool {
+		return (shard.replicaID != 0) || !mayHaveOverwrittenEntries(shard, nil)
+	})
+	if c.AcceptsUnverifiedWrites || (len(shards) == 0) {
+		return nil
+	}
+	_, err := c.readCompleteTermStarts(ctx, s, shards)
+	if err != nil {
+		return fmt.Errorf("read the term starts: %w", err)
+	}
+	return nil
 }
 
 // checkLateTermStarts fails if a leader that still ran has excluded a source's last entry after the assignment, so
@@ -123,11 +159,13 @@ func mayHaveOverwrittenEntries(group GroupPlan, starts []*protocol.TermStart) bo
 	})
 }
 
-// checkTermStartsAreComplete fails if the witnesses outside completeNames and one old copy suffice for a save.
-func checkTermStartsAreComplete(group GroupPlan, completeNames []string) error {
+// checkTermStartsAreComplete fails if a save may have reached only silent or incomplete witnesses and old copies.
+func checkTermStartsAreComplete(group GroupPlan, states map[string]witnessState) error {
 	view := group.survey.view
 	set := view.GetOldestWitnessSet()
-	isOther := func(nodeID protocol.NodeID) bool { return !slices.Contains(completeNames, view.Node(nodeID).Name) }
+	getState := func(nodeID protocol.NodeID) witnessState { return states[view.Node(nodeID).Name] }
+	isOther := func(nodeID protocol.NodeID) bool { return getState(nodeID) == witnessSilentOrIncomplete }
+	mayBeOldCopy := func(nodeID protocol.NodeID) bool { return getState(nodeID) == witnessMayBeOldCopy }
 	var otherNames []string
 	for _, node := range view.ListWitnessMembers(set) {
 		if isOther(node.Id) {
@@ -138,7 +176,7 @@ func checkTermStartsAreComplete(group GroupPlan, completeNames []string) error {
 		otherNames)
 	if view.GetWitnessGroup().GetHasLostTermStarts() {
 		cause = "the witnesses may have lost term starts;"
-	} else if !set.MayHideSave(isOther) {
+	} else if !set.MayHideSave(isOther, mayBeOldCopy) {
 		return nil
 	}
 	return fmt.Errorf("the last writes of %s on %q may have been either acknowledged or aborted, because %s commit "+

@@ -2,7 +2,7 @@
 //
 // It decides what to move, and storage servers move the bytes. Every move has the same three steps: plan a
 // ReplaceFragments command, have a storage server stage the fragments under a new attempt ID, and propose the command.
-// docs/repair.md has the operator's view.
+// docs/internals/repair.md has the operator's view.
 //
 // # Terms
 //

@@ -1,6 +1,6 @@
 package repair
 
-// This file spreads concentrated stripes over the zones. See docs/zones.md.
+// This file spreads concentrated stripes over the zones. See docs/operations/zones.md.
 
 import (
 	"slices"

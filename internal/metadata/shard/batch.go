@@ -48,18 +48,35 @@ func (t *transaction) applyBatch() *protocol.Error {
 	return t.findBatchError()
 }
 
-// detectNewKeys precedes the members of a batch that commits. A new run has no key between those of a pack,
-// and then one seek replaces a read for each member. It changes no result.
-func (t *transaction) detectNewKeys() {
+// prepareBatchReads replaces the point reads that each member would make by one iterator and one seek. It changes no
+// result, and finishBatchReads must follow it.
+func (t *transaction) prepareBatchReads() {
 	memberCount := t.command.CountMembers()
-	if memberCount < minSeekedMemberCount {
+	readsVersions := (t.command.GetStagePack() == nil) && (t.command.GetResolveBatch() == nil)
+	if (memberCount < minSeekedMemberCount) || !readsVersions || t.usesPointReads {
 		return
 	}
 	lastKey := t.command.GetMember(memberCount - 1).Key
-	for range t.scanRange(t.makeVersionBounds(t.command.BucketId, t.command.GetMember(0).Key, lastKey)) {
+	t.openCursor(t.makeVersionBounds(t.command.BucketId, t.command.GetMember(0).Key, lastKey))
+	writeID := t.command.GetWrite().GetId()
+	issuedUnixMs, isV7 := protocol.ParseUUIDv7Time(writeID)
+	if !isV7 || (issuedUnixMs >= t.recentWrites.firstUnixMs) {
 		return
 	}
-	t.hasOnlyNewKeys = true
+	for range t.scanPrefix(t.makeKey(tableOutcomesV7).addBytes(writeID)) {
+		return
+	}
+	t.recentWrites.trackPrefix(writeID)
+}
+
+func (t *transaction) finishBatchReads() {
+	t.closeCursor()
+	t.recentWrites.trackPrefix(nil)
+}
+
+// detectNewKeys precedes the members of a batch that commits. A new run has no key between those of a pack.
+func (t *transaction) detectNewKeys() {
+	t.hasOnlyNewKeys = (t.cursor.iterator != nil) && !t.cursor.iterator.Valid()
 }
 
 // makeVersionBounds returns the range of the rows from firstKey up to and including lastKey.

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,4 +63,81 @@ func measurePacks(b *testing.B, r *replica) {
 		r.applyTick(benchmarkPackIntervalMs)
 		r.applyEntries(entry)
 	}
+}
+
+const (
+	// benchmarkSublevelCount is the middle of the range in which a busy server keeps L0.
+	benchmarkSublevelCount = 12
+	// benchmarkDeleteMembers is the share of one of 256 shards in a page of a recursive removal.
+	benchmarkDeleteMembers = 128
+)
+
+// newReplicaWithRuns returns a shard with at least memberCount keys in runs. Its rows are in overlapping tables of L0,
+// and its row cache has the size that a server with 256 replicas gives it.
+func newReplicaWithRuns(b *testing.B, memberCount int) (r *replica, runCount int) {
+	options := newDatabaseOptions(32 << 20)
+	options.CacheSize = 1 << 30
+	options.DisableAutomaticCompactions = true
+	options.L0StopWritesThreshold = math.MaxInt32
+	r = &replica{t: b, db: openDatabaseWithOptions(b, options), nowUnixMs: testStartUnixMs, cachedRowCount: 1024}
+	r.revision = protocol.LatestRevision
+	r.reload()
+	r.applyTick(0)
+	entries := r.encodePacks(memberCount)
+	r.nowUnixMs = testStartUnixMs
+	for flushed := range slices.Chunk(entries, 1+len(entries)/benchmarkSublevelCount) {
+		for _, entry := range flushed {
+			r.applyTick(benchmarkPackIntervalMs)
+			r.applyEntries(entry)
+		}
+		require.NoError(b, r.db.Flush())
+	}
+	return r, len(entries)
+}
+
+func (r *replica) encodeRunDeletes(runCount int) (entries [][]byte) {
+	for runIndex := range runCount {
+		for keys := range slices.Chunk(listPackKeys(runIndex), benchmarkDeleteMembers) {
+			entries = append(entries, r.encodeCommand(r.newDeleteBatch(keys...)))
+		}
+	}
+	return entries
+}
+
+// One operation is one member. A late batch has waited for longer than recentWindowMs since it got its write ID.
+func BenchmarkDeleteBatch(b *testing.B) {
+	for name, delayMs := range map[string]uint64{"Prompt": 0, "Late": 2 * recentWindowMs} {
+		b.Run(name, func(b *testing.B) {
+			r, runCount := newReplicaWithRuns(b, b.N)
+			entries := r.encodeRunDeletes(runCount)
+			r.advanceTime(delayMs)
+			r.shard.recentWrites.firstUnixMs = r.nowUnixMs - recentWindowMs
+			b.ReportAllocs()
+			b.ResetTimer()
+			for _, entry := range entries {
+				r.applyEntries(entry)
+			}
+			require.Zero(b, r.shard.GetStats().ObjectCount)
+		})
+	}
+}
+
+// One operation is one member.
+func BenchmarkReclaimPack(b *testing.B) {
+	r, runCount := newReplicaWithRuns(b, b.N)
+	for _, entry := range r.encodeRunDeletes(runCount) {
+		r.applyEntries(entry)
+	}
+	require.NoError(b, r.db.Flush())
+	b.ReportAllocs()
+	b.ResetTimer()
+	r.advanceTime(pastLeaseMs)
+	require.Nil(b, r.findAnyRow(tableAttempts))
+}
+
+func (r *replica) findAnyRow(table table) []byte {
+	rows := reader{keyspace: testPrefix, source: r.db}
+	key := rows.findLastKey(rows.makeKey(table), rows.makeKey(table).computeEnd())
+	require.NoError(r.t, rows.err)
+	return key
 }

@@ -32,7 +32,7 @@ type rowCache struct {
 type cachedRow struct {
 	// writeIndex is the log index of the last write to any key of the slot.
 	writeIndex uint64
-	// keyAndValue is empty if that write was too large to be cached.
+	// keyAndValue is empty if that write was too large to be cached, or part of a large batch.
 	keyAndValue []byte
 	keyBytes    uint16
 	exists      bool

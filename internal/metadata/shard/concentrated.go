@@ -1,7 +1,7 @@
 package shard
 
 // A row of tableConcentrated marks a stripe that the loss of one zone makes unreadable. The state machine has no map,
-// so each command that places fragments carries its leader's verdict. See docs/zones.md.
+// so each command that places fragments carries its leader's verdict. See docs/operations/zones.md.
 
 import (
 	"slices"

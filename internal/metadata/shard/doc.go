@@ -22,7 +22,7 @@
 //
 // # Rows
 //
-// docs/formats/shard.md has the encodings.
+// docs/internals/formats/shard.md has the encodings.
 //
 //	Row           One for each                                        File
 //	version       key that exists: inline data, a stripe or parts     commit.go

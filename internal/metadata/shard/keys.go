@@ -9,7 +9,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// table is the key byte that follows the shard's prefix. docs/formats/shard.md specifies each table.
+// table is the key byte that follows the shard's prefix. docs/internals/formats/shard.md specifies each table.
 type table byte
 
 const (

@@ -23,6 +23,12 @@ type pack struct {
 	storedRanges rangeset.Set
 }
 
+// unsavedUsage is a row that flushPackUsages has yet to write. Its DeadBytes omits the deaths of the present entry.
+type unsavedUsage struct {
+	*row.PackUsage
+	storedRanges rangeset.Set
+}
+
 func (p keyspace) makePackLocationKey(packID []byte) rowKey {
 	return p.makeKey(tablePackLocations).addBytes(packID)
 }
@@ -69,20 +75,20 @@ func (t *transaction) releasePackRange(packID []byte, offset, storedSize uint32,
 		t.recordError(errors.New("a span is released outside a log entry, which cannot queue deletes"))
 		return 0
 	}
-	located := t.findPack(packID)
+	located := t.findReleasedPack(packID)
 	if located == nil {
 		return 0
 	}
-	usage := t.packUsages[string(packID)]
+	usage := t.packUsages[string(packID)].PackUsage
 	if usage == nil {
 		usage = t.readPackUsage(packID, located)
+		usage.LiveRanges = slices.Clone(usage.LiveRanges)
 	}
-	previousRanges := rangeset.Set(usage.LiveRanges)
-	liveRanges := previousRanges.Subtract(rangeset.New(offset, storedSize))
+	liveRanges, hasChanged := rangeset.Set(usage.LiveRanges).RemoveRange(offset, storedSize)
 	switch {
 	case len(liveRanges) == 0:
 		return t.deletePack(packID, located)
-	case slices.Equal(liveRanges, previousRanges):
+	case !hasChanged:
 		return 0
 	case usage.DeadBytes == 0:
 		usage.FirstDeathMs = t.state.ShardTimeMs
@@ -90,12 +96,26 @@ func (t *transaction) releasePackRange(packID []byte, offset, storedSize uint32,
 	usage.LastDeathMs = t.state.ShardTimeMs
 	usage.HasAbortedSpan = usage.HasAbortedSpan || !wasVisible
 	usage.LiveRanges = liveRanges
-	usage.DeadBytes = located.storedRanges.Subtract(liveRanges).CountBytes()
 	if t.packUsages == nil {
-		t.packUsages = map[string]*row.PackUsage{}
+		t.packUsages = map[string]unsavedUsage{}
 	}
-	t.packUsages[string(packID)] = usage
+	t.packUsages[string(packID)] = unsavedUsage{PackUsage: usage, storedRanges: located.storedRanges}
 	return 0
+}
+
+// findReleasedPack is findPack, which it calls once for the many deaths that an entry may record in one pack.
+// The caller must not modify the result.
+func (t *transaction) findReleasedPack(packID []byte) *pack {
+	located, isCached := t.releasedPacks[string(packID)]
+	if isCached && !t.usesPointReads {
+		return located
+	}
+	located = t.findPack(packID)
+	if t.releasedPacks == nil {
+		t.releasedPacks = map[string]*pack{}
+	}
+	t.releasedPacks[string(packID)] = located
+	return located
 }
 
 // deletePack leaves a retired stripe of the pack to its own garbage row.
@@ -116,7 +136,9 @@ func (t *transaction) flushPackUsages() {
 		return
 	}
 	for _, packID := range slices.Sorted(maps.Keys(t.packUsages)) {
-		t.setRow(t.makePackUsageKey([]byte(packID)), t.packUsages[packID])
+		usage := t.packUsages[packID]
+		usage.DeadBytes = usage.storedRanges.Subtract(usage.LiveRanges).CountBytes()
+		t.setRow(t.makePackUsageKey([]byte(packID)), usage.PackUsage)
 	}
 }
 

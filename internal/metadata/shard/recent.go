@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/zeebo/xxh3"
+import (
+	"bytes"
+
+	"github.com/zeebo/xxh3"
+)
 
 const (
 	recentWindowMs = 4000
@@ -16,6 +20,9 @@ type recentIDs struct {
 	firstUnixMs int64
 	slots       map[int64]map[uint64]struct{}
 	count       int
+	// Invariant: trackedHashes holds the hash of every ID with a row that begins with trackedPrefix, if that is set.
+	trackedPrefix []byte
+	trackedHashes map[uint64]struct{}
 }
 
 // loadRecentIDs returns a filter that knows nothing about the rows that the tables already have.
@@ -27,13 +34,34 @@ func loadRecentIDs(r *reader, tables ...table) recentIDs {
 	return recent
 }
 
+// trackPrefix extends the filter to the IDs that begin with prefix, none of which may have a row yet.
+// It replaces the previous prefix, and nil selects none.
+func (r *recentIDs) trackPrefix(prefix []byte) {
+	r.trackedPrefix = prefix
+	r.trackedHashes = nil
+	if prefix != nil {
+		r.trackedHashes = map[uint64]struct{}{}
+	}
+}
+
+func (r *recentIDs) isTracked(id []byte) bool {
+	return (r.trackedPrefix != nil) && bytes.HasPrefix(id, r.trackedPrefix)
+}
+
 func (r *recentIDs) mayHaveRow(id []byte) bool {
+	if r.isTracked(id) {
+		_, exists := r.trackedHashes[xxh3.Hash(id)]
+		return exists
+	}
 	issuedUnixMs := decodeUnixMilli(id)
 	_, exists := r.slots[issuedUnixMs/recentSlotMs][xxh3.Hash(id)]
 	return exists || issuedUnixMs < r.firstUnixMs
 }
 
 func (r *recentIDs) addID(id []byte) {
+	if r.isTracked(id) {
+		r.trackedHashes[xxh3.Hash(id)] = struct{}{}
+	}
 	issuedUnixMs := decodeUnixMilli(id)
 	if issuedUnixMs < r.firstUnixMs {
 		return

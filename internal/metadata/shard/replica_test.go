@@ -73,12 +73,20 @@ type silentLogger struct{ pebble.Logger }
 
 func (silentLogger) Infof(string, ...any) {}
 
-func openDatabase(t testingT, memTableBytes uint64) *pebble.DB {
+func newDatabaseOptions(memTableBytes uint64) *pebble.Options {
 	options := &pebble.Options{
 		FS: vfs.NewMem(), FormatMajorVersion: pebble.FormatValueSeparation, DisableWAL: true,
 		MemTableSize: memTableBytes, CacheSize: 4 * int64(memTableBytes), Logger: silentLogger{pebble.DefaultLogger},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	return options
+}
+
+func openDatabase(t testingT, memTableBytes uint64) *pebble.DB {
+	return openDatabaseWithOptions(t, newDatabaseOptions(memTableBytes))
+}
+
+func openDatabaseWithOptions(t testingT, options *pebble.Options) *pebble.DB {
 	db, err := pebble.Open("", options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, db.Close()) })
@@ -360,6 +368,9 @@ func (r *replica) requireNoLeak() []fragmentCopy {
 	r.t.Helper()
 	r.advanceTime(2 * pastRetentionMs)
 	copies := r.drainDeletes()
+	for bucketID, bucket := range r.shard.buckets {
+		require.Zero(r.t, bucket.StagedBytes, "staged bytes of bucket %d", bucketID)
+	}
 	r.compactIndex()
 	// An audit row lasts as long as its disk.
 	auditedDiskIDs := slices.Sorted(maps.Keys(r.shard.GetStats().DiskAudits))

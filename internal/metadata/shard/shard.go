@@ -104,6 +104,8 @@ type Shard struct {
 	rows            atomic.Pointer[rowCache]
 	scannedRowCount atomic.Int64
 	tombstones      *TombstoneRanges
+	// usesPointReads disables the reads that an entry shares among its rows, so that a test can compare the results.
+	usesPointReads bool
 
 	// The remaining fields cache rows, and include entries that are not yet published.
 	state   *row.State
@@ -209,7 +211,11 @@ type transaction struct {
 	// deletes holds, per disk, the concatenated IDs of the fragments that the entry queued for deletion.
 	deletes map[protocol.DiskID][]byte
 	// packUsages holds, by pack ID, the rows that flushPackUsages has yet to write.
-	packUsages map[string]*row.PackUsage
+	packUsages map[string]unsavedUsage
+	// releasedPacks caches findPack by pack ID, until the next write of an attempt or of a pack's location.
+	releasedPacks map[string]*pack
+	// uncachedWrite belongs to describeWrite.
+	uncachedWrite *cachedRow
 	// indexRowCount makes the keys of the entry's index rows distinct. indexRowBuffer is reused for their values.
 	indexRowCount  uint32
 	indexRowBuffer []byte
@@ -247,7 +253,9 @@ func (s *Shard) Apply(batch *pebble.Batch, index uint64, data []byte) (any, erro
 				t.command.LeaderUnixMs = min(max(t.command.LeaderUnixMs, 0), maxUnixMs)
 				t.applyBucketStamp()
 				t.applyRetentionPolicy()
+				t.prepareBatchReads()
 				t.result.Error = t.dispatchCommand()
+				t.finishBatchReads()
 				t.closeCommittedIntent()
 				t.releaseRefusedFragments()
 				t.flushBucket()

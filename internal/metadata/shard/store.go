@@ -30,6 +30,7 @@ type reader struct {
 	source pebble.Reader
 	// cache is nil if source is a snapshot.
 	cache         *rowCache
+	cursor        rowCursor
 	isTransaction bool
 	err           error
 }
@@ -44,6 +45,9 @@ func (r *reader) recordError(err error) {
 
 // getRow reports whether key exists, and decodes its value into value unless that is nil.
 func (r *reader) getRow(key rowKey, value message) bool {
+	if r.cursor.coversKey(key) {
+		return r.getCursorRow(key, value)
+	}
 	if r.cache != nil && isCachedTable(r.getTable(key)) {
 		return r.getCachedRow(key, value)
 	}
@@ -150,15 +154,31 @@ func (t *transaction) updateCaches(key rowKey, value []byte, exists bool) {
 	} else if invariants.Enabled {
 		t.newChecker().checkRowDeletion(key)
 	}
+	t.cursor.excludeKey(key)
 	table := t.getTable(key)
+	if (table == tableAttempts) || (table == tablePackLocations) {
+		clear(t.releasedPacks)
+	}
 	if isCachedTable(table) {
-		t.cache.getSlot(key).Store(newCachedRow(t.index, key, value, exists))
+		t.cache.getSlot(key).Store(t.describeWrite(key, value, exists))
 	} else {
 		queue := slices.Index(queueTables[:], table)
 		if queue >= 0 && exists {
 			t.isQueueDrained[queue] = false
 		}
 	}
+}
+
+// describeWrite returns the content of a written row's slot. The rows of a large batch would only evict each other,
+// so they share one value, which caches none of them.
+func (t *transaction) describeWrite(key rowKey, value []byte, exists bool) *cachedRow {
+	if (t.cursor.iterator == nil) || (t.getTable(key) != tableVersions) {
+		return newCachedRow(t.index, key, value, exists)
+	}
+	if t.uncachedWrite == nil {
+		t.uncachedWrite = &cachedRow{writeIndex: t.index}
+	}
+	return t.uncachedWrite
 }
 
 // deleteRange deletes the rows in [start, end), which must not be in a cached table.

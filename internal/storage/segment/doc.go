@@ -1,4 +1,4 @@
-// Package segment stores the immutable fragments of one disk. docs/formats/segment.md specifies the files.
+// Package segment stores the immutable fragments of one disk. docs/internals/formats/segment.md specifies the files.
 //
 // # Data
 //
@@ -40,7 +40,7 @@
 //
 // # Invariants
 //
-// They are numbered as in docs/formats/segment.md. invariants.go checks 3 to 6.
+// They are numbered as in docs/internals/formats/segment.md. invariants.go checks 3 to 6.
 //
 //  1. A write or delete is acknowledged only after its file is synced and has then been found at its path.
 //  2. A commit begins only after the previous one in its segment is synced, so only the last one can be torn.

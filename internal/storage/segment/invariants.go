@@ -6,7 +6,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/invariants"
 )
 
-// These checks run only if invariants.Enabled. The numbers are those of the invariants in docs/formats/segment.md.
+// These checks run only if invariants.Enabled. The numbers are those of the invariants in
+// docs/internals/formats/segment.md.
 
 // assertChangeLocked checks that a change starts from the current entry, and that a fragment only moves forward.
 func (x *index) assertChangeLocked(c change) {

@@ -7,7 +7,7 @@ import (
 )
 
 // Dead space and the counts of a segment are derived state, and a hole cannot be undone. So the checks in this file
-// ask the index's rows again before any space is returned (invariant 8 in docs/formats/segment.md).
+// ask the index's rows again before any space is returned (invariant 8 in docs/internals/formats/segment.md).
 
 // newReferenceError fails the store, whose next opening rebuilds the index and derives the dead space again.
 func (s *Store) newReferenceError(referenced tombstone) error {

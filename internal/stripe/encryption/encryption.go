@@ -1,5 +1,5 @@
 // Package encryption encrypts a span with AES-256-GCM, in chunks that can be verified and decrypted separately.
-// It performs no I/O. docs/formats/stripe.md specifies the format.
+// It performs no I/O. docs/internals/formats/stripe.md specifies the format.
 package encryption
 
 import (

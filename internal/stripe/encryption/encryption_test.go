@@ -25,7 +25,7 @@ func encryptRandomSpan(size int) (plaintext, stored []byte, span *protocol.Span)
 	return plaintext, stored, EncryptSpan(stored, size)
 }
 
-// The expected bytes are built from the specification in docs/formats/stripe.md, without this package.
+// The expected bytes are built from the specification in docs/internals/formats/stripe.md, without this package.
 func TestStoredBytesFollowTheSpecification(t *testing.T) {
 	for _, size := range spanSizes {
 		plaintext, stored, span := encryptRandomSpan(size)

@@ -253,9 +253,8 @@ func (s *staging) scheduleRetry(cause error) error {
 	return nil
 }
 
-// pickDisk returns a disk for one fragment that is as healthy as possible, and no
-// worse than worstHealth. The placement rule holds whichever writes in flight win.
-func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth health) (protocol.DiskID, error) {
+// listKeptDisks returns the disks that hold the other fragments, or will if their writes in flight win.
+func (s *staging) listKeptDisks(fragmentIndex int) []protocol.DiskID {
 	keptDiskIDs := slices.DeleteFunc(slices.Clone(s.stripe.DiskIds), func(diskID protocol.DiskID) bool {
 		return diskID == 0
 	})
@@ -264,6 +263,13 @@ func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth heal
 			keptDiskIDs = append(keptDiskIDs, call.diskID)
 		}
 	}
+	return keptDiskIDs
+}
+
+// pickDisk returns a disk for one fragment that is as healthy as possible, and no
+// worse than worstHealth. The placement rule holds whichever writes in flight win.
+func (s *staging) pickDisk(pickers *pickers, fragmentIndex int, worstHealth health) (protocol.DiskID, error) {
+	keptDiskIDs := s.listKeptDisks(fragmentIndex)
 	avoidances := s.listAvoidances(pickers, fragmentIndex)
 	for allowedHealth := slow; ; {
 		picker := pickers.primary
@@ -301,7 +307,7 @@ func (s *staging) isUsable(pickers *pickers, diskID protocol.DiskID, worstHealth
 	return s.transfer.getHealth(pickers.view, s.tracker, diskID) <= worstHealth
 }
 
-// replaceSlowDisks replaces each of diskIDs that is on a slow server, unless that narrows the stripe's spread.
+// replaceSlowDisks replaces each of diskIDs that is on a slow server, if it has a valid substitute.
 func (s *staging) replaceSlowDisks(pickers *pickers, diskIDs, keptDiskIDs []protocol.DiskID) {
 	isExcluded := func(diskID protocol.DiskID) bool { return !s.isUsable(pickers, diskID, healthy) }
 	for index, diskID := range diskIDs {
@@ -340,6 +346,10 @@ func (s *staging) hedgeStragglers() {
 		}
 		diskID, err := s.pickDisk(pickers, straggler.fragmentIndex, slow)
 		if err != nil {
+			continue
+		}
+		// If such a hedge wins, the commit is refused. The straggler may still succeed, unless its server is down.
+		if !isDown && placement.ExceedsHideableLimit(pickers.view, diskID, s.listKeptDisks(straggler.fragmentIndex)) {
 			continue
 		}
 		isGranted := s.acquireBudget(1)

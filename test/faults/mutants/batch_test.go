@@ -19,6 +19,26 @@ func TestEachRuleOfBatchesHasAFailingTest(t *testing.T) {
 			substitution{"internal/metadata/shard/batch.go", "lastKey).addByte(0)", "lastKey)"},
 			shardPackage, "TestLargePackFindsAnExistingKeyAtEachPosition",
 		},
+		"cursor-after-write": {
+			substitution{"internal/metadata/shard/store.go", "t.cursor.excludeKey(key)", ""},
+			shardPackage, "TestCursorSeesWritesAndEarlierKeys",
+		},
+		"pack-after-write": {
+			substitution{"internal/metadata/shard/store.go", "clear(t.releasedPacks)", ""},
+			shardPackage, "TestReleasedPackIsReadAgainAfterItsDeletion",
+		},
+		"outcomes-of-late-batch": {
+			substitution{"internal/metadata/shard/batch.go", "makeKey(tableOutcomesV7)", "makeKey(tableOutcomesV8)"},
+			shardPackage, "TestSharedReadsEqualPointReads",
+		},
+		"apply-after-failure": {
+			substitution{"internal/metadata/multiraft/apply.go", "a.host.ctx.Err() != nil", "false"},
+			"./internal/metadata/multiraft", "TestBatchTakesNoTaskAfterTheHostHasStopped",
+		},
+		"one-applier-per-group": {
+			substitution{"internal/metadata/multiraft/apply_queue.go", " && !queued.isOwned {", " {"},
+			"./internal/metadata/multiraft", "TestGroupHasOneApplierAtATime",
+		},
 		"pack-fence": {
 			substitution{packPath, "return t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)", "return nil"},
 			shardPackage, "TestFencedPackCommitsNoMember",
@@ -52,7 +72,7 @@ func TestEachRuleOfBatchesHasAFailingTest(t *testing.T) {
 			"./test/access", "TestEachMemberNeedsItsOwnGrantAndIsAudited",
 		},
 		"member-after-recovery": {
-			substitution{"internal/metadata/propose.go", "range command.SelectMembers() {", "range 0 {"},
+			substitution{"internal/metadata/command_proposer.go", "range command.SelectMembers() {", "range 0 {"},
 			"./test/metadata", "TestRecoveryVoidsTheFenceOfEachMember",
 		},
 		"whole-entry-in-watch": {

@@ -58,6 +58,16 @@ var mutants = []mutant{
 		},
 	},
 	{
+		name:             "quota-credit",
+		faultKinds:       "duplicate",
+		simulatedFlags:   []string{"-lease=15s", "-duration=1m"},
+		needsSimulation:  true,
+		expectedPromises: []history.Promise{history.Quota},
+		substitutions: []substitution{
+			{"internal/metadata/quota/round.go", "a.creditBytes = a.grantedBytes", "a.creditBytes = roomBytes"},
+		},
+	},
+	{
 		name:             "pack-neighbours",
 		faultKinds:       "duplicate",
 		simulatedFlags:   []string{"-lease=15s", "-duration=2m"},
@@ -151,7 +161,8 @@ var mutants = []mutant{
 	},
 	{
 		name:             "claim-confirmation",
-		faultKinds:       "depose-leader",
+		faultKinds:       "hidden-successor",
+		needsManySeeds:   true,
 		simulatedFlags:   []string{"-duration=4m"},
 		expectedPromises: []history.Promise{history.Linearizability},
 		substitutions: []substitution{
@@ -171,7 +182,9 @@ var mutants = []mutant{
 				}
 				if sent := f.awaitedBatch; (sent != nil) && slices.ContainsFunc(sent.lookups, isIdentical) {
 					index := slices.IndexFunc(sent.lookups, isIdentical)
-					sent.calls = append(sent.calls, forwardedCall{call, index, time.Now()})
+					sent.calls = append(sent.calls, forwardedCall{
+						call: call, caller: call.GetCaller(request.Caller), lookupIndex: index, startTime: time.Now(),
+					})
 					return
 				}
 				if f.openBatch == nil {
@@ -243,6 +256,16 @@ var mutants = []mutant{
 		name:             "cluster-time",
 		expectedPromises: []history.Promise{history.ClockTolerance},
 		substitutions:    []substitution{{"internal/cluster/agent/clock.go", "\t\tnow = clusterTime\n", ""}},
+	},
+	{
+		name:             "late-abort",
+		faultKinds:       "kill",
+		simulatedFlags:   []string{"-duration=0s"},
+		needsSimulation:  true,
+		expectedPromises: []history.Promise{history.Reclamation},
+		substitutions: []substitution{
+			{"internal/storage/collector.go", "age >= r.settings.StageTimeout()", "age >= 4*r.settings.StageTimeout()"},
+		},
 	},
 	{
 		name:           "collector-capacity",
@@ -428,6 +451,26 @@ var mutants = []mutant{
 		substitutions: []substitution{
 			{"internal/metadata/control/recovery.go", "recoveryIndexGap = 1 << 40", "recoveryIndexGap = 2"},
 			{"internal/metadata/control/recovery.go", "*maxEntriesPerSecond)", "*0)"},
+		},
+	},
+	{
+		name:             "read-audit-sync",
+		faultKinds:       "power-loss",
+		simulatedFlags:   []string{"-lease=15s", "-duration=2m"},
+		needsSimulation:  true,
+		expectedPromises: []history.Promise{history.ReadAudit},
+		substitutions: []substitution{
+			{"internal/metadata/auditlog/log.go", "return w.files.syncFile()", "return nil"},
+		},
+	},
+	{
+		name:             "read-audit-batch",
+		faultKinds:       "kill",
+		simulatedFlags:   []string{"-lease=15s", "-duration=2m"},
+		needsSimulation:  true,
+		expectedPromises: []history.Promise{history.ReadAudit},
+		substitutions: []substitution{
+			{"internal/metadata/audit_reads.go", "if !s.auditsReads(request.BucketId) {", "if true {"},
 		},
 	},
 	{

@@ -9,7 +9,7 @@ func TestEachRuleOfIdleTicksHasAFailingTest(t *testing.T) {
 			"./internal/metadata/shard", "TestOnlyATickThatFollowsATickClaimsMoreThanTheLeaseMargin",
 		},
 		"skipped-tick": {
-			substitution{"internal/metadata/propose.go", "s.proposeSkippedTick(s.shards[shardID])", ""},
+			substitution{"internal/metadata/command_proposer.go", "p.ticker.proposeSkippedTick(p.shards[shardID])", ""},
 			"./test/metadata", "TestIdleShardsTickRarelyAndLoseNoTime",
 		},
 	})

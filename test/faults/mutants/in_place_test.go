@@ -14,7 +14,7 @@ func TestEachRuleOfPublishInPlaceHasAFailingTest(t *testing.T) {
 			"./client", "TestPublishInPlaceLeavesObjectsMutableWhileAWriterIsActive",
 		},
 		"intent": {
-			substitution{inPlacePath, "commitManifest(ctx, condition)", "commitManifest(ctx, objectio.Condition{})"},
+			substitution{inPlacePath, "commitManifest(ctx, condition,", "commitManifest(ctx, objectio.Condition{},"},
 			"./client", "TestRemovalBeforeTheCommitInPlaceLeavesNoRun",
 		},
 		"immutable-files": {

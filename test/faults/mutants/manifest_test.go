@@ -21,6 +21,10 @@ func TestEachRuleOfManifestsHasAFailingTest(t *testing.T) {
 			substitution{runsDirectory + "manifest_index.go", "getUnescapedPrefix(prefix)", "prefix"},
 			runsPackage, "TestIndexSelectsWhatTheWholeManifestDoes",
 		},
+		"commit-follows-second-scan": {
+			substitution{runsDirectory + "publish_manifest.go", "{ return beforeCommit() }", "{ return nil }"},
+			"./client", "TestPublishRefusesADirectoryThatChanges",
+		},
 		"large-format-needs-layout": {
 			substitution{runsDirectory + "publish_check.go", "< largeFormatVersion {", "> 0 {"},
 			"./client", "TestLargeManifestIsRefusedBeforeAnyUploadWhileOldReadersMayRun",

@@ -31,20 +31,42 @@ const (
 
 var runsMutants = flag.Bool("mutants", false, "build and run the mutants, which takes minutes")
 
-// writeOverlay returns a file for go build -overlay. The source tree is not changed.
+// applySubstitutions returns the changed sources by absolute path. The source tree is not changed.
+func (m mutant) applySubstitutions(t *testing.T) map[string]string {
+	sources := map[string]string{}
+	for _, change := range m.substitutions {
+		path, err := filepath.Abs(filepath.Join(moduleRoot, change.path))
+		require.NoError(t, err)
+		original, err := os.ReadFile(path)
+		require.NoError(t, err)
+		source := cmp.Or(sources[path], string(original))
+		assert.Equal(t, 1, strings.Count(source, change.original),
+			"mutant %s: occurrences of %q in %s", m.name, change.original, change.path)
+		sources[path] = strings.Replace(source, change.original, change.replacement, 1)
+	}
+	return sources
+}
+
+// checkSubstitutions fails t unless each substitution matches the source once, and the result compiles.
+func (m mutant) checkSubstitutions(t *testing.T) {
+	sources := m.applySubstitutions(t)
+	if testing.Short() {
+		return
+	}
+	checker, err := getTypeChecker()
+	require.NoError(t, err)
+	for path := range sources {
+		checker.checkFile(t, path, sources)
+	}
+}
+
+// writeOverlay returns a file for go build -overlay.
 func (m mutant) writeOverlay(t *testing.T) string {
 	directory := t.TempDir()
 	replacements := map[string]string{}
-	for index, change := range m.substitutions {
-		path, err := filepath.Abs(filepath.Join(moduleRoot, change.path))
-		require.NoError(t, err)
-		source, err := os.ReadFile(cmp.Or(replacements[path], path))
-		require.NoError(t, err)
-		assert.Equal(t, 1, strings.Count(string(source), change.original),
-			"mutant %s: occurrences of %q in %s", m.name, change.original, change.path)
-		mutated := strings.Replace(string(source), change.original, change.replacement, 1)
-		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", index))
-		require.NoError(t, os.WriteFile(replacements[path], []byte(mutated), 0o600))
+	for path, source := range m.applySubstitutions(t) {
+		replacements[path] = filepath.Join(directory, fmt.Sprintf("%d.go", len(replacements)))
+		require.NoError(t, os.WriteFile(replacements[path], []byte(source), 0o600))
 	}
 	overlay, err := json.Marshal(map[string]any{"Replace": replacements})
 	require.NoError(t, err)
@@ -55,20 +77,32 @@ func (m mutant) writeOverlay(t *testing.T) string {
 
 func TestSubstitutionsMatchTheSource(t *testing.T) {
 	for _, tested := range mutants {
-		tested.writeOverlay(t)
+		t.Run(tested.name, tested.checkSubstitutions)
 	}
 }
 
 // buildExecutable runs `go VERB...` on a package with the mutation.
 func (m mutant) buildExecutable(t *testing.T, packagePath string, verb ...string) string {
 	path := filepath.Join(t.TempDir(), "mutant")
-	flags := []string{"-tags", "assertions", "-overlay", m.writeOverlay(t), "-o", path, packagePath}
+	// Each mutant recompiles most of the module, so the builds omit debug information and collect garbage less often.
+	flags := []string{
+		"-tags=assertions", "-gcflags=./...=-dwarf=false", "-ldflags=-s", "-overlay", m.writeOverlay(t),
+		"-o", path, packagePath,
+	}
 	build := exec.Command("go", slices.Concat(verb, flags)...)
 	build.Dir = moduleRoot
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0", "GOGC=400")
 	output, err := build.CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path
+}
+
+// runTests builds a package's tests with the mutation, and runs them in the package's directory, as `go test` does.
+func (m mutant) runTests(t *testing.T, packagePath string, flags ...string) testcluster.Output {
+	executable := m.buildExecutable(t, packagePath, "test", "-c", "-vet=off")
+	command := exec.Command(executable, append(flags, "-test.timeout=20m")...)
+	command.Dir = filepath.Join(moduleRoot, packagePath)
+	return testcluster.RunCommand(t, command)
 }
 
 // seedRunner runs the harness once, and returns its report in JSON.
@@ -163,6 +197,7 @@ func TestMutantsAreDetected(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("run `make mutants`")
 	}
+	t.Parallel()
 	for _, tested := range mutants {
 		if !tested.needsProcesses {
 			t.Run(tested.name+"/simulated", tested.testInSimulation)

@@ -1,13 +1,10 @@
 package mutants
 
 import (
-	"os/exec"
 	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/curlew-genomics/cpstore/internal/testing/testcluster"
 )
 
 const (
@@ -74,7 +71,7 @@ var runViolation = regexp.MustCompile(`run invariant violated: .*,`)
 
 func TestRunFenceSubstitutionsMatchTheSource(t *testing.T) {
 	for name, change := range runFenceMutants {
-		mutant{name: name, substitutions: []substitution{change}}.writeOverlay(t)
+		t.Run(name, mutant{name: name, substitutions: []substitution{change}}.checkSubstitutions)
 	}
 }
 
@@ -82,13 +79,13 @@ func TestRunFenceMutantsAreDetected(t *testing.T) {
 	if !*runsMutants {
 		t.Skip("run `make mutants`")
 	}
+	t.Parallel()
 	for name, change := range runFenceMutants {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			tested := mutant{name: name, substitutions: []substitution{change}}
-			executable := tested.buildExecutable(t, "./internal/expiry", "test", "-c", "-vet=off")
 			flags := []string{"-test.run=TestRunsSurviveRacingCommands", "-round-count=10000"}
-			output := testcluster.RunCommand(t, exec.Command(executable, flags...))
+			output := tested.runTests(t, "./internal/expiry", flags...)
 			violations := runViolation.FindAllString(output.Stdout, -1)
 			require.NotEmpty(t, violations,
 				"exit code %d\n%.3000s\n%.3000s", output.ExitCode, output.Stdout, output.Stderr)

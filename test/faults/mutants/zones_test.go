@@ -8,7 +8,8 @@ func TestEachRuleOfZonesHasAFailingTest(t *testing.T) {
 	}
 	const clusterTests, shardTests = "./test/metadata", "./internal/metadata/shard"
 	requireFailingTests(t, map[string]testedRule{
-		"commit-verdict": makeRule("metadata/propose.go", "placement.IsConcentrated(view, getStagedStripe(command))",
+		"commit-verdict": makeRule("metadata/command_proposer.go",
+			"placement.IsConcentrated(view, getStagedStripe(command))",
 			"false", clusterTests, "TestConcentratedStripesAreReportedAndRefuseZoneMaintenance"),
 		"repair-verdict": makeRule("metadata/repair/rebuild.go", "IsConcentrated: placement.IsConcentrated(",
 			"IsConcentrated: false && placement.IsConcentrated(", clusterTests,

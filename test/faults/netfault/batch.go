@@ -12,7 +12,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/metadata/multiraft/codec"
 )
 
-// The layout of a batch in docs/formats/raft.md.
+// The layout of a batch in docs/internals/formats/raft.md.
 const (
 	batchChecksumOffset = 1
 	batchKindOffset     = 5

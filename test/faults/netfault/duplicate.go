@@ -10,7 +10,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/simnet"
 )
 
-// The layout of docs/formats/wire.md.
+// The layout of docs/internals/formats/wire.md.
 const (
 	handshakeMagic        = "CPST"
 	handshakeHeaderBytes  = 8

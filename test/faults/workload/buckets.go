@@ -19,6 +19,7 @@ const pinnedKey = "pinned"
 type bucket struct {
 	name        string
 	isWriteOnce bool
+	auditsReads bool
 	retention   time.Duration
 	// mayLoseWrites turns off the checks of single replies that a recovery would fail.
 	mayLoseWrites bool
@@ -44,6 +45,8 @@ type bucketSet struct {
 	runs, writeOnceRuns *bucket
 	// sparseRuns belongs to the clients of sparse runs.
 	sparseRuns *bucket
+	// limited belongs to the quota client, which gives it a quota.
+	limited *bucket
 	// recovered exists only during a RecoveryLoad.
 	recovered *bucket
 }
@@ -51,14 +54,17 @@ type bucketSet struct {
 func newBucketSet(options Options) bucketSet {
 	prefix := options.Bucket + "-" + strings.ToLower(strings.ReplaceAll(options.Prefix, "/", "-"))
 	return bucketSet{
-		shared:        &bucket{name: options.Bucket},
-		writeOnce:     &bucket{name: prefix + "write-once", isWriteOnce: true},
-		recreated:     &bucket{name: prefix + "recreated", deletionRequests: make(chan struct{}, 1)},
+		shared:    &bucket{name: options.Bucket},
+		writeOnce: &bucket{name: prefix + "write-once", isWriteOnce: true, auditsReads: options.AuditsReads},
+		recreated: &bucket{
+			name: prefix + "recreated", auditsReads: options.AuditsReads, deletionRequests: make(chan struct{}, 1),
+		},
 		sequences:     &bucket{name: prefix + "sequences"},
 		expiring:      &bucket{name: prefix + "expiring"},
 		runs:          &bucket{name: prefix + "runs"},
 		writeOnceRuns: &bucket{name: prefix + "write-once-runs", isWriteOnce: true},
 		sparseRuns:    &bucket{name: prefix + "sparse-runs"},
+		limited:       &bucket{name: prefix + "limited"},
 		recovered:     &bucket{name: prefix + "recovered", mayLoseWrites: true},
 		retained: &bucket{
 			name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack,
@@ -85,7 +91,9 @@ func (b *bucket) drawHotCallCount(random *rand.Rand) int {
 }
 
 func (s *session) createBucketIfAbsent(created *bucket) error {
-	options := client.BucketOptions{IsWriteOnce: created.isWriteOnce, Retention: created.retention}
+	options := client.BucketOptions{
+		IsWriteOnce: created.isWriteOnce, Retention: created.retention, AuditsReads: created.auditsReads,
+	}
 	err := s.native.CreateBucket(s.ctx, created.name, options)
 	if errors.Is(err, client.ErrBucketExists) {
 		return nil
@@ -98,7 +106,7 @@ func (w *Workload) createBuckets() error {
 	set := w.buckets
 	buckets := []*bucket{
 		set.shared, set.writeOnce, set.recreated, set.sequences, set.retained, set.expiring,
-		set.runs, set.writeOnceRuns, set.sparseRuns,
+		set.runs, set.writeOnceRuns, set.sparseRuns, set.limited,
 	}
 	for _, created := range buckets {
 		err := caller.createBucketIfAbsent(created)

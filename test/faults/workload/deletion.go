@@ -179,7 +179,7 @@ func (d *bucketDeleter) deleteObjects() {
 func (d *bucketDeleter) createBucket() error {
 	for {
 		err := d.callRandomClient(func(ctx context.Context, native nativeStore) error {
-			return native.CreateBucket(ctx, d.bucket.name, client.BucketOptions{})
+			return native.CreateBucket(ctx, d.bucket.name, client.BucketOptions{AuditsReads: d.bucket.auditsReads})
 		})
 		if err == nil || errors.Is(err, client.ErrBucketExists) {
 			return err

@@ -38,6 +38,7 @@ func (w *Workload) recordLookup(
 	}
 	w.checkBucketAbsence(k.group.bucket, operation.Call, err)
 	w.recordCall(k, variant, operation, err)
+	w.addAuditedRead(k, operation)
 	return operation.Result
 }
 

@@ -43,6 +43,7 @@ type recorder struct {
 	mutex           sync.Mutex
 	report          Report
 	violationCounts map[history.Promise]int
+	auditedReads    []history.AuditedRead
 }
 
 func (r *recorder) startCall(operation history.Operation, target store) history.Operation {

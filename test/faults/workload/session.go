@@ -28,7 +28,10 @@ type session struct {
 }
 
 func (w *Workload) newSession(name string) (*session, error) {
-	clientConfig := w.options.NewClientConfig(name)
+	return w.openSession(name, w.options.NewClientConfig(name))
+}
+
+func (w *Workload) openSession(name string, clientConfig client.Config) (*session, error) {
 	tlsConfig, err := config.Client(clientConfig).NewTLSConfig()
 	if err != nil {
 		return nil, err

@@ -39,6 +39,8 @@ type Options struct {
 	// MayHaveDrainedDisk reports whether a disk may have been draining or replaced since a time,
 	// which expires its staged data.
 	MayHaveDrainedDisk func(since time.Time) bool
+	// AuditsReads makes two of the busy buckets record their reads, for CheckReadAudit.
+	AuditsReads bool
 	// OutputDirectory, if set, receives each history that has a violation, and holds the local files of runs.
 	OutputDirectory string
 }
@@ -104,6 +106,8 @@ func Start(options Options) (*Workload, error) {
 	w.startExpiryClients()
 	w.startRunClients()
 	w.startSparseRunClients()
+	w.startDerivedKeyClients()
+	w.startQuotaClient()
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}

@@ -1,2 +1,2 @@
-// Package row defines the values that a shard stores. docs/formats/shard.md specifies their keys.
+// Package row defines the values that a shard stores. docs/internals/formats/shard.md specifies their keys.
 package row
