@@ -123,7 +123,6 @@ test-known: install-clients
 	go test -tags known -count 1 -timeout 60m -parallel $$(($$(nproc) / 3 + 1)) -v ./test/known
 	go test -tags known,assertions -count 1 -v -run '^TestKnownIssue' ./client ./internal/gateway ./test/access ./test/metadata ./internal/metadata/multiraft ./internal/mirror
 	go test -tags known,clients -count 1 -v -run '^TestKnownIssue' ./test/clients
-	GOFLAGS="$$GOFLAGS -tags=known,upgrade,assertions" go test -count 1 -v -run '^TestKnownIssue' ./test/operations
 
 # go vet covers the files that the build tags in .golangci.yml exclude: !assertions and !linux.
 lint:

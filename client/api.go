@@ -85,20 +85,17 @@ var (
 	ErrAttemptExpired = objectio.ErrAttemptExpired
 	// ErrPreconditionFailed means that a condition did not hold. For a write ID this is final.
 	ErrPreconditionFailed = objectio.ErrPreconditionFailed
-	// ErrQuotaExceeded means that the bucket's quota has no room for a write, which has not committed.
-	// For a write ID this is final, so repeat the write under a new one once there is room.
-	ErrQuotaExceeded    = objectio.ErrQuotaExceeded
-	ErrNotFound         = objectio.ErrNotFound
-	ErrBucketNotFound   = objectio.ErrBucketNotFound
-	ErrBucketExists     = objectio.ErrBucketExists
-	ErrBucketNotEmpty   = objectio.ErrBucketNotEmpty
-	ErrUploadNotFound   = objectio.ErrUploadNotFound
-	ErrInvalidPart      = objectio.ErrInvalidPart
-	ErrInvalidArgument  = objectio.ErrInvalidArgument
-	ErrInvalidRange     = objectio.ErrInvalidRange
-	ErrUnauthenticated  = objectio.ErrUnauthenticated
-	ErrPermissionDenied = objectio.ErrPermissionDenied
-	ErrClosed           = objectio.ErrClosed
+	ErrNotFound           = objectio.ErrNotFound
+	ErrBucketNotFound     = objectio.ErrBucketNotFound
+	ErrBucketExists       = objectio.ErrBucketExists
+	ErrBucketNotEmpty     = objectio.ErrBucketNotEmpty
+	ErrUploadNotFound     = objectio.ErrUploadNotFound
+	ErrInvalidPart        = objectio.ErrInvalidPart
+	ErrInvalidArgument    = objectio.ErrInvalidArgument
+	ErrInvalidRange       = objectio.ErrInvalidRange
+	ErrUnauthenticated    = objectio.ErrUnauthenticated
+	ErrPermissionDenied   = objectio.ErrPermissionDenied
+	ErrClosed             = objectio.ErrClosed
 	// ErrReadLeaseExpired means that the version was reclaimed while the reader could not renew its lease.
 	ErrReadLeaseExpired = objectio.ErrReadLeaseExpired
 	// ErrUnreadable means that more than m fragments of a stripe are unreachable or corrupt.
@@ -153,8 +150,6 @@ func TrackAbandonedWrites(ctx context.Context) context.Context {
 //		Versioning Versioning
 //		// Recoding is nil if the objects keep the coding in which they were written.
 //		Recoding *Recoding
-//		// QuotaBytes is 0 if the bucket has no quota.
-//		QuotaBytes int64
 //	}
 type BucketInfo = objectio.BucketInfo
 
@@ -172,8 +167,6 @@ type BucketInfo = objectio.BucketInfo
 //		Versioning Versioning
 //		// AuditsReads adds the bucket's reads, creates and refusals to the audit log.
 //		AuditsReads bool
-//		// QuotaBytes, if positive, limits Usage.SumBytes. A write for which it has no room fails with ErrQuotaExceeded.
-//		QuotaBytes int64
 //	}
 type BucketOptions = objectio.BucketOptions
 
@@ -199,8 +192,6 @@ type BucketOptions = objectio.BucketOptions
 //		StopsRecoding bool
 //		// AuditsReads is as in BucketOptions. It needs an administrator key.
 //		AuditsReads *bool
-//		// QuotaBytes is as in BucketOptions, so 0 removes the quota. It needs an administrator key.
-//		QuotaBytes *int64
 //	}
 type BucketUpdate = objectio.BucketUpdate
 
@@ -536,8 +527,8 @@ func (c *Client) Undelete(ctx context.Context, bucket, key string, options Undel
 }
 
 // UpdateBucket changes a bucket's settings. They reach the servers with the cluster map, normally within a second.
-// Once the call has succeeded, a new Retention, Versioning or quota holds on every shard, and nothing more expires
-// under the earlier LifecycleRules. After an error, repeat it.
+// Once the call has succeeded, a new Retention or Versioning holds on every shard, and nothing more expires under the
+// earlier LifecycleRules. After an error, repeat it.
 func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpdate) error {
 	return c.objects.UpdateBucket(ctx, name, update)
 }
@@ -1215,18 +1206,13 @@ type UploadOptions = objectio.UploadOptions
 //	}
 type UploadPage = objectio.UploadPage
 
-// Usage counts versions and their sizes, without parity.
+// Usage counts versions and their sizes, without parity and unfinished uploads.
 //
 //	type Usage struct {
 //		ObjectCount, ObjectBytes     int64
 //		RetainedCount, RetainedBytes int64
 //		DeleteMarkerCount            int64
-//		// StagedBytes is the content of unfinished uploads and publishes. It is 0 for a prefix.
-//		StagedBytes int64
 //	}
-//
-//	// SumBytes returns what a quota counts.
-//	func (u Usage) SumBytes() int64
 type Usage = objectio.Usage
 
 // VersionEntry is a version, a delete marker or, with IsPrefix, a common prefix.
@@ -1368,7 +1354,6 @@ func (c *Client) HasListedKey(
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.
-// It fails with ErrQuotaExceeded if the run does not fit in the bucket's quota, if possible before any upload.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
@@ -1597,8 +1582,8 @@ type PublishInPlaceOptions = runs.PublishInPlaceOptions
 //		// OnWait is called once, if the call must wait for a Publish of other files to the same or an overlapping prefix.
 //		OnWait func()
 //		// Until, if set, is a glob like those of Exclude. The call uploads the directory while it is being written,
-//		// and publishes its final state once a matching file exists. It outlasts outages, changes and a full
-//		// quota, until its context ends. Progress may then decrease. PlanPublish ignores it.
+//		// and publishes its final state once a matching file exists. It outlasts outages and changes, until its
+//		// context ends. Progress may then decrease. PlanPublish ignores it.
 //		Until string
 //		// TrustsModificationTimes asserts that no writer restores a file's modification time. Without it, a call
 //		// with Until reads each file again after the marker, if the file system has no change time.

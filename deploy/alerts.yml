@@ -164,15 +164,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses the reads of audited buckets, because it cannot record them."
           description: "Repair its audit_log_directory, or stop the server. See docs/reference/audit-log.md."
-      - alert: CpstoreBucketQuotaNearlyFull
-        expr: >-
-          sum by (bucket) (cpstore_metadata_bucket_object_bytes + cpstore_metadata_bucket_retained_bytes
-          + cpstore_metadata_bucket_staged_bytes) / max by (bucket) (cpstore_metadata_bucket_quota_bytes) > 0.9
-        for: 5m
-        labels: {severity: warning}
-        annotations:
-          summary: "Bucket {{ $labels.bucket }} uses {{ $value | humanizePercentage }} of its quota."
-          description: "Delete objects, or raise it with 'cpstore bucket update --quota'. See docs/guide/quotas.md."
       - alert: CpstoreAbortedWriteNotReclaimed
         expr: max(cpstore_cluster_oldest_unconfirmed_fragment_age_seconds) > 15 * 60
         for: 1m

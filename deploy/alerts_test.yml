@@ -281,30 +281,6 @@ tests:
         exp_samples:
           - {labels: '{alertname="CpstoreAuditLogRefusingReads", instance="degraded"}', value: 1}
           - {labels: '{alertname="CpstoreAuditLogRefusingReads", instance="failed"}', value: 1}
-  - name: a bucket whose versions and uploads approach its quota raises an alert
-    interval: 1m
-    input_series:
-      - {series: cpstore_cluster_map_epoch, values: 7x30}
-      - {series: 'cpstore_metadata_bucket_object_bytes{bucket="full", instance="a"}', values: 20x30}
-      - {series: 'cpstore_metadata_bucket_retained_bytes{bucket="full", instance="a"}', values: 20x30}
-      - {series: 'cpstore_metadata_bucket_staged_bytes{bucket="full", instance="a"}', values: 6x30}
-      - {series: 'cpstore_metadata_bucket_quota_bytes{bucket="full", instance="a"}', values: 100x30}
-      - {series: 'cpstore_metadata_bucket_object_bytes{bucket="full", instance="b"}', values: 20x30}
-      - {series: 'cpstore_metadata_bucket_retained_bytes{bucket="full", instance="b"}', values: 20x30}
-      - {series: 'cpstore_metadata_bucket_staged_bytes{bucket="full", instance="b"}', values: 6x30}
-      - {series: 'cpstore_metadata_bucket_quota_bytes{bucket="full", instance="b"}', values: 100x30}
-      - {series: 'cpstore_metadata_bucket_object_bytes{bucket="half", instance="a"}', values: 50x30}
-      - {series: 'cpstore_metadata_bucket_retained_bytes{bucket="half", instance="a"}', values: 0x30}
-      - {series: 'cpstore_metadata_bucket_staged_bytes{bucket="half", instance="a"}', values: 0x30}
-      - {series: 'cpstore_metadata_bucket_quota_bytes{bucket="half", instance="a"}', values: 100x30}
-      - {series: 'cpstore_metadata_bucket_object_bytes{bucket="unlimited", instance="a"}', values: 500x30}
-      - {series: 'cpstore_metadata_bucket_retained_bytes{bucket="unlimited", instance="a"}', values: 0x30}
-      - {series: 'cpstore_metadata_bucket_staged_bytes{bucket="unlimited", instance="a"}', values: 0x30}
-    promql_expr_test:
-      - expr: count by (alertname, bucket) (ALERTS{alertstate="firing"})
-        eval_time: 29m
-        exp_samples:
-          - {labels: '{alertname="CpstoreBucketQuotaNearlyFull", bucket="full"}', value: 1}
   - name: a mirror that is behind, has conflicts or has ended raises an alert
     interval: 1m
     input_series:

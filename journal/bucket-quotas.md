@@ -1,5 +1,7 @@
 # Bucket quotas
 
+No release has quotas. Commit 3255c2fb has their code, tests and manual.
+
 A bucket's keys are hashed over all shards, so no log knows its usage. A quota needs a true bound on the overshoot, a
 refusal that means "not committed", and no cost for other buckets.
 

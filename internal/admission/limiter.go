@@ -3,7 +3,7 @@
 // The queue of an overloaded server is usually in the network or in socket buffers, where the server cannot see it,
 // and a refusal would cost as many packets as an answer. So each client has a Limiter, which infers that queue
 // from the latency of its own requests and holds back new operations. The queues that a server can see serve access
-// keys round-robin. docs/operations/overload.md describes the design.
+// keys round-robin. docs/overload.md describes the design.
 package admission
 
 import (
@@ -276,12 +276,6 @@ func (l *Limiter) scheduleProbeLocked(w *window) {
 		}
 		l.scheduleProbeLocked(w)
 	})
-}
-
-// ExcludeDelay returns the step without a part of its latency that a server has reported, and that no queue has caused.
-func (s Step) ExcludeDelay(delay time.Duration) Step {
-	s.startTime = s.startTime.Add(delay)
-	return s
 }
 
 // RecordAnswer ends a step that the servers answered, and that transferred byteCount bytes.

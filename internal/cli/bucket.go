@@ -45,7 +45,6 @@ func (a *application) newBucketCommand() *cobra.Command {
 			result := map[string]any{
 				"name": arguments[0], "write_once": options.IsWriteOnce, "range_guard": hasRangeGuard,
 				"retain_seconds": options.Retention.Seconds(), "audit_reads": options.AuditsReads,
-				"quota_size": options.QuotaBytes,
 			}
 			return a.printResult(result, "created bucket %s", arguments[0])
 		}),
@@ -56,10 +55,9 @@ func (a *application) newBucketCommand() *cobra.Command {
 	create.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, true, rangeGuardUsage)
 	create.Flags().BoolVar(&options.AuditsReads, auditReadsFlag, false, auditReadsUsage)
 	addRetainFlag(create, func(retention time.Duration) { options.Retention = retention })
-	addQuotaFlag(create, func(quotaBytes int64) { options.QuotaBytes = quotaBytes })
 	list := &cobra.Command{
 		Use:   "list",
-		Short: "List the buckets, with their usage and quotas",
+		Short: "List the buckets",
 		Args:  cobra.NoArgs,
 		RunE:  a.runWithClient(a.listBuckets),
 	}
@@ -133,13 +131,12 @@ func (a *application) newBucketUpdateCommand() *cobra.Command {
 			fmt.Fprintf(a.stderr, "cpstore: warning: the updated settings cannot be shown: %v\n", err)
 			return a.printResult(map[string]any{"name": arguments[0]}, "updated bucket %s", arguments[0])
 		}
-		return a.printBucket("updated bucket ", bucket, nil)
+		return a.printBucket("updated bucket ", bucket)
 	})
 	command.Flags().BoolVar(&hasRangeGuard, rangeGuardFlag, false, rangeGuardUsage)
 	command.Flags().BoolVar(&auditsReads, auditReadsFlag, false, auditReadsUsage+"; --audit-reads=false ends that")
 	command.Flags().BoolVar(&isForced, "force", false, "accept that versions which are already retained expire earlier")
 	addRetainFlag(command, func(retention time.Duration) { update.Retention = &retention })
-	addQuotaFlag(command, func(quotaBytes int64) { update.QuotaBytes = &quotaBytes })
 	usage := "without --retain, keep versions until they are deleted: `STATE` is enabled, suspended or disabled"
 	command.Flags().Func(versioningFlag, usage, func(text string) error {
 		index := slices.Index(versioningNames, text)
@@ -151,7 +148,7 @@ func (a *application) newBucketUpdateCommand() *cobra.Command {
 	})
 	addRecodingFlags(command, &update)
 	command.MarkFlagsOneRequired(rangeGuardFlag, retainFlag, versioningFlag, codingFlag, recodeAfterFlag,
-		auditReadsFlag, quotaFlag)
+		auditReadsFlag)
 	return command
 }
 
@@ -164,9 +161,8 @@ func (a *application) listBuckets(ctx context.Context, store *client.Client, _ [
 	if err != nil {
 		return err
 	}
-	usages := a.fetchUsages(ctx, store, buckets)
-	for index, bucket := range buckets {
-		err := a.printBucket(formatTime(bucket.CreatedAt)+"  ", bucket, usages[index])
+	for _, bucket := range buckets {
+		err := a.printBucket(formatTime(bucket.CreatedAt)+"  ", bucket)
 		if err != nil {
 			return err
 		}
@@ -174,8 +170,7 @@ func (a *application) listBuckets(ctx context.Context, store *client.Client, _ [
 	return nil
 }
 
-// printBucket omits a usage that is nil.
-func (a *application) printBucket(linePrefix string, bucket client.BucketInfo, usage *client.Usage) error {
+func (a *application) printBucket(linePrefix string, bucket client.BucketInfo) error {
 	suffix := ""
 	if bucket.IsWriteOnce {
 		suffix = "  (write-once)"
@@ -198,6 +193,5 @@ func (a *application) printBucket(linePrefix string, bucket client.BucketInfo, u
 		"audit_reads": bucket.AuditsReads,
 	}
 	suffix += describeRecoding(bucket.Recoding, result)
-	suffix = describeUsage(bucket.QuotaBytes, usage, result) + suffix
 	return a.printResult(result, "%s%s%s", linePrefix, bucket.Name, suffix)
 }

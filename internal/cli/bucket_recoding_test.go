@@ -36,6 +36,6 @@ func TestBucketRecodingSetting(t *testing.T) {
 			_, stderr := updateBucket(exitFailure, "--coding", coding)
 			require.Contains(t, stderr, expectedMessage)
 		}
-		require.Contains(t, f.runCommand(exitSuccess, "bucket", "list").stdout, "runs  0 B\n")
+		require.Contains(t, f.runCommand(exitSuccess, "bucket", "list").stdout, "runs\n")
 	})
 }

@@ -12,14 +12,14 @@ import (
 func TestBucketRangeGuardSetting(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.runCommand(exitSuccess, "bucket", "create", "unguarded", "--range-guard=false")
-		require.Contains(t, f.runCommand(exitSuccess, "bucket", "list").stdout, "unguarded  0 B  (no range guard)")
+		require.Contains(t, f.runCommand(exitSuccess, "bucket", "list").stdout, "unguarded  (no range guard)")
 		f.runCommand(exitUsage, "bucket", "update", "runs")
 		f.runCommand(exitNotFound, "bucket", "update", "absent", "--range-guard=false")
 		f.runCommand(exitSuccess, "bucket", "update", "runs", "--range-guard=false")
 		f.runCommand(exitSuccess, "bucket", "update", "unguarded", "--range-guard")
 		listing := f.runCommand(exitSuccess, "bucket", "list").stdout
-		require.Contains(t, listing, "runs  0 B  (no range guard)\n")
-		require.Contains(t, listing, "unguarded  0 B\n")
+		require.Contains(t, listing, "runs  (no range guard)\n")
+		require.Contains(t, listing, "unguarded\n")
 	})
 }
 
@@ -82,11 +82,11 @@ func TestShorterRetentionNeedsForceWhileVersionsAreRetained(t *testing.T) {
 func TestBucketReadAuditSetting(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) {
 		f.runCommand(exitSuccess, "bucket", "create", "audited", "--audit-reads")
-		require.Contains(t, f.runCommand(exitSuccess, "bucket", "list").stdout, "audited  0 B  (audits reads)\n")
+		require.Contains(t, f.runCommand(exitSuccess, "bucket", "list").stdout, "audited  (audits reads)\n")
 		f.runCommand(exitSuccess, "bucket", "update", "audited", "--audit-reads=false")
 		f.runCommand(exitSuccess, "bucket", "update", "runs", "--audit-reads")
 		listing := f.runCommand(exitSuccess, "bucket", "list").stdout
-		require.Contains(t, listing, "runs  0 B  (audits reads)\n")
-		require.Contains(t, listing, "audited  0 B\n")
+		require.Contains(t, listing, "runs  (audits reads)\n")
+		require.Contains(t, listing, "audited\n")
 	})
 }

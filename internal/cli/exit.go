@@ -21,7 +21,6 @@ const (
 	exitPreconditionFailed = 4
 	exitOutcomeUnknown     = 5
 	exitUnavailable        = 6
-	exitQuotaExceeded      = 7
 	exitInterrupted        = 130
 )
 
@@ -75,8 +74,6 @@ func getExitCode(err error) int {
 		return exitNotFound
 	case errors.Is(err, client.ErrPreconditionFailed):
 		return exitPreconditionFailed
-	case errors.Is(err, client.ErrQuotaExceeded):
-		return exitQuotaExceeded
 	case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrUnreadable),
 		errors.Is(err, client.ErrAttemptExpired):
 		return exitUnavailable

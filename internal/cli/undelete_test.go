@@ -27,7 +27,7 @@ func TestUndeleteAndUsageCommands(t *testing.T) {
 		content := f.runCommand(exitSuccess, "get", "runs/a/key", "-", "--version-id", versionID).stdout
 		require.Equal(t, standardInput, content)
 		require.JSONEq(t, `{"bucket": "runs", "prefix": "", "object_count": 0, "size": 0,
-			"retained_object_count": 1, "retained_size": 7, "delete_marker_count": 1, "staged_size": 0}`,
+			"retained_object_count": 1, "retained_size": 7, "delete_marker_count": 1}`,
 			f.runCommand(exitSuccess, "du", "runs", "--json").stdout)
 		require.Contains(t, f.runCommand(exitFailure, "bucket", "delete", "runs").stderr,
 			`not empty: bucket "runs" has objects, retained versions or delete markers`)

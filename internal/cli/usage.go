@@ -27,22 +27,12 @@ func (a *application) printUsage(ctx context.Context, store *client.Client, argu
 	if err != nil {
 		return err
 	}
-	result := map[string]any{"bucket": bucket, "prefix": prefix}
-	addUsageFields(usage, result)
-	staged := ""
-	if usage.StagedBytes > 0 {
-		staged = "  (unfinished uploads: " + humanize.IBytes(uint64(usage.StagedBytes)) + ")"
+	result := map[string]any{
+		"bucket": bucket, "prefix": prefix, "object_count": usage.ObjectCount, "size": usage.ObjectBytes,
+		"retained_object_count": usage.RetainedCount, "retained_size": usage.RetainedBytes,
+		"delete_marker_count": usage.DeleteMarkerCount,
 	}
-	return a.printResult(result, "%s  %d objects  %s  (retained: %d versions  %s)%s", quoteText(arguments[0]),
+	return a.printResult(result, "%s  %d objects  %s  (retained: %d versions  %s)", quoteText(arguments[0]),
 		usage.ObjectCount, humanize.IBytes(uint64(usage.ObjectBytes)),
-		usage.RetainedCount, humanize.IBytes(uint64(usage.RetainedBytes)), staged)
-}
-
-func addUsageFields(usage client.Usage, result map[string]any) {
-	result["object_count"] = usage.ObjectCount
-	result["size"] = usage.ObjectBytes
-	result["retained_object_count"] = usage.RetainedCount
-	result["retained_size"] = usage.RetainedBytes
-	result["delete_marker_count"] = usage.DeleteMarkerCount
-	result["staged_size"] = usage.StagedBytes
+		usage.RetainedCount, humanize.IBytes(uint64(usage.RetainedBytes)))
 }

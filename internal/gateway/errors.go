@@ -32,7 +32,6 @@ var clientErrorCodes = []struct {
 	{objectio.ErrBucketNotEmpty, apierror.BucketNotEmpty},
 	{objectio.ErrPermissionDenied, apierror.AccessDenied},
 	{objectio.ErrPreconditionFailed, apierror.PreconditionFailed},
-	{objectio.ErrQuotaExceeded, apierror.QuotaExceeded},
 	{objectio.ErrInvalidArgument, apierror.InvalidArgument},
 	{objectio.ErrInvalidRange, apierror.InvalidRange},
 	{objectio.ErrUploadNotFound, apierror.NoSuchUpload},

@@ -7,7 +7,7 @@
 // # Requests
 //
 //   - propose.go authorizes and validates a command, and spaceGuard refuses one that would use up the disk's
-//     reserve. proposalScheduler asks package quota and queues it, and commandProposer stamps and proposes it.
+//     reserve. proposalScheduler queues it, and commandProposer stamps and proposes it.
 //   - lookup.go reads a key once a majority has confirmed the leadership. waiters.go holds the lookups that wait for
 //     a version, and lookup_forwarding.go batches those of a hot shard for its leader; see docs/internals/reads.md.
 //   - list.go, watch.go and usage.go answer for several shards at once.

@@ -234,7 +234,6 @@ func (s *Server) run() error {
 	for range maxLookupWorkers {
 		s.workers.Go(s.runLookupWorker)
 	}
-	s.workers.Go(func() { s.scheduler.quotas.RunRounds(s.ctx) })
 	s.workers.Go(s.runMaintenance)
 	s.workers.Go(func() { s.watchdog.runPolls(s.ctx, host, s.options.Server, s.options.Logger) })
 	s.workers.Go(func() { s.links.runLinkChecks(s.ctx, nodeID, s.auditLog.IsRefusingReads) })
@@ -283,7 +282,6 @@ func (s *Server) createComponents() {
 	s.ticker.proposeCommand = s.proposer.proposeCommand
 	s.scheduler = &proposalScheduler{
 		proposer: s.proposer, proposals: &s.proposals, clientActivity: &s.clientActivity, recordRead: s.recordRead,
-		quotas: newQuotaLedger(router),
 	}
 	s.deleter = &fragmentDeleter{
 		ctx: s.ctx, workers: &s.workers, host: s.host, router: router, shards: s.shards, guard: s.deletionGuard,

@@ -18,7 +18,6 @@ type usageCollector struct {
 	// runQuery calls its argument while the database stays open, unless the server is stopping.
 	runQuery func(func())
 	gauges   []usageGauge
-	quota    *prometheus.Desc
 }
 
 func newUsageCollector(usage *usageReader, runQuery func(func())) *usageCollector {
@@ -34,16 +33,11 @@ func newUsageCollector(usage *usageReader, runQuery func(func())) *usageCollecto
 		(*protocol.BucketUsage).GetRetainedCount)
 	addGauge("retained_bytes", "Size of a bucket's retained versions in the led shards.",
 		(*protocol.BucketUsage).GetRetainedBytes)
-	addGauge("staged_bytes", "Size of a bucket's unfinished uploads in the led shards.",
-		(*protocol.BucketUsage).GetStagedBytes)
-	c.quota = prometheus.NewDesc("cpstore_metadata_bucket_quota_bytes", "A bucket's quota, if it has one.",
-		[]string{"bucket"}, nil)
 	return c
 }
 
 // Describe implements prometheus.Collector.
 func (c *usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	descriptions <- c.quota
 	for _, gauge := range c.gauges {
 		descriptions <- gauge.description
 	}
@@ -51,12 +45,6 @@ func (c *usageCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (c *usageCollector) Collect(metrics chan<- prometheus.Metric) {
-	for _, bucket := range c.usage.router.View().Buckets() {
-		if (bucket.QuotaBytes > 0) && !bucket.IsDeleted {
-			metrics <- prometheus.MustNewConstMetric(
-				c.quota, prometheus.GaugeValue, float64(bucket.QuotaBytes), bucket.Name)
-		}
-	}
 	var usages map[string]*protocol.BucketUsage
 	c.runQuery(func() { usages = c.usage.sumLedUsage() })
 	for name, usage := range usages {

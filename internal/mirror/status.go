@@ -184,20 +184,15 @@ func (s *status) describeProblems() error {
 		return nil
 	}
 	failure := &runs.RunError{Err: fmt.Errorf("%d keys are not mirrored", len(items)+s.droppedCount)}
-	hasOnlyConflicts := s.droppedTime.IsZero()
-	var hasOutage, exceedsQuota bool
+	hasOnlyConflicts, hasOutage := s.droppedTime.IsZero(), false
 	for _, it := range items {
 		failure.Problems = append(failure.Problems, runs.RunProblem{Path: it.key, Err: it.err})
 		hasOnlyConflicts = hasOnlyConflicts && (isConflict(it.err) || errors.Is(it.err, objectio.ErrPreconditionFailed))
 		hasOutage = hasOutage || isOutage(it.err)
-		exceedsQuota = exceedsQuota || errors.Is(it.err, objectio.ErrQuotaExceeded)
 	}
-	switch {
-	case hasOnlyConflicts:
+	if hasOnlyConflicts {
 		failure.Err = fmt.Errorf("%w: %w", objectio.ErrPreconditionFailed, failure.Err)
-	case exceedsQuota:
-		failure.Err = fmt.Errorf("%w: %w", objectio.ErrQuotaExceeded, failure.Err)
-	case hasOutage:
+	} else if hasOutage {
 		failure.Err = fmt.Errorf("%w: %w", objectio.ErrUnavailable, failure.Err)
 	}
 	return failure

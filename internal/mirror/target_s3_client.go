@@ -135,8 +135,6 @@ func convertS3Error(err error) error {
 	switch code := getS3ErrorCode(err); {
 	case code == "NoSuchBucket":
 		sentinel = objectio.ErrBucketNotFound
-	case code == "QuotaExceeded":
-		sentinel = objectio.ErrQuotaExceeded
 	case code == "NoSuchUpload":
 		sentinel = objectio.ErrUploadNotFound
 	case (code == "InvalidAccessKeyId") || (code == "SignatureDoesNotMatch"):

@@ -1638,9 +1638,7 @@ type Bucket struct {
 	// Unset if the bucket's packs keep their coding. Needs ObjectLayout2.
 	RecodePolicy *RecodePolicy `protobuf:"bytes,500,opt,name=recode_policy,json=recodePolicy,proto3" json:"recode_policy,omitempty"`
 	// The audit log also records reads, creates and refusals. Needs Revision4 on every node.
-	AuditsReads bool `protobuf:"varint,720,opt,name=audits_reads,json=auditsReads,proto3" json:"audits_reads,omitempty"`
-	// If not 0, the limit of BucketUsage.SumBytes. Needs Revision4.
-	QuotaBytes    uint64 `protobuf:"varint,730,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
+	AuditsReads   bool `protobuf:"varint,720,opt,name=audits_reads,json=auditsReads,proto3" json:"audits_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1813,13 +1811,6 @@ func (x *Bucket) GetAuditsReads() bool {
 		return x.AuditsReads
 	}
 	return false
-}
-
-func (x *Bucket) GetQuotaBytes() uint64 {
-	if x != nil {
-		return x.QuotaBytes
-	}
-	return 0
 }
 
 // BucketChange identifies a request, so that its retry is not applied again.
@@ -2733,7 +2724,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xd4\x06\n" +
+	"is_leaving\x18\x03 \x01(\bR\tisLeaving\"\xb2\x06\n" +
 	"\x06Bucket\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x12\n" +
@@ -2758,9 +2749,7 @@ const file_cluster_map_proto_rawDesc = "" +
 	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x12=\n" +
 	"\x0erecent_changes\x18\xbe\x01 \x03(\v2\x15.cpstore.BucketChangeR\rrecentChanges\x12;\n" +
 	"\rrecode_policy\x18\xf4\x03 \x01(\v2\x15.cpstore.RecodePolicyR\frecodePolicy\x12\"\n" +
-	"\faudits_reads\x18\xd0\x05 \x01(\bR\vauditsReads\x12 \n" +
-	"\vquota_bytes\x18\xda\x05 \x01(\x04R\n" +
-	"quotaBytes\"?\n" +
+	"\faudits_reads\x18\xd0\x05 \x01(\bR\vauditsReads\"?\n" +
 	"\fBucketChange\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +

@@ -396,7 +396,6 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.Lifecycle = m.Lifecycle.CloneVT()
 	r.RecodePolicy = m.RecodePolicy.CloneVT()
 	r.AuditsReads = m.AuditsReads
-	r.QuotaBytes = m.QuotaBytes
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1403,9 +1402,6 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 		return false
 	}
 	if this.AuditsReads != that.AuditsReads {
-		return false
-	}
-	if this.QuotaBytes != that.QuotaBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3074,13 +3070,6 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QuotaBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaBytes))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.AuditsReads {
 		i--
 		if m.AuditsReads {
@@ -4556,9 +4545,6 @@ func (m *Bucket) SizeVT() (n int) {
 	}
 	if m.AuditsReads {
 		n += 3
-	}
-	if m.QuotaBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8697,25 +8683,6 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AuditsReads = bool(v != 0)
-		case 730:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
-			}
-			m.QuotaBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QuotaBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

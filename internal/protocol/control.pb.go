@@ -1190,7 +1190,6 @@ type CreateBucketRequest struct {
 	RetentionMs          uint64     `protobuf:"varint,25,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
 	Versioning           Versioning `protobuf:"varint,26,opt,name=versioning,proto3,enum=cpstore.Versioning" json:"versioning,omitempty"`
 	AuditsReads          bool       `protobuf:"varint,720,opt,name=audits_reads,json=auditsReads,proto3" json:"audits_reads,omitempty"`
-	QuotaBytes           uint64     `protobuf:"varint,730,opt,name=quota_bytes,json=quotaBytes,proto3" json:"quota_bytes,omitempty"`
 	// For the audit log. The gateway has checked the grant.
 	Caller *Caller `protobuf:"bytes,80,opt,name=caller,proto3" json:"caller,omitempty"`
 	// As in ProposeRequest.
@@ -1285,13 +1284,6 @@ func (x *CreateBucketRequest) GetAuditsReads() bool {
 	return false
 }
 
-func (x *CreateBucketRequest) GetQuotaBytes() uint64 {
-	if x != nil {
-		return x.QuotaBytes
-	}
-	return 0
-}
-
 func (x *CreateBucketRequest) GetCaller() *Caller {
 	if x != nil {
 		return x.Caller
@@ -1328,8 +1320,6 @@ type UpdateBucketRequest struct {
 	Recoding  *RecodeUpdate           `protobuf:"bytes,500,opt,name=recoding,proto3" json:"recoding,omitempty"`
 	// Needs an administrator key.
 	AuditsReads *bool `protobuf:"varint,720,opt,name=audits_reads,json=auditsReads,proto3,oneof" json:"audits_reads,omitempty"`
-	// 0 removes the quota. Needs an administrator key.
-	QuotaBytes *uint64 `protobuf:"varint,730,opt,name=quota_bytes,json=quotaBytes,proto3,oneof" json:"quota_bytes,omitempty"`
 	// As in ProposeRequest.
 	Deadline      *ClockReading `protobuf:"bytes,191,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1448,13 +1438,6 @@ func (x *UpdateBucketRequest) GetAuditsReads() bool {
 		return *x.AuditsReads
 	}
 	return false
-}
-
-func (x *UpdateBucketRequest) GetQuotaBytes() uint64 {
-	if x != nil && x.QuotaBytes != nil {
-		return *x.QuotaBytes
-	}
-	return 0
 }
 
 func (x *UpdateBucketRequest) GetDeadline() *ClockReading {
@@ -2966,7 +2949,7 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a?\n" +
 	"\x11GetLatenciesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x03R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbf\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9d\x03\n" +
 	"\x13CreateBucketRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\"\n" +
 	"\ris_write_once\x18\x02 \x01(\bR\visWriteOnce\x12\x1d\n" +
@@ -2979,11 +2962,9 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"versioning\x18\x1a \x01(\x0e2\x13.cpstore.VersioningR\n" +
 	"versioning\x12\"\n" +
-	"\faudits_reads\x18\xd0\x05 \x01(\bR\vauditsReads\x12 \n" +
-	"\vquota_bytes\x18\xda\x05 \x01(\x04R\n" +
-	"quotaBytes\x12'\n" +
+	"\faudits_reads\x18\xd0\x05 \x01(\bR\vauditsReads\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06caller\x122\n" +
-	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xf0\x05\n" +
+	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadline\"\xb9\x05\n" +
 	"\x13UpdateBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +
@@ -2999,15 +2980,12 @@ const file_control_proto_rawDesc = "" +
 	"\tchange_id\x18\xbe\x01 \x01(\x06R\bchangeId\x12=\n" +
 	"\tlifecycle\x18\x1e \x01(\v2\x1f.cpstore.LifecycleConfigurationR\tlifecycle\x122\n" +
 	"\brecoding\x18\xf4\x03 \x01(\v2\x15.cpstore.RecodeUpdateR\brecoding\x12'\n" +
-	"\faudits_reads\x18\xd0\x05 \x01(\bH\x03R\vauditsReads\x88\x01\x01\x12%\n" +
-	"\vquota_bytes\x18\xda\x05 \x01(\x04H\x04R\n" +
-	"quotaBytes\x88\x01\x01\x122\n" +
+	"\faudits_reads\x18\xd0\x05 \x01(\bH\x03R\vauditsReads\x88\x01\x01\x122\n" +
 	"\bdeadline\x18\xbf\x01 \x01(\v2\x15.cpstore.ClockReadingR\bdeadlineB\x1a\n" +
 	"\x18_is_range_guard_disabledB\x0f\n" +
 	"\r_retention_msB\r\n" +
 	"\v_versioningB\x0f\n" +
-	"\r_audits_readsB\x0e\n" +
-	"\f_quota_bytes\"\xce\x01\n" +
+	"\r_audits_reads\"\xce\x01\n" +
 	"\x13DeleteBucketRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\x04R\n" +

@@ -380,7 +380,6 @@ func (m *CreateBucketRequest) CloneVT() *CreateBucketRequest {
 	r.RetentionMs = m.RetentionMs
 	r.Versioning = m.Versioning
 	r.AuditsReads = m.AuditsReads
-	r.QuotaBytes = m.QuotaBytes
 	r.Caller = m.Caller.CloneVT()
 	r.Deadline = m.Deadline.CloneVT()
 	if rhs := m.RequestId; rhs != nil {
@@ -428,10 +427,6 @@ func (m *UpdateBucketRequest) CloneVT() *UpdateBucketRequest {
 	if rhs := m.AuditsReads; rhs != nil {
 		tmpVal := *rhs
 		r.AuditsReads = &tmpVal
-	}
-	if rhs := m.QuotaBytes; rhs != nil {
-		tmpVal := *rhs
-		r.QuotaBytes = &tmpVal
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1466,9 +1461,6 @@ func (this *CreateBucketRequest) EqualVT(that *CreateBucketRequest) bool {
 	if this.AuditsReads != that.AuditsReads {
 		return false
 	}
-	if this.QuotaBytes != that.QuotaBytes {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1522,9 +1514,6 @@ func (this *UpdateBucketRequest) EqualVT(that *UpdateBucketRequest) bool {
 		return false
 	}
 	if p, q := this.AuditsReads, that.AuditsReads; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
-	if p, q := this.QuotaBytes, that.QuotaBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3252,13 +3241,6 @@ func (m *CreateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QuotaBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaBytes))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.AuditsReads {
 		i--
 		if m.AuditsReads {
@@ -3380,13 +3362,6 @@ func (m *UpdateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.QuotaBytes != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.QuotaBytes))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.AuditsReads != nil {
 		i--
@@ -5231,9 +5206,6 @@ func (m *CreateBucketRequest) SizeVT() (n int) {
 	if m.AuditsReads {
 		n += 3
 	}
-	if m.QuotaBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaBytes))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5287,9 +5259,6 @@ func (m *UpdateBucketRequest) SizeVT() (n int) {
 	}
 	if m.AuditsReads != nil {
 		n += 3
-	}
-	if m.QuotaBytes != nil {
-		n += 2 + protohelpers.SizeOfVarint(uint64(*m.QuotaBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8936,25 +8905,6 @@ func (m *CreateBucketRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AuditsReads = bool(v != 0)
-		case 730:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
-			}
-			m.QuotaBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QuotaBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9336,26 +9286,6 @@ func (m *UpdateBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.AuditsReads = &b
-		case 730:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuotaBytes", wireType)
-			}
-			var v uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.QuotaBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

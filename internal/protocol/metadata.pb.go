@@ -651,10 +651,8 @@ type BucketUsage struct {
 	RetainedCount     uint64                 `protobuf:"varint,3,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	RetainedBytes     uint64                 `protobuf:"varint,4,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	DeleteMarkerCount uint64                 `protobuf:"varint,5,opt,name=delete_marker_count,json=deleteMarkerCount,proto3" json:"delete_marker_count,omitempty"`
-	// The content of unfinished uploads and run uploads.
-	StagedBytes   uint64 `protobuf:"varint,6,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BucketUsage) Reset() {
@@ -718,13 +716,6 @@ func (x *BucketUsage) GetRetainedBytes() uint64 {
 func (x *BucketUsage) GetDeleteMarkerCount() uint64 {
 	if x != nil {
 		return x.DeleteMarkerCount
-	}
-	return 0
-}
-
-func (x *BucketUsage) GetStagedBytes() uint64 {
-	if x != nil {
-		return x.StagedBytes
 	}
 	return 0
 }
@@ -1844,14 +1835,13 @@ const file_metadata_proto_rawDesc = "" +
 	"bucket_ids\x18\x02 \x03(\rR\tbucketIds\"w\n" +
 	"\x16GetBucketUsageResponse\x12,\n" +
 	"\x06usages\x18\x01 \x03(\v2\x14.cpstore.BucketUsageR\x06usages\x12/\n" +
-	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xf4\x01\n" +
+	"\tredirects\x18\x03 \x03(\v2\x11.cpstore.RedirectR\tredirects\"\xd1\x01\n" +
 	"\vBucketUsage\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12%\n" +
 	"\x0eretained_count\x18\x03 \x01(\x04R\rretainedCount\x12%\n" +
 	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\x12.\n" +
-	"\x13delete_marker_count\x18\x05 \x01(\x04R\x11deleteMarkerCount\x12!\n" +
-	"\fstaged_bytes\x18\x06 \x01(\x04R\vstagedBytes\"\x8f\x02\n" +
+	"\x13delete_marker_count\x18\x05 \x01(\x04R\x11deleteMarkerCount\"\x8f\x02\n" +
 	"\x12ListUploadsRequest\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\rR\bshardIds\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\rR\bbucketId\x12\x16\n" +

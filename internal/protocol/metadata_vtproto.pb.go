@@ -219,7 +219,6 @@ func (m *BucketUsage) CloneVT() *BucketUsage {
 	r.RetainedCount = m.RetainedCount
 	r.RetainedBytes = m.RetainedBytes
 	r.DeleteMarkerCount = m.DeleteMarkerCount
-	r.StagedBytes = m.StagedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -959,9 +958,6 @@ func (this *BucketUsage) EqualVT(that *BucketUsage) bool {
 		return false
 	}
 	if this.DeleteMarkerCount != that.DeleteMarkerCount {
-		return false
-	}
-	if this.StagedBytes != that.StagedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2166,11 +2162,6 @@ func (m *BucketUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.StagedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedBytes))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.DeleteMarkerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeleteMarkerCount))
@@ -3437,9 +3428,6 @@ func (m *BucketUsage) SizeVT() (n int) {
 	}
 	if m.DeleteMarkerCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeleteMarkerCount))
-	}
-	if m.StagedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StagedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5401,25 +5389,6 @@ func (m *BucketUsage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeleteMarkerCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StagedBytes", wireType)
-			}
-			m.StagedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StagedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

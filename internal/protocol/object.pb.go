@@ -861,10 +861,8 @@ type Outcome struct {
 	LacksWriteGrant bool `protobuf:"varint,80,opt,name=lacks_write_grant,json=lacksWriteGrant,proto3" json:"lacks_write_grant,omitempty"`
 	// Only with kind UNRECORDED: the commit must be repeated with a Comparison to this checksum and these part_sizes.
 	RequiredContent *Object `protobuf:"bytes,100,opt,name=required_content,json=requiredContent,proto3" json:"required_content,omitempty"`
-	// With kind ABORTED: the bucket's quota had no room for the commit.
-	QuotaExcess   *QuotaExcess `protobuf:"bytes,730,opt,name=quota_excess,json=quotaExcess,proto3" json:"quota_excess,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
@@ -984,13 +982,6 @@ func (x *Outcome) GetLacksWriteGrant() bool {
 func (x *Outcome) GetRequiredContent() *Object {
 	if x != nil {
 		return x.RequiredContent
-	}
-	return nil
-}
-
-func (x *Outcome) GetQuotaExcess() *QuotaExcess {
-	if x != nil {
-		return x.QuotaExcess
 	}
 	return nil
 }
@@ -1255,7 +1246,7 @@ var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
-	"\fobject.proto\x12\acpstore\x1a\vquota.proto\"\xb6\x02\n" +
+	"\fobject.proto\x12\acpstore\"\xb6\x02\n" +
 	"\x06Stripe\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\fR\tattemptId\x12\x12\n" +
@@ -1339,7 +1330,7 @@ const file_object_proto_rawDesc = "" +
 	"\x10precedes_records\x18\x03 \x01(\bR\x0fprecedesRecords\"=\n" +
 	"\x05Write\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xe5\x04\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xab\x04\n" +
 	"\aOutcome\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.cpstore.OutcomeKindR\x04kind\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
@@ -1355,8 +1346,7 @@ const file_object_proto_rawDesc = "" +
 	"\x12is_version_missing\x18\f \x01(\bR\x10isVersionMissing\x12-\n" +
 	"\x12violates_retention\x18\r \x01(\bR\x11violatesRetention\x12*\n" +
 	"\x11lacks_write_grant\x18P \x01(\bR\x0flacksWriteGrant\x12:\n" +
-	"\x10required_content\x18d \x01(\v2\x0f.cpstore.ObjectR\x0frequiredContent\x128\n" +
-	"\fquota_excess\x18\xda\x05 \x01(\v2\x14.cpstore.QuotaExcessR\vquotaExcess\"\xdb\x01\n" +
+	"\x10required_content\x18d \x01(\v2\x0f.cpstore.ObjectR\x0frequiredContent\"\xdb\x01\n" +
 	"\x04Part\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\x12\x12\n" +
@@ -1419,7 +1409,6 @@ var file_object_proto_goTypes = []any{
 	nil,                  // 13: cpstore.Attributes.UserMetadataEntry
 	nil,                  // 14: cpstore.Attributes.SystemMetadataEntry
 	nil,                  // 15: cpstore.Tags.TagsEntry
-	(*QuotaExcess)(nil),  // 16: cpstore.QuotaExcess
 }
 var file_object_proto_depIdxs = []int32{
 	2,  // 0: cpstore.Stripe.replacements:type_name -> cpstore.Replacement
@@ -1429,12 +1418,11 @@ var file_object_proto_depIdxs = []int32{
 	7,  // 4: cpstore.Condition.if_not_removed_since:type_name -> cpstore.RemovalMark
 	0,  // 5: cpstore.Outcome.kind:type_name -> cpstore.OutcomeKind
 	3,  // 6: cpstore.Outcome.required_content:type_name -> cpstore.Object
-	16, // 7: cpstore.Outcome.quota_excess:type_name -> cpstore.QuotaExcess
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -1442,7 +1430,6 @@ func file_object_proto_init() {
 	if File_object_proto != nil {
 		return
 	}
-	file_quota_proto_init()
 	file_object_proto_msgTypes[2].OneofWrappers = []any{}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

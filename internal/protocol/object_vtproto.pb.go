@@ -288,7 +288,6 @@ func (m *Outcome) CloneVT() *Outcome {
 	r.ViolatesRetention = m.ViolatesRetention
 	r.LacksWriteGrant = m.LacksWriteGrant
 	r.RequiredContent = m.RequiredContent.CloneVT()
-	r.QuotaExcess = m.QuotaExcess.CloneVT()
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -787,9 +786,6 @@ func (this *Outcome) EqualVT(that *Outcome) bool {
 		return false
 	}
 	if !this.RequiredContent.EqualVT(that.RequiredContent) {
-		return false
-	}
-	if !this.QuotaExcess.EqualVT(that.QuotaExcess) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1647,18 +1643,6 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QuotaExcess != nil {
-		size, err := m.QuotaExcess.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd2
-	}
 	if m.RequiredContent != nil {
 		size, err := m.RequiredContent.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2298,10 +2282,6 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.RequiredContent != nil {
 		l = m.RequiredContent.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.QuotaExcess != nil {
-		l = m.QuotaExcess.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4771,42 +4751,6 @@ func (m *Outcome) UnmarshalVT(dAtA []byte) error {
 				m.RequiredContent = &Object{}
 			}
 			if err := m.RequiredContent.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 730:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuotaExcess", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.QuotaExcess == nil {
-				m.QuotaExcess = &QuotaExcess{}
-			}
-			if err := m.QuotaExcess.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -71,7 +71,6 @@ func (u *BucketUsage) AddUsage(other *BucketUsage) {
 	u.RetainedCount += other.GetRetainedCount()
 	u.RetainedBytes += other.GetRetainedBytes()
 	u.DeleteMarkerCount += other.GetDeleteMarkerCount()
-	u.StagedBytes += other.GetStagedBytes()
 }
 
 // GetWrite returns the write of a command that changes a key's versions, or nil.

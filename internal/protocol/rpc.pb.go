@@ -334,8 +334,6 @@ const (
 	Code_INVALID_RANGE      Code = 33
 	Code_READ_LEASE_EXPIRED Code = 34
 	Code_ALREADY_EXISTS     Code = 35
-	// The bucket's quota has no room for staged bytes. A commit gets Outcome.quota_excess instead.
-	Code_QUOTA_EXCEEDED Code = 36
 	// Storage faults.
 	Code_CORRUPT      Code = 40
 	Code_DISK_FULL    Code = 41
@@ -367,7 +365,6 @@ var (
 		33: "INVALID_RANGE",
 		34: "READ_LEASE_EXPIRED",
 		35: "ALREADY_EXISTS",
-		36: "QUOTA_EXCEEDED",
 		40: "CORRUPT",
 		41: "DISK_FULL",
 		42: "DISK_OFFLINE",
@@ -395,7 +392,6 @@ var (
 		"INVALID_RANGE":       33,
 		"READ_LEASE_EXPIRED":  34,
 		"ALREADY_EXISTS":      35,
-		"QUOTA_EXCEEDED":      36,
 		"CORRUPT":             40,
 		"DISK_FULL":           41,
 		"DISK_OFFLINE":        42,
@@ -1434,7 +1430,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\fFORGET_MOUNT\x10O\x12\x11\n" +
 	"\rUPDATE_BUCKET\x10Z\x12\x10\n" +
 	"\fCANCEL_DRAIN\x10Q\x12\x13\n" +
-	"\x0fREPORT_ACTIVITY\x10_*\x83\x04\n" +
+	"\x0fREPORT_ACTIVITY\x10_*\xef\x03\n" +
 	"\x04Code\x12\f\n" +
 	"\bINTERNAL\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1460,8 +1456,7 @@ const file_rpc_proto_rawDesc = "" +
 	"\fINVALID_PART\x10 \x12\x11\n" +
 	"\rINVALID_RANGE\x10!\x12\x16\n" +
 	"\x12READ_LEASE_EXPIRED\x10\"\x12\x12\n" +
-	"\x0eALREADY_EXISTS\x10#\x12\x12\n" +
-	"\x0eQUOTA_EXCEEDED\x10$\x12\v\n" +
+	"\x0eALREADY_EXISTS\x10#\x12\v\n" +
 	"\aCORRUPT\x10(\x12\r\n" +
 	"\tDISK_FULL\x10)\x12\x10\n" +
 	"\fDISK_OFFLINE\x10*\"\x04\b\x1d\x10\x1d*f\n" +

@@ -61,8 +61,6 @@ type Command struct {
 	// From Revision4, for the operations of run_upload.proto. A CreateUpload with it makes the upload a member, in place
 	// of the earlier one of its key. That upload has no idle timer of its own.
 	RunUpload *RunUploadName `protobuf:"bytes,400,opt,name=run_upload,json=runUpload,proto3" json:"run_upload,omitempty"`
-	// From Revision4: the bucket's quota has no room for the bytes that the command would add.
-	QuotaExcess *QuotaExcess `protobuf:"bytes,730,opt,name=quota_excess,json=quotaExcess,proto3" json:"quota_excess,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Command_Commit
@@ -260,13 +258,6 @@ func (x *Command) GetObjectLayout() uint32 {
 func (x *Command) GetRunUpload() *RunUploadName {
 	if x != nil {
 		return x.RunUpload
-	}
-	return nil
-}
-
-func (x *Command) GetQuotaExcess() *QuotaExcess {
-	if x != nil {
-		return x.QuotaExcess
 	}
 	return nil
 }
@@ -1132,9 +1123,7 @@ type CommandResult struct {
 	// A batch without error: one for each member.
 	MemberResults []*MemberResult `protobuf:"bytes,300,rep,name=member_results,json=memberResults,proto3" json:"member_results,omitempty"`
 	// A command that has added a member or renewed a run upload: the log index of the entry that created that.
-	RunUploadId uint64 `protobuf:"varint,400,opt,name=run_upload_id,json=runUploadId,proto3" json:"run_upload_id,omitempty"`
-	// Commit: how long the leader waited for the bucket's usage. That is no sign of congestion.
-	QuotaWaitMs   uint32 `protobuf:"varint,731,opt,name=quota_wait_ms,json=quotaWaitMs,proto3" json:"quota_wait_ms,omitempty"`
+	RunUploadId   uint64 `protobuf:"varint,400,opt,name=run_upload_id,json=runUploadId,proto3" json:"run_upload_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1242,13 +1231,6 @@ func (x *CommandResult) GetMemberResults() []*MemberResult {
 func (x *CommandResult) GetRunUploadId() uint64 {
 	if x != nil {
 		return x.RunUploadId
-	}
-	return 0
-}
-
-func (x *CommandResult) GetQuotaWaitMs() uint32 {
-	if x != nil {
-		return x.QuotaWaitMs
 	}
 	return 0
 }
@@ -1496,9 +1478,7 @@ type ResolveWrite struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Write *Write                 `protobuf:"bytes,1,opt,name=write,proto3" json:"write,omitempty"`
 	// As in Commit. From Revision3 it is recorded with the abort.
-	Receipt []byte `protobuf:"bytes,100,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	// From Revision4, it has the other effect of a receipt: it aborts a write whose commit a recovery may have lost.
-	IsRefusal     bool `protobuf:"varint,730,opt,name=is_refusal,json=isRefusal,proto3" json:"is_refusal,omitempty"`
+	Receipt       []byte `protobuf:"bytes,100,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1547,18 +1527,9 @@ func (x *ResolveWrite) GetReceipt() []byte {
 	return nil
 }
 
-func (x *ResolveWrite) GetIsRefusal() bool {
-	if x != nil {
-		return x.IsRefusal
-	}
-	return false
-}
-
 type CreateUpload struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Upload *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
-	// If not 0, the size of the content. The bucket's quota must have room for it, but none is set aside.
-	ExpectedBytes uint64 `protobuf:"varint,730,opt,name=expected_bytes,json=expectedBytes,proto3" json:"expected_bytes,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Upload        *Upload                `protobuf:"bytes,1,opt,name=upload,proto3" json:"upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1598,13 +1569,6 @@ func (x *CreateUpload) GetUpload() *Upload {
 		return x.Upload
 	}
 	return nil
-}
-
-func (x *CreateUpload) GetExpectedBytes() uint64 {
-	if x != nil {
-		return x.ExpectedBytes
-	}
-	return 0
 }
 
 // AttachAttempt moves a staged stripe into an upload, where it is retained but invisible.
@@ -3055,8 +3019,8 @@ var File_shard_proto protoreflect.FileDescriptor
 
 const file_shard_proto_rawDesc = "" +
 	"\n" +
-	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\vquota.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\x10run_upload.proto\x1a\n" +
-	"span.proto\x1a\vzones.proto\"\x91\x18\n" +
+	"\vshard.proto\x12\acpstore\x1a\vbatch.proto\x1a\fobject.proto\x1a\x11range_guard.proto\x1a\x0fretention.proto\x1a\rrewrite.proto\x1a\trpc.proto\x1a\x0frun_fence.proto\x1a\x10run_upload.proto\x1a\n" +
+	"span.proto\x1a\vzones.proto\"\xd7\x17\n" +
 	"\aCommand\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12$\n" +
@@ -3077,8 +3041,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x15required_owner_key_id\x18d \x01(\tR\x12requiredOwnerKeyId\x12$\n" +
 	"\robject_layout\x18\xc0\x02 \x01(\rR\fobjectLayout\x126\n" +
 	"\n" +
-	"run_upload\x18\x90\x03 \x01(\v2\x16.cpstore.RunUploadNameR\trunUpload\x128\n" +
-	"\fquota_excess\x18\xda\x05 \x01(\v2\x14.cpstore.QuotaExcessR\vquotaExcess\x12)\n" +
+	"run_upload\x18\x90\x03 \x01(\v2\x16.cpstore.RunUploadNameR\trunUpload\x12)\n" +
 	"\x06commit\x18\n" +
 	" \x01(\v2\x0f.cpstore.CommitH\x00R\x06commit\x12)\n" +
 	"\x06delete\x18\v \x01(\v2\x0f.cpstore.DeleteH\x00R\x06delete\x12<\n" +
@@ -3145,7 +3108,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vBucketStamp\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12'\n" +
 	"\x0fseal_generation\x18\x02 \x01(\x04R\x0esealGeneration\x12%\n" +
-	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\x8f\x04\n" +
+	"\x0edeletion_epoch\x18\x03 \x01(\x04R\rdeletionEpoch\"\xea\x03\n" +
 	"\rCommandResult\x12$\n" +
 	"\x05error\x18\x01 \x01(\v2\x0e.cpstore.ErrorR\x05error\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12/\n" +
@@ -3158,8 +3121,7 @@ const file_shard_proto_rawDesc = "" +
 	"\x05fence\x18\x97\x01 \x01(\v2\x14.cpstore.FenceResultR\x05fence\x12)\n" +
 	"\x10has_due_versions\x18\xaa\x01 \x01(\bR\x0ehasDueVersions\x12=\n" +
 	"\x0emember_results\x18\xac\x02 \x03(\v2\x15.cpstore.MemberResultR\rmemberResults\x12#\n" +
-	"\rrun_upload_id\x18\x90\x03 \x01(\x04R\vrunUploadId\x12#\n" +
-	"\rquota_wait_ms\x18\xdb\x05 \x01(\rR\vquotaWaitMs\"\xb7\x03\n" +
+	"\rrun_upload_id\x18\x90\x03 \x01(\x04R\vrunUploadId\"\xb7\x03\n" +
 	"\x06Commit\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
 	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\x12'\n" +
@@ -3181,15 +3143,12 @@ const file_shard_proto_rawDesc = "" +
 	"\bis_equal\x18\x02 \x01(\bR\aisEqual\"`\n" +
 	"\x06Delete\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x120\n" +
-	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"n\n" +
+	"\tcondition\x18\x02 \x01(\v2\x12.cpstore.ConditionR\tcondition\"N\n" +
 	"\fResolveWrite\x12$\n" +
 	"\x05write\x18\x01 \x01(\v2\x0e.cpstore.WriteR\x05write\x12\x18\n" +
-	"\areceipt\x18d \x01(\fR\areceipt\x12\x1e\n" +
-	"\n" +
-	"is_refusal\x18\xda\x05 \x01(\bR\tisRefusal\"_\n" +
+	"\areceipt\x18d \x01(\fR\areceipt\"7\n" +
 	"\fCreateUpload\x12'\n" +
-	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\x12&\n" +
-	"\x0eexpected_bytes\x18\xda\x05 \x01(\x04R\rexpectedBytes\"\x91\x01\n" +
+	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\"\x91\x01\n" +
 	"\rAttachAttempt\x12\x1b\n" +
 	"\tupload_id\x18\x01 \x01(\fR\buploadId\x12\x17\n" +
 	"\apart_id\x18\x02 \x01(\fR\x06partId\x12'\n" +
@@ -3362,118 +3321,116 @@ var file_shard_proto_goTypes = []any{
 	(*RetentionPolicy)(nil),    // 31: cpstore.RetentionPolicy
 	(*Caller)(nil),             // 32: cpstore.Caller
 	(*RunUploadName)(nil),      // 33: cpstore.RunUploadName
-	(*QuotaExcess)(nil),        // 34: cpstore.QuotaExcess
-	(*Undelete)(nil),           // 35: cpstore.Undelete
-	(*DeleteVersion)(nil),      // 36: cpstore.DeleteVersion
-	(*FenceManifest)(nil),      // 37: cpstore.FenceManifest
-	(*CommitPack)(nil),         // 38: cpstore.CommitPack
-	(*DeleteBatch)(nil),        // 39: cpstore.DeleteBatch
-	(*RenewBatch)(nil),         // 40: cpstore.RenewBatch
-	(*ResolveBatch)(nil),       // 41: cpstore.ResolveBatch
-	(*FenceBatch)(nil),         // 42: cpstore.FenceBatch
-	(*StagePack)(nil),          // 43: cpstore.StagePack
-	(*CommitMembers)(nil),      // 44: cpstore.CommitMembers
-	(*RenewRunUpload)(nil),     // 45: cpstore.RenewRunUpload
-	(*AbortRunUpload)(nil),     // 46: cpstore.AbortRunUpload
-	(*ReplaceStripe)(nil),      // 47: cpstore.ReplaceStripe
-	(*MarkStripes)(nil),        // 48: cpstore.MarkStripes
-	(*DirectorySet)(nil),       // 49: cpstore.DirectorySet
-	(*Error)(nil),              // 50: cpstore.Error
-	(*Outcome)(nil),            // 51: cpstore.Outcome
-	(*FenceResult)(nil),        // 52: cpstore.FenceResult
-	(*MemberResult)(nil),       // 53: cpstore.MemberResult
-	(*Write)(nil),              // 54: cpstore.Write
-	(*Condition)(nil),          // 55: cpstore.Condition
-	(*Object)(nil),             // 56: cpstore.Object
-	(*Stripe)(nil),             // 57: cpstore.Stripe
-	(*Part)(nil),               // 58: cpstore.Part
-	(*Span)(nil),               // 59: cpstore.Span
-	(*Upload)(nil),             // 60: cpstore.Upload
-	(*GuardedLookup)(nil),      // 61: cpstore.GuardedLookup
-	(*LocatedSpan)(nil),        // 62: cpstore.LocatedSpan
-	(*LookupRoute)(nil),        // 63: cpstore.LookupRoute
-	(*LeadershipClaim)(nil),    // 64: cpstore.LeadershipClaim
+	(*Undelete)(nil),           // 34: cpstore.Undelete
+	(*DeleteVersion)(nil),      // 35: cpstore.DeleteVersion
+	(*FenceManifest)(nil),      // 36: cpstore.FenceManifest
+	(*CommitPack)(nil),         // 37: cpstore.CommitPack
+	(*DeleteBatch)(nil),        // 38: cpstore.DeleteBatch
+	(*RenewBatch)(nil),         // 39: cpstore.RenewBatch
+	(*ResolveBatch)(nil),       // 40: cpstore.ResolveBatch
+	(*FenceBatch)(nil),         // 41: cpstore.FenceBatch
+	(*StagePack)(nil),          // 42: cpstore.StagePack
+	(*CommitMembers)(nil),      // 43: cpstore.CommitMembers
+	(*RenewRunUpload)(nil),     // 44: cpstore.RenewRunUpload
+	(*AbortRunUpload)(nil),     // 45: cpstore.AbortRunUpload
+	(*ReplaceStripe)(nil),      // 46: cpstore.ReplaceStripe
+	(*MarkStripes)(nil),        // 47: cpstore.MarkStripes
+	(*DirectorySet)(nil),       // 48: cpstore.DirectorySet
+	(*Error)(nil),              // 49: cpstore.Error
+	(*Outcome)(nil),            // 50: cpstore.Outcome
+	(*FenceResult)(nil),        // 51: cpstore.FenceResult
+	(*MemberResult)(nil),       // 52: cpstore.MemberResult
+	(*Write)(nil),              // 53: cpstore.Write
+	(*Condition)(nil),          // 54: cpstore.Condition
+	(*Object)(nil),             // 55: cpstore.Object
+	(*Stripe)(nil),             // 56: cpstore.Stripe
+	(*Part)(nil),               // 57: cpstore.Part
+	(*Span)(nil),               // 58: cpstore.Span
+	(*Upload)(nil),             // 59: cpstore.Upload
+	(*GuardedLookup)(nil),      // 60: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 61: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 62: cpstore.LookupRoute
+	(*LeadershipClaim)(nil),    // 63: cpstore.LeadershipClaim
 }
 var file_shard_proto_depIdxs = []int32{
 	4,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
 	31, // 1: cpstore.Command.retention_policy:type_name -> cpstore.RetentionPolicy
 	32, // 2: cpstore.Command.caller:type_name -> cpstore.Caller
 	33, // 3: cpstore.Command.run_upload:type_name -> cpstore.RunUploadName
-	34, // 4: cpstore.Command.quota_excess:type_name -> cpstore.QuotaExcess
-	6,  // 5: cpstore.Command.commit:type_name -> cpstore.Commit
-	8,  // 6: cpstore.Command.delete:type_name -> cpstore.Delete
-	9,  // 7: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
-	10, // 8: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
-	11, // 9: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
-	12, // 10: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
-	13, // 11: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
-	14, // 12: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
-	15, // 13: cpstore.Command.set_tags:type_name -> cpstore.SetTags
-	35, // 14: cpstore.Command.undelete:type_name -> cpstore.Undelete
-	36, // 15: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
-	1,  // 16: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
-	2,  // 17: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
-	37, // 18: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
-	38, // 19: cpstore.Command.commit_pack:type_name -> cpstore.CommitPack
-	39, // 20: cpstore.Command.delete_batch:type_name -> cpstore.DeleteBatch
-	40, // 21: cpstore.Command.renew_batch:type_name -> cpstore.RenewBatch
-	41, // 22: cpstore.Command.resolve_batch:type_name -> cpstore.ResolveBatch
-	42, // 23: cpstore.Command.fence_batch:type_name -> cpstore.FenceBatch
-	43, // 24: cpstore.Command.stage_pack:type_name -> cpstore.StagePack
-	44, // 25: cpstore.Command.commit_members:type_name -> cpstore.CommitMembers
-	45, // 26: cpstore.Command.renew_run_upload:type_name -> cpstore.RenewRunUpload
-	46, // 27: cpstore.Command.abort_run_upload:type_name -> cpstore.AbortRunUpload
-	16, // 28: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
-	17, // 29: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
-	18, // 30: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
-	19, // 31: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
-	21, // 32: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
-	22, // 33: cpstore.Command.tick:type_name -> cpstore.Tick
-	23, // 34: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
-	24, // 35: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
-	20, // 36: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
-	25, // 37: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
-	26, // 38: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
-	27, // 39: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
-	3,  // 40: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
-	47, // 41: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
-	48, // 42: cpstore.Command.mark_stripes:type_name -> cpstore.MarkStripes
-	49, // 43: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	50, // 44: cpstore.CommandResult.error:type_name -> cpstore.Error
-	51, // 45: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	30, // 46: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	52, // 47: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	53, // 48: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
-	54, // 49: cpstore.Commit.write:type_name -> cpstore.Write
-	55, // 50: cpstore.Commit.condition:type_name -> cpstore.Condition
-	56, // 51: cpstore.Commit.object:type_name -> cpstore.Object
-	57, // 52: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	58, // 53: cpstore.Commit.parts:type_name -> cpstore.Part
-	7,  // 54: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	59, // 55: cpstore.Commit.span:type_name -> cpstore.Span
-	54, // 56: cpstore.Delete.write:type_name -> cpstore.Write
-	55, // 57: cpstore.Delete.condition:type_name -> cpstore.Condition
-	54, // 58: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	60, // 59: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	57, // 60: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	59, // 61: cpstore.AttachAttempt.span:type_name -> cpstore.Span
-	58, // 62: cpstore.FinishPart.part:type_name -> cpstore.Part
-	54, // 63: cpstore.SetTags.write:type_name -> cpstore.Write
-	57, // 64: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	28, // 65: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	61, // 66: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	32, // 67: cpstore.LookupRequest.caller:type_name -> cpstore.Caller
-	56, // 68: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	57, // 69: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	62, // 70: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	58, // 71: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	63, // 72: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	64, // 73: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
-	74, // [74:74] is the sub-list for method output_type
-	74, // [74:74] is the sub-list for method input_type
-	74, // [74:74] is the sub-list for extension type_name
-	74, // [74:74] is the sub-list for extension extendee
-	0,  // [0:74] is the sub-list for field type_name
+	6,  // 4: cpstore.Command.commit:type_name -> cpstore.Commit
+	8,  // 5: cpstore.Command.delete:type_name -> cpstore.Delete
+	9,  // 6: cpstore.Command.resolve_write:type_name -> cpstore.ResolveWrite
+	10, // 7: cpstore.Command.create_upload:type_name -> cpstore.CreateUpload
+	11, // 8: cpstore.Command.attach_attempt:type_name -> cpstore.AttachAttempt
+	12, // 9: cpstore.Command.finish_part:type_name -> cpstore.FinishPart
+	13, // 10: cpstore.Command.renew_upload:type_name -> cpstore.RenewUpload
+	14, // 11: cpstore.Command.abort_upload:type_name -> cpstore.AbortUpload
+	15, // 12: cpstore.Command.set_tags:type_name -> cpstore.SetTags
+	34, // 13: cpstore.Command.undelete:type_name -> cpstore.Undelete
+	35, // 14: cpstore.Command.delete_version:type_name -> cpstore.DeleteVersion
+	1,  // 15: cpstore.Command.open_intent:type_name -> cpstore.OpenIntent
+	2,  // 16: cpstore.Command.renew_version:type_name -> cpstore.RenewVersion
+	36, // 17: cpstore.Command.fence_manifest:type_name -> cpstore.FenceManifest
+	37, // 18: cpstore.Command.commit_pack:type_name -> cpstore.CommitPack
+	38, // 19: cpstore.Command.delete_batch:type_name -> cpstore.DeleteBatch
+	39, // 20: cpstore.Command.renew_batch:type_name -> cpstore.RenewBatch
+	40, // 21: cpstore.Command.resolve_batch:type_name -> cpstore.ResolveBatch
+	41, // 22: cpstore.Command.fence_batch:type_name -> cpstore.FenceBatch
+	42, // 23: cpstore.Command.stage_pack:type_name -> cpstore.StagePack
+	43, // 24: cpstore.Command.commit_members:type_name -> cpstore.CommitMembers
+	44, // 25: cpstore.Command.renew_run_upload:type_name -> cpstore.RenewRunUpload
+	45, // 26: cpstore.Command.abort_run_upload:type_name -> cpstore.AbortRunUpload
+	16, // 27: cpstore.Command.extend_read:type_name -> cpstore.ExtendRead
+	17, // 28: cpstore.Command.abort_attempts:type_name -> cpstore.AbortAttempts
+	18, // 29: cpstore.Command.replace_fragments:type_name -> cpstore.ReplaceFragments
+	19, // 30: cpstore.Command.seal_bucket:type_name -> cpstore.SealBucket
+	21, // 31: cpstore.Command.unseal_bucket:type_name -> cpstore.UnsealBucket
+	22, // 32: cpstore.Command.tick:type_name -> cpstore.Tick
+	23, // 33: cpstore.Command.fence_disks:type_name -> cpstore.FenceDisks
+	24, // 34: cpstore.Command.acknowledge_deletes:type_name -> cpstore.AcknowledgeDeletes
+	20, // 35: cpstore.Command.sync_bucket:type_name -> cpstore.SyncBucket
+	25, // 36: cpstore.Command.index_attempts:type_name -> cpstore.IndexAttempts
+	26, // 37: cpstore.Command.compact_index:type_name -> cpstore.CompactIndex
+	27, // 38: cpstore.Command.record_audits:type_name -> cpstore.RecordAudits
+	3,  // 39: cpstore.Command.record_backup:type_name -> cpstore.RecordBackup
+	46, // 40: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
+	47, // 41: cpstore.Command.mark_stripes:type_name -> cpstore.MarkStripes
+	48, // 42: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
+	49, // 43: cpstore.CommandResult.error:type_name -> cpstore.Error
+	50, // 44: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	30, // 45: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	51, // 46: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	52, // 47: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
+	53, // 48: cpstore.Commit.write:type_name -> cpstore.Write
+	54, // 49: cpstore.Commit.condition:type_name -> cpstore.Condition
+	55, // 50: cpstore.Commit.object:type_name -> cpstore.Object
+	56, // 51: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	57, // 52: cpstore.Commit.parts:type_name -> cpstore.Part
+	7,  // 53: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	58, // 54: cpstore.Commit.span:type_name -> cpstore.Span
+	53, // 55: cpstore.Delete.write:type_name -> cpstore.Write
+	54, // 56: cpstore.Delete.condition:type_name -> cpstore.Condition
+	53, // 57: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	59, // 58: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	56, // 59: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	58, // 60: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	57, // 61: cpstore.FinishPart.part:type_name -> cpstore.Part
+	53, // 62: cpstore.SetTags.write:type_name -> cpstore.Write
+	56, // 63: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	28, // 64: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	60, // 65: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	32, // 66: cpstore.LookupRequest.caller:type_name -> cpstore.Caller
+	55, // 67: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	56, // 68: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	61, // 69: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	57, // 70: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	62, // 71: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	63, // 72: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }
@@ -3483,7 +3440,6 @@ func file_shard_proto_init() {
 	}
 	file_batch_proto_init()
 	file_object_proto_init()
-	file_quota_proto_init()
 	file_range_guard_proto_init()
 	file_retention_proto_init()
 	file_rewrite_proto_init()

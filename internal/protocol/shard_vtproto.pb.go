@@ -43,7 +43,6 @@ func (m *Command) CloneVT() *Command {
 	r.RequiredOwnerKeyId = m.RequiredOwnerKeyId
 	r.ObjectLayout = m.ObjectLayout
 	r.RunUpload = m.RunUpload.CloneVT()
-	r.QuotaExcess = m.QuotaExcess.CloneVT()
 	if m.Operation != nil {
 		r.Operation = m.Operation.(interface{ CloneVT() isCommand_Operation }).CloneVT()
 	}
@@ -491,7 +490,6 @@ func (m *CommandResult) CloneVT() *CommandResult {
 	r.Fence = m.Fence.CloneVT()
 	r.HasDueVersions = m.HasDueVersions
 	r.RunUploadId = m.RunUploadId
-	r.QuotaWaitMs = m.QuotaWaitMs
 	if rhs := m.MemberResults; rhs != nil {
 		tmpContainer := make([]*MemberResult, len(rhs))
 		for k, v := range rhs {
@@ -601,7 +599,6 @@ func (m *ResolveWrite) CloneVT() *ResolveWrite {
 	}
 	r := new(ResolveWrite)
 	r.Write = m.Write.CloneVT()
-	r.IsRefusal = m.IsRefusal
 	if rhs := m.Receipt; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -624,7 +621,6 @@ func (m *CreateUpload) CloneVT() *CreateUpload {
 	}
 	r := new(CreateUpload)
 	r.Upload = m.Upload.CloneVT()
-	r.ExpectedBytes = m.ExpectedBytes
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1212,9 +1208,6 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if this.AuditsCreates != that.AuditsCreates {
-		return false
-	}
-	if !this.QuotaExcess.EqualVT(that.QuotaExcess) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2330,9 +2323,6 @@ func (this *CommandResult) EqualVT(that *CommandResult) bool {
 	if this.RunUploadId != that.RunUploadId {
 		return false
 	}
-	if this.QuotaWaitMs != that.QuotaWaitMs {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2462,9 +2452,6 @@ func (this *ResolveWrite) EqualVT(that *ResolveWrite) bool {
 	if string(this.Receipt) != string(that.Receipt) {
 		return false
 	}
-	if this.IsRefusal != that.IsRefusal {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2482,9 +2469,6 @@ func (this *CreateUpload) EqualVT(that *CreateUpload) bool {
 		return false
 	}
 	if !this.Upload.EqualVT(that.Upload) {
-		return false
-	}
-	if this.ExpectedBytes != that.ExpectedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3217,18 +3201,6 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
-	}
-	if m.QuotaExcess != nil {
-		size, err := m.QuotaExcess.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd2
 	}
 	if m.AuditsCreates {
 		i--
@@ -4417,13 +4389,6 @@ func (m *CommandResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.QuotaWaitMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuotaWaitMs))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd8
-	}
 	if m.RunUploadId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunUploadId))
 		i--
@@ -4802,18 +4767,6 @@ func (m *ResolveWrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsRefusal {
-		i--
-		if m.IsRefusal {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd0
-	}
 	if len(m.Receipt) > 0 {
 		i -= len(m.Receipt)
 		copy(dAtA[i:], m.Receipt)
@@ -4865,13 +4818,6 @@ func (m *CreateUpload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ExpectedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpectedBytes))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.Upload != nil {
 		size, err := m.Upload.MarshalToSizedBufferVT(dAtA[:i])
@@ -6368,10 +6314,6 @@ func (m *Command) SizeVT() (n int) {
 	if m.AuditsCreates {
 		n += 3
 	}
-	if m.QuotaExcess != nil {
-		l = m.QuotaExcess.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6955,9 +6897,6 @@ func (m *CommandResult) SizeVT() (n int) {
 	if m.RunUploadId != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunUploadId))
 	}
-	if m.QuotaWaitMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.QuotaWaitMs))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7066,9 +7005,6 @@ func (m *ResolveWrite) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.IsRefusal {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7082,9 +7018,6 @@ func (m *CreateUpload) SizeVT() (n int) {
 	if m.Upload != nil {
 		l = m.Upload.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.ExpectedBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExpectedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9635,42 +9568,6 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AuditsCreates = bool(v != 0)
-		case 730:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuotaExcess", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.QuotaExcess == nil {
-				m.QuotaExcess = &QuotaExcess{}
-			}
-			if err := m.QuotaExcess.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10450,25 +10347,6 @@ func (m *CommandResult) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 731:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field QuotaWaitMs", wireType)
-			}
-			m.QuotaWaitMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.QuotaWaitMs |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11240,26 +11118,6 @@ func (m *ResolveWrite) UnmarshalVT(dAtA []byte) error {
 				m.Receipt = []byte{}
 			}
 			iNdEx = postIndex
-		case 730:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsRefusal", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsRefusal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11347,25 +11205,6 @@ func (m *CreateUpload) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 730:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExpectedBytes", wireType)
-			}
-			m.ExpectedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ExpectedBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

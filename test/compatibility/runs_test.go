@@ -1,7 +1,6 @@
 package compatibility
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,10 +17,9 @@ const (
 	runFileCount = 8
 	// runObjectCount includes the manifest.
 	runObjectCount = runFileCount + 1
-	runQuotaBytes  = 1 << 20
 )
 
-// runBucket holds what v0.5.0 has added to the formats: packs, a quota, a re-coding rule and a derived key.
+// runBucket holds what v0.5.0 has added to the formats: packs, a re-coding rule and a derived key.
 // Its run "kept" is current, and its run "removed" is retained.
 type runBucket struct {
 	Name                 string
@@ -43,7 +41,7 @@ func writeRunBucket(t *testing.T, store *client.Client, name string) *runBucket 
 	ctx := t.Context()
 	require.NoError(t, store.CreateBucket(ctx, name, client.BucketOptions{}))
 	require.NoError(t, store.UpdateBucket(ctx, name, client.BucketUpdate{
-		Retention: new(24 * time.Hour), QuotaBytes: new(int64(runQuotaBytes)), RecodeAfter: new(48 * time.Hour),
+		Retention: new(24 * time.Hour), RecodeAfter: new(48 * time.Hour),
 	}))
 	directory := createRunDirectory(t)
 	for _, prefix := range []string{"kept", "removed"} {
@@ -70,7 +68,6 @@ func verifyRunBucket(t *testing.T, cluster *simcluster.Cluster, expected *runBuc
 	defer store.Close()
 	info, err := store.GetBucket(ctx, expected.Name)
 	require.NoError(t, err)
-	require.EqualValues(t, runQuotaBytes, info.QuotaBytes)
 	require.NotNil(t, info.Recoding)
 	usage, err := store.GetUsage(ctx, expected.Name, "")
 	require.NoError(t, err)
@@ -83,6 +80,4 @@ func verifyRunBucket(t *testing.T, cluster *simcluster.Cluster, expected *runBuc
 		_, err = store.Verify(ctx, expected.Name, prefix, client.VerifyOptions{Directory: directory})
 		require.NoError(t, err, prefix)
 	}
-	_, err = store.Put(ctx, expected.Name, "excess", bytes.NewReader(make([]byte, runQuotaBytes)), client.PutOptions{})
-	require.ErrorIs(t, err, client.ErrQuotaExceeded)
 }

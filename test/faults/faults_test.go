@@ -119,7 +119,6 @@ func TestSimulatedRewrites(t *testing.T) {
 		report := simulateFaults(t, options, shortLease)
 		require.Positive(t, report.Counts["coding changed"])
 		require.Positive(t, report.Counts["file read after its neighbours' deletes"])
-		require.Positive(t, report.Counts["put refused by a quota"])
 	})
 }
 

@@ -104,8 +104,6 @@ const (
 	Runs Promise = "runs"
 	// ReadAudit means that each read of an audited bucket has a record, unless a crash followed within its sync.
 	ReadAudit Promise = "read-audit"
-	// Quota covers the bound of a bucket's usage, and the reasons for which its quota may refuse a call.
-	Quota Promise = "quota"
 	// Access means that a derived key has exactly its grants, and none after its expiry.
 	Access Promise = "access"
 	// ClockTolerance means that the wrong clock of one server makes no valid write fail.

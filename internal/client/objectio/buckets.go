@@ -31,8 +31,6 @@ type BucketInfo struct {
 	Versioning Versioning
 	// Recoding is nil if the objects keep the coding in which they were written.
 	Recoding *Recoding
-	// QuotaBytes is 0 if the bucket has no quota.
-	QuotaBytes int64
 }
 
 // BucketOptions are the options of CreateBucket.
@@ -48,8 +46,6 @@ type BucketOptions struct {
 	Versioning Versioning
 	// AuditsReads adds the bucket's reads, creates and refusals to the audit log.
 	AuditsReads bool
-	// QuotaBytes, if positive, limits Usage.SumBytes. A write for which it has no room fails with ErrQuotaExceeded.
-	QuotaBytes int64
 }
 
 // BucketUpdate holds the settings that can change. A nil field keeps its value.
@@ -73,8 +69,6 @@ type BucketUpdate struct {
 	StopsRecoding bool
 	// AuditsReads is as in BucketOptions. It needs an administrator key.
 	AuditsReads *bool
-	// QuotaBytes is as in BucketOptions, so 0 removes the quota. It needs an administrator key.
-	QuotaBytes *int64
 }
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
@@ -89,10 +83,9 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 				Name: name, RequestId: c.newBucketRequestID(ctx), KnownEpoch: view.Epoch(),
 				IsWriteOnce: options.IsWriteOnce, IsRangeGuardDisabled: options.IsRangeGuardDisabled,
 				RetentionMs: retentionMs, Versioning: protocol.Versioning(options.Versioning),
-				AuditsReads: options.AuditsReads, QuotaBytes: uint64(options.QuotaBytes),
+				AuditsReads: options.AuditsReads,
 			}
-			quotaErr := checkQuotaSetting(view, options.QuotaBytes)
-			return request, cmp.Or(checkReadAuditRevision(view, request.AuditsReads), quotaErr)
+			return request, checkReadAuditRevision(view, request.AuditsReads)
 		})
 		err = c.convertCreationError(ctx, err, name, knownEpoch)
 	}
@@ -127,12 +120,11 @@ func (c *Client) newBucketRequestID(ctx context.Context) []byte {
 }
 
 // UpdateBucket changes a bucket's settings. They reach the servers with the cluster map, normally within a second.
-// Once the call has succeeded, a new Retention, Versioning or quota holds on every shard, and nothing more expires
-// under the earlier LifecycleRules. After an error, repeat it.
+// Once the call has succeeded, a new Retention or Versioning holds on every shard, and nothing more expires under the
+// earlier LifecycleRules. After an error, repeat it.
 func (c *Client) UpdateBucket(ctx context.Context, name string, update BucketUpdate) error {
 	err := c.storeBucketUpdate(ctx, name, update)
-	changesExpiry := (update.Retention != nil) || (update.Versioning != nil) || (update.LifecycleRules != nil)
-	if (err == nil) && (changesExpiry || (update.QuotaBytes != nil)) {
+	if (err == nil) && ((update.Retention != nil) || (update.Versioning != nil) || (update.LifecycleRules != nil)) {
 		err = c.syncBucket(ctx, name)
 		if err != nil {
 			err = fmt.Errorf("%w: the setting is stored, but some shard may not apply it yet: %s",
@@ -183,8 +175,7 @@ func (c *Client) tryBucketUpdate(
 			request.Cors = encodeCORSRules(*update.CORSRules)
 		}
 		err = cmp.Or(err, update.encodeRetentionPolicy(request), update.encodeLifecycleRules(request),
-			update.encodeRecoding(request), checkReadAuditRevision(view, request.GetAuditsReads()),
-			update.encodeQuota(view, request))
+			update.encodeRecoding(request), checkReadAuditRevision(view, request.GetAuditsReads()))
 		if (err == nil) && (update.ProtectsRetainedVersions || !update.MayShortenRetention) {
 			err = c.checkRetainedVersionsAreKept(ctx, view, bucket, request)
 		}
@@ -306,7 +297,6 @@ func newBucketInfo(bucket *protocol.Bucket) BucketInfo {
 		IsWriteOnce:          bucket.IsWriteOnce,
 		IsRangeGuardDisabled: bucket.IsRangeGuardDisabled,
 		AuditsReads:          bucket.AuditsReads,
-		QuotaBytes:           int64(bucket.QuotaBytes),
 		CreatedAt:            convertTime(bucket.CreatedUnixMs),
 		Retention:            time.Duration(bucket.RetentionPolicy.GetRetentionMs()) * time.Millisecond,
 		Versioning:           Versioning(bucket.RetentionPolicy.GetEffectiveVersioning()),

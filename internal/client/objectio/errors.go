@@ -30,9 +30,6 @@ var (
 	ErrAttemptExpired = errors.New("staged data expired")
 	// ErrPreconditionFailed means that a condition did not hold. For a write ID this is final.
 	ErrPreconditionFailed = errors.New("precondition failed")
-	// ErrQuotaExceeded means that the bucket's quota has no room for a write, which has not committed.
-	// For a write ID this is final, so repeat the write under a new one once there is room.
-	ErrQuotaExceeded = errors.New("quota exceeded")
 
 	ErrNotFound         = errors.New("object not found")
 	ErrBucketNotFound   = errors.New("bucket not found")
@@ -84,7 +81,6 @@ var sentinelsByCode = map[protocol.Code]error{
 	protocol.Code_INVALID_PART:        ErrInvalidPart,
 	protocol.Code_INVALID_RANGE:       ErrInvalidRange,
 	protocol.Code_READ_LEASE_EXPIRED:  ErrReadLeaseExpired,
-	protocol.Code_QUOTA_EXCEEDED:      ErrQuotaExceeded,
 }
 
 // Error is the type of the errors that Client and Reader return, except io.EOF.

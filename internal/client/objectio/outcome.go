@@ -113,8 +113,6 @@ func (c *Client) proposeWrite(
 		result, err = c.ProposeCommand(ctx, t, command, ErrOutcomeUnknown)
 	}
 	outcome := newOutcome(write, result.GetOutcome())
-	// All buckets share the window, so the wait for one bucket's quota must not shrink it.
-	step = step.ExcludeDelay(time.Duration(result.GetQuotaWaitMs()) * time.Millisecond)
 	// A leader delays contended conditional writes on purpose.
 	condition := command.GetCommit().GetCondition()
 	switch {
@@ -151,8 +149,6 @@ func (c *Client) convertWriteResult(
 		outcome.isReplayed = result.IsReplayed
 		outcome.isImmutable = result.IsImmutable
 		return outcome, nil
-	case result.GetOutcome().GetQuotaExcess() != nil:
-		err = newQuotaError(result.Outcome.QuotaExcess)
 	case outcome.Kind == OutcomeAborted:
 		err = ErrWriteAborted
 	case result.GetOutcome().GetRequiredContent() != nil:

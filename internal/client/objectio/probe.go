@@ -66,27 +66,18 @@ func (s *StagedObject) probeAndStage(ctx context.Context, data []byte) (err erro
 	return err
 }
 
-// observesUnmetCondition reports whether a lookup succeeds and contradicts the put's condition.
-func (s *StagedObject) observesUnmetCondition(ctx context.Context) bool {
-	condition := s.options.encode()
-	if condition == nil {
-		return false
-	}
-	response, err := s.client.LookUpKey(ctx, s.target, &protocol.LookupRequest{}, nil)
-	return ((err == nil) || errors.Is(err, ErrNotFound)) && !condition.IsMet(response.Object)
-}
-
 // probeCondition returns ErrPreconditionFailed if it has recorded that outcome for the write,
 // ErrOutcomeUnknown if it may have, and otherwise nil.
 //
 // The lookup is only a hint. The rejection is a commit without content, so it is final, and a
 // write ID that has already committed keeps its outcome. That commit needs the size and the checksum,
-// so an object of several stripes is probed only after a quota has refused it.
+// so an object of several stripes cannot be probed.
 func (s *StagedObject) probeCondition(ctx context.Context) error {
-	if !s.observesUnmetCondition(ctx) {
+	condition := s.options.encode()
+	response, err := s.client.LookUpKey(ctx, s.target, &protocol.LookupRequest{}, nil)
+	if (err != nil && !errors.Is(err, ErrNotFound)) || condition.IsMet(response.Object) {
 		return nil
 	}
-	condition := s.options.encode()
 	object, err := s.buildObject(CommitOptions{})
 	if err != nil {
 		return err

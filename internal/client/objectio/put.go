@@ -174,9 +174,6 @@ func (s *StagedObject) stage(ctx context.Context, bucket, key string, source io.
 	startTime := time.Now()
 	err := s.stageVerifiedSource(ctx, bucket, key, source)
 	s.stageDuration = time.Since(startTime)
-	if errors.Is(err, ErrQuotaExceeded) {
-		err = s.settleQuotaRefusal(ctx, err)
-	}
 	if err != nil {
 		return nil, WrapError("put", bucket, key, s.convertError(ctx, err))
 	}
@@ -224,12 +221,7 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 		return err
 	}
 	if s.options.isResumable {
-		err = s.stageResumable(ctx, source)
-		if (s.uploadID != nil) || !errors.Is(err, ErrQuotaExceeded) {
-			return err
-		}
-		// The source is still unread, and stageUpload finds the outcomes that take precedence over the quota.
-		s.options.isResumable = false
+		return s.stageResumable(ctx, source)
 	}
 	reader, err := s.client.newSourceReader(source, s.options.Size)
 	if err != nil {
@@ -268,18 +260,7 @@ func (s *StagedObject) stageSource(ctx context.Context, bucket, key string, sour
 
 // stageUpload stages an object of several stripes as an upload with one part.
 func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, firstStripe stripeData) error {
-	if s.isCommittedUnderQuota(ctx) {
-		return s.hashWithoutStaging(ctx, reader, firstStripe)
-	}
-	err := s.createUpload(ctx, max(reader.expectedSize, int64(len(firstStripe.Bytes))))
-	if errors.Is(err, ErrQuotaExceeded) && s.mayProbe && s.observesUnmetCondition(ctx) {
-		// As for one stripe, a failed condition takes precedence. Its record needs the size and the checksum.
-		hashErr := s.hashWithoutStaging(ctx, reader, firstStripe)
-		if hashErr != nil {
-			return hashErr
-		}
-		return cmp.Or(s.probeCondition(ctx), err)
-	}
+	err := s.createUpload(ctx)
 	if err != nil {
 		reader.releaseStripe(firstStripe)
 		return err
@@ -297,7 +278,7 @@ func (s *StagedObject) stageUpload(ctx context.Context, reader *sourceReader, fi
 }
 
 // createUpload sets uploadID.
-func (s *StagedObject) createUpload(ctx context.Context, expectedBytes int64) error {
+func (s *StagedObject) createUpload(ctx context.Context) error {
 	// The memory limit bounds the stripes in flight, so they hold no slot.
 	step, err := s.client.admitOperation(ctx, fragmentWrites, s.client.getLeaderResource(s.target, admission.Commits))
 	step.ReleaseSlots()
@@ -305,10 +286,8 @@ func (s *StagedObject) createUpload(ctx context.Context, expectedBytes int64) er
 		return err
 	}
 	upload := &protocol.Upload{}
-	err = s.client.createUpload(ctx, s.target, upload, expectedBytes)
-	if err == nil {
-		s.uploadID = upload.UploadId
-	}
+	err = s.client.createUpload(ctx, s.target, upload)
+	s.uploadID = upload.UploadId
 	return err
 }
 

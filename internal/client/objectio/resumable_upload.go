@@ -44,7 +44,7 @@ func (s *StagedObject) stageResumable(ctx context.Context, source io.Reader) err
 	u := &resumableUpload{StagedObject: s}
 	err := u.findInterruptedUpload(ctx)
 	if err == nil && s.uploadID == nil {
-		err = s.createUpload(ctx, s.options.Size)
+		err = s.createUpload(ctx)
 	}
 	if err != nil {
 		return err

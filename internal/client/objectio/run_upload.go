@@ -287,8 +287,8 @@ func (u *RunUpload) DropMembers(ctx context.Context, isKept func(key string) boo
 				shardIDs = append(shardIDs, shardID)
 			}
 			keysByShard[shardID] = append(keysByShard[shardID], key)
-			// After a failure, the member counts as lost, and the next call drops it again.
-			u.members[key] = memberContent{}
+			// After a failure, the shard releases the member with the run upload.
+			delete(u.members, key)
 			delete(u.uploads, key)
 		}
 	}
@@ -298,9 +298,6 @@ func (u *RunUpload) DropMembers(ctx context.Context, isKept func(key string) boo
 			err := u.renewShard(ctx, shardID, keys)
 			if err != nil {
 				return err
-			}
-			for _, key := range keys {
-				u.forgetMember(key)
 			}
 		}
 		return nil

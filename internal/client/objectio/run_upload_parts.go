@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"maps"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -110,27 +109,6 @@ func (u *RunUpload) openMemberUpload(ctx context.Context, key string) (member st
 	member.runUploadID, err = u.proposeCommand(ctx, u.getShardID(key), key,
 		&protocol.Command{Operation: &protocol.Command_CreateUpload{CreateUpload: creation}})
 	return member, err
-}
-
-// ListStagedSizes returns the bytes in the finished parts of each loaded member that is an upload. That exceeds the
-// size of its content after a truncation, since only a commit or a drop releases the parts beyond the end.
-func (u *RunUpload) ListStagedSizes(ctx context.Context) (sizesByKey map[string]int64, err error) {
-	u.mutex.Lock()
-	uploads := maps.Clone(u.uploads)
-	u.mutex.Unlock()
-	sizesByKey = map[string]int64{}
-	for key, upload := range uploads {
-		if upload.parts == nil {
-			upload.parts, err = u.client.listFinishedParts(ctx, u.makeTarget(key), upload.uploadID, "")
-			if (err != nil) && !errors.Is(err, ErrUploadNotFound) {
-				return nil, u.makeTarget(key).wrapError("stage", err)
-			}
-		}
-		for _, part := range upload.parts {
-			sizesByKey[key] += int64(part.Size)
-		}
-	}
-	return sizesByKey, nil
 }
 
 // stageChangedParts updates member, also if it fails.

@@ -70,7 +70,7 @@ func (c *Client) CreateUpload(
 		if err != nil {
 			return err
 		}
-		createErr := c.createUpload(ctx, t, upload, 0)
+		createErr := c.createUpload(ctx, t, upload)
 		if createErr != nil {
 			return createErr
 		}
@@ -80,15 +80,14 @@ func (c *Client) CreateUpload(
 	return info, err
 }
 
-// createUpload fills in upload's key, ID and time, and records it. expectedBytes is 0 for an unknown size.
-func (c *Client) createUpload(ctx context.Context, t Target, upload *protocol.Upload, expectedBytes int64) error {
+// createUpload fills in upload's key, ID and time, and records it.
+func (c *Client) createUpload(ctx context.Context, t Target, upload *protocol.Upload) error {
 	now := c.wallClock()
 	uploadID := protocol.NewUUIDv7(now)
 	upload.Key = t.Key
 	upload.UploadId = uploadID[:]
 	upload.CreatedUnixMs = now.UnixMilli()
-	creation := &protocol.CreateUpload{Upload: upload, ExpectedBytes: uint64(expectedBytes)}
-	operation := &protocol.Command_CreateUpload{CreateUpload: creation}
+	operation := &protocol.Command_CreateUpload{CreateUpload: &protocol.CreateUpload{Upload: upload}}
 	undecided := ErrUnavailable
 	if upload.IsMultipart {
 		// Unlike the upload of a put, it appears in ListUploads.

@@ -6,17 +6,12 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
-// Usage counts versions and their sizes, without parity.
+// Usage counts versions and their sizes, without parity and unfinished uploads.
 type Usage struct {
 	ObjectCount, ObjectBytes     int64
 	RetainedCount, RetainedBytes int64
 	DeleteMarkerCount            int64
-	// StagedBytes is the content of unfinished uploads and publishes. It is 0 for a prefix.
-	StagedBytes int64
 }
-
-// SumBytes returns what a quota counts.
-func (u Usage) SumBytes() int64 { return u.ObjectBytes + u.RetainedBytes + u.StagedBytes }
 
 // GetUsage returns the usage of the keys that begin with prefix. For a whole bucket it reads one counter
 // per shard, and needs a read grant on all its keys. For a prefix it lists the versions.
@@ -41,7 +36,7 @@ func newUsage(sum *protocol.BucketUsage) Usage {
 	return Usage{
 		ObjectCount: int64(sum.ObjectCount), ObjectBytes: int64(sum.ObjectBytes),
 		RetainedCount: int64(sum.RetainedCount), RetainedBytes: int64(sum.RetainedBytes),
-		DeleteMarkerCount: int64(sum.DeleteMarkerCount), StagedBytes: int64(sum.StagedBytes),
+		DeleteMarkerCount: int64(sum.DeleteMarkerCount),
 	}
 }
 

@@ -34,8 +34,8 @@ type PublishOptions struct {
 	// OnWait is called once, if the call must wait for a Publish of other files to the same or an overlapping prefix.
 	OnWait func()
 	// Until, if set, is a glob like those of Exclude. The call uploads the directory while it is being written,
-	// and publishes its final state once a matching file exists. It outlasts outages, changes and a full
-	// quota, until its context ends. Progress may then decrease. PlanPublish ignores it.
+	// and publishes its final state once a matching file exists. It outlasts outages and changes, until its
+	// context ends. Progress may then decrease. PlanPublish ignores it.
 	Until string
 	// TrustsModificationTimes asserts that no writer restores a file's modification time. Without it, a call
 	// with Until reads each file again after the marker, if the file system has no change time.
@@ -87,7 +87,6 @@ type publication struct {
 // It reads each existing object that predates a metadata recovery, and rewrites it if it is unreadable.
 // If a DeletePrefix or an expiry deletes files during the call, it uploads them again before it commits.
 // It first waits for a Publish of other files to the same or an overlapping prefix.
-// It fails with ErrQuotaExceeded if the run does not fit in the bucket's quota, if possible before any upload.
 // The objects that it writes, including the manifest, are immutable; see PutOptions.IsImmutable.
 //
 // Before any upload, it refuses a directory without files, and lists all unsuitable entries in a *RunError.
@@ -184,9 +183,6 @@ func (p *publication) commitRun(ctx context.Context) (RunInfo, error) {
 		p.scan.resetFiles()
 		// An enclosing publisher waits for the intent of the prefix, so a try must not open or prolong that.
 		err = p.checkEnclosingIntents(ctx)
-		if err == nil {
-			err = p.checkQuota(ctx)
-		}
 		if err != nil {
 			return RunInfo{}, err
 		}

@@ -66,7 +66,9 @@ func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, r
 	if s.scan != p.scan {
 		s.setScan(p.scan)
 	}
-	err := p.loadMembers(ctx, files)
+	err := forEachWindow(files, func(window []ManifestFile) error {
+		return s.upload.LoadMembers(ctx, p.listKeys(window))
+	})
 	if err == nil {
 		err = s.stageFiles(ctx, files, report)
 	}
@@ -84,26 +86,6 @@ func (p *publication) stageFileList(ctx context.Context, files []ManifestFile, r
 		}
 	}
 	return nil
-}
-
-// loadMembers finds the members of files. Under a quota it also drops the obsolete ones, which takes a listing of
-// every shard. Otherwise closeStager discards those.
-func (p *publication) loadMembers(ctx context.Context, files []ManifestFile) error {
-	s := p.stager
-	if p.client.objects.GetCachedQuotaBytes(p.bucket) == 0 {
-		return forEachWindow(files, func(window []ManifestFile) error {
-			return s.upload.LoadMembers(ctx, p.listKeys(window))
-		})
-	}
-	err := s.upload.LoadAllMembers(ctx)
-	if err != nil {
-		return err
-	}
-	if p.options.Until == "" {
-		// No later try follows a refusal.
-		s.dropsTruncatedMembers = true
-	}
-	return s.dropObsoleteMembers(ctx)
 }
 
 // commitStagedFiles completes p.manifest after stageFileList, or finds conflicts.

@@ -26,9 +26,6 @@ type stager struct {
 	scan        *directoryScan
 	// stopRenewals returns once the renewals of upload have ended.
 	stopRenewals func()
-	// dropsTruncatedMembers applies to the next dropObsoleteMembers. Such a file is then uploaded again, so this is set
-	// only if a quota may need the room.
-	dropsTruncatedMembers bool
 
 	mutex sync.Mutex
 	// fileErr is the first error of a local file since the latest scan. It stops no other file.
@@ -43,27 +40,6 @@ func (s *stager) setScan(scan *directoryScan) (hasChanges bool) {
 }
 
 func (s *stager) getKey(file ManifestFile) string { return joinKey(s.publication.prefix, file.Path) }
-
-// dropObsoleteMembers discards the loaded members that have no file in the scan. It precedes the uploads, since those
-// members count against the bucket's quota. With dropsTruncatedMembers, it also discards those that exceed their file.
-func (s *stager) dropObsoleteMembers(ctx context.Context) (err error) {
-	var stagedSizes map[string]int64
-	if s.dropsTruncatedMembers {
-		stagedSizes, err = s.upload.ListStagedSizes(ctx)
-		if err != nil {
-			return err
-		}
-	}
-	prefix := joinKey(s.publication.prefix, "")
-	err = s.upload.DropMembers(ctx, func(key string) bool {
-		file := s.findFile(key[len(prefix):])
-		return (file != nil) && (stagedSizes[key] <= file.state.Size)
-	})
-	if err == nil {
-		s.dropsTruncatedMembers = false
-	}
-	return err
-}
 
 // isStaged reports whether the member of file has the file's content.
 func (s *stager) isStaged(file ManifestFile) bool {

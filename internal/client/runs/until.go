@@ -90,9 +90,6 @@ func (f *follower) repeatTries(ctx context.Context) (run RunInfo, err error) {
 		if (f.stager != nil) && errors.Is(err, objectio.ErrFileChanged) {
 			f.stager.forgetEntries(func(state localfile.State) bool { return state.MayBeMapped })
 		}
-		if (f.stager != nil) && errors.Is(err, objectio.ErrQuotaExceeded) {
-			f.stager.dropsTruncatedMembers = true
-		}
 		err = async.Sleep(ctx, async.ComputeBackoff(retryIndex, markerPollInterval, maxRetryDelay))
 		if err != nil {
 			return RunInfo{}, objectio.ConvertLocalError(ctx, err)
@@ -150,8 +147,7 @@ func (f *follower) parseArguments(directory string) (err error) {
 	return err
 }
 
-// isRetriedByFollower reports whether an outage, an expiry of staged data, a quota or a change of the directory
-// explains err.
+// isRetriedByFollower reports whether an outage, an expiry of staged data or a change of the directory explains err.
 func isRetriedByFollower(err error) bool {
 	if errors.Is(err, errMarkerRemoved) {
 		return false
@@ -162,7 +158,7 @@ func isRetriedByFollower(err error) bool {
 	}
 	return slices.ContainsFunc([]error{
 		objectio.ErrFileChanged, objectio.ErrUnavailable, objectio.ErrOutcomeUnknown, objectio.ErrWriteIDExpired,
-		objectio.ErrAttemptExpired, objectio.ErrUploadNotFound, objectio.ErrInvalidPart, objectio.ErrQuotaExceeded,
+		objectio.ErrAttemptExpired, objectio.ErrUploadNotFound, objectio.ErrInvalidPart,
 	}, func(sentinel error) bool { return errors.Is(err, sentinel) })
 }
 
@@ -305,18 +301,18 @@ func (f *follower) stageUntilMarker(ctx context.Context) error {
 
 // stageScan is one pass over the files of the stager's scan.
 func (f *follower) stageScan(ctx context.Context, scan *directoryScan) error {
-	// A share that is unmounted or failing looks like a directory whose files were deleted.
-	if (len(scan.manifest.Files) > 0) && !slices.ContainsFunc(scan.problems, isLastingProblem) {
-		err := f.stager.dropObsoleteMembers(ctx)
-		if err != nil {
-			return err
-		}
-	}
+	s := f.stager
 	err := forEachWindow(scan.manifest.Files, func(files []ManifestFile) error { return f.stageDueFiles(ctx, files) })
-	if err == nil {
-		f.reportPass(scan)
+	if err != nil {
+		return err
 	}
-	return err
+	f.reportPass(scan)
+	// A share that is unmounted or failing looks like a directory whose files were deleted.
+	if (len(scan.manifest.Files) == 0) || slices.ContainsFunc(scan.problems, isLastingProblem) {
+		return nil
+	}
+	prefix := joinKey(f.prefix, "")
+	return s.upload.DropMembers(ctx, func(key string) bool { return s.findFile(key[len(prefix):]) != nil })
 }
 
 // stageDueFiles requires files of the stager's scan.

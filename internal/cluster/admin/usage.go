@@ -11,14 +11,7 @@ import (
 // BucketUsage holds the counters of a named bucket.
 type BucketUsage struct {
 	Name string
-	// QuotaBytes is 0 if the bucket has no quota.
-	QuotaBytes uint64
 	*protocol.BucketUsage
-}
-
-// ComputeQuotaRatio returns the used part of the quota, which may exceed 1. It requires a quota.
-func (u BucketUsage) ComputeQuotaRatio() float64 {
-	return float64(u.SumBytes()) / float64(u.QuotaBytes)
 }
 
 // GetBucketUsage asks every shard for its counters of buckets.
@@ -34,8 +27,7 @@ func GetBucketUsage(ctx context.Context, router *routing.Router, buckets []*prot
 			return nil, err
 		}
 		for index, sum := range sums {
-			bucket := batch[index]
-			usages = append(usages, BucketUsage{Name: bucket.Name, QuotaBytes: bucket.QuotaBytes, BucketUsage: sum})
+			usages = append(usages, BucketUsage{Name: batch[index].Name, BucketUsage: sum})
 		}
 	}
 	return usages, nil

@@ -55,7 +55,6 @@ var (
 	NoSuchVersion                     = Code{"NoSuchVersion", http.StatusNotFound}
 	NotImplemented                    = Code{"NotImplemented", http.StatusNotImplemented}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
-	QuotaExceeded                     = Code{"QuotaExceeded", http.StatusForbidden}
 	RequestTimeTooSkewed              = Code{"RequestTimeTooSkewed", http.StatusForbidden}
 	RequestTimeout                    = Code{"RequestTimeout", http.StatusBadRequest}
 	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}

@@ -169,9 +169,7 @@ func (d *draft) createBucket(request *protocol.CreateBucketRequest, nowUnixMs in
 	}
 	retention := &protocol.UpdateBucketRequest{RetentionMs: &request.RetentionMs, Versioning: &request.Versioning}
 	bucket.AuditsReads = request.AuditsReads
-	bucket.QuotaBytes = request.QuotaBytes
-	err = cmp.Or(d.changeRetentionPolicy(bucket, retention), d.checkReadAuditSupport(request.AuditsReads),
-		d.checkQuota(request.QuotaBytes))
+	err = cmp.Or(d.changeRetentionPolicy(bucket, retention), d.checkReadAuditSupport(request.AuditsReads))
 	if err != nil {
 		return err
 	}
@@ -198,8 +196,7 @@ func (d *draft) updateBucket(request *protocol.UpdateBucketRequest) error {
 }
 
 func (d *draft) changeBucketSettings(request *protocol.UpdateBucketRequest) error {
-	err := cmp.Or(request.Cors.Validate(), d.checkReadAuditSupport(request.GetAuditsReads()),
-		d.checkQuota(request.GetQuotaBytes()))
+	err := cmp.Or(request.Cors.Validate(), d.checkReadAuditSupport(request.GetAuditsReads()))
 	if err != nil {
 		return err
 	}
@@ -250,9 +247,6 @@ func applyBucketUpdate(bucket *protocol.Bucket, request *protocol.UpdateBucketRe
 	}
 	if request.AuditsReads != nil {
 		updated.AuditsReads = *request.AuditsReads
-	}
-	if request.QuotaBytes != nil {
-		updated.QuotaBytes = *request.QuotaBytes
 	}
 	if request.Cors != nil {
 		updated.Cors = request.Cors

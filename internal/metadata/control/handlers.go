@@ -79,8 +79,7 @@ func handleChange[Request any, Pointer interface {
 			if err != nil {
 				return nil, err
 			}
-			err = cmp.Or(s.authorizeRecoding(call, request), s.authorizeReadAuditChange(call, request),
-				s.authorizeQuotaChange(call, request))
+			err = cmp.Or(s.authorizeRecoding(call, request), s.authorizeReadAuditChange(call, request))
 			if err != nil {
 				return nil, err
 			}

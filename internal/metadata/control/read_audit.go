@@ -13,7 +13,11 @@ func (s *Service) authorizeReadAuditChange(call *rpc.Call, request any) error {
 	if !isUpdate || (update.AuditsReads == nil) {
 		return nil
 	}
-	return s.requireAdministrator(call, update, "audits_reads")
+	view, _, err := s.getLeaderView()
+	if (err == nil) && !view.IsAdmin(call.GetCaller(update.Caller).KeyId) {
+		return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "only an administrator may change audits_reads")
+	}
+	return err
 }
 
 // reportRefusal does nothing unless err is PERMISSION_DENIED.

@@ -14,7 +14,11 @@ func (s *Service) authorizeRecoding(call *rpc.Call, request any) error {
 	if update.GetRecoding() == nil {
 		return nil
 	}
-	return s.requireAdministrator(call, update, "a bucket's coding")
+	view, _, err := s.getLeaderView()
+	if (err == nil) && !view.IsAdmin(call.GetCaller(update.Caller).KeyId) {
+		return protocol.Errorf(protocol.Code_PERMISSION_DENIED, "only an administrator may change a bucket's coding")
+	}
+	return err
 }
 
 // changeRecodePolicy applies update, which may be nil, to bucket, which is not yet part of the draft.

@@ -41,7 +41,7 @@ func (s *Shard) ReadUsage(db *pebble.DB, firstID, lastID protocol.BucketID) (
 			usages[protocol.BucketID(binary.BigEndian.Uint32(r.trimTable(key)))] = &protocol.BucketUsage{
 				ObjectCount: bucket.ObjectCount, ObjectBytes: bucket.ObjectBytes,
 				RetainedCount: bucket.RetainedCount, RetainedBytes: bucket.RetainedBytes,
-				DeleteMarkerCount: bucket.DeleteMarkerCount, StagedBytes: bucket.StagedBytes,
+				DeleteMarkerCount: bucket.DeleteMarkerCount,
 			}
 		}
 		return usages, nil

@@ -88,8 +88,6 @@ func (t *transaction) decideCommit(commit *protocol.Commit, content commitConten
 		t.result.Outcome = &protocol.Outcome{RequiredContent: uncompared}
 	case content.accept == nil:
 		t.result.Outcome = &protocol.Outcome{PreviousVersion: previous.GetObject().GetVersion()}
-	case t.exceedsQuota(previous, commit.Object):
-		t.recordQuotaRefusal(write, commit)
 	default:
 		if previous.GetObject().GetIsImmutable() && (t.getRevision() >= protocol.Revision2) {
 			commit.Object.IsImmutable = true

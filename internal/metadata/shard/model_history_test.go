@@ -239,7 +239,7 @@ func (m *model) expireHistories() {
 // checkHistories compares the listing, lookups by ID and the counters, and takes a lease on each retained version.
 func (m *model) checkHistories() {
 	var expected, listed [][]any
-	usage := &protocol.BucketUsage{StagedBytes: m.checkStagedBytesSince(m.firstRevision)}
+	usage := &protocol.BucketUsage{}
 	for _, key := range modelKeys {
 		current, exists := m.objects[key]
 		if exists {

@@ -49,8 +49,6 @@ type modelUpload struct {
 type model struct {
 	*replica
 	rapidT *rapid.T
-	// firstRevision is the revision before any upgrade.
-	firstRevision uint32
 	// follower applies the same log, and reloads its cached state before each entry.
 	follower *replica
 	sent     []*protocol.Command
@@ -542,7 +540,6 @@ func TestShardAgreesWithModel(t *testing.T) {
 			verdicts: map[fragmentCopy]protocol.Verdict{}, undeleted: map[fragmentCopy]bool{},
 		}
 		m.requiredContents = map[string]string{}
-		m.firstRevision = revision
 		m.histories = map[string][]modelRetained{}
 		if (revision >= protocol.Revision2) && rapid.Bool().Draw(t, "hasPolicy") {
 			m.changePolicy()

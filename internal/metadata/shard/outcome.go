@@ -182,7 +182,6 @@ func (t *transaction) applyResolveWrite(resolve *protocol.ResolveWrite) *protoco
 	}
 	// A refusal is the result of a try, so it decides the write as a repeated commit would.
 	isRefusal := (t.command.Revision >= protocol.Revision3) && (len(resolve.Receipt) > 0)
-	isRefusal = isRefusal || ((t.command.Revision >= protocol.Revision4) && resolve.IsRefusal)
 	if isUncertainAbort(recorded) && !isRefusal {
 		return t.newLostOutcomeError(write)
 	}

@@ -64,12 +64,7 @@ func (t *transaction) renewPart(upload *row.Upload, partID []byte, part *row.Par
 }
 
 // closePart discards a part and prevents the reuse of its ID. The caller saves upload.
-func (t *transaction) closePart(bucketID protocol.BucketID, upload *row.Upload, partID []byte, part *row.Part) {
-	if upload.StagedBytes > 0 {
-		removedBytes := min(t.getPart(upload, partID).GetAttachedBytes(), upload.StagedBytes)
-		upload.StagedBytes -= removedBytes
-		t.subtractStagedBytes(bucketID, removedBytes)
-	}
+func (t *transaction) closePart(upload *row.Upload, partID []byte, part *row.Part) {
 	upload.PartCount--
 	t.deleteRow(t.makeContentKey(upload.ContentId, sectionParts).addBytes(partID))
 	t.setRow(t.makeContentKey(upload.ContentId, sectionClosedParts).addBytes(partID), part)
@@ -112,9 +107,6 @@ func (t *transaction) applyAttachAttempt(attach *protocol.AttachAttempt) *protoc
 		)
 	}
 	err = t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)
-	if (err == nil) && (overlap == nil) {
-		err = t.checkQuota(stripe)
-	}
 	if err != nil {
 		return err
 	}
@@ -122,10 +114,6 @@ func (t *transaction) applyAttachAttempt(attach *protocol.AttachAttempt) *protoc
 	if overlap == nil {
 		part.AttachedBytes += uint64(span.Size)
 		part.EndOffset = max(part.EndOffset, endOffset)
-	}
-	if (overlap == nil) && (t.getRevision() >= protocol.Revision4) {
-		upload.StagedBytes += uint64(span.Size)
-		t.addStagedBytes(uint64(span.Size))
 	}
 	t.saveAttempt(&row.Attempt{Stripe: stripe})
 	t.setContentSpan(
@@ -169,7 +157,7 @@ func (t *transaction) applyFinishPart(finish *protocol.FinishPart) *protocol.Err
 	}
 	replaced := t.getFinishedPart(upload, finished.Number)
 	if replaced != nil {
-		t.closePart(t.command.BucketId, upload, replaced.PartId, &row.Part{Number: replaced.Number})
+		t.closePart(upload, replaced.PartId, &row.Part{Number: replaced.Number})
 	}
 	part.Number = finished.Number
 	finished.ModifiedUnixMs = t.command.LeaderUnixMs
@@ -250,5 +238,5 @@ func (t *transaction) completeUpload(completion *completion, version *row.Versio
 		}
 	}
 	t.deleteRange(parts, t.makeContentKey(contentID, sectionClosedParts).computeEnd())
-	t.closeUpload(t.command.BucketId, completion.upload, &row.ClosedUpload{})
+	t.closeUpload(t.command.BucketId, upload, &row.ClosedUpload{})
 }

@@ -88,7 +88,7 @@ func (t *transaction) discardNextUpload(startKey rowKey) (nextKey rowKey) {
 		}
 		bucketID := protocol.BucketID(binary.BigEndian.Uint32(t.trimTable(key)))
 		if upload.Upload.IsMultipart {
-			t.closeAllParts(bucketID, upload)
+			t.closeAllParts(upload)
 			t.saveUpload(bucketID, upload)
 		} else {
 			t.abortUpload(bucketID, upload)
@@ -99,10 +99,10 @@ func (t *transaction) discardNextUpload(startKey rowKey) (nextKey rowKey) {
 }
 
 // closeAllParts records no part numbers, so that a repeated FinishPart fails too. The caller saves upload.
-func (t *transaction) closeAllParts(bucketID protocol.BucketID, upload *row.Upload) {
+func (t *transaction) closeAllParts(upload *row.Upload) {
 	parts := t.makeContentKey(upload.ContentId, sectionParts)
 	for key := range t.scanPrefix(parts) {
-		t.closePart(bucketID, upload, key[len(parts):], &row.Part{})
+		t.closePart(upload, key[len(parts):], &row.Part{})
 	}
 	numbers := t.makeContentKey(upload.ContentId, sectionPartNumbers)
 	t.deleteRange(numbers, numbers.computeEnd())

@@ -368,9 +368,6 @@ func (r *replica) requireNoLeak() []fragmentCopy {
 	r.t.Helper()
 	r.advanceTime(2 * pastRetentionMs)
 	copies := r.drainDeletes()
-	for bucketID, bucket := range r.shard.buckets {
-		require.Zero(r.t, bucket.StagedBytes, "staged bytes of bucket %d", bucketID)
-	}
 	r.compactIndex()
 	// An audit row lasts as long as its disk.
 	auditedDiskIDs := slices.Sorted(maps.Keys(r.shard.GetStats().DiskAudits))

@@ -213,12 +213,11 @@ func (t *transaction) dropMember(bucketID protocol.BucketID, runUploadID uint64,
 	}
 	t.deleteRow(t.makeMemberKey(runUploadID, key))
 	if len(member.UploadId) == 0 {
-		t.subtractStagedBytes(bucketID, member.Content.GetSize())
 		return t.releaseSpan(member.Span)
 	}
 	upload := t.getUpload(bucketID, key, member.UploadId)
 	if upload != nil {
-		t.closeUpload(bucketID, upload, &row.ClosedUpload{IsAborted: true})
+		t.closeUpload(bucketID, upload.Upload, &row.ClosedUpload{IsAborted: true})
 		// processReleases may be the caller, and its cursor may pass every row with this entry's index.
 		t.setBytes(t.makeKey(tableReleases).addUint64(t.index+1).addUint64(upload.ContentId), nil)
 	}
@@ -259,21 +258,13 @@ func (t *transaction) applyStagePack(pack *protocol.CommitPack) *protocol.Error 
 			return nil
 		}
 		err = t.fenceAttempt(stripe.AttemptId, stripe.DiskIds)
-	}
-	if err == nil {
-		err = t.checkQuota(stripe)
-	}
-	if err != nil {
-		if stripe != nil {
+		if err != nil {
 			t.releaseRefusedStripe(stripe)
+			return err
 		}
-		return err
-	}
-	if stripe != nil {
 		bindSpans(stripe, pack.Members)
 		t.saveAttempt(&row.Attempt{Stripe: stripe})
 	}
-	t.addStagedBytes(t.command.CountAddedBytes())
 	runUploadID := t.renewRunUpload()
 	for _, member := range pack.Members {
 		content := &protocol.Object{Size: member.Object.Size, Checksum: member.Object.Checksum}
@@ -289,17 +280,14 @@ func (t *transaction) applyCommitMembers(pack *protocol.CommitPack) *protocol.Er
 	runUploadID := t.findRunUpload().GetId()
 	members := t.readMembers(runUploadID, pack.Members)
 	t.detectNewKeys()
-	var committedBytes uint64
 	for index, named := range pack.Members {
 		result := t.applyMember(t.command.GetMember(index), func() *protocol.Error {
 			return t.commitMember(members[index], named.Parts)
 		})
 		if result.Outcome.GetVersion() == t.index {
 			t.deleteRow(t.makeMemberKey(runUploadID, named.Key))
-			committedBytes += members[index].GetContent().GetSize()
 		}
 	}
-	t.subtractStagedBytes(t.command.BucketId, committedBytes)
 	return t.findBatchError()
 }
 

@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"cmp"
-
 	"github.com/curlew-genomics/cpstore/internal/metadata/shard/row"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
@@ -83,7 +81,7 @@ func (t *transaction) applyCreateUpload(request *protocol.Upload) *protocol.Erro
 	if (issuedUnixMs < t.state.HorizonUnixMs) || t.readClosedUpload(request.UploadId, &row.ClosedUpload{}) {
 		return newUploadNotFoundError(request.UploadId)
 	}
-	err = cmp.Or(t.checkIssueTime("upload", request.UploadId, issuedUnixMs), t.checkQuota(nil))
+	err = t.checkIssueTime("upload", request.UploadId, issuedUnixMs)
 	if err != nil {
 		return err
 	}
@@ -144,7 +142,7 @@ func (t *transaction) applyAbortUpload(abort *protocol.AbortUpload) *protocol.Er
 	closed := &row.ClosedUpload{}
 	if !t.readClosedUpload(abort.UploadId, closed) &&
 		t.checkIssueTime("upload", abort.UploadId, decodeUnixMilli(abort.UploadId)) == nil {
-		t.closeUpload(bucketID, &row.Upload{Upload: &protocol.Upload{Key: key, UploadId: abort.UploadId}}, closed)
+		t.closeUpload(bucketID, &protocol.Upload{Key: key, UploadId: abort.UploadId}, closed)
 	}
 	if closed.IsAborted {
 		return nil
@@ -153,14 +151,12 @@ func (t *transaction) applyAbortUpload(abort *protocol.AbortUpload) *protocol.Er
 }
 
 func (t *transaction) abortUpload(bucketID protocol.BucketID, upload *row.Upload) {
-	t.closeUpload(bucketID, upload, &row.ClosedUpload{IsAborted: true})
+	t.closeUpload(bucketID, upload.Upload, &row.ClosedUpload{IsAborted: true})
 	t.queueRelease(upload.ContentId, nil)
 }
 
 // closeUpload removes an upload's row and prevents its re-creation.
-func (t *transaction) closeUpload(bucketID protocol.BucketID, stored *row.Upload, closed *row.ClosedUpload) {
-	t.subtractStagedBytes(bucketID, stored.StagedBytes)
-	upload := stored.Upload
+func (t *transaction) closeUpload(bucketID protocol.BucketID, upload *protocol.Upload, closed *row.ClosedUpload) {
 	t.deleteRow(t.makeUploadKey(bucketID, upload.Key, upload.UploadId))
 	if decodeUnixMilli(upload.UploadId) >= t.state.HorizonUnixMs {
 		t.setRow(t.makeClosedUploadKey(bucketID, upload.Key, upload.UploadId), closed)
@@ -209,7 +205,7 @@ func (t *transaction) expireTimers(queue queue, timeoutMs uint64) {
 		case part == nil:
 			t.abortUpload(timer.BucketId, upload)
 		default:
-			t.closePart(timer.BucketId, upload, timer.PartId, part)
+			t.closePart(upload, timer.PartId, part)
 			t.saveUpload(timer.BucketId, upload)
 		}
 		return true

@@ -198,10 +198,7 @@ func TestPageFollowsADrain(t *testing.T) {
 func TestPageFindsBucketsAndObjects(t *testing.T) {
 	runInCluster(t, func(t *testing.T, f *fixture) string {
 		require.NoError(t, f.client.CreateBucket(t.Context(), "empty", client.BucketOptions{}))
-		update := client.BucketUpdate{QuotaBytes: new(int64(40 << 20))}
-		require.NoError(t, f.client.UpdateBucket(t.Context(), "runs", update))
 		time.Sleep(time.Second)
-		f.requirePage("/", http.StatusOK, "<td>runs<.* 25% of 40 MiB<", "<td>empty<.*>none<")
 		f.requirePage("/", http.StatusOK, "<td>empty</td><td>0</td><td>0 B<", "<td>runs</td><td>20</td><td>10 MiB<")
 		require.NotContains(t, f.requirePage("/?find=ru", http.StatusOK, "<td>runs<"), "<td>empty<")
 		f.requirePage("/?find=runs/absent", http.StatusOK, "Cannot locate the object")

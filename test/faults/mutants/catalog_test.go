@@ -58,16 +58,6 @@ var mutants = []mutant{
 		},
 	},
 	{
-		name:             "quota-credit",
-		faultKinds:       "duplicate",
-		simulatedFlags:   []string{"-lease=15s", "-duration=1m"},
-		needsSimulation:  true,
-		expectedPromises: []history.Promise{history.Quota},
-		substitutions: []substitution{
-			{"internal/metadata/quota/round.go", "a.creditBytes = a.grantedBytes", "a.creditBytes = roomBytes"},
-		},
-	},
-	{
 		name:             "pack-neighbours",
 		faultKinds:       "duplicate",
 		simulatedFlags:   []string{"-lease=15s", "-duration=2m"},

@@ -45,8 +45,6 @@ type bucketSet struct {
 	runs, writeOnceRuns *bucket
 	// sparseRuns belongs to the clients of sparse runs.
 	sparseRuns *bucket
-	// limited belongs to the quota client, which gives it a quota.
-	limited *bucket
 	// recovered exists only during a RecoveryLoad.
 	recovered *bucket
 }
@@ -64,7 +62,6 @@ func newBucketSet(options Options) bucketSet {
 		runs:          &bucket{name: prefix + "runs"},
 		writeOnceRuns: &bucket{name: prefix + "write-once-runs", isWriteOnce: true},
 		sparseRuns:    &bucket{name: prefix + "sparse-runs"},
-		limited:       &bucket{name: prefix + "limited"},
 		recovered:     &bucket{name: prefix + "recovered", mayLoseWrites: true},
 		retained: &bucket{
 			name: prefix + "retained", retention: options.Settings.ReadLease.Duration*5/4 + retentionSlack,
@@ -106,7 +103,7 @@ func (w *Workload) createBuckets() error {
 	set := w.buckets
 	buckets := []*bucket{
 		set.shared, set.writeOnce, set.recreated, set.sequences, set.retained, set.expiring,
-		set.runs, set.writeOnceRuns, set.sparseRuns, set.limited,
+		set.runs, set.writeOnceRuns, set.sparseRuns,
 	}
 	for _, created := range buckets {
 		err := caller.createBucketIfAbsent(created)

@@ -178,7 +178,6 @@ func (w *Workload) VerifyObjects() int64 {
 	w.removeExpiringBucket()
 	w.removeRunBuckets()
 	w.removeBucket(w.buckets.sparseRuns)
-	w.removeBucket(w.buckets.limited)
 	var objectCount atomic.Int64
 	objectCount.Add(1) // pinnedKey
 	w.finishGroups(w.keys.listGroups(), func(random *rand.Rand, verified *group) error {

@@ -107,7 +107,6 @@ func Start(options Options) (*Workload, error) {
 	w.startRunClients()
 	w.startSparseRunClients()
 	w.startDerivedKeyClients()
-	w.startQuotaClient()
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}

@@ -604,10 +604,8 @@ type Bucket struct {
 	MinRetiredSequence uint64 `protobuf:"varint,15,opt,name=min_retired_sequence,json=minRetiredSequence,proto3" json:"min_retired_sequence,omitempty"`
 	// The highest SyncBucket.min_bucket_epoch.
 	MinExpiryEpoch uint64 `protobuf:"varint,150,opt,name=min_expiry_epoch,json=minExpiryEpoch,proto3" json:"min_expiry_epoch,omitempty"`
-	// The sum of Upload.staged_bytes and of the sizes of Member.content.
-	StagedBytes   uint64 `protobuf:"varint,730,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -734,13 +732,6 @@ func (x *Bucket) GetMinRetiredSequence() uint64 {
 func (x *Bucket) GetMinExpiryEpoch() uint64 {
 	if x != nil {
 		return x.MinExpiryEpoch
-	}
-	return 0
-}
-
-func (x *Bucket) GetStagedBytes() uint64 {
-	if x != nil {
-		return x.StagedBytes
 	}
 	return 0
 }
@@ -1392,9 +1383,7 @@ type Upload struct {
 	// From Revision3: the shard time of the CreateUpload.
 	CreatedMs *uint64 `protobuf:"varint,230,opt,name=created_ms,json=createdMs,proto3,oneof" json:"created_ms,omitempty"`
 	// The upload belongs to a Member, and ends with it at the latest.
-	IsMember bool `protobuf:"varint,400,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
-	// The bytes of its parts that were attached from Revision4 on.
-	StagedBytes   uint64 `protobuf:"varint,730,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	IsMember      bool `protobuf:"varint,400,opt,name=is_member,json=isMember,proto3" json:"is_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1469,13 +1458,6 @@ func (x *Upload) GetIsMember() bool {
 		return x.IsMember
 	}
 	return false
-}
-
-func (x *Upload) GetStagedBytes() uint64 {
-	if x != nil {
-		return x.StagedBytes
-	}
-	return 0
 }
 
 type RunUpload struct {
@@ -1989,7 +1971,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13has_previous_period\x18\x04 \x01(\bR\x11hasPreviousPeriod\"@\n" +
 	"\x06Cursor\x12\x1c\n" +
 	"\tprocessed\x18\x01 \x01(\fR\tprocessed\x12\x18\n" +
-	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xf8\x04\n" +
+	"\atrimmed\x18\x02 \x01(\fR\atrimmed\"\xd4\x04\n" +
 	"\x06Bucket\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x04R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x04R\vobjectBytes\x12'\n" +
@@ -2005,8 +1987,7 @@ const file_row_proto_rawDesc = "" +
 	"\x13delete_marker_count\x18\r \x01(\x04R\x11deleteMarkerCount\x12$\n" +
 	"\x0emin_retired_ms\x18\x0e \x01(\x04R\fminRetiredMs\x120\n" +
 	"\x14min_retired_sequence\x18\x0f \x01(\x04R\x12minRetiredSequence\x12)\n" +
-	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\x12\"\n" +
-	"\fstaged_bytes\x18\xda\x05 \x01(\x04R\vstagedBytes\"\xa1\x03\n" +
+	"\x10min_expiry_epoch\x18\x96\x01 \x01(\x04R\x0eminExpiryEpoch\"\xa1\x03\n" +
 	"\aVersion\x12'\n" +
 	"\x06object\x18\x01 \x01(\v2\x0f.cpstore.ObjectR\x06object\x12\x1f\n" +
 	"\vinline_data\x18\x02 \x01(\fR\n" +
@@ -2061,7 +2042,7 @@ const file_row_proto_rawDesc = "" +
 	"\aOutcome\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x10.cpstore.OutcomeR\aoutcome\x12 \n" +
 	"\vfingerprint\x18\x02 \x01(\x06R\vfingerprint\x12$\n" +
-	"\x0eissued_unix_ms\x18\x03 \x01(\x03R\fissuedUnixMs\"\x8b\x02\n" +
+	"\x0eissued_unix_ms\x18\x03 \x01(\x03R\fissuedUnixMs\"\xe7\x01\n" +
 	"\x06Upload\x12'\n" +
 	"\x06upload\x18\x01 \x01(\v2\x0f.cpstore.UploadR\x06upload\x12\x1d\n" +
 	"\n" +
@@ -2071,8 +2052,7 @@ const file_row_proto_rawDesc = "" +
 	"part_count\x18\x04 \x01(\rR\tpartCount\x12#\n" +
 	"\n" +
 	"created_ms\x18\xe6\x01 \x01(\x04H\x00R\tcreatedMs\x88\x01\x01\x12\x1c\n" +
-	"\tis_member\x18\x90\x03 \x01(\bR\bisMember\x12\"\n" +
-	"\fstaged_bytes\x18\xda\x05 \x01(\x04R\vstagedBytesB\r\n" +
+	"\tis_member\x18\x90\x03 \x01(\bR\bisMemberB\r\n" +
 	"\v_created_ms\"\xbb\x01\n" +
 	"\tRunUpload\x12*\n" +
 	"\x04name\x18\x01 \x01(\v2\x16.cpstore.RunUploadNameR\x04name\x12\x0e\n" +

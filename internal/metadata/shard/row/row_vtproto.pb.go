@@ -194,7 +194,6 @@ func (m *Bucket) CloneVT() *Bucket {
 	r.MinRetiredMs = m.MinRetiredMs
 	r.MinRetiredSequence = m.MinRetiredSequence
 	r.MinExpiryEpoch = m.MinExpiryEpoch
-	r.StagedBytes = m.StagedBytes
 	if rhs := m.RetentionPolicy; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *protocol.RetentionPolicy
@@ -477,7 +476,6 @@ func (m *Upload) CloneVT() *Upload {
 	r.LastActiveMs = m.LastActiveMs
 	r.PartCount = m.PartCount
 	r.IsMember = m.IsMember
-	r.StagedBytes = m.StagedBytes
 	if rhs := m.Upload; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *protocol.Upload }); ok {
 			r.Upload = vtpb.CloneVT()
@@ -969,9 +967,6 @@ func (this *Bucket) EqualVT(that *Bucket) bool {
 	if this.MinExpiryEpoch != that.MinExpiryEpoch {
 		return false
 	}
-	if this.StagedBytes != that.StagedBytes {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1308,9 +1303,6 @@ func (this *Upload) EqualVT(that *Upload) bool {
 		return false
 	}
 	if this.IsMember != that.IsMember {
-		return false
-	}
-	if this.StagedBytes != that.StagedBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2033,13 +2025,6 @@ func (m *Bucket) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.StagedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedBytes))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd0
 	}
 	if m.MinExpiryEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinExpiryEpoch))
@@ -2800,13 +2785,6 @@ func (m *Upload) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.StagedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedBytes))
-		i--
-		dAtA[i] = 0x2d
-		i--
-		dAtA[i] = 0xd0
-	}
 	if m.IsMember {
 		i--
 		if m.IsMember {
@@ -3562,9 +3540,6 @@ func (m *Bucket) SizeVT() (n int) {
 	if m.MinExpiryEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.MinExpiryEpoch))
 	}
-	if m.StagedBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StagedBytes))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3848,9 +3823,6 @@ func (m *Upload) SizeVT() (n int) {
 	}
 	if m.IsMember {
 		n += 3
-	}
-	if m.StagedBytes != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.StagedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5576,25 +5548,6 @@ func (m *Bucket) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 730:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StagedBytes", wireType)
-			}
-			m.StagedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StagedBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7223,25 +7176,6 @@ func (m *Upload) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMember = bool(v != 0)
-		case 730:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StagedBytes", wireType)
-			}
-			m.StagedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StagedBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
