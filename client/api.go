@@ -285,13 +285,6 @@ func (c *Client) DeleteVersion(
 	return c.objects.DeleteVersion(ctx, bucket, key, versionID, options)
 }
 
-// DeriveKey returns a key with at most the rights of the client's own, after a server has accepted it. The cluster
-// stores nothing about it, so it ends only when it expires or its parent is revoked. name appears in the audit log,
-// and need not be unique. A grant that the parent lacks gives ErrUnauthenticated, as does an invalid parent.
-func (c *Client) DeriveKey(ctx context.Context, name string, options DeriveKeyOptions) (DerivedKey, error) {
-	return c.objects.DeriveKey(ctx, name, options)
-}
-
 // Get opens a version of the key. If the object or the range has at most 256 KiB, it may start to fetch
 // the data before the first read. ctx governs the Reader until it is closed.
 func (c *Client) Get(ctx context.Context, bucket, key string, options GetOptions) (*Reader, error) {
@@ -414,8 +407,8 @@ func (c *Client) NewWriteID() WriteID {
 }
 
 // Presign returns a URL with which anybody may send one kind of request for the key to an S3 gateway, until it expires
-// or the client's access key expires or is revoked. The URL names the key, not a version, and the key need not exist
-// yet. The gateway checks the access key's grants at each use.
+// or the client's access key is revoked. The URL names the key, not a version, and the key need not exist yet.
+// The gateway checks the access key's grants at each use.
 func (c *Client) Presign(ctx context.Context, bucket, key string, options PresignOptions) (string, error) {
 	return c.objects.Presign(ctx, bucket, key, options)
 }
@@ -635,25 +628,6 @@ type DeleteOptions = objectio.DeleteOptions
 //	}
 type DeleteVersionOptions = objectio.DeleteVersionOptions
 
-// DeriveKeyOptions are the options of DeriveKey.
-//
-//	type DeriveKeyOptions struct {
-//		// Lifetime is at least one second. The key also expires with its parent.
-//		Lifetime time.Duration
-//		// Grants must be within the parent's. Empty inherits those, without an administrator's rights.
-//		Grants []Grant
-//	}
-type DeriveKeyOptions = objectio.DeriveKeyOptions
-
-// DerivedKey is an access key that expires. It serves in a Config and for S3 like any other.
-//
-//	type DerivedKey struct {
-//		AccessKey string
-//		SecretKey string
-//		ExpiresAt time.Time
-//	}
-type DerivedKey = objectio.DerivedKey
-
 // DigestSelection selects fields of Digests.
 //
 //	type DigestSelection struct{ MD5, SHA256 bool }
@@ -703,23 +677,6 @@ type Error = objectio.Error
 //		// contains filtered or unexported fields
 //	}
 type GetOptions = objectio.GetOptions
-
-// Grant allows access to a part of a bucket.
-//
-//	type Grant struct {
-//		// Bucket is a name, or "*" for every bucket.
-//		Bucket string
-//		// Prefix "" covers the bucket, "a/" the keys that begin with it, "a" those and the key "a", and "a*" every key
-//		// that begins with "a".
-//		Prefix string
-//		// CanRead allows reading, listing and watching.
-//		CanRead bool
-//		// CanCreate allows reading and adding keys, but no overwrite or delete.
-//		CanCreate bool
-//		// CanWrite allows writing and deleting, but no reading.
-//		CanWrite bool
-//	}
-type Grant = objectio.Grant
 
 // Identity names one logical write. Set WriteID, or IdempotencyKey, or neither for a new write ID.
 //

@@ -1,5 +1,7 @@
 # Expiring keys
 
+No release has expiring keys. Commit 3255c2fb has their code, tests and manual.
+
 **Problem.** A job that reads one run held the scheduler's permanent key. A key of its own needed an administrator key in the scheduler, and two changes
 of the cluster map, which every node receives and saves. 15,000 jobs would fill half of the map's limit of 32,000 keys.
 

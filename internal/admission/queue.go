@@ -54,7 +54,7 @@ type Slot struct {
 // RunRequest waits for a slot and runs action. Without running it, it returns OVERLOADED,
 // or the error of ctx or of caller.CheckDeadline.
 func (q *Queue) RunRequest(ctx context.Context, caller Caller, action func(*Slot) error) error {
-	queued, err := q.reserveSlot(protocol.GetRootKeyID(caller.KeyID()))
+	queued, err := q.reserveSlot(caller.KeyID())
 	if err != nil {
 		return err
 	}
@@ -130,7 +130,7 @@ func (s *Slot) YieldIfDue(ctx context.Context) error {
 	}
 	q.mutex.Lock()
 	// The request stays ahead of its key's others, so each key has at most MaxActiveCount unfinished requests.
-	queued := q.waiters.addResumingWaiter(protocol.GetRootKeyID(s.caller.KeyID()))
+	queued := q.waiters.addResumingWaiter(s.caller.KeyID())
 	queued.startTime = s.arrivalTime
 	q.waiters.admitNextWaiter()
 	q.mutex.Unlock()

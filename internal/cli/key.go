@@ -46,8 +46,7 @@ The revocation stays, and reaches that node when it returns. The command can be 
 			)
 		}),
 	}
-	return newParentCommand("key", "Create, derive, list and revoke access keys",
-		a.newKeyCreateCommand(), a.newKeyDeriveCommand(), list, revoke)
+	return newParentCommand("key", "Create, list and revoke access keys", a.newKeyCreateCommand(), list, revoke)
 }
 
 // revokeUnsavedKey revokes a new key whose secret nobody has, because of saveErr. It returns the command's error.
@@ -85,7 +84,7 @@ func (a *application) checkSecretDestination(outputPath string) error {
 }
 
 func (a *application) newKeyCreateCommand() *cobra.Command {
-	var grants grantFlags
+	var readPaths, createPaths, writePaths []string
 	var isAdmin bool
 	var outputPath string
 	command := &cobra.Command{
@@ -101,7 +100,12 @@ but not runs/seq10/a. 'runs/seq1*' covers both.`,
 			if err != nil {
 				return err
 			}
-			key, err := admin.CreateKey(ctx, router, arguments[0], isAdmin, grants.listGrants())
+			grants := slices.Concat(
+				parseGrants(readPaths, admin.Grant{CanRead: true}),
+				parseGrants(createPaths, admin.Grant{CanCreate: true}),
+				parseGrants(writePaths, admin.Grant{CanWrite: true}),
+			)
+			key, err := admin.CreateKey(ctx, router, arguments[0], isAdmin, grants)
 			if err != nil {
 				return err
 			}
@@ -122,38 +126,19 @@ but not runs/seq10/a. 'runs/seq1*' covers both.`,
 			return a.printResult(key, "wrote the configuration of key %s to %s", key.ID, outputPath)
 		}),
 	}
-	grants.addFlags(command)
 	flags := command.Flags()
+	flags.StringArrayVar(&readPaths, "read", nil, "grant reading, listing and watching `BUCKET[/PREFIX]`; repeatable")
+	flags.StringArrayVar(&createPaths, "create", nil,
+		"grant reading and adding keys in `BUCKET[/PREFIX]`, but no overwrite or delete; repeatable")
+	flags.StringArrayVar(&writePaths, "write", nil,
+		"grant writing and deleting in `BUCKET[/PREFIX]`, but no reading; repeatable")
 	flags.BoolVar(&isAdmin, "admin", false, "grant everything, including changes to the cluster")
 	flags.StringVar(&outputPath, "output", "", "write a client configuration with the new key to `FILE`")
 	command.MarkFlagsOneRequired("read", "create", "write", "admin")
 	return command
 }
 
-// grantFlags holds the BUCKET[/PREFIX] arguments of --read, --create and --write.
-type grantFlags struct{ readPaths, createPaths, writePaths []string }
-
-func (g *grantFlags) addFlags(command *cobra.Command) {
-	flags := command.Flags()
-	flags.StringArrayVar(&g.readPaths, "read", nil, "grant reading, listing and watching `BUCKET[/PREFIX]`; repeatable")
-	flags.StringArrayVar(&g.createPaths, "create", nil,
-		"grant reading and adding keys in `BUCKET[/PREFIX]`, but no overwrite or delete; repeatable")
-	flags.StringArrayVar(&g.writePaths, "write", nil,
-		"grant writing and deleting in `BUCKET[/PREFIX]`, but no reading; repeatable")
-	for _, name := range []string{"read", "create", "write"} {
-		_ = command.RegisterFlagCompletionFunc(name, cobra.NoFileCompletions) // The flags exist.
-	}
-}
-
-func (g *grantFlags) listGrants() []admin.Grant {
-	return slices.Concat(
-		parseGrants(g.readPaths, admin.Grant{CanRead: true}),
-		parseGrants(g.createPaths, admin.Grant{CanCreate: true}),
-		parseGrants(g.writePaths, admin.Grant{CanWrite: true}),
-	)
-}
-
-// parseGrants returns a copy of grant for each BUCKET[/PREFIX] in paths. It does not validate them.
+// parseGrants returns a copy of grant for each BUCKET[/PREFIX] in paths. The control group validates them.
 func parseGrants(paths []string, grant admin.Grant) (grants []admin.Grant) {
 	for _, path := range paths {
 		grant.Bucket, grant.Prefix, _ = strings.Cut(path, "/")

@@ -37,10 +37,6 @@ func (a *application) newPresignCommand() *cobra.Command {
 					return err
 				}
 			}
-			err = a.warnOfKeyExpiry(options.Lifetime)
-			if err != nil {
-				return err
-			}
 			return a.printResult(map[string]any{"bucket": bucket, "key": key, "url": signedURL}, "%s", signedURL)
 		}),
 	}

@@ -24,7 +24,7 @@ func (c *call) authenticate() error {
 		return err
 	}
 	c.authorization.HostBucket = c.getHostBucket()
-	key, err := c.findRootKey()
+	key, err := c.findAccessKey()
 	if err != nil {
 		return err
 	}
@@ -32,11 +32,7 @@ func (c *call) authenticate() error {
 	if checkErr != nil {
 		return checkErr
 	}
-	secret := protocol.ComputeSecret(key.Secret, c.authorization.AccessKey)
-	c.chunkSigner, err = c.verifier.Verify(c.request, c.query, c.authorization, secret, c.WallClock())
-	if err == nil {
-		err = c.admitDerivedKey()
-	}
+	c.chunkSigner, err = c.verifier.Verify(c.request, c.query, c.authorization, key.Secret, c.WallClock())
 	if err != nil {
 		return err
 	}
@@ -69,29 +65,9 @@ func removePlaceholderChecksum(header http.Header) {
 	}
 }
 
-// admitDerivedKey follows the verification of the signature.
-func (c *call) admitDerivedKey() error {
+// findAccessKey returns the unrevoked key that the request names. The node credential is not an access key.
+func (c *call) findAccessKey() (*protocol.AccessKey, error) {
 	keyID := c.authorization.AccessKey
-	if !protocol.IsDerivedKeyID(keyID) {
-		return nil
-	}
-	err := c.Router.CheckDerivedKey(keyID, !c.newClockCheck().isClockUnconfirmed())
-	switch {
-	case err == nil:
-		return nil
-	case protocol.GetCode(err) == protocol.Code_UNAUTHENTICATED:
-		return apierror.InvalidAccessKeyID.Errorf("%v", err)
-	}
-	return apierror.ServiceUnavailable.Errorf("%v", err)
-}
-
-// findRootKey returns the unrevoked key that the request names, or from which that is derived.
-// The node credential is not an access key.
-func (c *call) findRootKey() (*protocol.AccessKey, error) {
-	if len(c.authorization.AccessKey) > protocol.MaxDerivedKeyIDBytes {
-		return nil, errInvalidAccessKey
-	}
-	keyID := protocol.GetRootKeyID(c.authorization.AccessKey)
 	view := c.Router.View()
 	if keyID != protocol.NodeKeyID && (view == nil || view.Key(keyID) == nil) {
 		// The key may be newer than the cached map, which GetSecrets refreshes.

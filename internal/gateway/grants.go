@@ -4,7 +4,6 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/cluster/routing"
 	"github.com/curlew-genomics/cpstore/internal/gateway/apierror"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // keyGrants checks what an authenticated access key may do, in the latest cached map.
@@ -32,15 +31,11 @@ func (g keyGrants) authorizeBucketChange() error {
 	return g.authorize(clustermap.AllBuckets, clustermap.Write, clustermap.RequireAllKeys(""))
 }
 
-// checkRevocation stops a transfer in progress. A key's grants never change, so only revocation and expiry matter.
+// checkRevocation stops a transfer in progress. A key's grants never change, so only revocation matters.
 func (g keyGrants) checkRevocation() error {
-	key := g.router.View().Key(protocol.GetRootKeyID(g.keyID))
+	key := g.router.View().Key(g.keyID)
 	if key == nil || key.IsRevoked {
 		return errInvalidAccessKey
-	}
-	err := g.router.CheckKeyExpiry(g.keyID)
-	if err != nil {
-		return apierror.InvalidAccessKeyID.Errorf("%v", err)
 	}
 	return nil
 }

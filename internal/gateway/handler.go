@@ -176,9 +176,8 @@ func (c *call) admitRequest() error {
 	}
 	keyID := c.authorization.AccessKey
 	c.grants = keyGrants{router: c.Router, keyID: keyID}
-	rootKeyID := protocol.GetRootKeyID(keyID)
-	c.ticket = admissionTicket{loadLimits: c.limits, request: c.request, keyID: rootKeyID}
-	if !connlimit.Authenticate(c.ctx, rootKeyID) {
+	c.ticket = admissionTicket{loadLimits: c.limits, request: c.request, keyID: keyID}
+	if !connlimit.Authenticate(c.ctx, keyID) {
 		return apierror.SlowDown.Errorf("the gateway has reached its limit of authenticated connections")
 	}
 	// Server.CloseConnections may have run between the check of the key and its record in the connection.
@@ -201,7 +200,7 @@ func (c *call) serve() error {
 		c.response.prepareClose()
 		return err
 	}
-	c.ctx = admission.WithKeyID(c.ctx, c.ticket.keyID)
+	c.ctx = admission.WithKeyID(c.ctx, c.authorization.AccessKey)
 	c.ctx = protocol.WithCaller(c.ctx, c.newCaller())
 	var unansweredWrites *routing.UnansweredWrites
 	c.ctx, unansweredWrites = routing.WithProposalDeadlines(c.ctx)

@@ -100,9 +100,6 @@ var interfaceNames = map[protocol.Interface]string{
 // setCaller accepts a nil caller.
 func setCaller(record *auditlog.Record, caller *protocol.Caller) {
 	record.AccessKey = caller.GetKeyId()
-	if protocol.IsDerivedKeyID(record.AccessKey) {
-		record.ParentAccessKey = protocol.GetRootKeyID(record.AccessKey)
-	}
 	record.ClientAddress = caller.GetAddress()
 	record.Interface = interfaceNames[caller.GetInterface()]
 }

@@ -290,7 +290,6 @@ func (n *Node) connect() (err error) {
 		MaxConnections: shares.clientCount, MaxHandshakes: shares.handshakeCount,
 		ClusterID: n.config.ClusterID, TLS: n.tlsConfig, GetSecrets: n.getSecrets, IsAdmin: n.router.IsAdmin,
 		Logger: logger, TicketSecrets: n.config.NodeSecrets, GetGenesisID: n.router.GetGenesisID,
-		AdmitDerivedKey: n.admitDerivedKey,
 	})
 	registerRPCMetrics(n.registry, n.server)
 	n.onClose(n.server.Close)
@@ -310,17 +309,7 @@ func (n *Node) getSecrets(ctx context.Context, keyID string) ([]string, error) {
 	if keyID == protocol.NodeKeyID {
 		return n.config.NodeSecrets, nil
 	}
-	secrets, err := n.router.GetSecrets(ctx, keyID)
-	// admitDerivedKey must not block, and a storage server polls no clocks in the background.
-	if (err == nil) && protocol.IsDerivedKeyID(keyID) && !n.clock.HasClusterTime() {
-		n.agent.RefreshExpiredClock()
-	}
-	return secrets, err
-}
-
-func (n *Node) admitDerivedKey(keyID string) (remainingLifetime time.Duration, _ error) {
-	err := n.router.CheckDerivedKey(keyID, n.clock.HasClusterTime())
-	return protocol.GetKeyExpiry(keyID).Sub(n.clock.ReadTime()), err
+	return n.router.GetSecrets(ctx, keyID)
 }
 
 // serveRPC starts the native listener. The role must have registered its handlers.

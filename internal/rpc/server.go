@@ -40,8 +40,6 @@ type ServerOptions struct {
 	// GetSecrets returns the valid secrets of a key. No secrets or an UNAUTHENTICATED
 	// error refuses the client; any other error tells it to try again.
 	GetSecrets func(ctx context.Context, keyID string) ([]string, error)
-	// AdmitDerivedKey decides on a derived key whose secret the client has proved. It must not block. Nil admits none.
-	AdmitDerivedKey func(keyID string) (remainingLifetime time.Duration, _ error)
 	// IsAdmin decides AccessAdmin for each call of a key other than protocol.NodeKeyID. It must not block. Nil admits
 	// none.
 	IsAdmin func(keyID string) bool
@@ -207,17 +205,16 @@ func (s *Server) admitConnection(c *serverConnection) error {
 	if c.tunnel.target != "" {
 		descriptorCount++
 	}
-	rootKeyID := protocol.GetRootKeyID(c.keyID)
-	reservation, isAcquired := budget.TryAcquire(rootKeyID, descriptorCount)
+	reservation, isAcquired := budget.TryAcquire(c.keyID, descriptorCount)
 	if !isAcquired {
 		return protocol.Errorf(protocol.Code_OVERLOADED,
 			"the server has reached its limit of %d connections; see its descriptor limit (ulimit -n)",
 			budget.GetLimit())
 	}
 	c.reservation = reservation
-	c.usage = cmp.Or(s.usageByKey[rootKeyID], new(keyUsage))
+	c.usage = cmp.Or(s.usageByKey[c.keyID], new(keyUsage))
 	c.usage.connectionCount++
-	s.usageByKey[rootKeyID] = c.usage
+	s.usageByKey[c.keyID] = c.usage
 	return nil
 }
 
@@ -232,14 +229,14 @@ func (s *Server) removeConnection(c *serverConnection) {
 	c.reservation.Release()
 	c.usage.connectionCount--
 	if c.usage.connectionCount == 0 {
-		delete(s.usageByKey, protocol.GetRootKeyID(c.keyID))
+		delete(s.usageByKey, c.keyID)
 	}
 }
 
-// CloseConnections closes the connections whose root key matches, including those that are being verified.
+// CloseConnections closes the connections whose key matches, including those that are being verified.
 func (s *Server) CloseConnections(match func(keyID string) bool) {
 	for c, keyID := range s.listConnections() {
-		if keyID != "" && match(protocol.GetRootKeyID(keyID)) {
+		if keyID != "" && match(keyID) {
 			c.close()
 		}
 	}

@@ -173,9 +173,6 @@ func (c *serverConnection) authenticateClient(ctx context.Context, stream io.Rea
 		c.embeddedMessage = hello.CallMessage
 	}
 	acceptance, err := verifyClient(ctx, stream, hello, c.getSecrets)
-	if err == nil {
-		err = c.admitDerivedKey()
-	}
 	request := tunnelRequest{target: hello.TunnelTarget, origin: hello.TunnelOrigin}
 	if (err != nil) || (request == tunnelRequest{}) {
 		return acceptance, err

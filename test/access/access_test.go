@@ -119,7 +119,10 @@ func (f *fixture) requireCode(expected protocol.Code, err error) {
 	require.NotContains(f, err.Error(), f.user.Secret)
 }
 
-func (f *fixture) newHTTPTransport() (_ *http.Transport, scheme string) {
+// newHTTPGetter returns a function that sends GET requests over persistent connections, and returns their status.
+func (f *fixture) newHTTPGetter(
+	authenticate func(*http.Request, rpc.Credential),
+) func(target string, credential rpc.Credential) int {
 	transport := &http.Transport{
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
 			return f.clientConfig.Dial(ctx, address)
@@ -127,18 +130,10 @@ func (f *fixture) newHTTPTransport() (_ *http.Transport, scheme string) {
 		TLSClientConfig: f.tlsConfig,
 	}
 	f.Cleanup(transport.CloseIdleConnections)
-	scheme = "http://"
+	scheme := "http://"
 	if f.tlsConfig != nil {
 		scheme = "https://"
 	}
-	return transport, scheme
-}
-
-// newHTTPGetter returns a function that sends GET requests over persistent connections, and returns their status.
-func (f *fixture) newHTTPGetter(
-	authenticate func(*http.Request, rpc.Credential),
-) func(target string, credential rpc.Credential) int {
-	transport, scheme := f.newHTTPTransport()
 	return func(target string, credential rpc.Credential) int {
 		request, err := http.NewRequest(http.MethodGet, scheme+target, nil)
 		require.NoError(f, err)

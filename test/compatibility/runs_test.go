@@ -19,12 +19,11 @@ const (
 	runObjectCount = runFileCount + 1
 )
 
-// runBucket holds what v0.5.0 has added to the formats: packs, a re-coding rule and a derived key.
+// runBucket holds what v0.5.0 has added to the formats: packs and a re-coding rule.
 // Its run "kept" is current, and its run "removed" is retained.
 type runBucket struct {
-	Name                 string
-	AccessKey, SecretKey string
-	Usage                client.Usage
+	Name  string
+	Usage client.Usage
 }
 
 // createRunDirectory returns a directory of inline and packed files.
@@ -53,19 +52,13 @@ func writeRunBucket(t *testing.T, store *client.Client, name string) *runBucket 
 	usage, err := store.GetUsage(ctx, name, "")
 	require.NoError(t, err)
 	require.EqualValues(t, runObjectCount, usage.RetainedCount)
-	key, err := store.DeriveKey(ctx, "job", client.DeriveKeyOptions{Lifetime: 24 * time.Hour})
-	require.NoError(t, err)
-	return &runBucket{Name: name, AccessKey: key.AccessKey, SecretKey: key.SecretKey, Usage: usage}
+	return &runBucket{Name: name, Usage: usage}
 }
 
 // verifyRunBucket restores the removed run, and compares both with their source.
 func verifyRunBucket(t *testing.T, cluster *simcluster.Cluster, expected *runBucket) {
 	ctx := t.Context()
-	jobConfig := cluster.NewClientConfig("reader")
-	jobConfig.AccessKey, jobConfig.SecretKey = expected.AccessKey, expected.SecretKey
-	store, err := client.New(jobConfig)
-	require.NoError(t, err)
-	defer store.Close()
+	store := cluster.NewClient("reader")
 	info, err := store.GetBucket(ctx, expected.Name)
 	require.NoError(t, err)
 	require.NotNil(t, info.Recoding)

@@ -165,9 +165,6 @@ func runSimulation(t *testing.T, seed uint64) {
 	if (options.Duration >= time.Minute) && (len(report.Violations) == 0) {
 		require.Positive(t, report.Counts[workload.PackedRunEvent])
 	}
-	if (options.Duration >= 5*time.Minute) && (len(report.Violations) == 0) {
-		require.Positive(t, report.Counts[workload.ExpiredKeyEvent])
-	}
 }
 
 // simulateFaults uses the default timers if lease is 0.

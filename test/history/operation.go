@@ -104,8 +104,6 @@ const (
 	Runs Promise = "runs"
 	// ReadAudit means that each read of an audited bucket has a record, unless a crash followed within its sync.
 	ReadAudit Promise = "read-audit"
-	// Access means that a derived key has exactly its grants, and none after its expiry.
-	Access Promise = "access"
 	// ClockTolerance means that the wrong clock of one server makes no valid write fail.
 	ClockTolerance Promise = "clock-tolerance"
 	// Contract covers undocumented errors and crashes.

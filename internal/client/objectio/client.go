@@ -61,7 +61,6 @@ type Client struct {
 	memberSlots sync.Map
 	signer      awssign.Credential
 	accessKey   string
-	config      Config
 }
 
 // Option adjusts a Client.
@@ -118,7 +117,6 @@ func New(config Config, options ...Option) (*Client, error) {
 	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	c.wallClock = c.router.ReadTime
 	c.accessKey = config.AccessKey
-	c.config = config
 	c.signer = awssign.Credential{
 		AccessKey: config.AccessKey, SecretKey: config.SecretKey, Region: awssign.DefaultRegion,
 	}

@@ -33,8 +33,8 @@ type PresignOptions struct {
 }
 
 // Presign returns a URL with which anybody may send one kind of request for the key to an S3 gateway, until it expires
-// or the client's access key expires or is revoked. The URL names the key, not a version, and the key need not exist
-// yet. The gateway checks the access key's grants at each use.
+// or the client's access key is revoked. The URL names the key, not a version, and the key need not exist yet.
+// The gateway checks the access key's grants at each use.
 func (c *Client) Presign(ctx context.Context, bucket, key string, options PresignOptions) (string, error) {
 	var signedURL string
 	err := c.RunWithKey(ctx, "presign", bucket, key, func(t Target) (err error) {

@@ -119,11 +119,6 @@ func ConvertKey(record *protocol.AccessKey) Key {
 // RevokeKey returns once the revocation is in the map. Each node closes the key's connections when it receives that
 // map; see WaitForRevocation. A caller that revokes its own key may lose its connection before the reply.
 func RevokeKey(ctx context.Context, router *routing.Router, id string) error {
-	if protocol.IsDerivedKeyID(id) {
-		return protocol.Errorf(protocol.Code_INVALID_ARGUMENT,
-			"a derived key cannot be revoked by itself; revoke %q, which ends every key derived from it",
-			protocol.GetRootKeyID(id))
-	}
 	_, err := changeMap(ctx, router, protocol.Method_REVOKE_KEY, &protocol.RevokeKeyRequest{Id: id})
 	return err
 }

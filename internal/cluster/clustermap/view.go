@@ -265,14 +265,8 @@ func (v *View) BucketByName(name string) *protocol.Bucket {
 // Buckets returns every bucket, deleted ones included.
 func (v *View) Buckets() []*protocol.Bucket { return v.buckets.records }
 
-// Key returns the access key with the given ID, even if it is revoked. For a derived key, see ResolveDerivedKey.
-func (v *View) Key(id string) *protocol.AccessKey {
-	if !protocol.IsDerivedKeyID(id) {
-		return v.keys.get(id)
-	}
-	key, _ := v.ResolveDerivedKey(id) // An invalid key is unknown.
-	return key
-}
+// Key returns the access key with the given ID, even if it is revoked.
+func (v *View) Key(id string) *protocol.AccessKey { return v.keys.get(id) }
 
 // MayHaveRevocationAfter reports whether a key that was valid at epoch may be revoked or dropped in v.
 func (v *View) MayHaveRevocationAfter(epoch uint64) bool {

@@ -251,15 +251,11 @@ func (r *Router) addSubscriber(includesAnnouncements bool) (changed <-chan struc
 	}
 }
 
-// Authorize checks a key's expiry and its grant in the cached map, without blocking. It prompts a refresh
+// Authorize checks a key's grant in the cached map, without blocking. It prompts a refresh
 // if the map lacks the key or the bucket.
 func (r *Router) Authorize(
 	keyID string, bucketID protocol.BucketID, permission clustermap.Permission, target clustermap.Target,
 ) (clustermap.Scope, error) {
-	err := r.CheckKeyExpiry(keyID)
-	if err != nil {
-		return clustermap.Scope{}, err
-	}
 	scope, err := r.View().Authorize(keyID, bucketID, permission, target)
 	if err != nil && protocol.GetCode(err) == protocol.Code_STALE_MAP {
 		r.PromptRefresh()
@@ -282,15 +278,10 @@ func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error)
 	if unformedError != nil {
 		return nil, unformedError
 	}
-	_, err := protocol.ParseDerivations(keyID)
-	if err != nil {
-		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "%v", err)
-	}
-	rootID := protocol.GetRootKeyID(keyID)
 	view := r.View()
-	if view == nil || view.Key(rootID) == nil {
+	if view == nil || view.Key(keyID) == nil {
 		isUnconfirmed, err := r.awaitRefresh(ctx, r.lazyRefresh)
-		if (err == nil) && isUnconfirmed && (r.View().Key(rootID) == nil) {
+		if (err == nil) && isUnconfirmed && (r.View().Key(keyID) == nil) {
 			// A later generation of the control group may have created the key.
 			err = errGenerationUnconfirmed
 		}
@@ -299,14 +290,14 @@ func (r *Router) GetSecrets(ctx context.Context, keyID string) ([]string, error)
 			return nil, cmp.Or(r.GetUnformedClusterError(), err)
 		}
 	}
-	key := r.View().Key(rootID)
+	key := r.View().Key(keyID)
 	switch {
 	case key == nil:
 		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "the access key is unknown")
 	case key.IsRevoked:
-		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "access key %q is revoked", rootID)
+		return nil, protocol.Errorf(protocol.Code_UNAUTHENTICATED, "access key %q is revoked", keyID)
 	default:
-		return []string{protocol.ComputeSecret(key.Secret, keyID)}, nil
+		return []string{key.Secret}, nil
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	timeLayout = "2006-01-02T15:04:05.000Z"
 )
 
-// Record describes one committed change, read or refusal. docs/reference/audit-log.md has its fields.
+// Record describes one committed change, read or refusal. docs/reference/audit-log.md defines the fields.
 type Record struct {
 	// GroupID, LogIndex and ChangeIndex, the position within the log entry, identify the change on every replica.
 	// A record that only one server writes has no LogIndex, and gets a sequence.
@@ -30,7 +30,6 @@ type Record struct {
 	Action          string            `json:"action"`
 	AccessKey       string            `json:"access_key,omitempty"`
 	AccessKeyName   string            `json:"access_key_name,omitempty"`
-	ParentAccessKey string            `json:"parent_access_key,omitempty"`
 	ClientAddress   string            `json:"client_address,omitempty"`
 	Interface       string            `json:"interface,omitempty"`
 	Bucket          string            `json:"bucket,omitempty"`

@@ -1,8 +1,11 @@
 package control
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
@@ -43,12 +46,34 @@ func validateAccessKey(key *protocol.AccessKey) error {
 		)
 	}
 	for _, grant := range key.Grants {
-		err := clustermap.ValidateGrant(grant)
+		err := validateGrant(grant)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func validateGrant(grant *protocol.Grant) error {
+	prefixGrant := grant.PrefixGrant
+	prefix := prefixGrant.GetPrefix()
+	coversBucket := grant.CanRead || grant.CanWrite
+	var problem string
+	switch {
+	case coversBucket && (prefixGrant != nil):
+		problem = "has both prefix_grant and a permission on the whole bucket"
+	case !coversBucket && !prefixGrant.GetCanRead() && !prefixGrant.GetCanWrite() && !prefixGrant.GetCanCreate():
+		problem = "allows neither read nor write nor create"
+	case (len(prefix) > protocol.MaxKeyBytes) || !utf8.ValidString(prefix):
+		problem = fmt.Sprintf("has the prefix %.80q, expected at most %d bytes of UTF-8", prefix, protocol.MaxKeyBytes)
+	case strings.Contains(strings.TrimSuffix(prefix, "*"), "*"):
+		problem = fmt.Sprintf("has the prefix %.80q, but * is allowed only at the end", prefix)
+	case grant.Bucket == clustermap.AllBuckets:
+		return nil
+	default:
+		return protocol.ValidateBucketName(grant.Bucket)
+	}
+	return protocol.Errorf(protocol.Code_INVALID_ARGUMENT, "the grant on bucket %.80q %s", grant.Bucket, problem)
 }
 
 func (d *draft) findKey(id string) *protocol.AccessKey {

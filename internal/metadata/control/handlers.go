@@ -122,9 +122,6 @@ func (s *Service) handleSetMaintenance(
 // authorizeChange requires the least that any change needs: an administrator key, or a write grant on every bucket.
 func (s *Service) authorizeChange(keyID string) error {
 	view, _, err := s.getLeaderView()
-	if err == nil {
-		err = protocol.CheckKeyExpiry(keyID, s.options.WallClock)
-	}
 	if err != nil {
 		return err
 	}

@@ -28,10 +28,7 @@ type session struct {
 }
 
 func (w *Workload) newSession(name string) (*session, error) {
-	return w.openSession(name, w.options.NewClientConfig(name))
-}
-
-func (w *Workload) openSession(name string, clientConfig client.Config) (*session, error) {
+	clientConfig := w.options.NewClientConfig(name)
 	tlsConfig, err := config.Client(clientConfig).NewTLSConfig()
 	if err != nil {
 		return nil, err

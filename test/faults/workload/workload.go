@@ -106,7 +106,6 @@ func Start(options Options) (*Workload, error) {
 	w.startExpiryClients()
 	w.startRunClients()
 	w.startSparseRunClients()
-	w.startDerivedKeyClients()
 	for index := range options.WorkerCount {
 		w.goroutines.Go(func() { w.runWorker(rand.New(rand.NewPCG(options.Seed, uint64(index)+1))) })
 	}
