@@ -3,7 +3,7 @@
 // The queue of an overloaded server is usually in the network or in socket buffers, where the server cannot see it,
 // and a refusal would cost as many packets as an answer. So each client has a Limiter, which infers that queue
 // from the latency of its own requests and holds back new operations. The queues that a server can see serve access
-// keys round-robin. docs/internals/admission.md describes the design.
+// keys round-robin. docs/operations/overload.md describes the design.
 package admission
 
 import (

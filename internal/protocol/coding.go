@@ -42,9 +42,12 @@ func (s *Settings) GetMinStoredParityCount() uint32 {
 	return cmp.Or(s.GetStoredCodings().GetBounds().GetMinParityCount(), s.GetParityFragmentCount())
 }
 
+// HasUnknownCodings reports whether stripes may be outside Bounds. A v0.5.0 leader's count leaves MayOmitCodings set.
+func (c *StoredCodings) HasUnknownCodings() bool { return c.GetMayOmitCodings() && !c.GetIsCounted() }
+
 // GetGuaranteedParityCount returns the number of fragments that every stored stripe is known to be able to lose.
 func (s *Settings) GetGuaranteedParityCount() uint32 {
-	if s.GetStoredCodings().GetMayOmitCodings() {
+	if s.GetStoredCodings().HasUnknownCodings() {
 		return 1 // No valid coding has fewer.
 	}
 	return s.GetMinStoredParityCount()

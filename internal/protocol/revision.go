@@ -16,11 +16,13 @@ const (
 	Revision3
 	// Revision4 is the behaviour of v0.5.0.
 	Revision4
+	// Revision5 is the behaviour of v0.6.0.
+	Revision5
 
 	// MinRevision is that of the earliest release that runs beside this one.
 	MinRevision = Revision3
 	// LatestRevision is the highest revision that this binary supports.
-	LatestRevision = Revision4
+	LatestRevision = Revision5
 )
 
 // UpgradeAdvice ends the error that refuses a node before MinRevision.

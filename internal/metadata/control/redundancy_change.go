@@ -52,7 +52,7 @@ func (d *draft) startGracePeriod(previous *protocol.Settings, now time.Time) {
 	d.Settings.StoredCodings = &protocol.StoredCodings{
 		Bounds: bounds, GraceEndUnixMs: now.Add(gracePeriod).UnixMilli(),
 		HistoricMinParityCount: min(historicCount, bounds.MinParityCount),
-		MayOmitCodings:         previous.StoredCodings.GetMayOmitCodings(),
+		MayOmitCodings:         previous.StoredCodings.HasUnknownCodings(),
 	}
 }
 

@@ -24,7 +24,7 @@ func TestEachRuleOfASettingsChangeHasAFailingTest(t *testing.T) {
 			control, "TestRecoveryOfAShardRepeatsTheCheckOfTheRackRule"),
 		"lost-rack-limit": makeRule("metadata/control/recovery.go", "d.relabelStorageServers()", "",
 			cluster, "TestRecoveryThatLosesAHigherRackLimitChecksTheStripes"),
-		"lost-coding": makeRule("protocol/coding.go", "s.GetStoredCodings().GetMayOmitCodings()", "false",
+		"lost-coding": makeRule("protocol/coding.go", "s.GetStoredCodings().HasUnknownCodings()", "false",
 			cluster, "TestRecoveryThatLosesACodingChangeOverstatesNoTolerance"),
 		"joint-tolerance": makeRule("cluster/admin/survival.go", "len(outgoingVoterIDs) > 0", "false",
 			cluster, "TestJointConfigurationToleratesWhatTheOutgoingVotersDo"),
