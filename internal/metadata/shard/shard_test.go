@@ -277,9 +277,9 @@ func TestRemovedReplicaAnswersPending(t *testing.T) {
 
 func TestUnknownFormatVersionIsRefused(t *testing.T) {
 	r := newReplica(t)
-	r.shard.state.FormatVersion = 6
+	r.shard.state.FormatVersion = 7
 	r.applyTick(0)
-	require.ErrorContains(t, r.shard.Load(r.db), "format version is 6, expected 1 to 5")
+	require.ErrorContains(t, r.shard.Load(r.db), "format version is 7, expected 1 to 6")
 }
 
 func TestRevisionNeverDecreases(t *testing.T) {
@@ -294,14 +294,14 @@ func TestRevisionNeverDecreases(t *testing.T) {
 func TestUnknownCommandRevisionStopsTheReplica(t *testing.T) {
 	r := newReplica(t)
 	command := r.newPut("key")
-	r.revision = 5
+	r.revision = 6
 	entry := r.encodeCommand(command)
 	// A leader refuses to propose it, so only a newer release can put it in the log.
-	require.ErrorContains(t, ValidateCommand(command), "revision 5")
+	require.ErrorContains(t, ValidateCommand(command), "revision 6")
 	batch := r.db.NewIndexedBatch()
 	defer batch.Close()
 	_, err := r.shard.Apply(batch, 1000, entry)
-	require.ErrorContains(t, err, "revision 5")
+	require.ErrorContains(t, err, "revision 6")
 }
 
 // FuzzApply applies an arbitrary entry to a shard with an object and an open upload.
