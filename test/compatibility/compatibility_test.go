@@ -24,8 +24,8 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/testing/testutil"
 )
 
-// The released fixtures depend on these constants, on phase, on startCluster, on generateContent and on
-// createRunDirectory.
+// The released fixtures depend on these constants, on phase, on startCluster, on startSecondSite, on generateContent
+// and on createRunDirectory.
 const (
 	expectationsDirectory = "expectations"
 	expectationsPath      = "/phases.json"
@@ -146,9 +146,11 @@ func verifyFixture(t *testing.T, archive []byte) {
 		verifyPhase(t, cluster, expected)
 		objectCount += len(expected.Objects) + 1
 		if expected.Runs != nil {
-			verifyRunBucket(t, cluster, expected.Runs)
-			objectCount += 2 * runObjectCount
+			objectCount += verifyRunBucket(t, cluster, expected.Runs)
 		}
+	}
+	if phases[0].Runs != nil {
+		verifyMirror(t, cluster, startSecondSite(t, fileSystems), phases[0].Runs.Name)
 	}
 
 	// The garbage of the unflushed phase is reclaimed, and nothing else.

@@ -24,9 +24,15 @@ func writeFixture(t *testing.T) []byte {
 		require.NoError(t, node.Start())
 		cluster.WaitUntilReady()
 	}
+	secondSite := startSecondSite(t, nil)
+	mirrorRuns(t, cluster, secondSite, phases[0].Runs.Name)
 	phases = append(phases, writePhase(t, cluster, "unflushed"))
 
 	fileSystems := map[string]*filesystem.Memory{expectationsDirectory: filesystem.NewMemory()}
+	for _, node := range secondSite.ListNodes("") {
+		node.PowerOff()
+		fileSystems[secondSitePrefix+node.Config.Name] = node.GetFileSystem()
+	}
 	for _, node := range cluster.ListNodes("") {
 		node.PowerOff()
 		fileSystems[node.Config.Name] = node.GetFileSystem()
@@ -85,7 +91,7 @@ func writePhase(t *testing.T, cluster *simcluster.Cluster, name string) phase {
 	_, err = w.store.Put(ctx, w.Bucket, deletedKey, bytes.NewReader([]byte("refused")), options)
 	require.Error(t, err)
 
-	w.Runs = writeRunBucket(t, w.store, name+"-runs")
+	w.Runs = writeRunBucket(t, cluster, name+"-runs")
 	w.recordObject(w.WriteOnceBucket, "final")
 	for entry, err := range w.store.List(ctx, w.Bucket, client.ListOptions{}) {
 		require.NoError(t, err)

@@ -18,7 +18,7 @@ import (
 )
 
 func TestUpgradeReplaysCompletionOfCreateGrantOnEitherGateway(t *testing.T) {
-	d := newDeploymentOf(t, buildRelease(t, previousCommit))
+	d := newDeploymentOf(t, buildRelease(t, minRevisionCommit))
 	newGateway := d.addServer(config.RoleGateway, 1)
 	oldGateway := d.addServer(config.RoleGateway, 2)
 	d.runInit()

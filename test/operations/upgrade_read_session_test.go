@@ -19,7 +19,7 @@ import (
 
 // The read sessions of the previous release survive the upgrade.
 func TestUpgradeRefusesRetriedGetOfOverwrittenKey(t *testing.T) {
-	d := newDeploymentOf(t, buildRelease(t, previousCommit))
+	d := newDeploymentOf(t, buildRelease(t, minRevisionCommit))
 	gatewayName := d.addServer(config.RoleGateway, 1)
 	d.runInit()
 	d.startNodes(d.listNames("")...)

@@ -22,8 +22,10 @@ import (
 
 const (
 	repositoryDirectory = "../.."
-	// previousCommit is v0.4.0.
-	previousCommit = "6262b19b9f068921535016f87b6cff62b0ad0307"
+	// previousCommit is v0.5.0.
+	previousCommit = "838234b57c687f1e37cc07314ec71d130de389bf"
+	// minRevisionCommit is v0.4.0, the earliest release that runs beside this one.
+	minRevisionCommit = "6262b19b9f068921535016f87b6cff62b0ad0307"
 	// unsupportedCommit is v0.3.0, whose data this release opens, and whose processes it refuses.
 	unsupportedCommit = "c4ae0f4b86cb677764d7e66c504acd216e4ddbd4"
 	// callsPerStep is the least load that each combination of releases receives.
@@ -35,8 +37,15 @@ const (
 var alarmingLogLine = regexp.MustCompile(`(?im)^.*(level=ERROR|quarantin|diverge|panic).*$`)
 
 // TestRollingUpgrade follows docs/operations/upgrade.md, from the previous release to the working tree.
-func TestRollingUpgrade(t *testing.T) {
-	releasedSource := extractReleasedSource(t, previousCommit)
+func TestRollingUpgrade(t *testing.T) { runRollingUpgrade(t, previousCommit, protocol.Revision4) }
+
+func TestRollingUpgradeFromMinRevision(t *testing.T) {
+	runRollingUpgrade(t, minRevisionCommit, protocol.MinRevision)
+}
+
+func runRollingUpgrade(t *testing.T, releasedCommit string, releasedRevision uint32) {
+	hasPlaintextLayout := releasedRevision < protocol.Revision4
+	releasedSource := extractReleasedSource(t, releasedCommit)
 	releasedExecutable := testcluster.BuildProgram(t, releasedSource, "./cmd/cpstore")
 	d := newDeploymentOf(t, releasedExecutable)
 	d.addServer(config.RoleGateway, 1)
@@ -63,11 +72,13 @@ func TestRollingUpgrade(t *testing.T) {
 	checkStep()
 
 	for _, name := range d.listNames(config.RoleMetadata) {
-		require.Equal(t, protocol.MinRevision, d.getRevision(), "%s still runs the released binary", name)
+		require.Equal(t, releasedRevision, d.getRevision(), "%s still runs the released binary", name)
 		t.Log("upgrade", name)
 		// Meanwhile the upgraded servers must renew their generation leases at the released storage servers.
 		downtime := d.fetchView().GetGenerationLease() + time.Second
-		require.NotZero(t, d.run("settings", "--object-layout", "2").ExitCode)
+		if hasPlaintextLayout {
+			require.NotZero(t, d.run("settings", "--object-layout", "2").ExitCode)
+		}
 		d.processes[name].Stop()
 		time.Sleep(downtime)
 		load.waitForCalls(callsPerStep)
@@ -82,7 +93,9 @@ func TestRollingUpgrade(t *testing.T) {
 		checkStep()
 	}
 	for _, name := range d.listNames(config.RoleGateway) {
-		require.Contains(t, d.run("settings", "--object-layout", "2").Stderr, "needs v0.5.0 on every node")
+		if hasPlaintextLayout {
+			require.Contains(t, d.run("settings", "--object-layout", "2").Stderr, "needs v0.5.0 on every node")
+		}
 		t.Log("upgrade", name)
 		s3Client.removeGateway(d.getServer(name).Address)
 		d.restartNode(name)
@@ -109,7 +122,9 @@ func TestRollingUpgrade(t *testing.T) {
 		assert.Empty(t, alarmingLogLine.FindAllString(d.readLog(name), 10), "log of %s", name)
 	}
 	t.Log(load.callCount.Load(), "checked calls")
-	d.raiseObjectLayout(releasedExecutable)
+	if hasPlaintextLayout {
+		d.raiseObjectLayout(releasedExecutable)
+	}
 }
 
 // raiseObjectLayout is the last step of an upgrade. It checks what the released command can and cannot do afterwards.
