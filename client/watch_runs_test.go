@@ -428,7 +428,7 @@ func TestWatchOfRunsReportsRunsFromBeforeTheUpgrade(t *testing.T) {
 		require.NoError(t, f.deleteKey("pruned/a"))
 		f.publishSmallRun("granted")
 		f.putManifest("copy/manifest.json", false, formatFileEntry("absent", f.putData("source", nil), ""))
-		// v0.2.0 wrote mutable manifests.
+		// A copy is mutable, and all its versions may be the listed ones by chance.
 		entries := f.putFilesWithListedVersions("mutable/")
 		f.putManifest("mutable/manifest.json", false, entries...)
 		restrictedStore := f.newClientWithGrants("watcher",
@@ -436,7 +436,7 @@ func TestWatchOfRunsReportsRunsFromBeforeTheUpgrade(t *testing.T) {
 			admin.Grant{Bucket: bucket, Prefix: "granted/manifest.json", CanRead: true})
 		requireReports := func() {
 			options := client.WatchOptions{RunsOnly: true}
-			expected := []string{"granted/manifest.json", "mutable/manifest.json", "pruned/manifest.json"}
+			expected := []string{"granted/manifest.json", "pruned/manifest.json"}
 			require.ElementsMatch(t, expected, f.readKeys(f.startWatcher(options)))
 			watcher, err := restrictedStore.Watch(f.ctx, bucket, options)
 			require.NoError(t, err)
@@ -446,6 +446,9 @@ func TestWatchOfRunsReportsRunsFromBeforeTheUpgrade(t *testing.T) {
 		requireReports()
 		f.upgradeCluster()
 		requireReports()
+		f.putData("mutable/last", nil)
+		watcher := f.startWatcher(client.WatchOptions{RunsOnly: true, Prefix: "mutable/"})
+		require.Equal(t, []string{"mutable/manifest.json"}, f.readKeys(watcher))
 	})
 }
 
@@ -476,6 +479,9 @@ func TestWatchOfRunsWarnsOfAnImmutableManifestWithoutFiles(t *testing.T) {
 	runInConfiguredCluster(t, simcluster.UseMinRevision, func(t *testing.T, f *fixture) {
 		f.publishFiles(bucket, "emptied", newRunFiles("reads", "content"))
 		require.NoError(t, f.deleteKey("emptied/reads"))
+		// v0.2.0 published mutable manifests.
+		f.putManifest("mutable/manifest.json", false, formatFileEntry("absent", f.putData("source", nil), ""))
+		f.upgradeCluster()
 		f.putManifest("copy/manifest.json", false, formatFileEntry("absent", f.putData("source", nil), ""))
 		var output bytes.Buffer
 		f.store = f.newClient("watcher", client.WithLogger(slog.New(slog.NewTextHandler(&output, nil))))
@@ -483,6 +489,7 @@ func TestWatchOfRunsWarnsOfAnImmutableManifestWithoutFiles(t *testing.T) {
 		require.Empty(t, f.readKeys(watcher))
 		watcher.Close()
 		require.Equal(t, 1, strings.Count(output.String(), "emptied/manifest.json"), output.String())
+		require.Equal(t, 1, strings.Count(output.String(), "mutable/manifest.json"), output.String())
 		require.NotContains(t, output.String(), "copy/manifest.json")
 	})
 }

@@ -316,6 +316,7 @@ func (q *watchQuery) addEvent(machine *shard.Shard, key string, version uint64, 
 }
 
 // matchesContentType reports whether version is the current one of key, and has the requested content type.
+// A committed run needs none, since a change of its metadata may drop it.
 func (q *watchQuery) matchesContentType(machine *shard.Shard, key string, version uint64) (bool, error) {
 	current, err := machine.Lookup(q.server.host.DB(), &protocol.LookupRequest{BucketId: q.request.BucketId, Key: key})
 	if (err != nil) && (protocol.GetCode(err) != protocol.Code_NOT_FOUND) {
@@ -323,6 +324,9 @@ func (q *watchQuery) matchesContentType(machine *shard.Shard, key string, versio
 	}
 	if current.GetObject().GetVersion() != version {
 		return false, nil
+	}
+	if current.Object.GetIsRunCommit() {
+		return true, nil
 	}
 	// Only clients validate attributes, and one malformed object must not end every watch of its prefix.
 	var attributes protocol.Attributes

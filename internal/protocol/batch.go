@@ -74,8 +74,12 @@ func (c *Command) GetMember(index int) Member {
 		return Member{Key: operation.ResolveBatch.Keys[index], Operation: &Command_ResolveWrite{ResolveWrite: resolve}}
 	}
 	batch := c.GetRenewBatch()
-	renewal := &RenewVersion{Version: batch.Members[index].Version, MakesImmutable: batch.MakesImmutable}
-	return Member{Key: batch.Members[index].Key, Operation: &Command_RenewVersion{RenewVersion: renewal}}
+	member := batch.Members[index]
+	renewal := &RenewVersion{
+		Version: member.Version, MakesImmutable: batch.MakesImmutable, ContentChecksum: member.ContentChecksum,
+		ManifestWait: member.ManifestWait,
+	}
+	return Member{Key: member.Key, Operation: &Command_RenewVersion{RenewVersion: renewal}}
 }
 
 // NewMemberResult converts the result of a member's command.

@@ -338,11 +338,13 @@ func (x *RenewBatch) GetMembers() []*RenewMember {
 }
 
 type RenewMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Key             string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Version         uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	ContentChecksum []byte                 `protobuf:"bytes,3,opt,name=content_checksum,json=contentChecksum,proto3" json:"content_checksum,omitempty"`
+	ManifestWait    ManifestWait           `protobuf:"varint,4,opt,name=manifest_wait,json=manifestWait,proto3,enum=cpstore.ManifestWait" json:"manifest_wait,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RenewMember) Reset() {
@@ -387,6 +389,20 @@ func (x *RenewMember) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *RenewMember) GetContentChecksum() []byte {
+	if x != nil {
+		return x.ContentChecksum
+	}
+	return nil
+}
+
+func (x *RenewMember) GetManifestWait() ManifestWait {
+	if x != nil {
+		return x.ManifestWait
+	}
+	return ManifestWait_MANIFEST_WAIT_UNCHANGED
 }
 
 // FenceBatch is a FenceManifest for each member.
@@ -646,10 +662,12 @@ const file_batch_proto_rawDesc = "" +
 	"\n" +
 	"RenewBatch\x12'\n" +
 	"\x0fmakes_immutable\x18\x01 \x01(\bR\x0emakesImmutable\x12.\n" +
-	"\amembers\x18\x02 \x03(\v2\x14.cpstore.RenewMemberR\amembers\"9\n" +
+	"\amembers\x18\x02 \x03(\v2\x14.cpstore.RenewMemberR\amembers\"\xa0\x01\n" +
 	"\vRenewMember\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"<\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12)\n" +
+	"\x10content_checksum\x18\x03 \x01(\fR\x0fcontentChecksum\x12:\n" +
+	"\rmanifest_wait\x18\x04 \x01(\x0e2\x15.cpstore.ManifestWaitR\fmanifestWait\"<\n" +
 	"\n" +
 	"FenceBatch\x12.\n" +
 	"\amembers\x18\x01 \x03(\v2\x14.cpstore.FenceMemberR\amembers\"M\n" +
@@ -697,10 +715,11 @@ var file_batch_proto_goTypes = []any{
 	(*Object)(nil),        // 13: cpstore.Object
 	(*Span)(nil),          // 14: cpstore.Span
 	(*Part)(nil),          // 15: cpstore.Part
-	(*FenceManifest)(nil), // 16: cpstore.FenceManifest
-	(*Error)(nil),         // 17: cpstore.Error
-	(*Outcome)(nil),       // 18: cpstore.Outcome
-	(*FenceResult)(nil),   // 19: cpstore.FenceResult
+	(ManifestWait)(0),     // 16: cpstore.ManifestWait
+	(*FenceManifest)(nil), // 17: cpstore.FenceManifest
+	(*Error)(nil),         // 18: cpstore.Error
+	(*Outcome)(nil),       // 19: cpstore.Outcome
+	(*FenceResult)(nil),   // 20: cpstore.FenceResult
 }
 var file_batch_proto_depIdxs = []int32{
 	10, // 0: cpstore.CommitPack.write:type_name -> cpstore.Write
@@ -714,17 +733,18 @@ var file_batch_proto_depIdxs = []int32{
 	3,  // 8: cpstore.DeleteBatch.members:type_name -> cpstore.DeleteMember
 	12, // 9: cpstore.DeleteMember.condition:type_name -> cpstore.Condition
 	5,  // 10: cpstore.RenewBatch.members:type_name -> cpstore.RenewMember
-	7,  // 11: cpstore.FenceBatch.members:type_name -> cpstore.FenceMember
-	16, // 12: cpstore.FenceMember.fence:type_name -> cpstore.FenceManifest
-	10, // 13: cpstore.ResolveBatch.write:type_name -> cpstore.Write
-	17, // 14: cpstore.MemberResult.error:type_name -> cpstore.Error
-	18, // 15: cpstore.MemberResult.outcome:type_name -> cpstore.Outcome
-	19, // 16: cpstore.MemberResult.fence:type_name -> cpstore.FenceResult
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 11: cpstore.RenewMember.manifest_wait:type_name -> cpstore.ManifestWait
+	7,  // 12: cpstore.FenceBatch.members:type_name -> cpstore.FenceMember
+	17, // 13: cpstore.FenceMember.fence:type_name -> cpstore.FenceManifest
+	10, // 14: cpstore.ResolveBatch.write:type_name -> cpstore.Write
+	18, // 15: cpstore.MemberResult.error:type_name -> cpstore.Error
+	19, // 16: cpstore.MemberResult.outcome:type_name -> cpstore.Outcome
+	20, // 17: cpstore.MemberResult.fence:type_name -> cpstore.FenceResult
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_batch_proto_init() }

@@ -150,6 +150,12 @@ func (m *RenewMember) CloneVT() *RenewMember {
 	r := new(RenewMember)
 	r.Key = m.Key
 	r.Version = m.Version
+	r.ManifestWait = m.ManifestWait
+	if rhs := m.ContentChecksum; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ContentChecksum = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -439,6 +445,12 @@ func (this *RenewMember) EqualVT(that *RenewMember) bool {
 		return false
 	}
 	if this.Version != that.Version {
+		return false
+	}
+	if string(this.ContentChecksum) != string(that.ContentChecksum) {
+		return false
+	}
+	if this.ManifestWait != that.ManifestWait {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -921,6 +933,18 @@ func (m *RenewMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ManifestWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ManifestWait))
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.ContentChecksum) > 0 {
+		i -= len(m.ContentChecksum)
+		copy(dAtA[i:], m.ContentChecksum)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContentChecksum)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
 		i--
@@ -1298,6 +1322,13 @@ func (m *RenewMember) SizeVT() (n int) {
 	}
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
+	}
+	l = len(m.ContentChecksum)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ManifestWait != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ManifestWait))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2242,6 +2273,59 @@ func (m *RenewMember) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentChecksum", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentChecksum = append(m.ContentChecksum[:0], dAtA[iNdEx:postIndex]...)
+			if m.ContentChecksum == nil {
+				m.ContentChecksum = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManifestWait", wireType)
+			}
+			m.ManifestWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ManifestWait |= ManifestWait(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

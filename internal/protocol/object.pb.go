@@ -21,6 +21,58 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// ManifestWait changes Object.awaits_manifest.
+type ManifestWait int32
+
+const (
+	ManifestWait_MANIFEST_WAIT_UNCHANGED ManifestWait = 0
+	// Sets it if the version is mutable.
+	ManifestWait_MANIFEST_WAIT_BEGIN ManifestWait = 1
+	// Clears it and renews nothing, so that no removal of the committed run fails.
+	ManifestWait_MANIFEST_WAIT_END ManifestWait = 2
+)
+
+// Enum value maps for ManifestWait.
+var (
+	ManifestWait_name = map[int32]string{
+		0: "MANIFEST_WAIT_UNCHANGED",
+		1: "MANIFEST_WAIT_BEGIN",
+		2: "MANIFEST_WAIT_END",
+	}
+	ManifestWait_value = map[string]int32{
+		"MANIFEST_WAIT_UNCHANGED": 0,
+		"MANIFEST_WAIT_BEGIN":     1,
+		"MANIFEST_WAIT_END":       2,
+	}
+)
+
+func (x ManifestWait) Enum() *ManifestWait {
+	p := new(ManifestWait)
+	*p = x
+	return p
+}
+
+func (x ManifestWait) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ManifestWait) Descriptor() protoreflect.EnumDescriptor {
+	return file_object_proto_enumTypes[0].Descriptor()
+}
+
+func (ManifestWait) Type() protoreflect.EnumType {
+	return &file_object_proto_enumTypes[0]
+}
+
+func (x ManifestWait) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ManifestWait.Descriptor instead.
+func (ManifestWait) EnumDescriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{0}
+}
+
 type OutcomeKind int32
 
 const (
@@ -57,11 +109,11 @@ func (x OutcomeKind) String() string {
 }
 
 func (OutcomeKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_object_proto_enumTypes[0].Descriptor()
+	return file_object_proto_enumTypes[1].Descriptor()
 }
 
 func (OutcomeKind) Type() protoreflect.EnumType {
-	return &file_object_proto_enumTypes[0]
+	return &file_object_proto_enumTypes[1]
 }
 
 func (x OutcomeKind) Number() protoreflect.EnumNumber {
@@ -70,7 +122,7 @@ func (x OutcomeKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use OutcomeKind.Descriptor instead.
 func (OutcomeKind) EnumDescriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{0}
+	return file_object_proto_rawDescGZIP(), []int{1}
 }
 
 // Stripe describes k data fragments and m parity fragments of equal length,
@@ -287,12 +339,17 @@ type Object struct {
 	IsRunRemoval bool `protobuf:"varint,280,opt,name=is_run_removal,json=isRunRemoval,proto3" json:"is_run_removal,omitempty"`
 	// From Revision4: the Commit or Undelete that made this version current had if_intent_index. So it is a manifest
 	// whose files were all stored at that time. A key named like a manifest lacks the field only if its version became
-	// current before Revision4.
+	// current before Revision4. From Revision5, RenewVersion.marks_run_commit sets it too, and a Commit that replaces an
+	// immutable version keeps it.
 	IsRunCommit *bool `protobuf:"varint,281,opt,name=is_run_commit,json=isRunCommit,proto3,oneof" json:"is_run_commit,omitempty"`
 	// From Revision4, in the version that an Undelete has added: ResolveOriginVersion of the retained one.
 	OriginVersion uint64 `protobuf:"varint,282,opt,name=origin_version,json=originVersion,proto3" json:"origin_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// From Revision5, with part_count > 0: XXH3-128 of the content, if RenewVersion.content_checksum has recorded it.
+	ContentChecksum []byte `protobuf:"bytes,283,opt,name=content_checksum,json=contentChecksum,proto3" json:"content_checksum,omitempty"`
+	// From Revision5: the version was mutable until a renewal for a manifest that may not be committed yet.
+	AwaitsManifest bool `protobuf:"varint,284,opt,name=awaits_manifest,json=awaitsManifest,proto3" json:"awaits_manifest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -484,6 +541,20 @@ func (x *Object) GetOriginVersion() uint64 {
 		return x.OriginVersion
 	}
 	return 0
+}
+
+func (x *Object) GetContentChecksum() []byte {
+	if x != nil {
+		return x.ContentChecksum
+	}
+	return nil
+}
+
+func (x *Object) GetAwaitsManifest() bool {
+	if x != nil {
+		return x.AwaitsManifest
+	}
+	return false
 }
 
 type Attributes struct {
@@ -1263,7 +1334,7 @@ const file_object_proto_rawDesc = "" +
 	"\vReplacement\x12%\n" +
 	"\x0efragment_index\x18\x01 \x01(\rR\rfragmentIndex\x12\x1d\n" +
 	"\n" +
-	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\xc4\x06\n" +
+	"attempt_id\x18\x02 \x01(\fR\tattemptId\"\x9a\a\n" +
 	"\x06Object\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1a\n" +
@@ -1293,7 +1364,9 @@ const file_object_proto_rawDesc = "" +
 	"\x11committed_unix_ms\x18\x8e\x02 \x01(\x03R\x0fcommittedUnixMs\x12%\n" +
 	"\x0eis_run_removal\x18\x98\x02 \x01(\bR\fisRunRemoval\x12(\n" +
 	"\ris_run_commit\x18\x99\x02 \x01(\bH\x00R\visRunCommit\x88\x01\x01\x12&\n" +
-	"\x0eorigin_version\x18\x9a\x02 \x01(\x04R\roriginVersionB\x10\n" +
+	"\x0eorigin_version\x18\x9a\x02 \x01(\x04R\roriginVersion\x12*\n" +
+	"\x10content_checksum\x18\x9b\x02 \x01(\fR\x0fcontentChecksum\x12(\n" +
+	"\x0fawaits_manifest\x18\x9c\x02 \x01(\bR\x0eawaitsManifestB\x10\n" +
 	"\x0e_is_run_commit\"\xae\x02\n" +
 	"\n" +
 	"Attributes\x12J\n" +
@@ -1371,7 +1444,11 @@ const file_object_proto_rawDesc = "" +
 	"ownerKeyId\"C\n" +
 	"\fDirectorySet\x12\x1b\n" +
 	"\tmax_depth\x18\x01 \x01(\rR\bmaxDepth\x12\x16\n" +
-	"\x06hashes\x18\x02 \x03(\aR\x06hashes*\x86\x01\n" +
+	"\x06hashes\x18\x02 \x03(\aR\x06hashes*[\n" +
+	"\fManifestWait\x12\x1b\n" +
+	"\x17MANIFEST_WAIT_UNCHANGED\x10\x00\x12\x17\n" +
+	"\x13MANIFEST_WAIT_BEGIN\x10\x01\x12\x15\n" +
+	"\x11MANIFEST_WAIT_END\x10\x02*\x86\x01\n" +
 	"\vOutcomeKind\x12\x1b\n" +
 	"\x17OUTCOME_KIND_UNRECORDED\x10\x00\x12\x1a\n" +
 	"\x16OUTCOME_KIND_COMMITTED\x10\x01\x12\x18\n" +
@@ -1390,34 +1467,35 @@ func file_object_proto_rawDescGZIP() []byte {
 	return file_object_proto_rawDescData
 }
 
-var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_object_proto_goTypes = []any{
-	(OutcomeKind)(0),     // 0: cpstore.OutcomeKind
-	(*Stripe)(nil),       // 1: cpstore.Stripe
-	(*Replacement)(nil),  // 2: cpstore.Replacement
-	(*Object)(nil),       // 3: cpstore.Object
-	(*Attributes)(nil),   // 4: cpstore.Attributes
-	(*Tags)(nil),         // 5: cpstore.Tags
-	(*Condition)(nil),    // 6: cpstore.Condition
-	(*RemovalMark)(nil),  // 7: cpstore.RemovalMark
-	(*Write)(nil),        // 8: cpstore.Write
-	(*Outcome)(nil),      // 9: cpstore.Outcome
-	(*Part)(nil),         // 10: cpstore.Part
-	(*Upload)(nil),       // 11: cpstore.Upload
-	(*DirectorySet)(nil), // 12: cpstore.DirectorySet
-	nil,                  // 13: cpstore.Attributes.UserMetadataEntry
-	nil,                  // 14: cpstore.Attributes.SystemMetadataEntry
-	nil,                  // 15: cpstore.Tags.TagsEntry
+	(ManifestWait)(0),    // 0: cpstore.ManifestWait
+	(OutcomeKind)(0),     // 1: cpstore.OutcomeKind
+	(*Stripe)(nil),       // 2: cpstore.Stripe
+	(*Replacement)(nil),  // 3: cpstore.Replacement
+	(*Object)(nil),       // 4: cpstore.Object
+	(*Attributes)(nil),   // 5: cpstore.Attributes
+	(*Tags)(nil),         // 6: cpstore.Tags
+	(*Condition)(nil),    // 7: cpstore.Condition
+	(*RemovalMark)(nil),  // 8: cpstore.RemovalMark
+	(*Write)(nil),        // 9: cpstore.Write
+	(*Outcome)(nil),      // 10: cpstore.Outcome
+	(*Part)(nil),         // 11: cpstore.Part
+	(*Upload)(nil),       // 12: cpstore.Upload
+	(*DirectorySet)(nil), // 13: cpstore.DirectorySet
+	nil,                  // 14: cpstore.Attributes.UserMetadataEntry
+	nil,                  // 15: cpstore.Attributes.SystemMetadataEntry
+	nil,                  // 16: cpstore.Tags.TagsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	2,  // 0: cpstore.Stripe.replacements:type_name -> cpstore.Replacement
-	13, // 1: cpstore.Attributes.user_metadata:type_name -> cpstore.Attributes.UserMetadataEntry
-	14, // 2: cpstore.Attributes.system_metadata:type_name -> cpstore.Attributes.SystemMetadataEntry
-	15, // 3: cpstore.Tags.tags:type_name -> cpstore.Tags.TagsEntry
-	7,  // 4: cpstore.Condition.if_not_removed_since:type_name -> cpstore.RemovalMark
-	0,  // 5: cpstore.Outcome.kind:type_name -> cpstore.OutcomeKind
-	3,  // 6: cpstore.Outcome.required_content:type_name -> cpstore.Object
+	3,  // 0: cpstore.Stripe.replacements:type_name -> cpstore.Replacement
+	14, // 1: cpstore.Attributes.user_metadata:type_name -> cpstore.Attributes.UserMetadataEntry
+	15, // 2: cpstore.Attributes.system_metadata:type_name -> cpstore.Attributes.SystemMetadataEntry
+	16, // 3: cpstore.Tags.tags:type_name -> cpstore.Tags.TagsEntry
+	8,  // 4: cpstore.Condition.if_not_removed_since:type_name -> cpstore.RemovalMark
+	1,  // 5: cpstore.Outcome.kind:type_name -> cpstore.OutcomeKind
+	4,  // 6: cpstore.Outcome.required_content:type_name -> cpstore.Object
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1437,7 +1515,7 @@ func file_object_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,

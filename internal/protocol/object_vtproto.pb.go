@@ -107,6 +107,7 @@ func (m *Object) CloneVT() *Object {
 	r.CommittedUnixMs = m.CommittedUnixMs
 	r.IsRunRemoval = m.IsRunRemoval
 	r.OriginVersion = m.OriginVersion
+	r.AwaitsManifest = m.AwaitsManifest
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -135,6 +136,11 @@ func (m *Object) CloneVT() *Object {
 	if rhs := m.IsRunCommit; rhs != nil {
 		tmpVal := *rhs
 		r.IsRunCommit = &tmpVal
+	}
+	if rhs := m.ContentChecksum; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ContentChecksum = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -567,6 +573,12 @@ func (this *Object) EqualVT(that *Object) bool {
 		return false
 	}
 	if this.OriginVersion != that.OriginVersion {
+		return false
+	}
+	if string(this.ContentChecksum) != string(that.ContentChecksum) {
+		return false
+	}
+	if this.AwaitsManifest != that.AwaitsManifest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1083,6 +1095,27 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AwaitsManifest {
+		i--
+		if m.AwaitsManifest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xe0
+	}
+	if len(m.ContentChecksum) > 0 {
+		i -= len(m.ContentChecksum)
+		copy(dAtA[i:], m.ContentChecksum)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContentChecksum)))
+		i--
+		dAtA[i] = 0x11
+		i--
+		dAtA[i] = 0xda
 	}
 	if m.OriginVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginVersion))
@@ -2106,6 +2139,13 @@ func (m *Object) SizeVT() (n int) {
 	}
 	if m.OriginVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OriginVersion))
+	}
+	l = len(m.ContentChecksum)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AwaitsManifest {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3416,6 +3456,60 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 283:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentChecksum", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentChecksum = append(m.ContentChecksum[:0], dAtA[iNdEx:postIndex]...)
+			if m.ContentChecksum == nil {
+				m.ContentChecksum = []byte{}
+			}
+			iNdEx = postIndex
+		case 284:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsManifest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsManifest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -929,6 +929,11 @@ type RenewVersion struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Version        uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	MakesImmutable bool                   `protobuf:"varint,2,opt,name=makes_immutable,json=makesImmutable,proto3" json:"makes_immutable,omitempty"`
+	// The following fields are ignored below Revision5. This one, unless empty, sets Object.content_checksum.
+	ContentChecksum []byte `protobuf:"bytes,3,opt,name=content_checksum,json=contentChecksum,proto3" json:"content_checksum,omitempty"`
+	// The sender has found all files of this manifest stored, and renewed them. Sets Object.is_run_commit.
+	MarksRunCommit bool         `protobuf:"varint,4,opt,name=marks_run_commit,json=marksRunCommit,proto3" json:"marks_run_commit,omitempty"`
+	ManifestWait   ManifestWait `protobuf:"varint,5,opt,name=manifest_wait,json=manifestWait,proto3,enum=cpstore.ManifestWait" json:"manifest_wait,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -975,6 +980,27 @@ func (x *RenewVersion) GetMakesImmutable() bool {
 		return x.MakesImmutable
 	}
 	return false
+}
+
+func (x *RenewVersion) GetContentChecksum() []byte {
+	if x != nil {
+		return x.ContentChecksum
+	}
+	return nil
+}
+
+func (x *RenewVersion) GetMarksRunCommit() bool {
+	if x != nil {
+		return x.MarksRunCommit
+	}
+	return false
+}
+
+func (x *RenewVersion) GetManifestWait() ManifestWait {
+	if x != nil {
+		return x.ManifestWait
+	}
+	return ManifestWait_MANIFEST_WAIT_UNCHANGED
 }
 
 // RecordBackup records a ReportBackupRequest. It needs Revision2.
@@ -2725,6 +2751,9 @@ type LookupRequest struct {
 	DetectsTombstone bool `protobuf:"varint,130,opt,name=detects_tombstone,json=detectsTombstone,proto3" json:"detects_tombstone,omitempty"`
 	// Set by the renewal of a read lease. An absent version is then NOT_FOUND even in a sealed bucket.
 	IsRenewal bool `protobuf:"varint,290,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	// For a manifest key above a read grant: if it is absent, the reply is NOT_FOUND instead of PERMISSION_DENIED.
+	// v0.5.0 ignores it.
+	DetectsAbsentManifest bool `protobuf:"varint,291,opt,name=detects_absent_manifest,json=detectsAbsentManifest,proto3" json:"detects_absent_manifest,omitempty"`
 	// The client reads LookupResponse.spans. Otherwise it gets an error in place of a reply with that field.
 	AcceptsSpans bool `protobuf:"varint,15,opt,name=accepts_spans,json=acceptsSpans,proto3" json:"accepts_spans,omitempty"`
 	// The client asks followers for their terms, so the leader may answer at once, with a LeadershipClaim.
@@ -2866,6 +2895,13 @@ func (x *LookupRequest) GetDetectsTombstone() bool {
 func (x *LookupRequest) GetIsRenewal() bool {
 	if x != nil {
 		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *LookupRequest) GetDetectsAbsentManifest() bool {
+	if x != nil {
+		return x.DetectsAbsentManifest
 	}
 	return false
 }
@@ -3097,10 +3133,13 @@ const file_shard_proto_rawDesc = "" +
 	"\vdirectories\x18\x01 \x01(\v2\x15.cpstore.DirectorySetR\vdirectories\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12\x1b\n" +
 	"\tholder_id\x18\x03 \x01(\x06R\bholderId\x12(\n" +
-	"\x10claim_timeout_ms\x18\x04 \x01(\x04R\x0eclaimTimeoutMs\"Q\n" +
+	"\x10claim_timeout_ms\x18\x04 \x01(\x04R\x0eclaimTimeoutMs\"\xe2\x01\n" +
 	"\fRenewVersion\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
-	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\"n\n" +
+	"\x0fmakes_immutable\x18\x02 \x01(\bR\x0emakesImmutable\x12)\n" +
+	"\x10content_checksum\x18\x03 \x01(\fR\x0fcontentChecksum\x12(\n" +
+	"\x10marks_run_commit\x18\x04 \x01(\bR\x0emarksRunCommit\x12:\n" +
+	"\rmanifest_wait\x18\x05 \x01(\x0e2\x15.cpstore.ManifestWaitR\fmanifestWait\"n\n" +
 	"\fRecordBackup\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12!\n" +
 	"\fis_following\x18\x02 \x01(\bR\visFollowing\x12\"\n" +
@@ -3235,7 +3274,7 @@ const file_shard_proto_rawDesc = "" +
 	"\vAuditedDisk\x12\x17\n" +
 	"\adisk_id\x18\x01 \x01(\rR\x06diskId\x12\x1d\n" +
 	"\n" +
-	"open_count\x18\x02 \x01(\x04R\topenCount\"\xb8\x05\n" +
+	"open_count\x18\x02 \x01(\x04R\topenCount\"\xf1\x05\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\rR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -3254,7 +3293,8 @@ const file_shard_proto_rawDesc = "" +
 	"version_id\x18\x19 \x01(\x04R\tversionId\x12,\n" +
 	"\x11detects_tombstone\x18\x82\x01 \x01(\bR\x10detectsTombstone\x12\x1e\n" +
 	"\n" +
-	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewal\x12#\n" +
+	"is_renewal\x18\xa2\x02 \x01(\bR\tisRenewal\x127\n" +
+	"\x17detects_absent_manifest\x18\xa3\x02 \x01(\bR\x15detectsAbsentManifest\x12#\n" +
 	"\raccepts_spans\x18\x0f \x01(\bR\facceptsSpans\x12#\n" +
 	"\raccepts_claim\x18\x1e \x01(\bR\facceptsClaim\x12'\n" +
 	"\x06caller\x18P \x01(\v2\x0f.cpstore.CallerR\x06callerJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
@@ -3336,21 +3376,22 @@ var file_shard_proto_goTypes = []any{
 	(*ReplaceStripe)(nil),      // 46: cpstore.ReplaceStripe
 	(*MarkStripes)(nil),        // 47: cpstore.MarkStripes
 	(*DirectorySet)(nil),       // 48: cpstore.DirectorySet
-	(*Error)(nil),              // 49: cpstore.Error
-	(*Outcome)(nil),            // 50: cpstore.Outcome
-	(*FenceResult)(nil),        // 51: cpstore.FenceResult
-	(*MemberResult)(nil),       // 52: cpstore.MemberResult
-	(*Write)(nil),              // 53: cpstore.Write
-	(*Condition)(nil),          // 54: cpstore.Condition
-	(*Object)(nil),             // 55: cpstore.Object
-	(*Stripe)(nil),             // 56: cpstore.Stripe
-	(*Part)(nil),               // 57: cpstore.Part
-	(*Span)(nil),               // 58: cpstore.Span
-	(*Upload)(nil),             // 59: cpstore.Upload
-	(*GuardedLookup)(nil),      // 60: cpstore.GuardedLookup
-	(*LocatedSpan)(nil),        // 61: cpstore.LocatedSpan
-	(*LookupRoute)(nil),        // 62: cpstore.LookupRoute
-	(*LeadershipClaim)(nil),    // 63: cpstore.LeadershipClaim
+	(ManifestWait)(0),          // 49: cpstore.ManifestWait
+	(*Error)(nil),              // 50: cpstore.Error
+	(*Outcome)(nil),            // 51: cpstore.Outcome
+	(*FenceResult)(nil),        // 52: cpstore.FenceResult
+	(*MemberResult)(nil),       // 53: cpstore.MemberResult
+	(*Write)(nil),              // 54: cpstore.Write
+	(*Condition)(nil),          // 55: cpstore.Condition
+	(*Object)(nil),             // 56: cpstore.Object
+	(*Stripe)(nil),             // 57: cpstore.Stripe
+	(*Part)(nil),               // 58: cpstore.Part
+	(*Span)(nil),               // 59: cpstore.Span
+	(*Upload)(nil),             // 60: cpstore.Upload
+	(*GuardedLookup)(nil),      // 61: cpstore.GuardedLookup
+	(*LocatedSpan)(nil),        // 62: cpstore.LocatedSpan
+	(*LookupRoute)(nil),        // 63: cpstore.LookupRoute
+	(*LeadershipClaim)(nil),    // 64: cpstore.LeadershipClaim
 }
 var file_shard_proto_depIdxs = []int32{
 	4,  // 0: cpstore.Command.bucket_stamp:type_name -> cpstore.BucketStamp
@@ -3396,41 +3437,42 @@ var file_shard_proto_depIdxs = []int32{
 	46, // 40: cpstore.Command.replace_stripe:type_name -> cpstore.ReplaceStripe
 	47, // 41: cpstore.Command.mark_stripes:type_name -> cpstore.MarkStripes
 	48, // 42: cpstore.OpenIntent.directories:type_name -> cpstore.DirectorySet
-	49, // 43: cpstore.CommandResult.error:type_name -> cpstore.Error
-	50, // 44: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
-	30, // 45: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
-	51, // 46: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
-	52, // 47: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
-	53, // 48: cpstore.Commit.write:type_name -> cpstore.Write
-	54, // 49: cpstore.Commit.condition:type_name -> cpstore.Condition
-	55, // 50: cpstore.Commit.object:type_name -> cpstore.Object
-	56, // 51: cpstore.Commit.stripe:type_name -> cpstore.Stripe
-	57, // 52: cpstore.Commit.parts:type_name -> cpstore.Part
-	7,  // 53: cpstore.Commit.comparison:type_name -> cpstore.Comparison
-	58, // 54: cpstore.Commit.span:type_name -> cpstore.Span
-	53, // 55: cpstore.Delete.write:type_name -> cpstore.Write
-	54, // 56: cpstore.Delete.condition:type_name -> cpstore.Condition
-	53, // 57: cpstore.ResolveWrite.write:type_name -> cpstore.Write
-	59, // 58: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
-	56, // 59: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
-	58, // 60: cpstore.AttachAttempt.span:type_name -> cpstore.Span
-	57, // 61: cpstore.FinishPart.part:type_name -> cpstore.Part
-	53, // 62: cpstore.SetTags.write:type_name -> cpstore.Write
-	56, // 63: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
-	28, // 64: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
-	60, // 65: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
-	32, // 66: cpstore.LookupRequest.caller:type_name -> cpstore.Caller
-	55, // 67: cpstore.LookupResponse.object:type_name -> cpstore.Object
-	56, // 68: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
-	61, // 69: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
-	57, // 70: cpstore.LookupResponse.parts:type_name -> cpstore.Part
-	62, // 71: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
-	63, // 72: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	49, // 43: cpstore.RenewVersion.manifest_wait:type_name -> cpstore.ManifestWait
+	50, // 44: cpstore.CommandResult.error:type_name -> cpstore.Error
+	51, // 45: cpstore.CommandResult.outcome:type_name -> cpstore.Outcome
+	30, // 46: cpstore.CommandResult.lookup:type_name -> cpstore.LookupResponse
+	52, // 47: cpstore.CommandResult.fence:type_name -> cpstore.FenceResult
+	53, // 48: cpstore.CommandResult.member_results:type_name -> cpstore.MemberResult
+	54, // 49: cpstore.Commit.write:type_name -> cpstore.Write
+	55, // 50: cpstore.Commit.condition:type_name -> cpstore.Condition
+	56, // 51: cpstore.Commit.object:type_name -> cpstore.Object
+	57, // 52: cpstore.Commit.stripe:type_name -> cpstore.Stripe
+	58, // 53: cpstore.Commit.parts:type_name -> cpstore.Part
+	7,  // 54: cpstore.Commit.comparison:type_name -> cpstore.Comparison
+	59, // 55: cpstore.Commit.span:type_name -> cpstore.Span
+	54, // 56: cpstore.Delete.write:type_name -> cpstore.Write
+	55, // 57: cpstore.Delete.condition:type_name -> cpstore.Condition
+	54, // 58: cpstore.ResolveWrite.write:type_name -> cpstore.Write
+	60, // 59: cpstore.CreateUpload.upload:type_name -> cpstore.Upload
+	57, // 60: cpstore.AttachAttempt.stripe:type_name -> cpstore.Stripe
+	59, // 61: cpstore.AttachAttempt.span:type_name -> cpstore.Span
+	58, // 62: cpstore.FinishPart.part:type_name -> cpstore.Part
+	54, // 63: cpstore.SetTags.write:type_name -> cpstore.Write
+	57, // 64: cpstore.ReplaceFragments.expected:type_name -> cpstore.Stripe
+	28, // 65: cpstore.RecordAudits.audited_disks:type_name -> cpstore.AuditedDisk
+	61, // 66: cpstore.LookupRequest.guard:type_name -> cpstore.GuardedLookup
+	32, // 67: cpstore.LookupRequest.caller:type_name -> cpstore.Caller
+	56, // 68: cpstore.LookupResponse.object:type_name -> cpstore.Object
+	57, // 69: cpstore.LookupResponse.stripes:type_name -> cpstore.Stripe
+	62, // 70: cpstore.LookupResponse.spans:type_name -> cpstore.LocatedSpan
+	58, // 71: cpstore.LookupResponse.parts:type_name -> cpstore.Part
+	63, // 72: cpstore.LookupResponse.route:type_name -> cpstore.LookupRoute
+	64, // 73: cpstore.LookupResponse.leadership_claim:type_name -> cpstore.LeadershipClaim
+	74, // [74:74] is the sub-list for method output_type
+	74, // [74:74] is the sub-list for method input_type
+	74, // [74:74] is the sub-list for extension type_name
+	74, // [74:74] is the sub-list for extension extendee
+	0,  // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_shard_proto_init() }

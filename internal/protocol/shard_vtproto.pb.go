@@ -426,6 +426,13 @@ func (m *RenewVersion) CloneVT() *RenewVersion {
 	r := new(RenewVersion)
 	r.Version = m.Version
 	r.MakesImmutable = m.MakesImmutable
+	r.MarksRunCommit = m.MarksRunCommit
+	r.ManifestWait = m.ManifestWait
+	if rhs := m.ContentChecksum; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ContentChecksum = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1076,6 +1083,7 @@ func (m *LookupRequest) CloneVT() *LookupRequest {
 	r.VersionId = m.VersionId
 	r.DetectsTombstone = m.DetectsTombstone
 	r.IsRenewal = m.IsRenewal
+	r.DetectsAbsentManifest = m.DetectsAbsentManifest
 	r.AcceptsSpans = m.AcceptsSpans
 	r.AcceptsClaim = m.AcceptsClaim
 	r.Caller = m.Caller.CloneVT()
@@ -2210,6 +2218,15 @@ func (this *RenewVersion) EqualVT(that *RenewVersion) bool {
 	if this.MakesImmutable != that.MakesImmutable {
 		return false
 	}
+	if string(this.ContentChecksum) != string(that.ContentChecksum) {
+		return false
+	}
+	if this.MarksRunCommit != that.MarksRunCommit {
+		return false
+	}
+	if this.ManifestWait != that.ManifestWait {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3063,6 +3080,9 @@ func (this *LookupRequest) EqualVT(that *LookupRequest) bool {
 		return false
 	}
 	if this.IsRenewal != that.IsRenewal {
+		return false
+	}
+	if this.DetectsAbsentManifest != that.DetectsAbsentManifest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4239,6 +4259,28 @@ func (m *RenewVersion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ManifestWait != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ManifestWait))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.MarksRunCommit {
+		i--
+		if m.MarksRunCommit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if len(m.ContentChecksum) > 0 {
+		i -= len(m.ContentChecksum)
+		copy(dAtA[i:], m.ContentChecksum)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ContentChecksum)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if m.MakesImmutable {
 		i--
@@ -5951,6 +5993,18 @@ func (m *LookupRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DetectsAbsentManifest {
+		i--
+		if m.DetectsAbsentManifest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x12
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IsRenewal {
 		i--
 		if m.IsRenewal {
@@ -6809,6 +6863,16 @@ func (m *RenewVersion) SizeVT() (n int) {
 	if m.MakesImmutable {
 		n += 2
 	}
+	l = len(m.ContentChecksum)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MarksRunCommit {
+		n += 2
+	}
+	if m.ManifestWait != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ManifestWait))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7481,6 +7545,9 @@ func (m *LookupRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsRenewal {
+		n += 3
+	}
+	if m.DetectsAbsentManifest {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -9784,6 +9851,79 @@ func (m *RenewVersion) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MakesImmutable = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContentChecksum", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ContentChecksum = append(m.ContentChecksum[:0], dAtA[iNdEx:postIndex]...)
+			if m.ContentChecksum == nil {
+				m.ContentChecksum = []byte{}
+			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksRunCommit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksRunCommit = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ManifestWait", wireType)
+			}
+			m.ManifestWait = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ManifestWait |= ManifestWait(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14349,6 +14489,26 @@ func (m *LookupRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRenewal = bool(v != 0)
+		case 291:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetectsAbsentManifest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DetectsAbsentManifest = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

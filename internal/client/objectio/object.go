@@ -53,7 +53,30 @@ type ObjectInfo struct {
 	committedAt time.Time
 	// originVersion is Object.origin_version.
 	originVersion uint64
+	// contentChecksum is Object.content_checksum, or zero.
+	contentChecksum Checksum
+	// isRunCommit is Object.is_run_commit, and hasRunCommitMark its presence. awaitsManifest is Object.awaits_manifest.
+	isRunCommit, hasRunCommitMark, awaitsManifest bool
 }
+
+// GetRunCommitMark returns Object.is_run_commit, and whether the version has that field.
+func GetRunCommitMark(info ObjectInfo) (isRunCommit, isRecorded bool) {
+	return info.isRunCommit, info.hasRunCommitMark
+}
+
+// HasRecordedChecksum reports whether Object.content_checksum of a multipart version is set, and equals checksum.
+func HasRecordedChecksum(info ObjectInfo, checksum Checksum) bool {
+	return (info.contentChecksum == checksum) && (checksum != Checksum{})
+}
+
+// HasOriginCommit reports whether info, or the version that it has undeleted, has this version and commit time.
+func HasOriginCommit(info ObjectInfo, version uint64, committedAt time.Time) bool {
+	return ((info.Version == version) && info.ModifiedAt.Equal(committedAt)) ||
+		((info.originVersion == version) && info.committedAt.Equal(committedAt))
+}
+
+// AwaitsManifest returns Object.awaits_manifest.
+func AwaitsManifest(info ObjectInfo) bool { return info.awaitsManifest }
 
 // PartInfo describes one part of a multipart upload.
 type PartInfo struct {
@@ -86,7 +109,10 @@ func NewObjectInfo(bucket, key string, object *protocol.Object) (ObjectInfo, err
 		PartCount:   int(object.PartCount),
 		IsImmutable: object.IsImmutable,
 		committedAt: convertTime(object.CommittedUnixMs), originVersion: object.OriginVersion,
+		isRunCommit: object.GetIsRunCommit(), hasRunCommitMark: object.IsRunCommit != nil,
+		awaitsManifest: object.AwaitsManifest,
 	}
+	copy(info.contentChecksum[:], object.ContentChecksum)
 	copy(info.Checksum[:], object.Checksum)
 	copy(info.WriteID[:], object.WriteId)
 	var err error

@@ -15,6 +15,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/admission"
 	"github.com/curlew-genomics/cpstore/internal/base/crc"
 	"github.com/curlew-genomics/cpstore/internal/base/tracing"
+	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -413,6 +414,11 @@ func (c *Client) commitObject(
 	info.WriteID = outcome.WriteID
 	info.VersionID = outcome.VersionID
 	info.IsImmutable = info.IsImmutable || outcome.isImmutable
+	if runfence.IsManifestKey(t.Key) && (c.router.View().Settings().Revision >= protocol.Revision4) {
+		// As the shard has set them, unless the version has inherited its mark.
+		info.hasRunCommitMark = true
+		info.isRunCommit = info.isRunCommit || (commit.Condition.GetIfIntentIndex() != 0)
+	}
 	return CommitResult{info, outcome.Receipt}, t.wrapError(operation, err)
 }
 

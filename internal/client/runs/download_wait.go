@@ -39,7 +39,7 @@ func (c *Client) waitForRun(
 		client: c, bucket: bucket, prefix: prefix, include: include, reportMissingFile: options.OnMissingFile,
 	}
 	err := w.waitForCurrentRun(ctx)
-	for errors.Is(err, errManifestReplaced) {
+	for errors.Is(err, ErrManifestReplaced) {
 		w.awaitedKey.Store(nil)
 		err = w.waitForCurrentRun(ctx)
 	}
@@ -55,7 +55,7 @@ func (c *Client) waitForRun(
 		*awaitedKey, options.WaitTimeout, context.DeadlineExceeded)
 }
 
-// waitForCurrentRun fails with errManifestReplaced if the manifest that it has found is replaced or deleted.
+// waitForCurrentRun fails with ErrManifestReplaced if the manifest that it has found is replaced or deleted.
 func (w *runWaiter) waitForCurrentRun(ctx context.Context) error {
 	manifest, err := w.client.objects.Wait(ctx, w.bucket, joinKey(w.prefix, ManifestName), 0)
 	if err != nil {
@@ -68,7 +68,7 @@ func (w *runWaiter) waitForCurrentRun(ctx context.Context) error {
 	}
 	run, err := w.client.readManifest(ctx, w.bucket, w.prefix)
 	if errors.Is(err, objectio.ErrNotFound) {
-		return errManifestReplaced
+		return ErrManifestReplaced
 	}
 	if err != nil {
 		return err
@@ -90,7 +90,7 @@ func (w *runWaiter) waitForFiles(parent context.Context, manifest objectio.Objec
 	manifestWait.Go(func() {
 		_, err := w.client.objects.Wait(ctx, w.bucket, manifest.Key, manifest.Version)
 		if err == nil {
-			cancel(errManifestReplaced)
+			cancel(ErrManifestReplaced)
 		}
 	})
 	lookup := fileLookup{bucket: w.bucket, directory: joinKey(w.prefix, ""), files: files}
@@ -100,8 +100,8 @@ func (w *runWaiter) waitForFiles(parent context.Context, manifest objectio.Objec
 		retryIndex++
 		err = w.client.processStoredFiles(ctx, lookup, maxFileWaitCount, nil, w.waitForFile)
 	}
-	if errors.Is(context.Cause(ctx), errManifestReplaced) {
-		return errManifestReplaced
+	if errors.Is(context.Cause(ctx), ErrManifestReplaced) {
+		return ErrManifestReplaced
 	}
 	return err
 }

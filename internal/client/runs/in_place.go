@@ -105,7 +105,10 @@ func (p *inPlacePublication) publishRun(ctx context.Context) (run RunInfo, err e
 		run, err = p.commitRun(ctx)
 		return err
 	})
-	return run, err
+	if err != nil {
+		return RunInfo{}, err
+	}
+	return run, publisher.endManifestWait(ctx, publisher.manifest.Files)
 }
 
 // findPublishedRun fails if the manifest's key can never hold the run.
@@ -242,7 +245,10 @@ func (p *inPlacePublication) protectWindow(ctx context.Context, files []Manifest
 	}
 	renewals := make([]*protocol.RenewMember, len(files))
 	for index, key := range publisher.listKeys(files) {
-		renewals[index] = &protocol.RenewMember{Key: key, Version: files[index].Version}
+		_, isMultipart := p.getObject(&files[index])
+		renewals[index] = NewFileRenewal(key, files[index].Version, isMultipart, &files[index])
+		// A mount hides any other immutable object until a manifest lists it.
+		renewals[index].ManifestWait = protocol.ManifestWait_MANIFEST_WAIT_BEGIN
 	}
 	isRenewed, err := publisher.client.objects.RenewBatch(ctx, publisher.bucket, renewals, true)
 	if (err == nil) && slices.Contains(isRenewed, false) {

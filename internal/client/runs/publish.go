@@ -16,6 +16,7 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/base/async"
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/clustermap"
+	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // PublishOptions are the options of Publish.
@@ -275,8 +276,10 @@ func (p *publication) confirmManifest(ctx context.Context, run RunInfo) (RunInfo
 }
 
 // renewManifest confirms that the manifest of run is still current, and that no earlier removal will delete it.
+// It follows the renewals of all files, and so makes a copy a committed run.
 func (p *publication) renewManifest(ctx context.Context, run RunInfo) error {
-	isRenewed, err := p.client.renewVersion(ctx, run.ManifestInfo, true)
+	request := &protocol.RenewVersion{MakesImmutable: true, MarksRunCommit: true}
+	isRenewed, err := p.client.proposeRenewal(ctx, run.ManifestInfo, request)
 	if (err == nil) && !isRenewed {
 		return errCommitInterrupted
 	}
@@ -425,7 +428,7 @@ func (p *publication) protectObject(
 	if isLost {
 		return p.rewriteObject(ctx, file, info)
 	}
-	return p.client.renewVersion(ctx, info, true)
+	return p.client.renewFileVersion(ctx, info, file, true)
 }
 
 // rewriteObject replaces the version of info, whose fragments are unreadable, by the same content.

@@ -75,8 +75,7 @@ func (p *publication) protectStoredFiles(
 
 // checkProtection sets file.Version to that of info, if that is known to have the file's content.
 func (p *publication) checkProtection(file *ManifestFile, info objectio.ObjectInfo) protection {
-	hasSameChecksum := (info.PartCount == 0) && (info.Size == file.Size) && (info.Checksum == file.Checksum)
-	if (info.Version == 0) || ((info.Version != file.Version) && !hasSameChecksum) {
+	if MatchFile(info, *file) != FileMatches {
 		return unchecked
 	}
 	file.Version = info.Version

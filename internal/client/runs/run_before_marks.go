@@ -10,15 +10,15 @@ import (
 const (
 	// manifestSampleCount bounds the files whose versions isPublishedBeforeMarks compares.
 	manifestSampleCount = 100
-	// conclusiveMatchCount is the least number of matches for a mutable manifest, as of v0.2.0 or of a copy. A version
-	// is an index in the log of one shard, so a single copied file may have the listed one by chance.
+	// conclusiveMatchCount is the lead of the matches that ends the sample. A version is an index in the log of one
+	// shard, so a single copied file may have the listed one by chance.
 	conclusiveMatchCount = 8
 )
 
-// isPublishedBeforeMarks replaces Object.is_run_commit for a manifest that became current before Revision4.
+// isPublishedBeforeMarks replaces Object.is_run_commit for a manifest with OriginUnrecorded.
 // It reports whether the versions of its first files indicate that Publish wrote it for its prefix: most of those
 // that are stored have the listed one. It stops once the matches exceed the others by conclusiveMatchCount.
-// For an immutable manifest, it also suffices that the caller may read none of those files.
+// It also suffices that the caller may read none of those files.
 func (m *ManifestCheck) isPublishedBeforeMarks(ctx context.Context, manifest objectio.ObjectInfo) (bool, error) {
 	files, err := m.readFiles(ctx, manifest, manifestSampleCount)
 	if err != nil {
@@ -32,9 +32,9 @@ func (m *ManifestCheck) isPublishedBeforeMarks(ctx context.Context, manifest obj
 		switch {
 		case errors.Is(err, objectio.ErrPermissionDenied):
 			deniedCount++
-		case errors.Is(err, ErrFileNotStored):
 		case err != nil:
 			return false, err
+		case MatchFile(info, file) == FileDiffers:
 		case info.Version == file.Version:
 			matchCount++
 			if matchCount-mismatchCount == conclusiveMatchCount {
@@ -44,8 +44,5 @@ func (m *ManifestCheck) isPublishedBeforeMarks(ctx context.Context, manifest obj
 			mismatchCount++
 		}
 	}
-	if manifest.IsImmutable && (deniedCount == len(files)) {
-		return true, nil
-	}
-	return (matchCount > mismatchCount) && (manifest.IsImmutable || (matchCount >= conclusiveMatchCount)), nil
+	return (deniedCount == len(files)) || (matchCount > mismatchCount), nil
 }

@@ -161,9 +161,7 @@ func (c *Client) checkRecoveredRun(
 			missingFiles, err = c.checkRunFiles(ctx, run, mode)
 		}
 		var isEnclosedFile bool
-		// Publish makes its files immutable too, but gives them no content type.
-		isPublishedManifest := run.ManifestInfo.IsImmutable && hasManifestContentType(run.ManifestInfo)
-		if (err == nil) && (len(missingFiles) > 0) && !isPublishedManifest {
+		if (err == nil) && (len(missingFiles) > 0) && !GetManifestOrigin(run.ManifestInfo).IsPublished() {
 			isEnclosedFile, err = c.isFileOfEnclosingRun(ctx, run)
 		}
 		result := RecoveredRun{Bucket: bucket, ManifestKey: manifest.Key, IsUnreadable: isContentUnreadable(err)}
@@ -244,12 +242,12 @@ func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartC
 		return missingFiles, err
 	}
 	for _, file := range unverifiedFiles {
-		key := getManifestDirectory(run.ManifestInfo.Key) + file.Path
-		verifier := newContentVerifier(file, objectio.DigestSelection{})
+		key := file.stored.Key
+		verifier := newContentVerifier(file.ManifestFile, objectio.DigestSelection{})
 		err := c.readRunFile(ctx, run.ManifestInfo.Bucket, key, verifier, io.Discard)
 		switch {
 		case errors.Is(err, objectio.ErrVersionChanged):
-			return []*ManifestFile{&file}, nil
+			return []*ManifestFile{&file.ManifestFile}, nil
 		case isContentUnreadable(err):
 			return nil, fmt.Errorf("compare the multipart object %q with the manifest: %w", key, err)
 		case err != nil:
@@ -257,28 +255,6 @@ func (c *Client) checkRunFiles(ctx context.Context, run RunInfo, mode multipartC
 		}
 	}
 	return nil, nil
-}
-
-// listMissingFiles returns the files of the run whose keys are absent or contradict the manifest.
-// unverifiedFiles are multipart objects with the listed size, of which only a read shows the content.
-func (c *Client) listMissingFiles(
-	ctx context.Context, run RunInfo,
-) (missingFiles []*ManifestFile, unverifiedFiles []ManifestFile, _ error) {
-	directory := getManifestDirectory(run.ManifestInfo.Key)
-	lookup := fileLookup{bucket: run.ManifestInfo.Bucket, directory: directory, files: run.Manifest.Files}
-	err := c.forEachFileWindow(ctx, lookup, func(window fileWindow) error {
-		for index, file := range window.files {
-			switch {
-			case !window.mayHoldFile(index):
-				missingFiles = append(missingFiles, file)
-			// Even the listed version shows nothing, since the versions of a copied manifest belong to other keys.
-			case !window.holdsFile(index):
-				unverifiedFiles = append(unverifiedFiles, *file)
-			}
-		}
-		return nil
-	})
-	return missingFiles, unverifiedFiles, err
 }
 
 // getRenamedKeyFormat returns the prefix of the new keys of a manifest, and the base of the version that follows it.

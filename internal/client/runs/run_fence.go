@@ -114,7 +114,22 @@ func (c *Client) runWithClaimedIntent(
 func (c *Client) renewVersion(
 	ctx context.Context, info objectio.ObjectInfo, makesImmutable bool,
 ) (isRenewed bool, err error) {
-	request := &protocol.RenewVersion{Version: info.Version, MakesImmutable: makesImmutable}
+	return c.proposeRenewal(ctx, info, &protocol.RenewVersion{MakesImmutable: makesImmutable})
+}
+
+// renewFileVersion is renewVersion for a version with the content of file; see NewFileRenewal.
+func (c *Client) renewFileVersion(
+	ctx context.Context, info objectio.ObjectInfo, file *ManifestFile, makesImmutable bool,
+) (isRenewed bool, err error) {
+	checksum := NewFileRenewal(info.Key, info.Version, info.PartCount > 0, file).ContentChecksum
+	return c.proposeRenewal(ctx, info, &protocol.RenewVersion{MakesImmutable: makesImmutable, ContentChecksum: checksum})
+}
+
+// proposeRenewal sets request.Version.
+func (c *Client) proposeRenewal(
+	ctx context.Context, info objectio.ObjectInfo, request *protocol.RenewVersion,
+) (isRenewed bool, err error) {
+	request.Version = info.Version
 	command := &protocol.Command{Operation: &protocol.Command_RenewVersion{RenewVersion: request}}
 	_, err = c.proposeRunCommand(ctx, "renew", info.Bucket, info.Key, command)
 	if errors.Is(err, objectio.ErrNotFound) || errors.Is(err, objectio.ErrPreconditionFailed) {

@@ -62,7 +62,6 @@ func (v *contentVerifier) checkContent() error {
 }
 
 // checkRunObject turns the result of a lookup into ErrVersionChanged if it contradicts a manifest entry.
-// The checksum of a multipart object, such as an S3 tool's copy, is not that of its content, and shows nothing.
 func checkRunObject(info objectio.ObjectInfo, lookupErr error, expected ManifestFile) error {
 	if errors.Is(lookupErr, objectio.ErrNotFound) {
 		return fmt.Errorf("%w: version %d was deleted: %w", objectio.ErrVersionChanged, expected.Version,
@@ -71,7 +70,7 @@ func checkRunObject(info objectio.ObjectInfo, lookupErr error, expected Manifest
 	if lookupErr != nil {
 		return lookupErr
 	}
-	if info.Size != expected.Size || (info.PartCount == 0 && info.Checksum != expected.Checksum) {
+	if MatchFile(info, expected) == FileDiffers {
 		return fmt.Errorf("%w: version %d has size %d and checksum %s, expected %d and %s",
 			objectio.ErrVersionChanged, info.Version, info.Size, info.Checksum, expected.Size, expected.Checksum)
 	}

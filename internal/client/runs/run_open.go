@@ -3,8 +3,9 @@ package runs
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 )
@@ -13,22 +14,12 @@ import (
 type StoredRun struct {
 	client   *Client
 	manifest objectio.ObjectInfo
-	// verifiedVersions maps a path to the version of a multipart object that was read and has the listed content.
-	verifiedVersions sync.Map
+	contents *contentCache
 }
 
-// NewStoredRun requires that manifest has Object.is_run_commit.
-func (c *Client) NewStoredRun(manifest objectio.ObjectInfo) *StoredRun {
-	return &StoredRun{client: c, manifest: manifest}
-}
-
-// NewStoredRun requires that IsRunManifest has returned true for manifest.
+// NewStoredRun requires that the class of manifest is that of a run.
 func (m *ManifestCheck) NewStoredRun(manifest objectio.ObjectInfo) *StoredRun {
-	run := m.client.NewStoredRun(manifest)
-	for path, file := range m.multipartFiles {
-		run.verifiedVersions.Store(path, file.Version)
-	}
-	return run
+	return &StoredRun{client: m.client, manifest: manifest, contents: &m.contents}
 }
 
 // MayBeRunManifest reports whether the result of a lookup has the content type of a manifest.
@@ -47,7 +38,7 @@ func (r *StoredRun) ReadManifest(ctx context.Context) (Manifest, error) {
 }
 
 // OpenFile returns a Reader of the current or a retained version with the content of file, or ErrVersionChanged.
-// It first reads a multipart object that Publish has not listed, since only its bytes show its content.
+// It first reads a version for which MatchFile is undecided.
 func (r *StoredRun) OpenFile(ctx context.Context, file ManifestFile) (*objectio.Reader, error) {
 	key := getManifestDirectory(r.manifest.Key) + file.Path
 	reader, err := r.openFileVersion(ctx, key, file, 0)
@@ -81,7 +72,7 @@ func (r *StoredRun) ReadSmallFiles(
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for index, state := range states {
-		if (err == nil) && state.IsReadableInBatch() && (checkRunObject(state.Info, nil, files[index]) == nil) {
+		if (err == nil) && state.IsReadableInBatch() && (MatchFile(state.Info, files[index]) == FileMatches) {
 			readableIndexes = append(readableIndexes, index)
 		} else {
 			calls.Go(func() { visit(index, objectio.ObjectInfo{}, nil) })
@@ -121,22 +112,26 @@ func (r *StoredRun) openFileVersion(
 func (r *StoredRun) checkContent(reader *objectio.Reader, file ManifestFile) error {
 	info := reader.Info()
 	err := checkRunObject(info, nil, file)
-	if (err != nil) || (info.PartCount == 0) {
+	if (err != nil) || r.isListedByEarlierRelease(info, file) {
 		return err
 	}
-	// The versions in a copied manifest, which is mutable, belong to other keys.
-	isPublishedVersion := r.manifest.IsImmutable && info.IsImmutable && (info.Version == file.Version)
-	verifiedVersion, _ := r.verifiedVersions.Load(file.Path)
-	if isPublishedVersion || (verifiedVersion == info.Version) {
-		return nil
+	if r.contents.matchFile(info, file) == FileUndecided {
+		hasher := xxh3.New()
+		_, err = reader.WriteTo(hasher)
+		if err != nil {
+			return err
+		}
+		r.contents.recordChecksum(info, hasher.Sum128().Bytes())
 	}
-	verifier := newContentVerifier(file, objectio.DigestSelection{})
-	_, err = io.Copy(verifier, reader)
-	if err == nil {
-		err = verifier.checkContent()
+	if r.contents.matchFile(info, file) != FileMatches {
+		return errContentDiffers
 	}
-	if err == nil {
-		r.verifiedVersions.Store(file.Path, info.Version)
-	}
-	return err
+	return nil
+}
+
+// isListedByEarlierRelease reports whether info is the very version that a PublishInPlace of v0.5.0 has read, or an
+// undelete of it. That release recorded no content checksum, but listed the commit's log index and its millisecond.
+func (r *StoredRun) isListedByEarlierRelease(info objectio.ObjectInfo, file ManifestFile) bool {
+	return (GetManifestOrigin(r.manifest) == OriginCommit) && info.IsImmutable &&
+		objectio.HasOriginCommit(info, file.Version, file.ModifiedAt)
 }

@@ -44,15 +44,10 @@ type fileWindow struct {
 	states []objectio.KeyState
 }
 
-// holdsFile reports whether the metadata of an object shows that it has the content of the file at index.
+// holdsFile reports whether the checksum of the object at index is that of its file. A batch reads no other object.
 func (w fileWindow) holdsFile(index int) bool {
-	return w.mayHoldFile(index) && (w.states[index].Info.PartCount == 0)
-}
-
-// mayHoldFile also accepts a multipart object of the listed size, of which only a read shows the content.
-func (w fileWindow) mayHoldFile(index int) bool {
 	info := &w.states[index].Info
-	return (info.Version != 0) && (checkRunObject(*info, nil, *w.files[index]) == nil)
+	return (info.Version != 0) && (info.PartCount == 0) && (checkRunObject(*info, nil, *w.files[index]) == nil)
 }
 
 // fileLookup selects the files of a run for forEachFileWindow.

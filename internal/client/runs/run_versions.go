@@ -10,16 +10,17 @@ import (
 
 // mayHoldFile reports whether a listing leaves open that a version has the content of a manifest entry.
 func mayHoldFile(entry objectio.VersionEntry, expected ManifestFile) bool {
-	return !entry.IsDeleteMarker && (checkRunObject(entry.ObjectInfo, nil, expected) == nil)
+	return !entry.IsDeleteMarker && (MatchFile(entry.ObjectInfo, expected) != FileDiffers)
 }
 
 // selectFileVersion returns the first of candidates with the expected content, or nil. All must pass mayHoldFile.
-// It reads a multipart version, whose checksum shows nothing, unless that is the last candidate and trustsLast is set.
+// It reads one for which MatchFile is undecided, unless that is the last candidate and trustsLast is set.
 func (c *Client) selectFileVersion(
 	ctx context.Context, candidates []objectio.VersionEntry, expected ManifestFile, trustsLast bool,
 ) (*objectio.VersionEntry, error) {
 	for index, candidate := range candidates {
-		if (candidate.PartCount == 0) || (trustsLast && (index == len(candidates)-1)) {
+		isTrusted := trustsLast && (index == len(candidates)-1)
+		if isTrusted || (MatchFile(candidate.ObjectInfo, expected) == FileMatches) {
 			return &candidate, nil
 		}
 		verifier := newContentVerifier(expected, objectio.DigestSelection{})

@@ -24,12 +24,6 @@ type keyVersion struct {
 	version uint64
 }
 
-// multipartContent identifies the content of a multipart version by its stored checksum.
-type multipartContent struct {
-	key      string
-	checksum objectio.Checksum
-}
-
 // countCommitSlots returns the concurrency of one manifest's commit. All commits share deleteConcurrency.
 func countCommitSlots(manifest objectio.ObjectInfo) int64 {
 	return min(1+manifest.Size/manifestBytesPerSlot, deleteConcurrency)
@@ -49,7 +43,7 @@ func (r *prefixRestoration) commitRun(
 }
 
 // restoreManifest makes a retained manifest current on condition, if every file that it lists is current.
-// Unless isRun is set, a version without the content type of a published manifest is an ordinary file.
+// Unless isRun is set, a version that was not published is an ordinary file.
 func (r *prefixRestoration) restoreManifest(
 	ctx context.Context, key string, versionID objectio.VersionID, isRun bool, condition objectio.Condition,
 ) error {
@@ -60,7 +54,7 @@ func (r *prefixRestoration) restoreManifest(
 	if run.ManifestInfo.Checksum != (objectio.Checksum{}) {
 		objectio.RequireChecksum(&condition, run.ManifestInfo.Checksum)
 	}
-	if (err != nil) || (!isRun && !hasManifestContentType(run.ManifestInfo)) {
+	if (err != nil) || (!isRun && !GetManifestOrigin(run.ManifestInfo).IsPublished()) {
 		_, err = r.client.objects.Undelete(
 			ctx, r.bucket, key, objectio.UndeleteOptions{Condition: condition, VersionID: versionID},
 		)
@@ -100,8 +94,8 @@ func (r *prefixRestoration) renewFiles(
 		var memberFiles, otherFiles []*ManifestFile
 		for index, file := range window.files {
 			info := window.states[index].Info
-			if (info.Version != 0) && r.isKnownToHoldFile(info, *file) {
-				members = append(members, &protocol.RenewMember{Key: info.Key, Version: info.Version})
+			if r.contents.matchFile(info, *file) == FileMatches {
+				members = append(members, NewFileRenewal(info.Key, info.Version, info.PartCount > 0, file))
 				memberFiles = append(memberFiles, file)
 			} else {
 				otherFiles = append(otherFiles, file)
@@ -135,7 +129,7 @@ func (r *prefixRestoration) renewFile(ctx context.Context, key string, file Mani
 		case err == nil:
 			err = r.checkContent(ctx, info, file)
 			if err == nil {
-				isRenewed, err = r.client.renewVersion(ctx, info, false)
+				isRenewed, err = r.client.renewFileVersion(ctx, info, &file, false)
 			}
 		}
 		if isRenewed || (err != nil) {
@@ -167,23 +161,10 @@ func (r *prefixRestoration) restoreDeletedFile(ctx context.Context, key string, 
 	return err
 }
 
-// isKnownToHoldFile reports, without a read, whether a version has the content of file.
-// For a multipart version, that is known only if the key's plan has read it.
-func (r *prefixRestoration) isKnownToHoldFile(info objectio.ObjectInfo, file ManifestFile) bool {
-	if info.PartCount == 0 {
-		return haveSameBytes(ManifestFile{Size: info.Size, Checksum: info.Checksum}, file)
-	}
-	checksum, _ := r.multipartChecksums.Load(multipartContent{info.Key, info.Checksum})
-	return (info.Size == file.Size) && (checksum == file.Checksum)
-}
-
 // checkContent fails unless a current version has the content of file.
 func (r *prefixRestoration) checkContent(ctx context.Context, info objectio.ObjectInfo, file ManifestFile) error {
-	if r.isKnownToHoldFile(info, file) {
-		return nil
-	}
-	stored, err := r.client.describeObject(ctx, file, info)
-	if (err == nil) && !stored.hasSameContent(file) {
+	match, err := r.contents.readAndMatchFile(ctx, r.client, info, file)
+	if match == FileDiffers {
 		return fmt.Errorf("%w: %q has other content than the manifest describes", objectio.ErrPreconditionFailed,
 			info.Key)
 	}
@@ -207,7 +188,7 @@ func (r *prefixRestoration) fenceReplacement(
 			}
 			files, err := r.readCurrentFiles(ctx, manifest)
 			file, isListed := findFile(files, current.Key[len(getManifestDirectory(manifest.Key)):])
-			if isListed && ((selected == nil) || !r.isKnownToHoldFile(selected.ObjectInfo, file)) {
+			if isListed && ((selected == nil) || (r.contents.matchFile(selected.ObjectInfo, file) != FileMatches)) {
 				return runfence.KeepRun, nil
 			}
 			return runfence.IgnoreManifest, err

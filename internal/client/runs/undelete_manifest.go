@@ -165,7 +165,7 @@ func (r *prefixRestoration) readRequiredFiles(
 	if errors.Is(err, objectio.ErrInvalidManifest) && !errors.Is(err, errLaterFormat) {
 		return nil, run.ManifestInfo.Checksum, nil
 	}
-	if (err != nil) || hasManifestContentType(run.ManifestInfo) {
+	if (err != nil) || GetManifestOrigin(run.ManifestInfo).IsPublished() {
 		return run.Manifest.Files, run.ManifestInfo.Checksum, err
 	}
 	enclosingRuns, err := r.openEnclosingRuns(ctx, true)

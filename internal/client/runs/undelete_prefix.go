@@ -49,8 +49,7 @@ type prefixRestoration struct {
 
 	// commitSlots is weighted by countCommitSlots.
 	commitSlots *semaphore.Weighted
-	// multipartChecksums maps the multipartContent that a plan has read to the Checksum of its bytes.
-	multipartChecksums sync.Map
+	contents    contentCache
 	// currentFiles is the cache of readCurrentFiles.
 	currentFiles sync.Map
 
@@ -253,8 +252,7 @@ func (r *prefixRestoration) restoreVersion(
 	ctx context.Context, plan *keyRestoration, selected *objectio.VersionEntry,
 ) error {
 	if (selected.PartCount > 0) && (len(plan.requirements) > 0) {
-		content := multipartContent{selected.Key, selected.Checksum}
-		r.multipartChecksums.Store(content, plan.requirements[0].file.Checksum)
+		r.contents.recordChecksum(selected.ObjectInfo, plan.requirements[0].file.Checksum)
 	}
 	for {
 		err := r.writeVersion(ctx, plan, selected)
@@ -333,7 +331,7 @@ func (r *prefixRestoration) checkReplacement(
 		if err != nil {
 			return err
 		}
-		if (len(plan.requirements) == 0) || hasManifestContentType(current.ManifestInfo) {
+		if (len(plan.requirements) == 0) || (GetManifestOrigin(current.ManifestInfo) != OriginFile) {
 			return newManifestConflictError(plan.key)
 		}
 	}

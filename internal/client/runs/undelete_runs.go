@@ -11,7 +11,6 @@ import (
 
 	"github.com/curlew-genomics/cpstore/internal/client/objectio"
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
-	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
 // These functions decide which manifests describe the runs of an UndeletePrefix, before any of their keys is written.
@@ -183,13 +182,14 @@ func (r *prefixRestoration) openRun(
 	case err != nil:
 		return nil, err
 	}
-	if (!isAccepted && !hasManifestContentType(run.ManifestInfo)) || (!isSelected && isCopiedManifest(run, runs)) {
+	isFile := GetManifestOrigin(run.ManifestInfo) == OriginFile
+	if (!isAccepted && isFile) || (!isSelected && isCopiedManifest(run, runs)) {
 		return runs, nil
 	}
 	planned := newPlannedRun(manifest, run.Manifest.Files)
 	// Another run at the prefix may have left it as a file. It is current, so this call does not publish it.
 	isUnrelated := (r.options.ManifestVersionID != 0) && !isSelected && (len(plan.requirements) == 0)
-	planned.mayBeCopy = isUnrelated && manifest.IsLatest && !hasManifestContentType(run.ManifestInfo)
+	planned.mayBeCopy = isUnrelated && manifest.IsLatest && !GetManifestOrigin(run.ManifestInfo).IsPublished()
 	planned.isExcluded = r.contradictsSelectedRun(planned, manifest.RetiredAt, runs)
 	if !planned.isExcluded {
 		err = r.checkCurrentRuns(ctx, planned, manifest, runs, currentKeys)
@@ -246,13 +246,9 @@ func newManifestConflictError(key string) error {
 	return fmt.Errorf("%w: another version of the manifest %q is current", objectio.ErrPreconditionFailed, key)
 }
 
-func hasManifestContentType(info objectio.ObjectInfo) bool {
-	return protocol.HasContentType(info.SystemMetadata, ManifestContentType)
-}
-
 // isCopiedManifest reports whether an enclosing run has uploaded a manifest as a file, without all that it lists.
 func isCopiedManifest(run RunInfo, enclosingRuns []plannedRun) bool {
-	return !hasManifestContentType(run.ManifestInfo) && isListedWithoutAllFiles(run, enclosingRuns)
+	return !GetManifestOrigin(run.ManifestInfo).IsPublished() && isListedWithoutAllFiles(run, enclosingRuns)
 }
 
 // isListedWithoutAllFiles reports whether one of enclosingRuns lists the manifest of run, but not all of its files.
@@ -320,7 +316,7 @@ func (r *prefixRestoration) checkNestedRun(ctx context.Context, outer plannedRun
 	manifest := newCurrentEntry(nested.ManifestInfo)
 	inner := newPlannedRun(manifest, nested.Manifest.Files)
 	listed, isListed := outer.findKey(manifestKey)
-	if isListed && hasManifestContentType(nested.ManifestInfo) && !mayHoldFile(manifest, listed) {
+	if isListed && (GetManifestOrigin(nested.ManifestInfo) != OriginFile) && !mayHoldFile(manifest, listed) {
 		return newRunConflictError(manifestKey, inner.prefix)
 	}
 	key := findDisagreement(outer, inner)

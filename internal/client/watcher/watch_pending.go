@@ -20,8 +20,10 @@ const (
 	recheckAgeDivisor = 4
 )
 
-// errImmutableRunIncomplete replaces runs.ErrFileNotStored, which is usual during a copy and so causes no warning.
-var errImmutableRunIncomplete = errors.New("it is immutable, like a published one, but a listed file is not stored")
+// errCopyIncomplete is usual during a copy, and so causes no warning.
+var errCopyIncomplete = errors.New("a listed file is not stored")
+
+var errRunIncomplete = errors.New("it may be a published run, but a listed file is not stored")
 
 // pendingManifest is a candidate of a watch with RunsOnly that the position has passed without a decision.
 type pendingManifest struct {
@@ -69,7 +71,7 @@ func (p *watchPoller) startRechecks(candidate pendingManifest) {
 				p.queueResult(watchResult{decided: &candidate, response: response})
 				return
 			}
-			if !hasWarned && !errors.Is(err, runs.ErrFileNotStored) && (p.ctx.Err() == nil) {
+			if !hasWarned && !errors.Is(err, errCopyIncomplete) && (p.ctx.Err() == nil) {
 				hasWarned = true
 				p.client.objects.GetLogger().Warn(
 					"the watch cannot check whether an object is a manifest, and keeps trying",
@@ -81,13 +83,16 @@ func (p *watchPoller) startRechecks(candidate pendingManifest) {
 	})
 }
 
-// recheckManifest is IsRunManifest for a pending manifest. It returns one event, or none for a final false result.
+// recheckManifest classifies a pending manifest. It returns one event, none if it can never be a run, or an error.
 func (c *Client) recheckManifest(
 	ctx context.Context, bucket string, candidate pendingManifest, check *runs.ManifestCheck,
 ) ([]*protocol.WatchEvent, error) {
 	object, err := c.objects.LookUpObject(ctx, "watch", bucket, candidate.Key)
+	if errors.Is(err, objectio.ErrNotFound) {
+		return nil, nil
+	}
 	if (err != nil) || (object.GetVersion() != candidate.Version) {
-		return nil, runs.IgnoreNonManifest(err)
+		return nil, err
 	}
 	object.Attributes = nil
 	object.Tags = nil
@@ -95,12 +100,16 @@ func (c *Client) recheckManifest(
 	if err != nil {
 		return nil, err
 	}
-	isManifest, err := check.IsRunManifest(ctx, info)
-	if info.IsImmutable && errors.Is(err, runs.ErrFileNotStored) {
-		return nil, errImmutableRunIncomplete
-	}
-	if !isManifest {
+	class, err := check.ClassifyManifest(ctx, info)
+	switch {
+	case errors.Is(err, runs.ErrManifestReplaced), class == runs.ManifestOrdinaryFile:
+		return nil, nil
+	case err != nil:
 		return nil, err
+	case (class == runs.ManifestIncompleteCopy) && (info.IsImmutable || (object.IsRunCommit == nil)):
+		return nil, errRunIncomplete
+	case class == runs.ManifestIncompleteCopy:
+		return nil, errCopyIncomplete
 	}
 	encoded, err := object.MarshalVT()
 	return []*protocol.WatchEvent{{Key: candidate.Key, Object: encoded}}, err

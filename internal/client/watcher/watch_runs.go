@@ -2,11 +2,13 @@ package watcher
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/curlew-genomics/cpstore/internal/admission"
+	"github.com/curlew-genomics/cpstore/internal/client/runs"
 	"github.com/curlew-genomics/cpstore/internal/protocol"
 )
 
@@ -27,22 +29,23 @@ func (c *Client) selectRunEvents(
 	}
 	ctx, cancel := context.WithTimeout(admission.WithoutQueueBound(ctx), responseCheckTimeout)
 	defer cancel()
-	isSelected := make([]bool, len(objects))
+	classes := make([]runs.ManifestClass, len(objects))
 	checkErrors := make([]error, len(objects))
 	var group errgroup.Group
 	group.SetLimit(manifestCheckConcurrency)
 	for index, object := range objects {
 		group.Go(func() error {
-			isSelected[index], checkErrors[index] = c.runs.NewManifestCheck().IsRunManifest(ctx, object)
+			classes[index], checkErrors[index] = c.runs.NewManifestCheck().ClassifyManifest(ctx, object)
 			return nil
 		})
 	}
 	err = group.Wait()
 	for index, object := range objects {
-		if checkErrors[index] != nil {
-			pending = append(pending, pendingManifest{Key: object.Key, Version: object.Version})
-		} else if isSelected[index] {
+		switch {
+		case classes[index].IsRun():
 			selected = append(selected, events[index])
+		case (classes[index] != runs.ManifestOrdinaryFile) && !errors.Is(checkErrors[index], runs.ErrManifestReplaced):
+			pending = append(pending, pendingManifest{Key: object.Key, Version: object.Version})
 		}
 	}
 	return selected, pending, err

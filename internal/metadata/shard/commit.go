@@ -100,6 +100,7 @@ func (t *transaction) decideCommit(commit *protocol.Commit, content commitConten
 		}
 		t.result.IsImmutable = commit.Object.IsImmutable
 		t.inheritTags(previous, commit)
+		t.inheritRunEvidence(previous.GetObject(), commit)
 		version := t.newVersion(commit)
 		content.accept(version)
 		t.replaceVersion(previous, version)
@@ -199,7 +200,7 @@ func (t *transaction) replaceVersion(previous, next *row.Version) {
 	if next == nil {
 		t.deleteRow(key)
 	} else {
-		t.markRunCommit(next.Object)
+		t.markRunCommit(previous.GetObject(), next.Object)
 		t.setRow(key, next)
 		t.changedKeys = append(t.changedKeys, ChangedKey{
 			BucketID: t.command.BucketId, Key: t.command.Key, Version: t.index, Object: next.Object,

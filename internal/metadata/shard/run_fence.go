@@ -148,10 +148,55 @@ func (t *transaction) applyRenewVersion(request *protocol.RenewVersion) *protoco
 		return protocol.Errorf(protocol.Code_PRECONDITION_FAILED,
 			"key has version %d, expected %d", current.Object.Version, request.Version)
 	}
-	current.Object.RenewalIndex = t.index
-	current.Object.IsImmutable = current.Object.IsImmutable || request.MakesImmutable
+	object := current.Object
+	isRevision5 := t.getRevision() >= protocol.Revision5
+	if isRevision5 {
+		t.recordRunEvidence(object, request)
+	}
+	if !isRevision5 || (request.ManifestWait != protocol.ManifestWait_MANIFEST_WAIT_END) {
+		object.RenewalIndex = t.index
+		object.IsImmutable = object.IsImmutable || request.MakesImmutable
+	}
 	t.setRow(t.makeVersionKey(t.command.BucketId, t.command.Key), current)
 	return nil
+}
+
+// recordRunEvidence applies the fields of Revision5 of a renewal, before that makes object immutable.
+func (t *transaction) recordRunEvidence(object *protocol.Object, request *protocol.RenewVersion) {
+	if (object.PartCount > 0) && (len(request.ContentChecksum) == len(object.Checksum)) {
+		object.ContentChecksum = request.ContentChecksum
+	}
+	if request.MarksRunCommit && runfence.IsManifestKey(t.command.Key) {
+		object.IsRunCommit = new(true)
+	}
+	switch request.ManifestWait {
+	case protocol.ManifestWait_MANIFEST_WAIT_BEGIN:
+		object.AwaitsManifest = object.AwaitsManifest || !object.IsImmutable
+	case protocol.ManifestWait_MANIFEST_WAIT_END:
+		object.AwaitsManifest = false
+	case protocol.ManifestWait_MANIFEST_WAIT_UNCHANGED:
+	}
+}
+
+// inheritRunEvidence replaces what the sender of commit has set in the fields that renewals write. The replacement of
+// an immutable version has its bytes, as after a change of metadata, and so keeps them. previous may be nil.
+func (t *transaction) inheritRunEvidence(previous *protocol.Object, commit *protocol.Commit) {
+	if t.getRevision() < protocol.Revision5 {
+		return
+	}
+	object := commit.Object
+	object.ContentChecksum = nil
+	object.AwaitsManifest = previous.GetAwaitsManifest()
+	if !previous.GetIsImmutable() || (object.PartCount == 0) {
+		return
+	}
+	// Without a comparison, only the CRCs may have agreed.
+	if (commit.Comparison != nil) || previous.HasSameChecksum(object) {
+		object.ContentChecksum = previous.ContentChecksum
+		if previous.PartCount == 0 {
+			object.ContentChecksum = previous.Checksum
+		}
+	}
 }
 
 // meetsCondition is Condition.IsMet for the command's key, with the fields of Revision3. Below that revision they
@@ -181,14 +226,19 @@ func (t *transaction) requiresIntent() bool {
 }
 
 // markRunCommit sets Object.is_run_commit of a version that becomes current, whatever the sender or its history says.
-func (t *transaction) markRunCommit(object *protocol.Object) {
+// previous is the version that it replaces, or nil.
+func (t *transaction) markRunCommit(previous, object *protocol.Object) {
 	if t.getRevision() < protocol.Revision4 {
 		return
 	}
 	object.IsRunCommit = nil
-	if runfence.IsManifestKey(t.command.Key) {
-		object.IsRunCommit = new(t.requiresIntent())
+	if !runfence.IsManifestKey(t.command.Key) {
+		return
 	}
+	// The key has held these bytes ever since the run's commit.
+	isInherited := (t.getRevision() >= protocol.Revision5) && (t.command.GetCommit() != nil) &&
+		previous.GetIsImmutable() && previous.GetIsRunCommit()
+	object.IsRunCommit = new(t.requiresIntent() || isInherited)
 }
 
 // closeCommittedIntent follows the command's operation.

@@ -3,7 +3,6 @@ package namespace
 import (
 	"errors"
 	"slices"
-	"sync"
 	"time"
 	"unicode/utf8"
 
@@ -14,57 +13,115 @@ import (
 	"github.com/curlew-genomics/cpstore/internal/cluster/runfence"
 )
 
-const (
-	// maxCopyCheckWait bounds the wait for the check of a copied manifest, whose files are plain objects meanwhile.
-	maxCopyCheckWait = 2 * time.Second
-	// An incomplete copy is checked again after copyCheckPauseFactor times the duration of the previous check.
-	copyCheckPauseFactor  = 4
-	maxManifestCheckCount = 100_000
-)
-
 // isValidKey reports whether the store could hold key.
 func isValidKey(key string) bool { return (len(key) <= objectio.MaxKeyBytes) && utf8.ValidString(key) }
 
+// runState describes the manifest key of one prefix.
+type runState struct {
+	// manifest is zero if the key is absent or outside the grants.
+	manifest objectio.ObjectInfo
+	// class is undecided if isDenied is set, or if the caller has not asked for the reads that decide it.
+	class runs.ManifestClass
+	// run is set if the class is that of a run.
+	run *runs.StoredRun
+	// isDenied means that the grants omit the key, which may be absent, or a file that decides its class.
+	isDenied bool
+}
+
+// showsDirectory reports whether the manifest, as a run or as a plain object, makes its prefix a directory.
+func (s runState) showsDirectory() bool {
+	mayBeRun := s.class.IsRun() || (s.class == runs.ManifestUndecided)
+	return (s.manifest.Version != 0) && (mayBeRun || isPlainObject(s.manifest))
+}
+
+// runFinder is findRunState or findDirectoryState.
+type runFinder func(prefix string, minTime time.Time) (runState, error)
+
 // findRun returns the run whose manifest was current at prefix at some time after minTime, or nil.
 func (n *Namespace) findRun(prefix string, minTime time.Time) (*runs.StoredRun, error) {
+	state, err := n.findRunState(prefix, minTime)
+	return state.run, err
+}
+
+// findRunState waits for the class, which may need the content of a copy's files.
+func (n *Namespace) findRunState(prefix string, minTime time.Time) (runState, error) {
+	return n.classifyPrefix(prefix, minTime, true)
+}
+
+// findDirectoryState suffices for showsDirectory and for the Entry of the prefix, and reads no file.
+func (n *Namespace) findDirectoryState(prefix string, minTime time.Time) (runState, error) {
+	return n.classifyPrefix(prefix, minTime, false)
+}
+
+func (n *Namespace) classifyPrefix(prefix string, minTime time.Time, readsContent bool) (runState, error) {
+	for ; ; minTime = time.Now() {
+		state, err := n.findManifest(prefix, minTime)
+		isSufficient := !readsContent && isPlainObject(state.manifest)
+		if (err != nil) || state.isDenied || (state.class != runs.ManifestUndecided) || isSufficient {
+			return state, err
+		}
+		state, err = n.checkManifest(state.manifest, minTime, readsContent)
+		if !errors.Is(err, runs.ErrManifestReplaced) {
+			return state, err
+		}
+	}
+}
+
+// findManifest sets the class only if the lookup decides it.
+func (n *Namespace) findManifest(prefix string, minTime time.Time) (runState, error) {
 	key := prefix + runs.ManifestName
 	if !isValidKey(key) {
-		return nil, nil
+		return runState{class: runs.ManifestOrdinaryFile}, nil
 	}
-	return n.currentRuns.observe(prefix, minTime, func() (*runs.StoredRun, error) {
+	return n.currentManifests.observe(prefix, minTime, func() (runState, error) {
 		object, err := n.objects.LookUpObject(n.ctx, "stat", n.bucket, key)
-		if isAbsent(err) {
-			return nil, nil
-		}
-		if err != nil {
-			return nil, err
+		switch {
+		case errors.Is(err, objectio.ErrNotFound):
+			return runState{class: runs.ManifestOrdinaryFile}, nil
+		case errors.Is(err, objectio.ErrPermissionDenied):
+			return runState{isDenied: true}, nil
+		case err != nil:
+			return runState{}, err
 		}
 		manifest, err := objectio.NewObjectInfo(n.bucket, key, object)
-		if (err != nil) || !runs.MayBeRunManifest(manifest) {
-			return nil, err
-		}
-		if object.GetIsRunCommit() {
-			return n.runs.NewStoredRun(manifest), nil
-		}
-		return n.checkManifest(manifest)
+		return newRunState(n.runs.NewManifestCheck(), manifest, runs.GetManifestOrigin(manifest).GetClass()), err
 	})
 }
 
-// findEnclosingRuns returns the runs whose prefixes begin path and have at least minLength bytes, the outermost first.
-func (n *Namespace) findEnclosingRuns(path string, minLength int, minTime time.Time) ([]*runs.StoredRun, error) {
+func newRunState(checker *runs.ManifestCheck, manifest objectio.ObjectInfo, class runs.ManifestClass) runState {
+	state := runState{manifest: manifest, class: class}
+	if class.IsRun() {
+		state.run = checker.NewStoredRun(manifest)
+	}
+	return state
+}
+
+// findEnclosingStates returns the states of the prefixes that begin path and have at least minLength bytes,
+// the outermost first.
+func findEnclosingStates(find runFinder, path string, minLength int, minTime time.Time) ([]runState, error) {
 	prefixes := slices.Collect(runfence.ListDirectories(path))
-	found := make([]*runs.StoredRun, len(prefixes))
+	prefixes = slices.DeleteFunc(prefixes, func(prefix string) bool { return len(prefix) < minLength })
+	states := make([]runState, len(prefixes))
 	var group errgroup.Group
 	for index, prefix := range prefixes {
-		if len(prefix) >= minLength {
-			group.Go(func() (err error) {
-				found[index], err = n.findRun(prefix, minTime)
-				return err
-			})
+		group.Go(func() (err error) {
+			states[index], err = find(prefix, minTime)
+			return err
+		})
+	}
+	return states, group.Wait()
+}
+
+// findEnclosingRuns returns the runs of findEnclosingStates.
+func (n *Namespace) findEnclosingRuns(path string, minLength int, minTime time.Time) ([]*runs.StoredRun, error) {
+	states, err := findEnclosingStates(n.findRunState, path, minLength, minTime)
+	var found []*runs.StoredRun
+	for _, state := range states {
+		if state.run != nil {
+			found = append(found, state.run)
 		}
 	}
-	err := group.Wait()
-	return slices.DeleteFunc(found, func(run *runs.StoredRun) bool { return run == nil }), err
+	return found, err
 }
 
 // convertRunError returns ErrStale for the ErrVersionChanged of a run that is no longer current.
@@ -72,8 +129,8 @@ func (n *Namespace) convertRunError(run *runs.StoredRun, err error) error {
 	if !errors.Is(err, objectio.ErrVersionChanged) {
 		return err
 	}
-	current, findErr := n.findRun(getRunPrefix(run), time.Now())
-	if (findErr == nil) && ((current == nil) || (getRunID(current) != getRunID(run))) {
+	current, findErr := n.findManifest(getRunPrefix(run), time.Now())
+	if (findErr == nil) && (current.manifest.Version != run.GetManifestInfo().Version) {
 		return ErrStale
 	}
 	return err
@@ -88,74 +145,4 @@ func getRunPrefix(run *runs.StoredRun) string {
 func getRunID(run *runs.StoredRun) ID {
 	manifest := run.GetManifestInfo()
 	return ID{Path: getRunPrefix(run), Version: manifest.Version, ManifestKey: manifest.Key}
-}
-
-// manifestCheckTable holds the latest check of each manifest that is a copy, or that precedes v0.5.0.
-type manifestCheckTable struct {
-	mutex sync.Mutex
-	// checks is keyed by the manifest's key.
-	checks map[string]*manifestCheck
-}
-
-// manifestCheck is one call of IsRunManifest.
-type manifestCheck struct {
-	version   uint64
-	startedAt time.Time
-	checker   *runs.ManifestCheck
-	// done is closed once the following fields are set.
-	done    chan struct{}
-	run     *runs.StoredRun
-	err     error
-	retryAt time.Time
-}
-
-// checkManifest returns the run of manifest by the rules of a watch, or nil.
-func (n *Namespace) checkManifest(manifest objectio.ObjectInfo) (*runs.StoredRun, error) {
-	check := n.startManifestCheck(manifest)
-	var timeout <-chan time.Time
-	if !manifest.IsImmutable && !isClosed(check.done) {
-		timeout = time.After(maxCopyCheckWait - time.Since(check.startedAt))
-	}
-	select {
-	case <-check.done:
-	case <-timeout:
-		return nil, nil
-	}
-	if errors.Is(check.err, runs.ErrFileNotStored) || errors.Is(check.err, objectio.ErrPermissionDenied) {
-		return nil, nil
-	}
-	return check.run, check.err
-}
-
-// startManifestCheck returns the previous check of manifest, unless that must be repeated.
-func (n *Namespace) startManifestCheck(manifest objectio.ObjectInfo) *manifestCheck {
-	table := &n.manifestChecks
-	table.mutex.Lock()
-	defer table.mutex.Unlock()
-	check := &manifestCheck{
-		version: manifest.Version, startedAt: time.Now(), checker: n.runs.NewManifestCheck(), done: make(chan struct{}),
-	}
-	previous := table.checks[manifest.Key]
-	if (previous != nil) && (previous.version == manifest.Version) {
-		if !isClosed(previous.done) || (previous.err == nil) || time.Now().Before(previous.retryAt) {
-			return previous
-		}
-		check.checker = previous.checker
-	}
-	if (table.checks == nil) || (len(table.checks) >= maxManifestCheckCount) {
-		table.checks = map[string]*manifestCheck{}
-	}
-	table.checks[manifest.Key] = check
-	go func() {
-		defer close(check.done)
-		var isRun bool
-		isRun, check.err = check.checker.IsRunManifest(n.ctx, manifest)
-		if isRun {
-			check.run = check.checker.NewStoredRun(manifest)
-		}
-		if errors.Is(check.err, runs.ErrFileNotStored) {
-			check.retryAt = time.Now().Add(copyCheckPauseFactor * time.Since(check.startedAt))
-		}
-	}()
-	return check
 }

@@ -66,6 +66,7 @@ func isOwnedName(layers []layer, name string) bool {
 func (n *Namespace) listOtherEntries(prefix string, layers []layer, minTime time.Time) ([]Entry, error) {
 	var files []Entry
 	var subdirectoryPrefixes []string
+	hasHiddenObject := false
 	for listed, err := range n.objects.List(n.ctx, n.bucket, objectio.ListOptions{Prefix: prefix, Delimiter: "/"}) {
 		if err != nil {
 			return nil, err
@@ -74,13 +75,21 @@ func (n *Namespace) listOtherEntries(prefix string, layers []layer, minTime time
 		switch {
 		case listed.Key == prefix:
 			// S3 tools create this key for an empty directory.
-		case isOwnedName(layers, name), !listed.IsPrefix && !isPlainObject(listed.ObjectInfo):
+		case isOwnedName(layers, name):
+		case !listed.IsPrefix && !isPlainObject(listed.ObjectInfo):
+			hasHiddenObject = true
 		case !isValidName(name):
 			n.logger.Warn("omitting a key that is no valid path", "key", listed.Key)
 		case listed.IsPrefix:
 			subdirectoryPrefixes = append(subdirectoryPrefixes, listed.Key)
 		default:
 			files = append(files, newPlainFile(listed.ObjectInfo))
+		}
+	}
+	if hasHiddenObject {
+		err := n.confirmHidden(prefix, minTime)
+		if err != nil {
+			return nil, err
 		}
 	}
 	entries, err := n.lookUpDirectories(subdirectoryPrefixes, minTime)

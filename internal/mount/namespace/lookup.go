@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"time"
@@ -83,7 +84,7 @@ func (n *Namespace) lookUpCurrentEntry(parent Entry, name string, minTime time.T
 func (n *Namespace) lookUpKey(key string, mayProbe bool, minTime time.Time) (Entry, error) {
 	directory, err := n.lookUpDirectory(key+"/", mayProbe, minTime)
 	if errors.Is(err, fs.ErrNotExist) {
-		return n.lookUpPlainFile(key)
+		return n.lookUpPlainFile(key, minTime)
 	}
 	return directory, err
 }
@@ -118,7 +119,7 @@ func getMinNestedLength(directory Entry) int {
 }
 
 // lookUpPlainFile keeps the version open for a moment, so that an open that follows cannot miss it.
-func (n *Namespace) lookUpPlainFile(key string) (Entry, error) {
+func (n *Namespace) lookUpPlainFile(key string, minTime time.Time) (Entry, error) {
 	reader, err := n.objects.Get(n.ctx, n.bucket, key, objectio.GetOptions{})
 	if isAbsent(err) {
 		return Entry{}, fs.ErrNotExist
@@ -128,36 +129,37 @@ func (n *Namespace) lookUpPlainFile(key string) (Entry, error) {
 	}
 	if !isPlainObject(reader.Info()) {
 		_ = reader.Close()
-		return Entry{}, fs.ErrNotExist
+		return Entry{}, cmp.Or(n.confirmHidden(key, minTime), fs.ErrNotExist)
 	}
 	entry := newPlainFile(reader.Info())
 	n.addIdleReader(entry, reader)
 	return entry, nil
 }
 
-// lookUpDirectory resolves a prefix that no enclosing run lists. Without mayProbe, it finds only a run.
+// lookUpDirectory resolves a prefix that no enclosing run lists. Without mayProbe, it finds only one with a manifest.
+// The directory of a copy belongs to no run, so its Entry needs no read of the copy's files. It shows the run as a layer.
 func (n *Namespace) lookUpDirectory(prefix string, mayProbe bool, minTime time.Time) (Entry, error) {
 	if !isValidKey(prefix) {
 		return Entry{}, fs.ErrNotExist
 	}
-	run, err := n.findRun(prefix, minTime)
+	state, err := n.findDirectoryState(prefix, minTime)
 	isVisible := false
-	if (err == nil) && (run == nil) && mayProbe {
+	if (err == nil) && !state.showsDirectory() && mayProbe {
 		isVisible, err = n.visibleDirectories.observe(prefix, minTime, func() (bool, error) {
 			return n.checkVisibility(prefix)
 		})
 	}
-	if (err == nil) && (run == nil) {
+	if (err == nil) && !state.showsDirectory() {
 		// The probe may have observed a commit.
-		run, err = n.findRun(prefix, minTime)
+		state, err = n.findDirectoryState(prefix, minTime)
 	}
 	switch {
 	case err != nil:
 		return Entry{}, err
-	case run != nil:
-		committedAt := run.GetManifestInfo().ModifiedAt
-		return Entry{ID: getRunID(run), Mode: defaultDirectoryMode, ModifiedAt: committedAt, run: run}, nil
-	case isVisible:
+	case state.class == runs.ManifestCommittedRun:
+		committedAt := state.manifest.ModifiedAt
+		return Entry{ID: getRunID(state.run), Mode: defaultDirectoryMode, ModifiedAt: committedAt, run: state.run}, nil
+	case isVisible || state.showsDirectory():
 		return Entry{ID: ID{Path: prefix}, Mode: defaultDirectoryMode, ModifiedAt: n.root.ModifiedAt}, nil
 	}
 	return Entry{}, fs.ErrNotExist

@@ -45,8 +45,9 @@ type Namespace struct {
 	bucket  string
 	root    Entry
 
-	// currentRuns and visibleDirectories are keyed by prefix. A prefix without a run has nil.
-	currentRuns        observationCache[*runs.StoredRun]
+	// These three are keyed by prefix. deniedManifests holds the results of MayHaveManifest.
+	currentManifests   observationCache[runState]
+	deniedManifests    observationCache[bool]
 	visibleDirectories observationCache[bool]
 	segments           observationCache[segment]
 	// evidenceKeys maps a prefix to the key of a plain object or a manifest that has made it visible.
@@ -144,8 +145,10 @@ func newPlainFile(info objectio.ObjectInfo) Entry {
 	}
 }
 
-// isPlainObject implements rule 1.
-func isPlainObject(info objectio.ObjectInfo) bool { return !info.IsImmutable }
+// isPlainObject implements rule 1. An object that PublishInPlace has made immutable stays plain until its commit.
+func isPlainObject(info objectio.ObjectInfo) bool {
+	return !info.IsImmutable || objectio.AwaitsManifest(info)
+}
 
 // isAbsent reports whether err means that the client can see no such key.
 func isAbsent(err error) bool {

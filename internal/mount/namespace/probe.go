@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"errors"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +16,7 @@ import (
 const firstProbePageSize = 4
 
 // checkVisibility reports whether a plain object or another prefix's run is below prefix.
+// It also reports true for an object that may belong to a run, so that the call that reaches it fails.
 // It may report false if prefix has a run itself, whose directory must not outlast it.
 func (n *Namespace) checkVisibility(prefix string) (bool, error) {
 	evidenceKey := n.evidenceKeys.getHint(prefix)
@@ -36,8 +39,8 @@ func (n *Namespace) checkEvidence(prefix, key string) (bool, error) {
 		return false, nil
 	}
 	if runfence.IsManifestKey(key) {
-		run, err := n.findRun(strings.TrimSuffix(key, runs.ManifestName), time.Now())
-		return run != nil, err
+		state, err := n.findDirectoryState(strings.TrimSuffix(key, runs.ManifestName), time.Now())
+		return state.showsDirectory(), err
 	}
 	info, err := n.objects.Stat(n.ctx, n.bucket, key)
 	if isAbsent(err) {
@@ -63,33 +66,68 @@ func (n *Namespace) probeDirectory(prefix string) (evidenceKey string, _ error) 
 		if index >= 0 {
 			return page.Entries[index].Key, nil
 		}
-		run, err := n.findListedRun(prefix, page.Entries)
-		if (run != nil) && (getRunPrefix(run) != prefix) {
-			return run.GetManifestInfo().Key, nil
-		}
-		if (run != nil) || (err != nil) || !page.IsTruncated {
+		manifestKey, err := n.findListedRun(prefix, page.Entries)
+		if (err != nil) || (manifestKey == prefix+runs.ManifestName) {
 			return "", err
+		}
+		if manifestKey != "" {
+			return manifestKey, nil
+		}
+		undecidedKey, err := n.findUndecidedKey(prefix, page.Entries)
+		if (undecidedKey != "") || (err != nil) || !page.IsTruncated {
+			return undecidedKey, err
 		}
 		options.StartAfter = page.Entries[len(page.Entries)-1].Key
 		options.Limit = objectio.MaxPageSize
 	}
 }
 
-// findListedRun returns a run at or below prefix whose manifest is among entries, or nil.
+// findListedRun returns the manifest key of a run at or below prefix that is among entries, or "".
 // It also tries the manifests above the first entry, which may be listed only many pages later.
-func (n *Namespace) findListedRun(prefix string, entries []objectio.ListEntry) (*runs.StoredRun, error) {
+func (n *Namespace) findListedRun(prefix string, entries []objectio.ListEntry) (string, error) {
 	minTime := time.Now()
 	for index, entry := range entries {
 		if (index > 0) && !runfence.IsManifestKey(entry.Key) {
 			continue
 		}
-		found, err := n.findEnclosingRuns(entry.Key, len(prefix), minTime)
+		states, err := findEnclosingStates(n.findDirectoryState, entry.Key, len(prefix), minTime)
 		if err != nil {
-			return nil, err
+			return "", err
 		}
-		if len(found) > 0 {
-			return found[0], nil
+		runIndex := slices.IndexFunc(states, runState.showsDirectory)
+		if runIndex >= 0 {
+			return states[runIndex].manifest.Key, nil
 		}
 	}
-	return nil, nil
+	return "", nil
+}
+
+// findUndecidedKey returns one of the immutable entries below prefix that confirmHidden refuses, or "".
+func (n *Namespace) findUndecidedKey(prefix string, entries []objectio.ListEntry) (string, error) {
+	minTime := time.Now().Add(-MaxObservationAge)
+	own, err := n.findManifest(prefix, minTime)
+	if err != nil {
+		return "", err
+	}
+	// The grant of the prefix covers every manifest below it, so one entry represents all.
+	if !own.isDenied {
+		entries = entries[:1]
+	}
+	for index, entry := range entries {
+		if (index > 0) && (path.Dir(entry.Key) == path.Dir(entries[index-1].Key)) {
+			continue
+		}
+		checkedPath := prefix
+		if own.isDenied {
+			checkedPath = entry.Key
+		}
+		err := n.confirmHidden(checkedPath, minTime)
+		if errors.Is(err, errRunUndecided) {
+			return entry.Key, nil
+		}
+		if err != nil {
+			return "", err
+		}
+	}
+	return "", nil
 }

@@ -106,8 +106,10 @@ func (n *Namespace) isOwnedByRun(t *tree, prefix string) (bool, error) {
 		}
 	}
 	for ancestor := range runfence.ListDirectories(path) {
-		index := t.findSegmentIndex(ancestor + runs.ManifestName)
-		if (ancestor == "") || ((firstIndex <= index) && (index <= lastIndex)) {
+		fileIndex, isListed := t.findFileIndex(ancestor + runs.ManifestName)
+		// A segment omits the manifest of a nested run if t lists that as a file.
+		isObserved := !isListed && (firstIndex <= fileIndex/segmentFileCount) && (fileIndex/segmentFileCount <= lastIndex)
+		if (ancestor == "") || isObserved {
 			continue
 		}
 		nested, err := n.findRun(runPrefix+ancestor, minTime)

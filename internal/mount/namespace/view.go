@@ -128,11 +128,16 @@ func (n *Namespace) assignView(parent Entry, entry *Entry) error {
 	}
 	latest, pin := n.views.findLatestView(parent.view, entry.ID.Path, nil)
 	if pin != nil {
-		run, err := n.findRun(entry.ID.Path, time.Now().Add(-MaxObservationAge))
+		minTime := time.Now().Add(-MaxObservationAge)
+		state, err := n.findManifest(entry.ID.Path, minTime)
+		// Another manifest needs no class, which may take a read of its files.
+		if (err == nil) && (state.manifest.Checksum == pin.checksum) {
+			state, err = n.findRunState(entry.ID.Path, minTime)
+		}
 		if err != nil {
 			return err
 		}
-		if !pin.matchesRun(run) {
+		if !pin.matchesRun(state.run) {
 			latest, _ = n.views.findLatestView(parent.view, entry.ID.Path, pin)
 		}
 	}

@@ -10,7 +10,7 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 	requireFailingTests(t, map[string]testedRule{
 		"hidden-run-files": makeRule(namespacePath+"/namespace.go", "return !info.IsImmutable", "return true",
 			"TestUnfinishedPublishIsInvisible"),
-		"manifest-type": makeRule(namespacePath+"/current_run.go", " || !runs.MayBeRunManifest(manifest)", "",
+		"manifest-type": makeRule("internal/client/runs/run_class.go", " || !hasManifestContentType(info)", "",
 			"TestUnfinishedPublishIsInvisible"),
 		"uncached-absence": makeRule(namespacePath+"/lookup.go",
 			"if errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrStale) {", "if false {",
@@ -21,10 +21,10 @@ func TestEachRuleOfTheMountHasAFailingTest(t *testing.T) {
 			"TestReplacedRunShowsNoLaterKeys"),
 		"version-in-id": makeRule(namespacePath+"/namespace.go", "Path: info.Key, Version: info.Version",
 			"Path: info.Key", "TestOpenFileKeepsItsVersion"),
-		"multipart-content": makeRule("internal/client/runs/run_open.go", "if isPublishedVersion || ",
-			"if true || isPublishedVersion || ", "TestFileWithOtherContentThanTheManifestFails"),
+		"multipart-content": makeRule("internal/client/runs/run_open.go", "|| r.isListedByEarlierRelease(info, file)",
+			"|| true", "TestFileWithOtherContentThanTheManifestFails"),
 		"batched-content": makeRule("internal/client/runs/run_open.go",
-			" && (checkRunObject(state.Info, nil, files[index]) == nil)", "", "TestWalkFetchesEachFileOnceAndAhead"),
+			" && (MatchFile(state.Info, files[index]) == FileMatches)", "", "TestWalkFetchesEachFileOnceAndAhead"),
 		"failed-read-ahead": {
 			substitution{"internal/client/objectio/extent_reader.go", " || (x.isDone() && (x.err != nil))", ""},
 			"./client", "TestFailedReadAheadIsRepeated",

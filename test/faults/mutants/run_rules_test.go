@@ -3,18 +3,18 @@ package mutants
 import "testing"
 
 func TestEachRuleOfRunsHasAFailingTest(t *testing.T) {
-	const completenessPath = runsDirectory + "run_completeness.go"
+	const classPath = runsDirectory + "run_class.go"
 	requireFailingTests(t, map[string]testedRule{
 		"mark-needs-intent": {
-			substitution{shardFencePath, "new(t.requiresIntent())", "new(true)"},
+			substitution{shardFencePath, "new(t.requiresIntent() || isInherited)", "new(true || isInherited)"},
 			"./client", "TestWatchOfRunsTrustsNoVersionNumberOfACopy",
 		},
 		"versions-count-only-before-marks": {
-			substitution{completenessPath, "(current.IsRunCommit != nil) ||", "current.GetIsRunCommit() ||"},
+			substitution{classPath, "case !isRecorded &&", "case (true || isRecorded) &&"},
 			"./client", "TestWatchOfRunsTrustsNoVersionNumberOfACopy",
 		},
 		"runs-before-marks": {
-			substitution{completenessPath, "(current.IsRunCommit != nil) ||", "true ||"},
+			substitution{classPath, "case !isRecorded &&", "case false && isRecorded &&"},
 			"./client", "TestWatchOfRunsReportsRunsFromBeforeTheUpgrade",
 		},
 		"claim-follows-content": {
@@ -26,7 +26,8 @@ func TestEachRuleOfRunsHasAFailingTest(t *testing.T) {
 			"./client", "TestInterruptedPublisherDelaysOtherFilesOnlyBriefly",
 		},
 		"multipart-content": {
-			substitution{completenessPath, "if !haveSameBytes(stored, file) {", "if false {"},
+			substitution{runsDirectory + "run_match.go", "return matchChecksum(actual.Checksum, file), nil",
+				"return FileMatches, nil"},
 			"./client", "TestWatchOfRunsComparesTheContentOfMultipartFiles",
 		},
 	})
